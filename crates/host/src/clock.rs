@@ -1,0 +1,10 @@
+//! The two clocks of a machine. Timers are not here: they are `tokio::time`.
+
+/// Tells the time, in microseconds.
+pub trait Clock: Send + Sync + 'static {
+    /// Since the Unix epoch. May step in either direction.
+    fn wall_micros(&self) -> u64;
+
+    /// Since the machine booted. Never falls, and keeps counting while the machine sleeps.
+    fn boot_micros(&self) -> u64;
+}

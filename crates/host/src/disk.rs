@@ -1,0 +1,85 @@
+//! Flat folders of files. Every call may block, so it belongs on a [`Worker`](crate::Worker).
+//!
+//! A file's bytes survive a power loss only after [`File::sync`], and its name only after
+//! [`Folder::sync`].
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+/// A machine's storage.
+pub trait Disk: Send + Sync + 'static {
+    /// Opens the folder at `path`, durably creating it if need be.
+    fn folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>>;
+
+    /// Opens the memory-backed companion of the folder at `path`. It outlives processes but not a
+    /// reboot, and wiping or restoring `path` leaves it alone.
+    fn witness_folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>>;
+
+    /// Frees the companion of `path`, when that folder is being retired for good.
+    fn remove_witness_folder(&self, path: &Path) -> io::Result<()>;
+}
+
+/// Exclusive use of a folder, until this is dropped or the process dies.
+pub type FolderLock = Box<dyn Send + Sync>;
+
+/// A set of named files. A missing one is [`io::ErrorKind::NotFound`].
+pub trait Folder: Send + Sync + 'static {
+    /// Creates an empty file that only its owner can read, replacing any of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a file for reading and writing. It stays usable if it is renamed or removed.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// The names of the files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Atomically gives a file the name `to`, replacing any file of that name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes earlier creations, renames and removals durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Fails with [`io::ErrorKind::WouldBlock`] if somebody else holds the lock.
+    fn lock(&self) -> io::Result<FolderLock>;
+
+    /// The whole of a small file, or `None` if there is none.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(0, &mut bytes)?;
+        Ok(Some(bytes))
+    }
+
+    /// Durably replaces a small file. A crash leaves either the old bytes or the new.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.draft");
+        let file = self.create(&draft)?;
+        file.write_at(0, bytes)?;
+        file.sync()?;
+        self.rename(&draft, name)?;
+        self.sync()
+    }
+}
+
+/// An open file.
+pub trait File: Send + Sync + 'static {
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`, growing the file if need be.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn size(&self) -> io::Result<u64>;
+
+    /// Cuts the file short, or extends it with zeros.
+    fn resize(&self, size: u64) -> io::Result<()>;
+
+    /// Makes the contents and size durable. After a failure nothing is known about either.
+    fn sync(&self) -> io::Result<()>;
+}

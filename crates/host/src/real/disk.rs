@@ -1,0 +1,141 @@
+//! The file system, with witnesses under `/dev/shm`. Errors name the file.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use sha2::{Digest, Sha256};
+
+use super::explain;
+use crate::{Disk, File, Folder, FolderLock};
+
+const MEMORY_BACKED: &str = "/dev/shm";
+
+pub(crate) struct FileSystem;
+
+impl Disk for FileSystem {
+    fn folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
+        let path = std::path::absolute(path)?;
+        about(&path, "create", create_durably(&path))?;
+        Ok(Arc::new(Directory(path)))
+    }
+
+    fn witness_folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
+        self.folder(&witness_path(path)?)
+    }
+
+    fn remove_witness_folder(&self, path: &Path) -> io::Result<()> {
+        let path = witness_path(path)?;
+        match fs::remove_dir_all(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => about(&path, "remove", removed),
+        }
+    }
+}
+
+fn about<T>(path: &Path, verb: &str, result: io::Result<T>) -> io::Result<T> {
+    result.map_err(|error| explain(error, format_args!("{verb} {}", path.display())))
+}
+
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+/// Anybody can write to `/dev/shm`, so witnesses live in a folder that is provably this user's.
+fn witness_path(data: &Path) -> io::Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let root = Path::new(MEMORY_BACKED).join(format!("tidewater-{user}"));
+    about(&root, "create", create_durably(&root))?;
+    let found = fs::symlink_metadata(&root)?;
+    if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 {
+        let why = format!("{} must be a folder that only this user can reach", root.display());
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
+    }
+    let data = about(data, "find", data.canonicalize())?;
+    Ok(root.join(hex::encode(&Sha256::digest(data.as_os_str().as_bytes())[..16])))
+}
+
+struct Directory(PathBuf);
+
+impl Directory {
+    fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
+        let path = self.0.join(name);
+        let file = about(&path, "open", options.read(true).write(true).open(&path))?;
+        Ok(Arc::new(OpenFile { file, path }))
+    }
+}
+
+impl Folder for Directory {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_with(name, OpenOptions::new().create(true).truncate(true).mode(0o600))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_with(name, &mut OpenOptions::new())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in about(&self.0, "list", fs::read_dir(&self.0))? {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let from = self.0.join(from);
+        about(&from, "rename", fs::rename(&from, self.0.join(to)))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.0.join(name);
+        about(&path, "remove", fs::remove_file(&path))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        about(&self.0, "sync", fs::File::open(&self.0).and_then(|folder| folder.sync_all()))
+    }
+
+    fn lock(&self) -> io::Result<FolderLock> {
+        let folder = about(&self.0, "open", fs::File::open(&self.0))?;
+        about(&self.0, "lock", folder.try_lock().map_err(io::Error::from))?;
+        Ok(Box::new(folder))
+    }
+}
+
+struct OpenFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl File for OpenFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        about(&self.path, "read", self.file.read_exact_at(buffer, offset))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        about(&self.path, "write", self.file.write_all_at(bytes, offset))
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(about(&self.path, "measure", self.file.metadata())?.len())
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        about(&self.path, "resize", self.file.set_len(size))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        about(&self.path, "sync", self.file.sync_data())
+    }
+}

@@ -1,0 +1,18 @@
+//! The operating system's side of each of the host's traits.
+
+mod clock;
+mod disk;
+mod net;
+mod threads;
+mod tls;
+
+pub(crate) use clock::SystemClock;
+pub(crate) use disk::FileSystem;
+pub(crate) use net::Tcp;
+pub(crate) use threads::SystemThreads;
+pub(crate) use tls::Rustls;
+
+/// Says what was being attempted, and keeps the error's kind.
+fn explain(error: std::io::Error, attempt: impl std::fmt::Display) -> std::io::Error {
+    std::io::Error::new(error.kind(), format!("cannot {attempt}: {error}"))
+}

@@ -1,0 +1,87 @@
+//! Work that blocks or computes, kept off the async runtime.
+//!
+//! In simulation every job runs on the one thread, so a job must never wait for another job or for
+//! a task: it does its work and returns.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs jobs, later than the call that hands them over.
+pub trait Executor: Send + Sync + 'static {
+    fn execute(&self, job: Job);
+}
+
+/// Where a process's jobs run. Use it through [`Host::compute`](crate::Host::compute) and
+/// [`Host::worker`](crate::Host::worker).
+pub trait Threads: Send + Sync + 'static {
+    /// The shared pool, whose jobs finish in any order.
+    fn pool(&self) -> &dyn Executor;
+
+    /// How many of the pool's jobs can run at once.
+    fn parallelism(&self) -> usize;
+
+    /// A new executor that runs its jobs in order, and finishes them after it is dropped.
+    fn dedicated(&self, name: &str) -> Arc<dyn Executor>;
+}
+
+/// A thread that owns an `S` and runs jobs on it, one at a time, in the order handed over.
+///
+/// The queue is unbounded. The thread ends once every clone is dropped and the queue is empty.
+pub struct Worker<S> {
+    executor: Arc<dyn Executor>,
+    state: Arc<Mutex<S>>,
+}
+
+impl<S: Send + 'static> Worker<S> {
+    pub(crate) fn new(executor: Arc<dyn Executor>, state: S) -> Self {
+        Self { executor, state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Queues `work`.
+    pub fn submit(&self, work: impl FnOnce(&mut S) + Send + 'static) {
+        let state = self.state.clone();
+        self.executor.execute(Box::new(move || work(&mut state.lock())));
+    }
+
+    /// Queues `work` at once, whether or not its result is awaited.
+    pub fn run<T, F>(&self, work: F) -> Pending<T>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut S) -> T + Send + 'static,
+    {
+        let state = self.state.clone();
+        let (job, pending) = with_result(move || work(&mut state.lock()));
+        self.executor.execute(job);
+        pending
+    }
+}
+
+impl<S> Clone for Worker<S> {
+    fn clone(&self) -> Self {
+        Self { executor: self.executor.clone(), state: self.state.clone() }
+    }
+}
+
+/// The result of a job. Dropping it does not cancel the job.
+pub struct Pending<T>(oneshot::Receiver<T>);
+
+impl<T> Future for Pending<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        Pin::new(&mut self.0).poll(context).map(|result| result.expect("a worker thread panicked"))
+    }
+}
+
+pub(crate) fn with_result<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> (Job, Pending<T>) {
+    let (sender, receiver) = oneshot::channel();
+    (Box::new(move || drop(sender.send(work()))), Pending(receiver))
+}
