@@ -1,0 +1,56 @@
+//! Who the five replicas are, and how this one runs.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use host::tls::{Identity, PublicKey};
+
+/// Replicas in a group.
+pub const SEATS: usize = 5;
+
+/// A replica's place in its group, from 0 to 4. The seats never change; their holders may.
+pub type Seat = u8;
+
+/// The holder of a seat.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    /// Zero for a founder, and higher with each replacement. The highest one known holds the seat.
+    pub generation: u64,
+    /// Where the other replicas reach it, as `host:port`.
+    pub address: String,
+    /// The key that it proves in mutual TLS.
+    pub key: PublicKey,
+}
+
+/// What one replica needs to take part.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Names the group, so that a replica of another ledger or deployment is turned away.
+    pub group: String,
+    pub seat: Seat,
+    pub identity: Identity,
+    /// The holders as last configured, by seat. Later replacements are learnt from the log.
+    pub members: [Member; SEATS],
+    /// The address to bind for peers.
+    pub listen: String,
+    /// Holds the log, the vote and the snapshots.
+    pub folder: PathBuf,
+    pub tuning: Tuning,
+}
+
+/// Settings that trade time and space. None of them bears on safety.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// How long a leader may be silent before it is replaced. Keep it above the round trip between
+    /// replicas. A leader whose process dies is replaced at once, because its connections close.
+    pub silence: Duration,
+    /// The least log between two snapshots. A large state stretches it to half a snapshot's size.
+    pub snapshot_after_bytes: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { silence: Duration::from_millis(250), snapshot_after_bytes: 32 << 20 }
+    }
+}

@@ -1,0 +1,54 @@
+//! What can go wrong, each with a stable code.
+
+use std::io;
+use std::path::PathBuf;
+
+use crate::Seat;
+
+/// Why a replica could not be founded or started.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("there is no seat {0}: seats run from 0 to 4")]
+    NoSuchSeat(Seat),
+    #[error("this replica's identity key is not the one configured for seat {0}")]
+    WrongIdentity(Seat),
+    #[error("{} already holds a ledger, so nothing was founded there", .0.display())]
+    AlreadyFounded(PathBuf),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl StartError {
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NoSuchSeat(_) => "no_such_seat",
+            Self::WrongIdentity(_) => "wrong_identity",
+            Self::AlreadyFounded(_) => "already_founded",
+            Self::Io(_) => "io",
+        }
+    }
+}
+
+/// Why a running replica turned a request down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("this replica does not lead in that term")]
+    NotLeader,
+    #[error("no leader could be confirmed by a majority; try again")]
+    NoLeader,
+    #[error("a block of {0} bytes is over the limit of {max}", max = crate::BLOCK_BYTES_MAX)]
+    BlockTooLarge(usize),
+    #[error("no such replica is sound and in touch, so none can take over")]
+    NoSuccessor,
+}
+
+impl Refusal {
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NotLeader => "not_leader",
+            Self::NoLeader => "no_leader",
+            Self::BlockTooLarge(_) => "block_too_large",
+            Self::NoSuccessor => "no_successor",
+        }
+    }
+}
