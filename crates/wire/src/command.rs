@@ -1,0 +1,128 @@
+//! What a client can ask a ledger to do, and what it is told.
+
+use crate::derives::*;
+use crate::*;
+
+/// The most instructions in one [`Action::Trade`].
+pub const INSTRUCTIONS_MAX: usize = 100;
+/// The most recipients of one [`Action::Mint`].
+pub const GRANTS_MAX: usize = 1_000;
+/// The furthest ahead that a deadline may be. It bounds how long a ledger remembers results.
+pub const DEADLINE_MAX: Span = Span::seconds(60);
+/// The same for an operator command, whose signatures are collected from several people.
+pub const OPERATOR_DEADLINE_MAX: Span = Span::hours(7 * 24);
+
+/// One request to one ledger. It runs at most once, and never after its deadline.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Command {
+    pub deployment: DeploymentId,
+    pub ledger: LedgerId,
+    pub signer: Key,
+    pub request: RequestId,
+    pub deadline: Stamp,
+    pub action: Action,
+}
+
+/// What a command does. Each ledger refuses the actions that belong to the other kind.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    /// On a collateral ledger, signed by the asset's issuer: create new units.
+    Mint { asset: AssetId, grants: Vec<Grant> },
+    /// On a collateral ledger: send free funds.
+    Transfer { asset: AssetId, to: Key, amount: Amount },
+    /// On a collateral ledger: put free funds under a new lien that expires `life` from now.
+    Lock { asset: AssetId, amount: Amount, life: Span },
+    /// On a collateral ledger: add to a lien, and optionally make it last at least `life` more.
+    TopUp { lien: LienId, amount: Amount, life: Option<Span> },
+    /// On a collateral ledger: move a lien's expiry to `life` from now, which must be later.
+    Extend { lien: LienId, life: Span },
+    /// On either ledger: ask the venue to drop `amount` of its claim, or all that it can spare.
+    Release { lien: LienId, amount: Option<Amount> },
+    /// On a collateral ledger: give free funds to the venue's insurance fund.
+    FundPool { asset: AssetId, amount: Amount },
+    /// At the venue: place, amend and cancel orders. An agent names the `account` it acts for.
+    Trade { account: Option<Key>, instructions: Vec<Instruction> },
+    /// At the venue: take `value` of cash out as `asset`, accepting a cut of at most `cut_max`.
+    Payout { asset: AssetId, value: Usd, cut_max: Rate },
+    /// At the venue: cancel all orders unless this is sent again within `after`. `None` disarms.
+    DeadMansSwitch { account: Option<Key>, after: Option<Span> },
+    /// At the venue: let `agent` trade for `life`, or with `None` stop it at once.
+    ApproveAgent { agent: Key, life: Option<Span> },
+    /// At the venue, signed by a reporter: current prices.
+    Report { markets: Vec<MarketPrice>, assets: Vec<AssetPrice> },
+    /// On either ledger, signed by three of its five operators.
+    Operate { operation: Box<Operation> },
+}
+
+/// One recipient of newly minted units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    pub to: Key,
+    pub amount: Amount,
+}
+
+/// What a command that was accepted did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Done {
+    /// There is nothing more to say.
+    Accepted,
+    /// The lien as a lock, top-up or extension left it.
+    Lien { lien: Lien },
+    /// The venue dropped this much of its claim.
+    Dropped { lien: LienId, amount: Amount },
+    /// One result for each instruction, in order.
+    Traded { results: Vec<InstructionResult> },
+    /// The venue issued this payout.
+    Payout { payout: Payout },
+}
+
+/// A ledger's final word on a command. A refusal changes nothing.
+pub type Outcome = Result<Done, Refusal>;
+
+/// An outcome and the committed block that decided it. A resend gets the very same receipt.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub block: u64,
+    pub stamp: Stamp,
+    pub outcome: Outcome,
+}
+
+impl Command {
+    /// The bytes that the signer and any cosigners sign.
+    pub fn signing_bytes(&self) -> Vec<u8> {
+        encode_tagged(b"tidewater/command/1\0", self)
+    }
+
+    /// Signs the command. `key` must be the secret of `self.signer`.
+    pub fn sign(self, key: &SecretKey) -> Signed {
+        Signed { signature: key.sign(&self.signing_bytes()), cosignatures: vec![], command: self }
+    }
+}
+
+impl Action {
+    /// Refuses lists that are empty or past their limit.
+    pub fn check_size(&self) -> Result<(), Refusal> {
+        let (what, count, limit) = match self {
+            Action::Mint { grants, .. } => ("grants", grants.len(), GRANTS_MAX),
+            Action::Trade { instructions, .. } => {
+                ("instructions", instructions.len(), INSTRUCTIONS_MAX)
+            }
+            Action::Report { markets, assets } => {
+                ("prices", markets.len() + assets.len(), MARKETS_MAX + ASSETS_MAX)
+            }
+            _ => return Ok(()),
+        };
+        if count == 0 {
+            return Err(Refusal::invalid(format!("the list of {what} is empty")));
+        }
+        Refusal::unless_within(what, count, limit)
+    }
+}

@@ -1,0 +1,129 @@
+//! Keys, signatures and hashes.
+//!
+//! Every Ed25519 check in Tidewater goes through this file and follows ZIP-215, under which a
+//! signature gets the same verdict alone as in a batch.
+
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use sha2::{Digest, Sha256};
+
+use crate::text::hex_bytes;
+
+hex_bytes! {
+    /// An Ed25519 public key. A trader's key is also the name of its account.
+    Key, 32, "64"
+}
+hex_bytes! {
+    /// An Ed25519 signature.
+    Signature, 64, "128"
+}
+hex_bytes! {
+    /// A SHA-256 hash.
+    Hash, 32, "64"
+}
+
+impl Hash {
+    /// The hash of `parts`, joined end to end.
+    pub fn of(parts: &[&[u8]]) -> Self {
+        Self(parts.iter().fold(Sha256::new(), Digest::chain_update).finalize().into())
+    }
+}
+
+impl Key {
+    /// The insurance fund's account. These bytes are not a curve point, so nobody can sign for it.
+    pub const FUND: Self = {
+        let mut bytes = [0; 32];
+        bytes[0] = 2;
+        Self(bytes)
+    };
+
+    pub fn verifies(&self, message: &[u8], signature: &Signature) -> bool {
+        let signature = ed25519_zebra::Signature::from(signature.0);
+        VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature, message).is_ok())
+    }
+
+    /// Whether nobody can sign for this key, or everybody can.
+    pub fn is_weak(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order())
+    }
+}
+
+/// An Ed25519 secret key. It has no encoding, so it cannot be logged or sent by accident.
+#[derive(Clone)]
+pub struct SecretKey {
+    signing: SigningKey,
+    public: Key,
+}
+
+impl SecretKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let signing = SigningKey::from(seed);
+        Self { public: Key(VerificationKeyBytes::from(&signing).into()), signing }
+    }
+
+    /// The key that `phrase` stands for. Anyone who guesses the phrase has the key, so this is
+    /// for tests and rehearsals.
+    pub fn from_phrase(phrase: &str) -> Self {
+        Self::from_seed(Hash::of(&[phrase.as_bytes()]).0)
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        self.signing.clone().into()
+    }
+
+    pub fn public(&self) -> Key {
+        self.public
+    }
+
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        Signature(self.signing.sign(message).into())
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the secret key of {}", self.public)
+    }
+}
+
+/// Whether every signature is good. In bulk this costs about half as much as one by one.
+pub fn all_verify<'a>(items: impl IntoIterator<Item = (Key, &'a [u8], Signature)>) -> bool {
+    let items: Vec<_> = items.into_iter().collect();
+    if let [(key, message, signature)] = items.as_slice() {
+        return key.verifies(message, signature);
+    }
+    let mut verifier = batch::Verifier::new();
+    for (key, message, signature) in items {
+        let signature = ed25519_zebra::Signature::from(signature.0);
+        verifier.queue((VerificationKeyBytes::from(key.0), signature, message));
+    }
+    // The random weights never change the verdict, so replicas and replays still agree.
+    verifier.verify(rand::rng()).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_can_sign_for_the_fund() {
+        assert!(CompressedEdwardsY(Key::FUND.0).decompress().is_none());
+    }
+
+    #[test]
+    fn a_small_order_signature_gets_one_verdict_alone_and_in_a_batch() {
+        let honest = SecretKey::from_phrase("honest");
+        let good = (honest.public(), &b"m"[..], honest.sign(b"m"));
+        let torsion = curve25519_dalek::constants::EIGHT_TORSION.map(|point| point.compress().0);
+        for (key, nonce) in torsion.iter().flat_map(|key| torsion.map(|nonce| (Key(*key), nonce))) {
+            for (scalar, verdict) in [(0, true), (1, false)] {
+                let mut signature = Signature([0; 64]);
+                signature.0[..32].copy_from_slice(&nonce);
+                signature.0[32] = scalar;
+                assert!(key.is_weak());
+                assert_eq!(key.verifies(b"m", &signature), verdict);
+                assert_eq!(all_verify([good, (key, &b"m"[..], signature)]), verdict);
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! What happened in a block, in the order that it happened.
+//!
+//! Events are complete: every change to money, positions, claims or open orders has one, so feeds,
+//! statements and the audit can all be built from them alone.
+
+use crate::derives::*;
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Event {
+    /// Collateral ledger: an owner's free balance is now `free`.
+    Balance { owner: Key, asset: AssetId, free: Amount },
+    /// Collateral ledger: `amount` entered or left a lien, which is now as given.
+    Lien { lien: Lien, change: LienChange, amount: Amount },
+    /// Collateral ledger: the venue's pool now holds `amount`.
+    Pool { asset: AssetId, amount: Amount },
+    /// Collateral ledger: a payout arrived.
+    Paid { payout: PayoutId, to: Key, asset: AssetId, amount: Amount },
+    /// Collateral ledger: the venue refused a release.
+    ReleaseRefused { owner: Key, lien: LienId, refusal: Refusal },
+
+    /// Either ledger: the operators did this.
+    Operated { operation: Box<Operation> },
+    /// Either ledger: `peer` signed for something that this ledger never sent.
+    Frozen { peer: LedgerId },
+
+    /// Venue: what it knows of `ledger`'s height, from the start of this block.
+    Bound { ledger: LedgerId, bound: Bound },
+    /// Venue: these prices moved.
+    Prices { markets: Vec<MarketPrice>, assets: Vec<AssetPrice> },
+    /// Venue: a claim changed by `amount`, or changed its expiry or stage, and is now as given.
+    Claim { account: Key, claim: Claim, change: ClaimChange, amount: Amount },
+    /// Venue: an open order changed. It is gone when its size is zero.
+    Order { account: Key, order: OpenOrder, change: OrderChange },
+    /// Venue: the book now has `size` at this price.
+    Level { market: MarketId, side: Side, price: Price, size: Size },
+    /// Venue: a trade, in which the taker was on `side`. Its two fills follow, the taker's first.
+    Trade { market: MarketId, side: Side, price: Price, size: Size, kind: FillKind },
+    /// Venue: one account's side of a trade.
+    Fill { account: Key, fill: Fill },
+    /// Venue: each lot that is long now owes `per_lot` more, and each short lot is owed it.
+    Funding { market: MarketId, rate: Rate, per_lot: Usd },
+    /// Venue: cash moved, other than by a fill, and is now `cash`.
+    Cash { account: Key, reason: CashReason, change: Usd, cash: Usd },
+    /// Venue: the account was found below maintenance margin.
+    Breach { account: Key },
+    /// Venue: a seizure was issued. Its `Claim` and `Cash` events follow.
+    Seizure { account: Key, seizure: Seizure },
+    /// Venue: a seizure's result arrived. If it was late, a `Cash` event reverses it.
+    SeizureSettled { account: Key, seizure: Seizure, executed: bool },
+    /// Venue: a payout was issued from `account`. Its `Cash` events follow.
+    Payout { account: Key, payout: Payout },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LienChange {
+    Locked,
+    ToppedUp,
+    Extended,
+    Released,
+    Seized,
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ClaimChange {
+    /// A lock, top-up or extension was proven.
+    Locked,
+    Seized,
+    /// Dropped at the owner's request.
+    Released,
+    /// Dropped because it had lapsed.
+    Lapsed,
+    /// Proven expired.
+    WrittenOff,
+    /// Only the stage changed. Leaving `backing` is the warning to renew.
+    Stage,
+}
+
+/// One account's side of a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Fill {
+    pub market: MarketId,
+    pub kind: FillKind,
+    pub order: Option<OrderId>,
+    pub maker: bool,
+    /// Positive for a purchase, and negative for a sale.
+    pub size: Size,
+    pub price: Price,
+    /// What `size` cost, exactly, with the same sign.
+    pub notional: Usd,
+    /// Goes from cash to the fund.
+    pub fee: Usd,
+    /// Goes to cash, for the part of the position that this closed.
+    pub realised: Usd,
+    /// The position afterwards.
+    pub position: Size,
+    /// The account's cash afterwards.
+    pub cash: Usd,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FillKind {
+    Order,
+    /// The taker was closed on the book for a breach.
+    Liquidation,
+    /// The taker was closed on the book because a claim lapsed.
+    Lapse,
+    /// The insurance fund took the taker's position over.
+    Takeover,
+    /// The taker was closed against a profitable position.
+    Deleverage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum CashReason {
+    Funding {
+        market: MarketId,
+    },
+    Seizure {
+        seizure: SeizureId,
+    },
+    LateSeizure {
+        seizure: SeizureId,
+    },
+    Payout {
+        payout: PayoutId,
+    },
+    /// The fund's share of a payout that was cut or rounded.
+    PayoutCut {
+        payout: PayoutId,
+    },
+    /// A deposit to the fund, at its booked value.
+    PoolFunded {
+        asset: AssetId,
+        amount: Amount,
+    },
+    /// A debt that nothing could be seized for, moved to the fund.
+    BadDebt,
+}
+
+/// Something to subscribe to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Topic {
+    /// Everything about one trader on this ledger.
+    Account {
+        account: Key,
+    },
+    /// The same without orders and fills.
+    Collateral {
+        account: Key,
+    },
+    Book {
+        market: MarketId,
+    },
+    Trades {
+        market: MarketId,
+    },
+    Prices,
+}
+
+impl Topic {
+    /// The query whose answer starts this topic's feed on `ledger`.
+    pub fn snapshot(self, ledger: LedgerId) -> Query {
+        match self {
+            Topic::Account { account } | Topic::Collateral { account } => match ledger {
+                LedgerId::VENUE => Query::Account { account },
+                _ => Query::Holdings { owner: account },
+            },
+            Topic::Book { market } => Query::Book { market, depth: u32::MAX },
+            Topic::Trades { market } => Query::Trades { market },
+            Topic::Prices => Query::Listings,
+        }
+    }
+}
+
+impl Event {
+    /// The feeds that carry this event.
+    pub fn topics(&self) -> impl Iterator<Item = Topic> + use<> {
+        use Event::*;
+        let topics = match *self {
+            Balance { owner: account, .. }
+            | Lien { lien: crate::Lien { owner: account, .. }, .. }
+            | Paid { to: account, .. }
+            | ReleaseRefused { owner: account, .. }
+            | Claim { account, .. }
+            | Cash { account, .. }
+            | Breach { account }
+            | Seizure { account, .. }
+            | SeizureSettled { account, .. }
+            | Payout { account, .. } => {
+                [Some(Topic::Account { account }), Some(Topic::Collateral { account })]
+            }
+            Order { account, .. } | Fill { account, .. } => {
+                [Some(Topic::Account { account }), None]
+            }
+            Level { market, .. } => [Some(Topic::Book { market }), None],
+            Trade { market, .. } => [Some(Topic::Trades { market }), None],
+            Prices { .. } | Funding { .. } => [Some(Topic::Prices), None],
+            Pool { .. } | Operated { .. } | Frozen { .. } | Bound { .. } => [None, None],
+        };
+        topics.into_iter().flatten()
+    }
+}

@@ -1,0 +1,53 @@
+//! Everything that Tidewater signs, stores or sends, and the one encoding for it.
+//!
+//! The binary form is [Borsh](https://borsh.io): a value has exactly one encoding, so accepted
+//! bytes re-encode identically. An enum's variants are numbered in order, so new ones go last.
+//! The JSON form has decimal strings for quantities and hex for keys and hashes.
+
+mod block;
+mod codec;
+mod command;
+mod crypto;
+mod deployment;
+mod event;
+mod id;
+mod listing;
+mod message;
+mod number;
+mod operator;
+mod order;
+mod proof;
+mod refusal;
+mod signed;
+mod status;
+pub mod stream;
+mod text;
+mod time;
+mod view;
+
+pub use block::*;
+pub use codec::*;
+pub use command::*;
+pub use crypto::*;
+pub use deployment::*;
+pub use event::*;
+pub use id::*;
+pub use listing::*;
+pub use message::*;
+pub use number::*;
+pub use operator::*;
+pub use order::*;
+pub use proof::*;
+pub use refusal::*;
+pub use signed::*;
+pub use status::*;
+pub use text::ParseError;
+pub use time::*;
+pub use view::*;
+
+/// The derives that nearly every type here carries.
+mod derives {
+    pub use borsh::{BorshDeserialize, BorshSerialize};
+    pub use serde::{Deserialize, Serialize};
+    pub use utoipa::ToSchema;
+}

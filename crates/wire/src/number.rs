@@ -1,0 +1,176 @@
+//! Quantities. Each is an integer count of millionths, written as a decimal string.
+//!
+//! The operators panic on overflow, in release builds too. Input is bounded by the `MAX` of its
+//! type before any arithmetic, which keeps every product and sum far inside `i128`.
+
+use std::fmt;
+
+use crate::ParseError;
+use crate::text::written_as_text;
+
+/// Millionths in one whole unit.
+pub const MICRO: i128 = 1_000_000;
+
+macro_rules! decimal {
+    ($(#[doc = $doc:literal])+ $name:ident($inner:ty), $sign:literal) => {
+        $(#[doc = $doc])+
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        pub struct $name(pub $inner);
+
+        impl $name {
+            pub const ZERO: Self = Self(0);
+
+            /// That many whole units.
+            pub const fn whole(units: $inner) -> Self {
+                Self(units * MICRO as $inner)
+            }
+
+            /// The millionths, widened for multiplying.
+            pub const fn wide(self) -> i128 {
+                self.0 as i128
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&show_micros(self.wide()))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = ParseError;
+
+            fn from_str(text: &str) -> Result<Self, ParseError> {
+                let micros = parse_micros(text)?.try_into();
+                micros.map(Self).map_err(|_| ParseError::new(text, "in range"))
+            }
+        }
+
+        written_as_text!($name, concat!("^", $sign, r"[0-9]+(\.[0-9]{1,6})?$"), concat!($($doc),+));
+        decimal!(@operator $name, Add, add, AddAssign, add_assign);
+        decimal!(@operator $name, Sub, sub, SubAssign, sub_assign);
+
+        impl std::iter::Sum for $name {
+            fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
+                items.fold(Self::ZERO, |total, item| total + item)
+            }
+        }
+    };
+    (@operator $name:ident, $op:ident, $method:ident, $assign:ident, $assign_method:ident) => {
+        impl std::ops::$op for $name {
+            type Output = Self;
+
+            #[inline]
+            fn $method(self, other: Self) -> Self {
+                Self(std::ops::$op::$method(self.0, other.0))
+            }
+        }
+
+        impl std::ops::$assign for $name {
+            #[inline]
+            fn $assign_method(&mut self, other: Self) {
+                *self = std::ops::$op::$method(*self, other);
+            }
+        }
+    };
+}
+
+decimal! {
+    /// A quantity of a collateral asset.
+    Amount(u64), ""
+}
+decimal! {
+    /// Dollars, which may be negative.
+    Usd(i128), "-?"
+}
+decimal! {
+    /// Dollars for one whole unit of an asset or a contract.
+    Price(u64), ""
+}
+decimal! {
+    /// A number of contracts. A position is negative when short; an order is always positive.
+    Size(i64), "-?"
+}
+decimal! {
+    /// A fraction: 0.02 is two percent.
+    Rate(i64), "-?"
+}
+
+impl Amount {
+    /// The most of one asset that can exist: a trillion units.
+    pub const MAX: Self = Self::whole(1_000_000_000_000);
+}
+
+impl Price {
+    /// The highest price: a billion dollars.
+    pub const MAX: Self = Self::whole(1_000_000_000);
+}
+
+impl Size {
+    /// The largest order or open interest: a hundred billion contracts.
+    pub const MAX: Self = Self::whole(100_000_000_000);
+}
+
+impl Rate {
+    pub const ONE: Self = Self::whole(1);
+}
+
+impl std::ops::Neg for Usd {
+    type Output = Self;
+
+    fn neg(self) -> Self {
+        Self(-self.0)
+    }
+}
+
+impl std::ops::Neg for Size {
+    type Output = Self;
+
+    fn neg(self) -> Self {
+        Self(-self.0)
+    }
+}
+
+fn show_micros(micros: i128) -> String {
+    let sign = if micros < 0 { "-" } else { "" };
+    let (whole, fraction) = ((micros / MICRO).abs(), (micros % MICRO).abs());
+    let text = format!("{sign}{whole}.{fraction:06}");
+    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+}
+
+/// Refuses what it would have to round or guess at: a seventh decimal, an exponent, a comma.
+fn parse_micros(text: &str) -> Result<i128, ParseError> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, "0"));
+    let digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    if !digits(whole.strip_prefix('-').unwrap_or(whole)) || !digits(fraction) {
+        return Err(ParseError::new(text, "a plain decimal number such as 1250.5"));
+    }
+    if fraction.len() > 6 {
+        return Err(ParseError::new(text, "a number with at most six decimals"));
+    }
+    format!("{whole}{fraction:0<6}").parse().map_err(|_| ParseError::new(text, "in range"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decimals_read_back_as_written() {
+        for (text, micros) in
+            [("0", 0), ("100", 100_000_000), ("-0.000001", -1), ("1.5", 1_500_000)]
+        {
+            assert_eq!(text.parse(), Ok(Usd(micros)));
+            assert_eq!(Usd(micros).to_string(), text);
+        }
+        assert_eq!(Usd(i128::MIN).to_string().parse(), Ok(Usd(i128::MIN)));
+    }
+
+    #[test]
+    fn text_that_needs_rounding_or_guessing_is_refused() {
+        for text in ["", "-1", "1.", ".5", "1,000", "1e3", "+1", "0.0000001", "18446744073710"] {
+            assert!(text.parse::<Amount>().is_err(), "{text:?} was accepted");
+        }
+    }
+}

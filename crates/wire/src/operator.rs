@@ -1,0 +1,54 @@
+//! What three of a ledger's five operators can do together.
+
+use crate::derives::*;
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Operation {
+    /// At the venue: add a market, or change its terms.
+    SetMarket { market: Market },
+    /// Add an asset, or change its terms. Its own ledger and the venue each need this.
+    SetAsset { asset: Asset },
+    /// At the venue: change the reporters or the venue-wide rules.
+    SetTerms { terms: VenueTerms },
+    /// At the venue: pay `value` of the insurance fund to `to`, as `asset`.
+    DrawFund { asset: AssetId, value: Usd, to: Key },
+    /// Sign this ledger's checkpoints with new keys from now on.
+    RotateKeys { keys: KeySet },
+    /// Replace the operators themselves.
+    SetOperators { operators: KeySet },
+    /// Put another machine in a replica's place.
+    ReplaceReplica { replica: ReplicaId, with: ReplicaInfo },
+    /// Ask the leader to hand over.
+    HandOver { to: ReplicaId },
+    /// Restart a link from what both sides agree on. The peer's operators must do the same.
+    RepairLink { repair: Repair },
+}
+
+/// One ledger's half of a link's repair.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Repair {
+    pub peer: LedgerId,
+    /// The key epoch of both directions from now on, above any that either has used.
+    pub epoch: u32,
+    pub own_keys: KeySet,
+    pub peer_keys: KeySet,
+    /// For each lane from the peer: the last point that both sides agree on.
+    pub inbound: Vec<Frontier>,
+    /// For each lane to the peer.
+    pub outbound: Vec<LaneRepair>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LaneRepair {
+    /// The last point that both sides agree on.
+    pub agreed: Frontier,
+    /// The messages from there on, as far as this ledger has pruned them.
+    pub pruned: Vec<Payload>,
+}

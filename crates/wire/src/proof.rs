@@ -1,0 +1,180 @@
+//! What relays carry. The `link` crate makes and checks these.
+
+use bytes::Bytes;
+
+use crate::derives::*;
+use crate::text::written_as_text;
+use crate::*;
+
+/// Replicas in a ledger, and keys in a key set.
+pub const KEYS: usize = 5;
+/// How many of them decide.
+pub const QUORUM: usize = 3;
+/// A run holds at least this many messages, unless it reaches its checkpoint's size.
+pub const RUN_MESSAGES_MIN: usize = 1_024;
+/// The most messages in a run.
+pub const RUN_MESSAGES_MAX: usize = 4_096;
+
+/// Five keys, of which three must sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct KeySet(pub [Key; KEYS]);
+
+/// A lane's first `size` messages, and their RFC 6962 root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct TreeHead {
+    pub size: u64,
+    pub root: Hash,
+}
+
+/// The roots of the perfect subtrees that cover a lane's first `size` messages, largest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Frontier {
+    pub size: u64,
+    pub roots: Vec<Hash>,
+}
+
+/// The term and stamp of the newest checkpoint whose urgent lane a ledger has applied in full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Echo {
+    pub term: u64,
+    pub stamp: Stamp,
+}
+
+/// What a ledger says about one of its links after executing a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Checkpoint {
+    pub deployment: DeploymentId,
+    pub source: LedgerId,
+    pub destination: LedgerId,
+    /// Which of the source's key sets signs this.
+    pub epoch: u32,
+    /// The keys of the next epoch, if this checkpoint hands over to them.
+    pub next_keys: Option<KeySet>,
+    pub block: u64,
+    pub height: Height,
+    pub term: u64,
+    pub stamp: Stamp,
+    /// What the source has sent, lane by lane.
+    pub lanes: Vec<TreeHead>,
+    /// What the source has applied of the opposite direction, lane by lane.
+    pub cursors: Vec<TreeHead>,
+    pub echo: Option<Echo>,
+}
+
+/// One replica's signature on a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Attestation {
+    pub replica: ReplicaId,
+    pub signature: Signature,
+}
+
+/// A checkpoint with three signatures in rising order of replica, which make it final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Certificate {
+    pub checkpoint: Checkpoint,
+    pub attestations: Vec<Attestation>,
+}
+
+/// An encoded [`Message`], as a leaf of its lane.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payload(pub Bytes);
+
+/// Consecutive messages of one lane. There may be none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Run {
+    pub lane: u8,
+    /// The first message's position in the lane.
+    pub start: u64,
+    pub messages: Vec<Payload>,
+    /// The roots of the subtrees between the run's end and the checkpoint's size, left to right.
+    pub boundary: Vec<Hash>,
+}
+
+/// A run, and the final checkpoint whose root it leads to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Proof {
+    pub certificate: Certificate,
+    pub run: Run,
+}
+
+/// Where a receiver stands on one lane, which is where a relay resumes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Cursor {
+    pub epoch: u32,
+    pub applied: u64,
+}
+
+/// What the venue knows of a collateral ledger's height at one block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Bound {
+    /// A height that the ledger has reached, with all that it had sent by then applied here.
+    pub proven: Height,
+    /// A height that it cannot have passed. `None` until the link has had a fresh echo.
+    pub upper: Option<Height>,
+    /// Whether seizures are known to be getting through.
+    pub fresh: bool,
+}
+
+impl KeySet {
+    pub fn check(&self) -> Result<(), Refusal> {
+        check_keys(&self.0)
+    }
+}
+
+pub(crate) fn check_keys(keys: &[Key]) -> Result<(), Refusal> {
+    keys.iter().enumerate().try_for_each(|(index, key)| {
+        Refusal::unless(!key.is_weak(), format_args!("the key {key} is weak"))?;
+        Refusal::unless(!keys[..index].contains(key), format_args!("the key {key} is repeated"))
+    })
+}
+
+impl Checkpoint {
+    /// The bytes that replicas sign.
+    pub fn signing_bytes(&self) -> Vec<u8> {
+        encode_tagged(b"tidewater/checkpoint/1\0", self)
+    }
+}
+
+impl Run {
+    /// The position after the last message.
+    pub fn end(&self) -> u64 {
+        self.start.saturating_add(self.messages.len() as u64)
+    }
+}
+
+impl Payload {
+    pub fn of(message: &Message) -> Self {
+        Self(Bytes::copy_from_slice(&encode(message)))
+    }
+
+    pub fn message(&self) -> Result<Message, Refusal> {
+        decode(&self.0)
+    }
+}
+
+impl std::fmt::Display for Payload {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(&hex::encode(&self.0))
+    }
+}
+
+impl std::str::FromStr for Payload {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        hex::decode(text).map(|bytes| Self(bytes.into())).map_err(|_| ParseError::new(text, "hex"))
+    }
+}
+
+written_as_text!(Payload, "^([0-9a-fA-F]{2})*$", "An encoded message, in hex.");

@@ -1,0 +1,192 @@
+//! Every way that a ledger says no. Each has a stable code, and a message that says what to do.
+
+use crate::derives::*;
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
+#[serde(tag = "code", rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Refusal {
+    #[error("the request could not be read: {cause}")]
+    Malformed { cause: String },
+    #[error("{cause}")]
+    Invalid { cause: String },
+    #[error("too many {what}: the limit is {limit}")]
+    PastLimit { what: String, limit: u64 },
+    #[error("the signature does not match the command and its signer")]
+    BadSignature,
+    #[error("this is another deployment; check the deployment file and the address")]
+    WrongDeployment,
+    #[error("this belongs on another ledger")]
+    WrongLedger,
+    #[error("the signer may not do this")]
+    NotAllowed,
+    #[error("{signed} operators signed, and three must")]
+    QuorumShort { signed: u8 },
+    #[error("the deadline passed and the command never ran; sign it again with a later one")]
+    DeadlinePassed,
+    #[error("the deadline passed too long ago to say whether the command ran; check the account")]
+    OutcomeForgotten,
+    #[error("the deadline is more than {limit} ahead of the ledger's clock; use an earlier one")]
+    DeadlineTooFar { limit: Span },
+    #[error("this request id was used for a different command; use a new one")]
+    RequestReused,
+    #[error("this replica is not the leader; send it to the leader")]
+    NotLeader { leader: Option<ReplicaId> },
+    #[error("not ready: {cause}; try again")]
+    Unavailable { cause: String },
+    #[error("the ledger is overloaded and this sender is among the busiest; try again shortly")]
+    Overloaded,
+    #[error("the proof is refused: {fault}")]
+    BadProof { fault: ProofFault },
+    #[error("too many messages are waiting on the link; try again when it has drained")]
+    Backlogged,
+    #[error("there is no ledger {ledger} linked to this one")]
+    UnknownLedger { ledger: LedgerId },
+    #[error("there is no asset {asset} on this ledger")]
+    UnknownAsset { asset: AssetId },
+    #[error("there is no market {market}")]
+    UnknownMarket { market: MarketId },
+    #[error(
+        "the signer has no live lien {lien} here; it may have expired, been emptied, or not arrived yet"
+    )]
+    UnknownLien { lien: LienId },
+    #[error("there is no such open order; it may have filled or been cancelled")]
+    UnknownOrder,
+    #[error("the {what} is out of range")]
+    OutOfRange { what: String },
+    #[error("{needed} is needed and {available} is available")]
+    FundsShort { needed: Amount, available: Amount },
+    #[error("the lien must have at least {minimum} left; give it a longer life")]
+    LifeTooShort { minimum: Span },
+    #[error("a lien may last at most {maximum}; give it a shorter life")]
+    LifeTooLong { maximum: Span },
+    #[error("an expiry can only move later; give the lien a longer life")]
+    ExpiryNotLater,
+    #[error(
+        "${needed} of margin is needed and ${available} is available; add collateral or ask for less"
+    )]
+    MarginShort { needed: Usd, available: Usd },
+    #[error("${needed} of cash is needed and ${available} is available; gains count once realised")]
+    CashShort { needed: Usd, available: Usd },
+    #[error("the link to ledger {ledger} is stale, so its collateral backs no new risk; try again")]
+    LinkStale { ledger: LedgerId },
+    #[error("prices are too old; try again")]
+    PricesStale,
+    #[error("the price must be a multiple of {tick}")]
+    OffTick { tick: Price },
+    #[error("the size must be a multiple of {lot}")]
+    OffLot { lot: Size },
+    #[error("an order must be worth at least ${minimum}, unless it closes the position")]
+    OrderTooSmall { minimum: Usd },
+    #[error("the price must be between {low} and {high}")]
+    OutsideBand { low: Price, high: Price },
+    #[error("a post-only order would have filled at once; move its price")]
+    WouldCross,
+    #[error("a reduce-only order needs a position on the other side")]
+    NothingToReduce,
+    #[error("nothing on the book was within the order's price")]
+    NoLiquidity,
+    #[error("the market's open interest is at its cap")]
+    OpenInterestCap,
+    #[error("an open order already has this client id")]
+    ClientIdInUse,
+    #[error("the account is being liquidated; add collateral or wait")]
+    InLiquidation,
+    #[error("bankrupt accounts are being closed in this market; try again")]
+    MarketBusy,
+    #[error("the pool holds only {available} of this asset; try again, or choose another")]
+    PoolShort { available: Amount },
+    #[error("the payout would be cut by {cut}; try again later, or accept that cut")]
+    CutTooLarge { cut: Rate },
+    #[error("this replica keeps records only after block {oldest}; ask another")]
+    RecordsGone { oldest: u64 },
+}
+
+/// Why a light client would not take a proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum ProofFault {
+    #[error("it names another deployment, source or destination")]
+    Misaddressed,
+    #[error("its keys are retired or not yet known")]
+    WrongEpoch,
+    #[error("it lacks three good signatures from distinct replicas")]
+    NoQuorum,
+    #[error("its lanes, positions or hashes do not fit its checkpoint")]
+    Misshapen,
+    #[error("its run is short and does not reach the checkpoint")]
+    ShortRun,
+    #[error("it starts beyond the receiver's cursor")]
+    Gap,
+    #[error("its messages do not lead to the signed root")]
+    WrongRoot,
+    #[error("the link is frozen until its operators repair it")]
+    Frozen,
+}
+
+impl From<ProofFault> for Refusal {
+    fn from(fault: ProofFault) -> Self {
+        Refusal::BadProof { fault }
+    }
+}
+
+impl Refusal {
+    /// The stable name, such as `margin_short`.
+    pub fn code(&self) -> &'static str {
+        self.into()
+    }
+
+    /// Every code there is.
+    pub fn codes() -> &'static [&'static str] {
+        <Self as strum::VariantNames>::VARIANTS
+    }
+
+    /// Whether asking again later may succeed with nothing changed on the caller's side. A
+    /// refusal inside a [`Receipt`] is that request's result, so asking again takes a new one.
+    pub fn is_retryable(&self) -> bool {
+        use Refusal::*;
+        matches!(
+            self,
+            DeadlinePassed
+                | NotLeader { .. }
+                | Unavailable { .. }
+                | Overloaded
+                | Backlogged
+                | LinkStale { .. }
+                | PricesStale
+                | MarketBusy
+                | PoolShort { .. }
+                | CutTooLarge { .. }
+        )
+    }
+
+    pub fn invalid(cause: impl ToString) -> Self {
+        Refusal::Invalid { cause: cause.to_string() }
+    }
+
+    pub fn unavailable(cause: impl ToString) -> Self {
+        Refusal::Unavailable { cause: cause.to_string() }
+    }
+
+    pub fn out_of_range(what: &str) -> Self {
+        Refusal::OutOfRange { what: what.to_owned() }
+    }
+
+    /// Refuses as invalid, for `cause`, unless the condition holds.
+    pub fn unless(holds: bool, cause: impl ToString) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self::invalid(cause)) }
+    }
+
+    /// Refuses a `count` of `what` that is past `limit`.
+    pub fn unless_within(what: &str, count: usize, limit: usize) -> Result<(), Self> {
+        if count > limit {
+            return Err(Refusal::PastLimit { what: what.to_owned(), limit: limit as u64 });
+        }
+        Ok(())
+    }
+}

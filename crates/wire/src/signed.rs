@@ -1,0 +1,98 @@
+//! Signed commands, and the value that shows their signatures were checked.
+
+use crate::derives::*;
+use crate::*;
+
+/// A command with its signer's signature and, for an operator command, those of other operators.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Signed {
+    pub command: Command,
+    pub signature: Signature,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cosignatures: Vec<Cosignature>,
+}
+
+/// Another operator's signature on the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Cosignature {
+    pub key: Key,
+    pub signature: Signature,
+}
+
+impl Signed {
+    /// Adds `key`'s signature.
+    pub fn cosign(mut self, key: &SecretKey) -> Self {
+        let signature = key.sign(&self.command.signing_bytes());
+        self.cosignatures.push(Cosignature { key: key.public(), signature });
+        self
+    }
+
+    /// Everyone who claims to have signed, with their signatures.
+    pub fn signers(&self) -> impl Iterator<Item = (Key, Signature)> {
+        let cosigners = self.cosignatures.iter().map(|other| (other.key, other.signature));
+        [(self.command.signer, self.signature)].into_iter().chain(cosigners)
+    }
+
+    fn check_size(&self) -> Result<(), Refusal> {
+        let by_operators = matches!(self.command.action, Action::Operate { .. });
+        let cosigners_max = if by_operators { KEYS - 1 } else { 0 };
+        Refusal::unless_within("cosignatures", self.cosignatures.len(), cosigners_max)?;
+        self.command.action.check_size()
+    }
+}
+
+/// A command within the size limits whose every signature is good. Only this module makes one.
+#[derive(Clone, Debug)]
+pub struct Verified {
+    signed: Signed,
+    digest: Hash,
+}
+
+impl Verified {
+    /// Checks the commands together, and one by one only if some signature among them is bad.
+    pub fn check_all(commands: Vec<Signed>) -> Vec<Result<Verified, Refusal>> {
+        let sized: Vec<Result<_, Refusal>> = commands
+            .into_iter()
+            .map(|signed| signed.check_size().map(|()| (signed.command.signing_bytes(), signed)))
+            .collect();
+        let all_good = all_verify(sized.iter().flatten().flat_map(signatures));
+        let alone = sized.len() == 1;
+        sized
+            .into_iter()
+            .map(|item| {
+                let item = item?;
+                if !all_good && (alone || !all_verify(signatures(&item))) {
+                    return Err(Refusal::BadSignature);
+                }
+                Ok(Verified { digest: Hash::of(&[&item.0]), signed: item.1 })
+            })
+            .collect()
+    }
+
+    pub fn check(signed: Signed) -> Result<Verified, Refusal> {
+        Self::check_all(vec![signed]).remove(0)
+    }
+
+    pub fn signed(&self) -> &Signed {
+        &self.signed
+    }
+
+    pub fn command(&self) -> &Command {
+        &self.signed.command
+    }
+
+    /// The hash of the signed bytes, which tells a resend from a reused request id.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+}
+
+fn signatures(
+    (bytes, signed): &(Vec<u8>, Signed),
+) -> impl Iterator<Item = (Key, &[u8], Signature)> {
+    signed.signers().map(|(key, signature)| (key, bytes.as_slice(), signature))
+}

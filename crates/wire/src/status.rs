@@ -1,0 +1,71 @@
+//! How ledgers, links and replicas are doing.
+
+use crate::derives::*;
+use crate::*;
+
+/// A ledger's replicated configuration and the state of its links.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct LedgerView {
+    pub replicas: Vec<ReplicaInfo>,
+    pub operators: KeySet,
+    pub links: Vec<LinkView>,
+}
+
+/// Both directions between a ledger and one peer, as that ledger sees them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct LinkView {
+    pub peer: LedgerId,
+    pub own_epoch: u32,
+    pub own_keys: KeySet,
+    pub peer_epoch: u32,
+    pub peer_keys: KeySet,
+    pub outbound: Vec<LaneView>,
+    /// What has been applied of each lane from the peer.
+    pub inbound: Vec<Frontier>,
+    /// At the venue: the age of the newest echo, which is a full round trip of the link.
+    pub lag: Option<Span>,
+    /// At the venue: what it knows of the peer's height.
+    pub bound: Option<Bound>,
+    /// The checkpoint that froze the link.
+    pub frozen: Option<Certificate>,
+}
+
+/// The backlog is `sent` − `acknowledged`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct LaneView {
+    pub sent: u64,
+    pub acknowledged: u64,
+}
+
+/// What one replica says of itself. It answers this even when it may answer nothing else.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaStatus {
+    pub ledger: LedgerId,
+    pub replica: ReplicaId,
+    pub role: Role,
+    pub term: u64,
+    pub leader: Option<ReplicaId>,
+    /// The newest block that it has executed.
+    pub executed: BlockInfo,
+    /// While it is in doubt: the replicas that it has not heard from.
+    pub waiting_for: Vec<ReplicaId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Follower,
+    Candidate,
+    /// Its disk may be old, so it takes no part until its peers give it a floor.
+    InDoubt,
+    /// It has a floor, and its log has not reached it yet.
+    CatchingUp,
+    /// Its state differs from its peers', so it has stopped signing and answering.
+    Diverged,
+}

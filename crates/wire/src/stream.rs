@@ -1,0 +1,106 @@
+//! The binary stream between a client and a replica or gateway.
+//!
+//! Each frame is a little-endian `u32` length and one encoded [`Call`] or [`Answer`]. The client
+//! numbers its calls and may have many in flight. The first is always [`Request::Hello`].
+
+use bytes::Bytes;
+
+use crate::derives::*;
+use crate::*;
+
+/// The version of this protocol.
+pub const VERSION: u16 = 1;
+/// The largest frame that a server reads.
+pub const CALL_BYTES_MAX: usize = 1 << 20;
+/// The largest frame that a client reads.
+pub const ANSWER_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Call {
+    pub id: u64,
+    pub request: Request,
+}
+
+/// A response to the call with the same `id`. A subscription has many, until it is refused.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    pub id: u64,
+    pub response: Response,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Answered by `Welcome`.
+    Hello { version: u16, deployment: DeploymentId, ledger: LedgerId },
+    /// Answered by `Status`.
+    Status,
+    /// To the leader. Answered by `Receipt` once committed and executed.
+    Submit(Signed),
+    /// Answered by `View`.
+    Query { query: Query, consistency: Consistency },
+    /// Answered by a `Snapshot` and then `Update`s. With `resume`, the snapshot is left out if
+    /// the replica can still replay everything after that point.
+    Subscribe { topic: Topic, resume: Option<FeedPosition> },
+    /// Answered by a `Record` for every block numbered above `after`, in order.
+    Records { after: u64 },
+    /// To a source ledger. Answered by `Proof`s that continue from `from`, key handovers first.
+    Proofs { destination: LedgerId, lane: u8, from: Cursor },
+    /// To a destination's leader. Answered by `Cursor`, counting what is already proposed.
+    Cursor { source: LedgerId, lane: u8 },
+    /// To a destination's leader. Answered by `Cursor` as soon as the proof is queued for a block
+    /// or found to bring nothing new. This is a hint for relays and promises nothing.
+    Deliver(Proof),
+    /// Ends the subscription that has this call's id. It has no answer.
+    Unsubscribe,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// `now` is the server's estimate of the ledger's clock, for choosing deadlines.
+    Welcome {
+        leader: Option<ReplicaId>,
+        now: Stamp,
+    },
+    Status(ReplicaStatus),
+    Receipt(Receipt),
+    View {
+        at: BlockInfo,
+        view: View,
+    },
+    Snapshot {
+        sequence: u64,
+        at: BlockInfo,
+        view: View,
+    },
+    Update {
+        sequence: u64,
+        at: BlockInfo,
+        events: Vec<Event>,
+    },
+    /// An encoded [`Record`].
+    Record(Bytes),
+    Proof(Proof),
+    Cursor(Cursor),
+    /// This call failed or this subscription ended. For a command it says nothing about other
+    /// copies that were sent: only a `Receipt` is final.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Consistency {
+    /// Reflects everything that was acknowledged before the query was sent.
+    #[default]
+    Linearizable,
+    /// Reflects some committed block, which may be behind.
+    Committed,
+}
+
+/// The last snapshot or update that a subscriber saw. The next has `sequence` + 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct FeedPosition {
+    pub sequence: u64,
+    pub block: u64,
+}

@@ -1,0 +1,308 @@
+//! Questions that a ledger answers from its state, and the answers.
+
+use crate::derives::*;
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Query {
+    /// Either ledger: its replicas, operators and links.
+    Ledger,
+    /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
+    Handovers { peer: LedgerId },
+    /// Either ledger: the subtree roots of the first `size` messages of a lane to `peer`.
+    SentFrontier { peer: LedgerId, lane: u8, size: u64 },
+    /// Collateral ledger: one owner's balances and live liens.
+    Holdings { owner: Key },
+    /// Collateral ledger: where each asset's supply is.
+    Supply,
+    /// Venue: one account, whole.
+    Account { account: Key },
+    /// Venue: only the account's margin.
+    Margin { account: Key },
+    /// Venue: the best `depth` prices on each side.
+    Book { market: MarketId, depth: u32 },
+    /// Venue: the latest trades, newest last.
+    Trades { market: MarketId },
+    /// Venue: markets and assets, with their prices.
+    Listings,
+    /// Venue: the insurance fund, the pool, and credit against claims.
+    Risk,
+    /// Venue: what `action` would do to the account, without doing it.
+    Preview { account: Key, action: Action },
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", content = "value", rename_all = "snake_case")]
+pub enum View {
+    Ledger(Box<LedgerView>),
+    Handovers(Vec<Certificate>),
+    Frontier(Frontier),
+    Holdings(Holdings),
+    Supply(Vec<Supply>),
+    Account(Box<Account>),
+    Margin(Margin),
+    Book(Book),
+    Trades(Vec<Trade>),
+    Listings(Listings),
+    Risk(Box<Risk>),
+    Preview(Box<Preview>),
+}
+
+/// Collateral locked for the venue. `locked` = `remaining` + `seized` + `dropped`, while it lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Lien {
+    pub id: LienId,
+    pub owner: Key,
+    pub asset: AssetId,
+    /// The lien is live at heights below this.
+    pub expiry: Height,
+    pub locked: Amount,
+    pub remaining: Amount,
+    pub seized: Amount,
+    pub dropped: Amount,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Holdings {
+    pub balances: Vec<Balance>,
+    pub liens: Vec<Lien>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Balance {
+    pub asset: AssetId,
+    pub free: Amount,
+}
+
+/// `minted` = `free` + `locked` + `pool`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Supply {
+    pub asset: Asset,
+    pub minted: Amount,
+    pub free: Amount,
+    pub locked: Amount,
+    pub pool: Amount,
+}
+
+/// What the venue may still seize of a lien.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Claim {
+    pub lien: LienId,
+    pub asset: AssetId,
+    pub amount: Amount,
+    pub expiry: Height,
+    pub stage: Stage,
+    /// What it counts for at this block's prices.
+    pub credit: Usd,
+}
+
+/// How near a claim is to its lien's expiry, judged by the upper bound on that ledger's height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// The link has not yet had a fresh echo. The claim counts for nothing and is left alone.
+    Pending,
+    /// It counts as credit, and backs new risk while its link is fresh.
+    Backing,
+    /// It counts as credit but backs no new risk. Renew it.
+    Expiring,
+    /// It gives no credit, and can only be seized or dropped.
+    Lapsed,
+}
+
+/// `amount` of a lien, taken for `value` of cash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Seizure {
+    pub id: SeizureId,
+    pub lien: LienId,
+    pub asset: AssetId,
+    pub amount: Amount,
+    pub value: Usd,
+    pub reason: SeizureReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SeizureReason {
+    Breach,
+    Release,
+    Lapse,
+    Settlement,
+    PoolShort,
+}
+
+/// `amount` of an asset, booked at `value`. The account paid `value` + `cut`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Payout {
+    pub id: PayoutId,
+    pub to: Key,
+    pub asset: AssetId,
+    pub amount: Amount,
+    pub value: Usd,
+    pub cut: Usd,
+}
+
+/// An account at the venue. One that has never been used is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    pub margin: Margin,
+    pub positions: Vec<Position>,
+    pub claims: Vec<Claim>,
+    /// Seizures whose result has not arrived.
+    pub seizures: Vec<Seizure>,
+    pub orders: Vec<OpenOrder>,
+    pub agents: Vec<Agent>,
+    /// When the dead-man's switch fires.
+    pub cancel_at: Option<Stamp>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Margin {
+    pub cash: Usd,
+    /// Cash, unrealised result and unpaid funding. When negative, it is what the account owes.
+    pub balance: Usd,
+    pub credit: Usd,
+    /// Credit + balance. The account is in breach when this is below `maintenance`.
+    pub equity: Usd,
+    pub maintenance: Usd,
+    /// What positions and resting orders need.
+    pub initial: Usd,
+    /// What is left for new risk.
+    pub free: Usd,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Position {
+    pub market: MarketId,
+    pub size: Size,
+    /// What the position cost, negative for a short.
+    pub cost: Usd,
+    pub unrealised: Usd,
+    /// Funding that has accrued to the account and is not yet in its cash.
+    pub funding: Usd,
+    /// The mark at which the account would be in breach, if nothing else moved.
+    pub liquidation_price: Option<Price>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Agent {
+    pub key: Key,
+    pub until: Stamp,
+}
+
+/// Best prices first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Book {
+    pub bids: Vec<Level>,
+    pub asks: Vec<Level>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Level {
+    pub price: Price,
+    pub size: Size,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Trade {
+    pub stamp: Stamp,
+    pub side: Side,
+    pub price: Price,
+    pub size: Size,
+    pub kind: FillKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Listings {
+    pub markets: Vec<ListedMarket>,
+    pub assets: Vec<ListedAsset>,
+    pub terms: VenueTerms,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ListedMarket {
+    pub market: Market,
+    pub mark: Option<Price>,
+    pub fresh: bool,
+    pub open_interest: Size,
+    pub funding_rate: Rate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ListedAsset {
+    pub asset: Asset,
+    pub price: Option<Price>,
+    pub fresh: bool,
+}
+
+/// The venue as a risk desk sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Risk {
+    pub accounts: u64,
+    pub positions: u64,
+    pub open_orders: u64,
+    /// Accounts waiting for liquidation now.
+    pub in_breach: u64,
+    /// Breaches, seizures and late seizures since founding.
+    pub breaches: u64,
+    pub seizures: u64,
+    pub late_seizures: u64,
+    pub fund_balance: Usd,
+    pub fund_value: Usd,
+    pub deficit: Usd,
+    pub assets: Vec<AssetRisk>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct AssetRisk {
+    pub asset: AssetId,
+    pub claimed: Amount,
+    pub credit: Usd,
+    /// What is proven to be in the pool, less the payouts issued.
+    pub pool: Amount,
+    pub seizures_in_flight: Amount,
+    pub expiries: Vec<Expiring>,
+}
+
+/// `amount` is claimed on liens that expire within `within`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Expiring {
+    pub within: Span,
+    pub amount: Amount,
+}
+
+/// An account before and after an action that was only tried.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    pub before: Account,
+    pub after: Account,
+    pub done: Option<Done>,
+    pub refusal: Option<Refusal>,
+}
