@@ -15,6 +15,13 @@ pub const CALL_BYTES_MAX: usize = 1 << 20;
 /// The largest frame that a client reads.
 pub const ANSWER_BYTES_MAX: usize = 256 << 20;
 
+/// Whether the stream at `address` is plain. It is on loopback, and everywhere else it is TLS with
+/// the server's identity pinned.
+pub fn is_loopback(address: &str) -> bool {
+    let literal = address.parse::<std::net::SocketAddr>();
+    literal.is_ok_and(|address| address.ip().is_loopback()) || address.starts_with("localhost:")
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Call {
     pub id: u64,
