@@ -68,7 +68,7 @@ impl SecretKey {
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        self.signing.clone().into()
+        self.signing.into()
     }
 
     pub fn public(&self) -> Key {

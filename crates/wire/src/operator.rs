@@ -24,7 +24,7 @@ pub enum Operation {
     /// Ask the leader to hand over.
     HandOver { to: ReplicaId },
     /// Restart a link from what both sides agree on. The peer's operators must do the same.
-    RepairLink { repair: Repair },
+    RepairLink { repair: Box<Repair> },
 }
 
 /// One ledger's half of a link's repair.

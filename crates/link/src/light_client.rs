@@ -1,0 +1,147 @@
+//! The receiver's side of a link: it takes each of the peer's messages once, and in order.
+//!
+//! A refused proof changes nothing. Any final checkpoint of the current keys proves its messages,
+//! however old, so a relay that brings newer checkpoints cannot shut a slower one out.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{
+    Checkpoint, Cursor, Deployment, DeploymentId, Echo, KeySet, LedgerId, Payload, Proof,
+    ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, lanes_from,
+};
+
+use crate::certificate::CheckedProof;
+use crate::merkle::{Tree, leaf_hash};
+
+/// What one ledger has accepted from one peer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LightClient {
+    pub(crate) deployment: DeploymentId,
+    pub(crate) source: LedgerId,
+    pub(crate) destination: LedgerId,
+    pub(crate) epoch: u32,
+    pub(crate) keys: KeySet,
+    pub(crate) lanes: Vec<Tree>,
+    /// The block and echo of the newest checkpoint whose urgent lane is applied in full.
+    pub(crate) newest: Option<(u64, Echo)>,
+}
+
+/// A proof whose checkpoint is final and meant for this light client.
+#[derive(Clone, Copy)]
+pub(crate) struct Authentic<'a>(&'a Proof);
+
+/// What accepting a proof did.
+pub(crate) struct Accepted<'a> {
+    /// The messages that had not been applied before.
+    pub messages: &'a [Payload],
+    /// Whether the checkpoint is now the newest with its urgent lane applied in full.
+    pub is_newest: bool,
+}
+
+impl LightClient {
+    pub(crate) fn new(deployment: &Deployment, source: LedgerId, destination: LedgerId) -> Self {
+        Self {
+            deployment: deployment.id,
+            source,
+            destination,
+            epoch: 0,
+            keys: deployment.ledgers[source.index()].link_keys,
+            lanes: vec![Tree::default(); lanes_from(source)],
+            newest: None,
+        }
+    }
+
+    /// The peer's current keys.
+    pub fn keys(&self) -> &KeySet {
+        &self.keys
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// Where a relay should resume `lane`, if the link has such a lane.
+    pub fn cursor(&self, lane: u8) -> Option<Cursor> {
+        let tree = self.lanes.get(usize::from(lane))?;
+        Some(Cursor { epoch: self.epoch, applied: tree.size() })
+    }
+
+    pub(crate) fn echo(&self) -> Option<Echo> {
+        self.newest.map(|(_, echo)| echo)
+    }
+
+    /// The checks that cost nothing: the address, the epoch, and every length.
+    pub(crate) fn check_shape(&self, proof: &Proof) -> Result<(), ProofFault> {
+        let (checkpoint, run) = (&proof.certificate.checkpoint, &proof.run);
+        let address = (checkpoint.deployment, checkpoint.source, checkpoint.destination);
+        if address != (self.deployment, self.source, self.destination) {
+            return Err(ProofFault::Misaddressed);
+        }
+        if checkpoint.epoch != self.epoch {
+            return Err(ProofFault::WrongEpoch);
+        }
+        let fits = checkpoint.lanes.len() == self.lanes.len()
+            && checkpoint.cursors.len() == lanes_from(self.destination)
+            && run.messages.len() <= RUN_MESSAGES_MAX
+            && checkpoint.lanes.get(usize::from(run.lane)).is_some_and(|it| run.end() <= it.size);
+        if fits { Ok(()) } else { Err(ProofFault::Misshapen) }
+    }
+
+    pub(crate) fn authenticate<'a>(
+        &self,
+        checked: &'a CheckedProof,
+    ) -> Result<Authentic<'a>, ProofFault> {
+        self.check_shape(checked.proof())?;
+        checked.require_quorum(&self.keys)?;
+        Ok(Authentic(checked.proof()))
+    }
+
+    /// Whether accepting a well-shaped proof would move a cursor, the echo or the keys.
+    pub(crate) fn is_news(&self, proof: &Proof) -> Result<bool, ProofFault> {
+        let checkpoint = &proof.certificate.checkpoint;
+        Ok(!self.unapplied(proof)?.is_empty()
+            || checkpoint.next_keys.is_some()
+            || self.would_be_newest(checkpoint))
+    }
+
+    /// The part of a well-shaped proof's run that lies past the cursor.
+    pub(crate) fn unapplied<'a>(&self, proof: &'a Proof) -> Result<&'a [Payload], ProofFault> {
+        let run = &proof.run;
+        let cursor = self.lanes[usize::from(run.lane)].size();
+        let applied = cursor.checked_sub(run.start).ok_or(ProofFault::Gap)?;
+        Ok(run.messages.get(applied as usize..).unwrap_or_default())
+    }
+
+    pub(crate) fn accept<'a>(&mut self, proof: Authentic<'a>) -> Result<Accepted<'a>, ProofFault> {
+        let (checkpoint, run) = (&proof.0.certificate.checkpoint, &proof.0.run);
+        let messages = self.unapplied(proof.0)?;
+        let mut heads = self.lanes.iter().zip(&checkpoint.lanes);
+        if heads.any(|(tree, head)| tree.size() == head.size && tree.head() != *head) {
+            return Err(ProofFault::WrongRoot);
+        }
+        let next_epoch = match checkpoint.next_keys {
+            None => self.epoch,
+            Some(keys) => {
+                keys.check().ok().and(self.epoch.checked_add(1)).ok_or(ProofFault::Misshapen)?
+            }
+        };
+        if !messages.is_empty() {
+            let lane = usize::from(run.lane);
+            let leaves = messages.iter().map(|message| leaf_hash(&message.0));
+            self.lanes[lane] =
+                self.lanes[lane].extended(leaves, &run.boundary, &checkpoint.lanes[lane])?;
+        }
+        let is_newest = self.would_be_newest(checkpoint);
+        if is_newest {
+            let echo = Echo { term: checkpoint.term, stamp: checkpoint.stamp };
+            self.newest = Some((checkpoint.block, echo));
+        }
+        (self.epoch, self.keys) = (next_epoch, checkpoint.next_keys.unwrap_or(self.keys));
+        Ok(Accepted { messages, is_newest })
+    }
+
+    fn would_be_newest(&self, checkpoint: &Checkpoint) -> bool {
+        let urgent = usize::from(URGENT_LANE);
+        self.lanes[urgent].size() >= checkpoint.lanes[urgent].size
+            && self.newest.is_none_or(|(block, _)| block < checkpoint.block)
+    }
+}
