@@ -1,0 +1,39 @@
+//! A block with its signatures checked, which is the only kind that a ledger executes.
+
+use link::{CheckedProof, Link};
+use wire::{Block, Certificate, Height, Refusal, Stamp, Verified};
+
+/// The costly part of a block's checking needs no state, so it can be done early and in parallel.
+#[derive(Clone, Debug, Default)]
+pub struct CheckedBlock {
+    pub stamp: Stamp,
+    pub height: Height,
+    pub handovers: Vec<Certificate>,
+    pub proofs: Vec<CheckedProof>,
+    pub commands: Vec<Result<Verified, Refusal>>,
+}
+
+impl CheckedBlock {
+    /// Checks `block`'s signatures. `links` may be from any earlier block: a proof under keys
+    /// that they do not have yet is checked when it is executed.
+    pub fn check(block: Block, links: &[Link]) -> Self {
+        let mut proofs: Vec<CheckedProof> = Vec::with_capacity(block.proofs.len());
+        for proof in block.proofs {
+            let source = proof.certificate.checkpoint.source;
+            let keys = links.iter().find(|link| link.peer() == source).map(|it| it.inbox().keys());
+            proofs.push(match (keys, proofs.last()) {
+                (Some(keys), Some(earlier)) => CheckedProof::check_after(proof, keys, earlier),
+                (Some(keys), None) => CheckedProof::check(proof, keys),
+                (None, _) => CheckedProof::unchecked(proof),
+            });
+        }
+        let commands = Verified::check_all(block.commands);
+        Self {
+            stamp: block.stamp,
+            height: block.height,
+            handovers: block.handovers,
+            proofs,
+            commands,
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The checks that a command must pass before a ledger will remember it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{
+    Action, DEADLINE_MAX, DeploymentId, KeySet, LedgerId, OPERATOR_DEADLINE_MAX, QUORUM, Refusal,
+    Signed, Stamp,
+};
+
+/// Who a ledger is, and who operates it.
+///
+/// A leader applies this before the log too. A deadline that is too far off comes within range as
+/// time passes, so such a command must never become public for someone else to send again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Gate {
+    pub deployment: DeploymentId,
+    pub ledger: LedgerId,
+    pub operators: KeySet,
+}
+
+impl Gate {
+    /// Checks everything but the signatures themselves, and whether the deadline has passed.
+    pub fn check(&self, signed: &Signed, now: Stamp) -> Result<(), Refusal> {
+        let command = &signed.command;
+        if command.deployment != self.deployment {
+            return Err(Refusal::WrongDeployment);
+        }
+        if command.ledger != self.ledger {
+            return Err(Refusal::WrongLedger);
+        }
+        let by_operators = matches!(command.action, Action::Operate { .. });
+        let limit = if by_operators { OPERATOR_DEADLINE_MAX } else { DEADLINE_MAX };
+        if command.deadline > now.after(limit) {
+            return Err(Refusal::DeadlineTooFar { limit });
+        }
+        Ok(())
+    }
+
+    /// Requires three different operators among the signers of an operator command.
+    pub fn check_quorum(&self, signed: &Signed) -> Result<(), Refusal> {
+        if !matches!(signed.command.action, Action::Operate { .. }) {
+            return Ok(());
+        }
+        let operators = self.operators.0.iter();
+        let count = operators.filter(|key| signed.signers().any(|(by, _)| by == **key)).count();
+        if count >= QUORUM { Ok(()) } else { Err(Refusal::QuorumShort { signed: count as u8 }) }
+    }
+}

@@ -1,0 +1,300 @@
+//! Executing a block.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use link::{Link, Received, Unsigned};
+use wire::{
+    Action, BlockInfo, Bound, Delivery, Deployment, Done, Effects, Event, KeySet, LedgerId,
+    LedgerView, Message, Operation, Outcome, Payload, Protocol, Query, Receipt, Refusal,
+    ReplicaInfo, Sent, Verified, View,
+};
+
+use crate::checked::CheckedBlock;
+use crate::gate::Gate;
+use crate::receipts::{Receipts, Slot};
+use crate::rules::{Context, Peer, Rules};
+
+/// The version of the state's encoding, which is its first two bytes.
+const STATE_FORMAT: u16 = 1;
+/// How many key rotations may wait for their signatures at once.
+const UNSIGNED_HANDOVERS_MAX: usize = 16;
+
+/// One ledger's whole replicated state. A clone is a cheap, frozen snapshot.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Ledger<R> {
+    gate: Gate,
+    protocol: Protocol,
+    replicas: Vec<ReplicaInfo>,
+    last: BlockInfo,
+    links: Vec<Link>,
+    receipts: Receipts,
+    rules: R,
+}
+
+/// What executing a block produced.
+#[derive(Debug)]
+pub struct Executed {
+    pub effects: Effects,
+    /// At most one for each link. Key handovers are in each link's outbox instead.
+    pub checkpoints: Vec<Unsigned>,
+}
+
+/// Where a command's receipt will come from.
+enum Verdict {
+    /// It is refused, and not remembered.
+    Refused(Refusal),
+    /// It ran before, in this block or an earlier one.
+    Resent(Arc<Slot>),
+    /// It is an operation on the frame itself, and has run.
+    Operated(Arc<Slot>, Outcome),
+    /// It is for the rules.
+    New(Arc<Slot>),
+}
+
+impl<R: Rules> Ledger<R> {
+    /// The state of `ledger` before its first block.
+    pub fn found(deployment: &Deployment, ledger: LedgerId) -> Result<Self, Refusal> {
+        deployment.check()?;
+        let info = deployment.ledger(ledger)?;
+        Ok(Self {
+            gate: Gate { deployment: deployment.id, ledger, operators: info.operators },
+            protocol: deployment.protocol,
+            replicas: info.replicas.clone(),
+            last: BlockInfo::default(),
+            links: deployment
+                .peers_of(ledger)
+                .map(|it| Link::new(deployment, ledger, it))
+                .collect(),
+            receipts: Receipts::default(),
+            rules: R::found(deployment, ledger),
+        })
+    }
+
+    /// Writes the whole state. Equal states give equal bytes.
+    pub fn save(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        (STATE_FORMAT, self).serialize(writer)
+    }
+
+    /// Reads what [`save`](Self::save) wrote. The reader should be buffered.
+    pub fn load(reader: &mut impl io::Read) -> io::Result<Self> {
+        match u16::deserialize_reader(reader)? {
+            STATE_FORMAT => Self::deserialize_reader(reader),
+            other => Err(io::Error::other(format!("state format {other} needs a newer Tidewater"))),
+        }
+    }
+
+    pub fn gate(&self) -> &Gate {
+        &self.gate
+    }
+
+    pub fn protocol(&self) -> &Protocol {
+        &self.protocol
+    }
+
+    pub fn replicas(&self) -> &[ReplicaInfo] {
+        &self.replicas
+    }
+
+    /// The last block executed.
+    pub fn last(&self) -> &BlockInfo {
+        &self.last
+    }
+
+    /// One link for each peer, in order of ledger.
+    pub fn links(&self) -> &[Link] {
+        &self.links
+    }
+
+    pub fn rules(&self) -> &R {
+        &self.rules
+    }
+
+    /// Executes the committed block that is entry `number` of the log, appended in `term`.
+    pub fn apply(&mut self, number: u64, term: u64, block: &CheckedBlock) -> Executed {
+        let now = BlockInfo { number, term, stamp: block.stamp, height: block.height };
+        assert!(
+            number > self.last.number
+                && now.stamp >= self.last.stamp
+                && now.height >= self.last.height,
+            "block {now:?} cannot follow {:?}",
+            self.last
+        );
+        let mut effects = Effects { previous: self.last.number, ..Effects::default() };
+        let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
+        self.last = now;
+
+        let inbox = self.receive(block, &mut effects);
+        self.receipts.advance(now.stamp, block.commands.len());
+        let verdicts: Vec<_> = (block.commands.iter())
+            .map(|command| {
+                self.judge(command, &mut effects.events).unwrap_or_else(Verdict::Refused)
+            })
+            .collect();
+        let new: Vec<_> = (block.commands.iter().zip(&verdicts))
+            .filter(|(_, verdict)| matches!(verdict, Verdict::New(_)))
+            .flat_map(|(command, _)| command.as_ref().map(Verified::command))
+            .collect();
+
+        let mut context = Context { events: effects.events, ..self.context() };
+        if self.gate.ledger == LedgerId::VENUE {
+            let moved =
+                context.peers.iter().zip(bounds_before).filter(|(it, was)| it.bound != *was);
+            context
+                .events
+                .extend(moved.map(|(it, _)| Event::Bound { ledger: it.ledger, bound: it.bound }));
+        }
+        let outcomes = self.rules.execute(&mut context, &inbox, &new);
+
+        effects.receipts = receipts_of(verdicts, outcomes, &now);
+        effects.events = context.events;
+        effects.sent =
+            context.sent.into_iter().map(|(to, message)| self.send(to, message)).collect();
+        let checkpoints =
+            self.links.iter_mut().filter_map(|link| link.finish_block(&now)).collect();
+        Executed { effects, checkpoints }
+    }
+
+    /// Answers from the state after the last block.
+    pub fn query(&self, query: &Query) -> Result<View, Refusal> {
+        let outbox = |peer| self.link_index(peer).map(|index| self.links[index].outbox());
+        match *query {
+            Query::Ledger => Ok(View::Ledger(Box::new(LedgerView {
+                replicas: self.replicas.clone(),
+                operators: self.gate.operators,
+                links: self.links.iter().map(|link| link.view(&self.last)).collect(),
+            }))),
+            Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
+            Query::SentFrontier { peer, lane, size } => {
+                let tree = outbox(peer)?.lane(lane).and_then(|lane| lane.tree_at(size));
+                let tree = tree.ok_or_else(|| Refusal::out_of_range("lane or position"))?;
+                Ok(View::Frontier(tree.frontier().clone()))
+            }
+            _ => self.rules.query(self.context(), query),
+        }
+    }
+
+    fn context(&self) -> Context {
+        let peer = |link: &Link| Peer {
+            ledger: link.peer(),
+            bound: link.bound(&self.last),
+            backlogged: link.outbox().backlog() >= self.protocol.backlog_max,
+        };
+        Context {
+            block: self.last,
+            peers: self.links.iter().map(peer).collect(),
+            ..Context::default()
+        }
+    }
+
+    fn link_index(&self, peer: LedgerId) -> Result<usize, Refusal> {
+        let index = self.links.iter().position(|link| link.peer() == peer);
+        index.ok_or(Refusal::UnknownLedger { ledger: peer })
+    }
+
+    /// Applies a block's handovers and proofs, and returns the messages that they newly prove.
+    fn receive(&mut self, block: &CheckedBlock, effects: &mut Effects) -> Vec<(LedgerId, Message)> {
+        for handover in &block.handovers {
+            self.links.iter_mut().for_each(|link| link.keep_handover(handover));
+        }
+        let mut inbox = vec![];
+        for (proof, checked) in (0..).zip(&block.proofs) {
+            let peer = checked.proof().certificate.checkpoint.source;
+            let Ok(index) = self.link_index(peer) else { continue };
+            match self.links[index].receive(checked, &self.last) {
+                Ok(Received::Messages { messages: [], .. }) | Err(_) => {}
+                Ok(Received::Messages { before, messages }) => {
+                    effects.deliveries.push(Delivery { proof, before });
+                    // A message that means nothing here has still advanced the cursor.
+                    inbox.extend(messages.iter().flat_map(Payload::message).map(|it| (peer, it)));
+                }
+                Ok(Received::Contradiction) => effects.events.push(Event::Frozen { peer }),
+            }
+        }
+        inbox
+    }
+
+    fn judge(
+        &mut self,
+        command: &Result<Verified, Refusal>,
+        events: &mut Vec<Event>,
+    ) -> Result<Verdict, Refusal> {
+        let command = command.as_ref().map_err(Refusal::clone)?;
+        self.gate.check(command.signed(), self.last.stamp)?;
+        if let Some(slot) = self.receipts.find(command, self.last.stamp)? {
+            return Ok(Verdict::Resent(slot));
+        }
+        // Not remembered, or anyone could spend a request by stripping off a cosignature.
+        self.gate.check_quorum(command.signed())?;
+        let slot = self.receipts.reserve(command);
+        let Action::Operate { operation } = &command.command().action else {
+            return Ok(Verdict::New(slot));
+        };
+        let Some(result) = self.operate(operation) else { return Ok(Verdict::New(slot)) };
+        if result.is_ok() {
+            events.push(Event::Operated { operation: operation.clone() });
+        }
+        Ok(Verdict::Operated(slot, result.map(|()| Done::Accepted)))
+    }
+
+    /// Runs an operation on the frame itself, or returns `None` for one that is for the rules.
+    fn operate(&mut self, operation: &Operation) -> Option<Result<(), Refusal>> {
+        let seat = |replica: &wire::ReplicaId| {
+            Refusal::unless(replica.index() < wire::KEYS, "replicas are numbered from 0 to 4")
+        };
+        Some(match operation {
+            Operation::RotateKeys { keys } => self.rotate(keys),
+            Operation::SetOperators { operators } => {
+                operators.check().map(|()| self.gate.operators = *operators)
+            }
+            Operation::ReplaceReplica { replica, with } => seat(replica).and_then(|()| {
+                let mut replicas = self.replicas.clone();
+                replicas[replica.index()] = with.clone();
+                wire::check_replicas(&replicas).map(|()| self.replicas = replicas)
+            }),
+            Operation::HandOver { to } => seat(to),
+            Operation::RepairLink { repair } => {
+                self.link_index(repair.peer).and_then(|index| self.links[index].repair(repair))
+            }
+            _ => return None,
+        })
+    }
+
+    fn rotate(&mut self, keys: &KeySet) -> Result<(), Refusal> {
+        keys.check()?;
+        for link in &self.links {
+            let waiting = link.outbox().unsigned_handovers().len();
+            Refusal::unless_within("unsigned rotations", waiting + 1, UNSIGNED_HANDOVERS_MAX)?;
+        }
+        self.links.iter_mut().for_each(|link| link.rotate(*keys, &self.last));
+        Ok(())
+    }
+
+    fn send(&mut self, destination: LedgerId, message: Message) -> Sent {
+        let index = self.link_index(destination).expect("the rules send only to peers");
+        let position = self.links[index].send(message.lane(), Payload::of(&message));
+        Sent { destination, position, message }
+    }
+}
+
+/// Pairs the rules' outcomes with the commands that were new, and remembers them.
+fn receipts_of(verdicts: Vec<Verdict>, outcomes: Vec<Outcome>, now: &BlockInfo) -> Vec<Receipt> {
+    let mut outcomes = outcomes.into_iter();
+    let receipt = |outcome| Receipt { block: now.number, stamp: now.stamp, outcome };
+    let remembered = |slot: Arc<Slot>, outcome| {
+        let receipt = receipt(outcome);
+        slot.fill(&receipt);
+        receipt
+    };
+    (verdicts.into_iter())
+        .map(|verdict| match verdict {
+            Verdict::Refused(refusal) => receipt(Err(refusal)),
+            Verdict::Resent(slot) => slot.receipt(),
+            Verdict::Operated(slot, outcome) => remembered(slot, outcome),
+            Verdict::New(slot) => {
+                remembered(slot, outcomes.next().expect("an outcome for each command"))
+            }
+        })
+        .collect()
+}

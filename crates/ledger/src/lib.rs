@@ -1,0 +1,18 @@
+//! The frame that both state machines run in.
+//!
+//! A [`Ledger`] is a pure function of its state and a block. It does what every ledger needs:
+//! links, deadlines, resends and the operators' quorum. Its [`Rules`] do the rest. A proof's cursor,
+//! its effects and its replies all change in one call, which is why each message acts exactly once.
+
+mod checked;
+mod gate;
+mod ledger;
+mod receipts;
+mod rules;
+pub mod stored;
+pub mod testing;
+
+pub use checked::CheckedBlock;
+pub use gate::Gate;
+pub use ledger::{Executed, Ledger};
+pub use rules::{Context, Peer, Rules};

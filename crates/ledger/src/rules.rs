@@ -1,0 +1,70 @@
+//! What a kind of ledger must supply, and what it is given.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{
+    BlockInfo, Bound, Command, Deployment, Event, LedgerId, Message, Outcome, Query, Refusal, View,
+};
+
+/// The business of one kind of ledger.
+///
+/// `Clone` must be a cheap freeze, because snapshots are written from a clone while blocks go on.
+/// Equal states must have equal encodings.
+pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'static {
+    /// The state of `ledger` before its first block. `deployment` has passed its checks.
+    fn found(deployment: &Deployment, ledger: LedgerId) -> Self;
+
+    /// Executes one block, and returns one outcome for each command, in the same order.
+    ///
+    /// `inbox` holds newly proven messages with their senders. The commands are signed, new and
+    /// within their deadlines, and any operator command among them has its quorum: the rules emit
+    /// `Event::Operated` at the point where they apply one.
+    fn execute(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+    ) -> Vec<Outcome>;
+
+    /// Answers from the state after the last block. `context` is a fresh one for that block, and
+    /// whatever is put in it is thrown away.
+    fn query(&self, context: Context, query: &Query) -> Result<View, Refusal>;
+
+    /// Whether the last block left work undone, so that the next should follow at once.
+    fn has_work(&self) -> bool {
+        false
+    }
+}
+
+/// One block as the rules see it, and the place for what they produce.
+#[derive(Clone, Debug, Default)]
+pub struct Context {
+    pub block: BlockInfo,
+    /// The links, after this block's proofs, in order of ledger.
+    pub peers: Vec<Peer>,
+    pub events: Vec<Event>,
+    pub sent: Vec<(LedgerId, Message)>,
+}
+
+/// The state of the link with one other ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Peer {
+    pub ledger: LedgerId,
+    pub bound: Bound,
+    /// Whether so much is waiting on the link that new locks and releases must be refused.
+    pub backlogged: bool,
+}
+
+impl Context {
+    pub fn peer(&self, ledger: LedgerId) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.ledger == ledger)
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.events.push(event);
+    }
+
+    /// Queues `message` for `destination`, which must be a peer.
+    pub fn send(&mut self, destination: LedgerId, message: Message) {
+        self.sent.push((destination, message));
+    }
+}
