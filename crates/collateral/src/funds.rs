@@ -1,0 +1,169 @@
+//! Where each asset's supply is. Every move keeps minted = free + locked + pool (P6).
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::{Context, stored};
+use wire::{Amount, Asset, AssetId, Balance, Event, Grant, Key, Refusal, Supply};
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Funds {
+    supplies: BTreeMap<AssetId, Supply>,
+    /// No balance here is zero.
+    #[borsh(serialize_with = "stored::write_map", deserialize_with = "stored::read_map")]
+    free: imbl::OrdMap<(Key, AssetId), Amount>,
+}
+
+impl Funds {
+    /// Adds an asset, or changes the terms of one.
+    pub fn list(&mut self, asset: &Asset) {
+        let [minted, free, locked, pool] = [Amount::ZERO; 4];
+        let empty = Supply { asset: asset.clone(), minted, free, locked, pool };
+        self.supplies.entry(asset.id).or_insert(empty).asset = asset.clone();
+    }
+
+    pub fn supply(&self, asset: AssetId) -> Result<&Supply, Refusal> {
+        self.supplies.get(&asset).ok_or(Refusal::UnknownAsset { asset })
+    }
+
+    pub fn supplies(&self) -> impl Iterator<Item = &Supply> {
+        self.supplies.values()
+    }
+
+    pub fn balances_of(&self, owner: &Key) -> impl Iterator<Item = Balance> {
+        let owned = self.free.range((*owner, AssetId(0))..=(*owner, AssetId(u16::MAX)));
+        owned.map(|(&(_, asset), &free)| Balance { asset, free })
+    }
+
+    pub fn mint(
+        &mut self,
+        context: &mut Context,
+        asset: AssetId,
+        grants: &[Grant],
+    ) -> Result<(), Refusal> {
+        let minted = self.supply(asset)?.minted.wide();
+        if minted + grants.iter().map(|grant| grant.amount.wide()).sum::<i128>()
+            > Amount::MAX.wide()
+        {
+            return Err(Refusal::out_of_range("asset's supply"));
+        }
+        for grant in grants {
+            self.totals(asset).minted += grant.amount;
+            self.credit(context, grant.to, asset, grant.amount);
+        }
+        Ok(())
+    }
+
+    pub fn transfer(
+        &mut self,
+        context: &mut Context,
+        from: Key,
+        to: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        self.debit(context, from, asset, amount)?;
+        self.credit(context, to, asset, amount);
+        Ok(())
+    }
+
+    pub fn lock(
+        &mut self,
+        context: &mut Context,
+        owner: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        self.debit(context, owner, asset, amount)?;
+        self.totals(asset).locked += amount;
+        Ok(())
+    }
+
+    pub fn unlock(&mut self, context: &mut Context, owner: Key, asset: AssetId, amount: Amount) {
+        self.totals(asset).locked -= amount;
+        self.credit(context, owner, asset, amount);
+    }
+
+    pub fn seize(&mut self, context: &mut Context, asset: AssetId, amount: Amount) {
+        self.totals(asset).locked -= amount;
+        self.change_pool(context, asset, |pool| pool + amount);
+    }
+
+    pub fn fund_pool(
+        &mut self,
+        context: &mut Context,
+        from: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        self.debit(context, from, asset, amount)?;
+        self.change_pool(context, asset, |pool| pool + amount);
+        Ok(())
+    }
+
+    pub fn pay(
+        &mut self,
+        context: &mut Context,
+        to: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        require(amount, self.supply(asset)?.pool)?;
+        self.change_pool(context, asset, |pool| pool - amount);
+        self.credit(context, to, asset, amount);
+        Ok(())
+    }
+
+    fn totals(&mut self, asset: AssetId) -> &mut Supply {
+        self.supplies.get_mut(&asset).expect("only listed assets are held")
+    }
+
+    fn change_pool(
+        &mut self,
+        context: &mut Context,
+        asset: AssetId,
+        to: impl Fn(Amount) -> Amount,
+    ) {
+        let pool = &mut self.totals(asset).pool;
+        *pool = to(*pool);
+        context.emit(Event::Pool { asset, amount: *pool });
+    }
+
+    fn balance(&self, owner: Key, asset: AssetId) -> Amount {
+        self.free.get(&(owner, asset)).copied().unwrap_or_default()
+    }
+
+    fn credit(&mut self, context: &mut Context, owner: Key, asset: AssetId, amount: Amount) {
+        self.totals(asset).free += amount;
+        self.set_balance(context, owner, asset, self.balance(owner, asset) + amount);
+    }
+
+    fn debit(
+        &mut self,
+        context: &mut Context,
+        owner: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        self.supply(asset)?;
+        let balance = self.balance(owner, asset);
+        require(amount, balance)?;
+        self.totals(asset).free -= amount;
+        self.set_balance(context, owner, asset, balance - amount);
+        Ok(())
+    }
+
+    fn set_balance(&mut self, context: &mut Context, owner: Key, asset: AssetId, free: Amount) {
+        match free {
+            Amount::ZERO => self.free.remove(&(owner, asset)),
+            _ => self.free.insert((owner, asset), free),
+        };
+        context.emit(Event::Balance { owner, asset, free });
+    }
+}
+
+/// Requires `needed` to be positive, and no more than `available`.
+pub(crate) fn require(needed: Amount, available: Amount) -> Result<(), Refusal> {
+    Refusal::unless(needed > Amount::ZERO, "the amount must be more than zero")?;
+    if needed > available { Err(Refusal::FundsShort { needed, available }) } else { Ok(()) }
+}

@@ -1,0 +1,44 @@
+//! What the venue has proven. It is trusted only up to what a lien or its own pool holds.
+
+use ledger::Context;
+use planted::Bug;
+use wire::{Amount, Event, LedgerId, LienChange, LienId, Message};
+
+use crate::Collateral;
+
+impl Collateral {
+    pub(crate) fn receive(&mut self, context: &mut Context, message: &Message) {
+        match *message {
+            Message::Seize { seizure, lien, amount } => {
+                let executed = self.seize(context, lien, amount);
+                if Bug::SeizureRunTwice.planted() {
+                    self.seize(context, lien, amount);
+                }
+                context.send(LedgerId::VENUE, Message::SeizureResult { seizure, executed });
+            }
+            Message::Drop { lien, amount } => {
+                if let Some(lien) = self.liens.get(lien) {
+                    self.take_from(context, lien, amount.min(lien.remaining), LienChange::Released);
+                }
+            }
+            Message::Payout { payout, to, asset, amount } => {
+                if self.funds.pay(context, to, asset, amount).is_ok() {
+                    context.emit(Event::Paid { payout, to, asset, amount });
+                }
+            }
+            Message::ReleaseRefused { lien, owner, ref refusal } => {
+                context.emit(Event::ReleaseRefused { owner, lien, refusal: refusal.clone() });
+            }
+            Message::Locked { .. }
+            | Message::ReleaseAsked { .. }
+            | Message::SeizureResult { .. }
+            | Message::PoolFunded { .. } => {}
+        }
+    }
+
+    /// Takes the whole amount or nothing, so that the venue can reverse exactly what it booked.
+    fn seize(&mut self, context: &mut Context, lien: LienId, amount: Amount) -> bool {
+        let lien = self.liens.get(lien).filter(|lien| amount <= lien.remaining);
+        lien.map(|lien| self.take_from(context, lien, amount, LienChange::Seized)).is_some()
+    }
+}
