@@ -1,0 +1,98 @@
+//! What an observer saw: the audit's only input.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use wire::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Microseconds on the observer's own clock, which never falls. All the moments of one audit must
+/// come from the same clock. Its origin does not matter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Moment(pub u64);
+
+/// One thing that was seen.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Observation {
+    /// An encoded [`Record`], which had committed by `at`. Each replica's records must come in
+    /// order. Those of several replicas may be mixed, and are then compared.
+    Record { ledger: LedgerId, at: Moment, encoded: Bytes },
+    /// A client got a receipt. It may come before or after the record that it names.
+    Acknowledged(Acknowledgement),
+    /// A client got the answer to a query.
+    Read(Box<Reading>),
+    /// A quorum had signed this checkpoint. Those inside proofs need not be given.
+    Signed(Box<Checkpoint>),
+}
+
+/// A command and its receipt, reduced to what the audit needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    pub(crate) ledger: LedgerId,
+    pub(crate) request: RequestId,
+    pub(crate) deadline: Stamp,
+    pub(crate) sent: Moment,
+    pub(crate) block: u64,
+    pub(crate) command: Fingerprint,
+    pub(crate) receipt: Fingerprint,
+}
+
+/// A query and its answer. `Account`, `Holdings`, `Supply` and `Risk` are compared with the model.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reading {
+    pub ledger: LedgerId,
+    pub query: Query,
+    /// For a linearizable read: a moment before it was sent.
+    pub asked: Option<Moment>,
+    pub at: BlockInfo,
+    pub view: View,
+}
+
+/// Tells values apart. It guards against faults, and not against someone seeking a collision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Fingerprint(u64);
+
+impl Observation {
+    /// For a caller that holds a record already decoded.
+    pub fn record(ledger: LedgerId, at: Moment, record: &Record) -> Self {
+        Self::Record { ledger, at, encoded: encode(record).into() }
+    }
+
+    /// `sent` must be no later than the first time that any copy of `command` left the client.
+    pub fn acknowledged(command: &Command, sent: Moment, receipt: &Receipt) -> Self {
+        Self::Acknowledged(Acknowledgement {
+            ledger: command.ledger,
+            request: command.request,
+            deadline: command.deadline,
+            sent,
+            block: receipt.block,
+            command: Fingerprint::of(command),
+            receipt: Fingerprint::of(receipt),
+        })
+    }
+}
+
+impl Moment {
+    /// How long after `earlier` this is, or zero.
+    pub fn since(self, earlier: Moment) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl From<Duration> for Moment {
+    fn from(since_origin: Duration) -> Self {
+        Self(Span::from(since_origin).0)
+    }
+}
+
+impl Fingerprint {
+    pub(crate) fn of(value: &impl BorshSerialize) -> Self {
+        Self::of_bytes(&encode(value))
+    }
+
+    pub(crate) fn of_bytes(bytes: &[u8]) -> Self {
+        Self(xxh3_64(bytes))
+    }
+}

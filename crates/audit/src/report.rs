@@ -1,0 +1,249 @@
+//! What an audit found, and how much it looked at.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+use wire::LedgerId;
+
+/// How many violations of one check are written out. The rest are only counted.
+const WRITTEN_PER_CHECK_MAX: u64 = 10;
+
+/// One of Tidewater's six promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Promise {
+    /// What is acknowledged is committed, and stays so.
+    P1,
+    /// Credit stays within the haircut, and ends before the lien does.
+    P2,
+    /// Collateral is released only with a proof, or at expiry.
+    P3,
+    /// A seizure takes what is owed, and executes exactly once.
+    P4,
+    /// New risk is refused, never guessed.
+    P5,
+    /// Money is conserved.
+    P6,
+}
+
+macro_rules! checks {
+    ($($(#[$doc:meta])+ $name:ident = $promise:ident $code:literal,)+) => {
+        /// A rule that the audit checks. Each has a stable code, and guards one promise.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+        pub enum Check {
+            $($(#[$doc])+ #[serde(rename = $code)] $name,)+
+        }
+
+        impl Check {
+            pub fn promise(self) -> Promise {
+                match self { $(Self::$name => Promise::$promise,)+ }
+            }
+
+            pub fn code(self) -> &'static str {
+                match self { $(Self::$name => $code,)+ }
+            }
+        }
+    };
+}
+
+checks! {
+    /// A record cannot be decoded, or its parts do not fit together.
+    MalformedRecord = P1 "malformed_record",
+    /// A record does not follow the one before it.
+    Gap = P1 "gap",
+    /// Two replicas gave different records for one block.
+    ReplicasDisagree = P1 "replicas_disagree",
+    /// A receipt is not in the committed block that it names.
+    AcknowledgementLost = P1 "acknowledgement_lost",
+    /// A command was decided twice.
+    RanTwice = P1 "ran_twice",
+    /// A command ran after its deadline.
+    RanLate = P1 "ran_late",
+    /// A command ran without the right signature.
+    Unauthorised = P1 "unauthorised",
+    /// A checkpoint does not describe a committed block, or lacks its signatures.
+    FalseCheckpoint = P1 "false_checkpoint",
+    /// A linearizable read missed a block that had committed before it was sent.
+    StaleRead = P1 "stale_read",
+    /// A stamp or a term fell.
+    ClockFell = P2 "clock_fell",
+    /// A height fell, skipped or rose too soon.
+    HeightUnpaced = P2 "height_unpaced",
+    /// The venue's bound on a height is not what its proofs allow.
+    BoundUnproven = P2 "bound_unproven",
+    /// A collateral ledger had really passed the venue's upper bound.
+    BoundBelowRealHeight = P2 "bound_below_real_height",
+    /// A claim is not what was proven locked, less seizures and drops.
+    WrongClaim = P2 "wrong_claim",
+    /// A claim is in the wrong stage for the block's bound.
+    WrongStage = P2 "wrong_stage",
+    /// A claim's credit is not its value less the haircut.
+    WrongCredit = P2 "wrong_credit",
+    /// New risk left initial margin uncovered.
+    UncoveredRisk = P2 "uncovered_risk",
+    /// Collateral left a lien with no proof and no expiry.
+    ReleasedWithoutProof = P3 "released_without_proof",
+    /// A lien broke the rules on its id, life or expiry.
+    WrongLien = P3 "wrong_lien",
+    /// The venue dropped a claim that it had to keep.
+    UncoveredRelease = P3 "uncovered_release",
+    /// An applied message is not the next one that its source sent.
+    FalseMessage = P4 "false_message",
+    /// A block did not send exactly the messages that its changes call for.
+    WrongMessages = P4 "wrong_messages",
+    /// A seizure did not execute exactly once, or its result was misapplied.
+    SeizureMisapplied = P4 "seizure_misapplied",
+    /// A seizure took more than was owed, or from the wrong lien.
+    SeizedTooMuch = P4 "seized_too_much",
+    /// An account that was not in breach was liquidated.
+    FalseBreach = P4 "false_breach",
+    /// Collateral behind a stale link backed new risk, a release or a payout.
+    StaleLink = P5 "stale_link",
+    /// Something was decided on prices that were too old, or not their reporters'.
+    BadPrice = P5 "bad_price",
+    /// A payout was not asked for, not covered, or not in the proven pool.
+    UnbackedPayout = P6 "unbacked_payout",
+    /// Money or positions appeared or vanished.
+    NotConserved = P6 "not_conserved",
+    /// A query's answer differs from the model.
+    WrongView = P6 "wrong_view",
+}
+
+/// A broken rule, and where.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub check: Check,
+    /// The ledger's name.
+    pub ledger: String,
+    pub block: u64,
+    pub detail: String,
+}
+
+/// How much was checked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Coverage {
+    pub blocks: u64,
+    /// Records that were compared with another replica's.
+    pub blocks_compared: u64,
+    pub commands: u64,
+    pub signatures: u64,
+    pub acknowledgements: u64,
+    pub checkpoints: u64,
+    pub messages: u64,
+    /// Comparisons of the venue's upper bound with a height that had really been reached.
+    pub real_heights: u64,
+    pub fills: u64,
+    pub margin_checks: u64,
+    pub releases: u64,
+    pub seizures: u64,
+    pub late_seizures: u64,
+    pub payouts: u64,
+    pub views: u64,
+    /// Observations that came too late to be judged, or whose records never came.
+    pub unchecked: u64,
+}
+
+/// The result of an audit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    /// The first few violations of each check, in the order found.
+    pub violations: Vec<Violation>,
+    /// How often each check failed in all.
+    pub counts: BTreeMap<Check, u64>,
+    pub coverage: Coverage,
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty()
+    }
+}
+
+/// A report in the making, and the block that is being looked at.
+pub(crate) struct Findings {
+    pub report: Report,
+    names: Vec<String>,
+    place: (LedgerId, u64),
+}
+
+impl Findings {
+    pub fn new(names: Vec<String>) -> Self {
+        Self { report: Report::default(), names, place: Default::default() }
+    }
+
+    /// Sets the block that violations are charged to from now on.
+    pub fn at(&mut self, ledger: LedgerId, block: u64) -> &mut Self {
+        self.place = (ledger, block);
+        self
+    }
+
+    pub fn name(&self, ledger: LedgerId) -> String {
+        self.names.get(ledger.index()).cloned().unwrap_or_else(|| format!("ledger {ledger}"))
+    }
+
+    pub fn count(&mut self) -> &mut Coverage {
+        &mut self.report.coverage
+    }
+
+    #[cold]
+    pub fn violate(&mut self, check: Check, detail: impl fmt::Display) {
+        let count = self.report.counts.entry(check).or_default();
+        *count += 1;
+        if *count <= WRITTEN_PER_CHECK_MAX {
+            let (ledger, block) = (self.name(self.place.0), self.place.1);
+            let (promise, detail) = (check.promise(), detail.to_string());
+            self.report.violations.push(Violation { promise, check, ledger, block, detail });
+        }
+    }
+}
+
+/// Records a violation of `$check` unless the condition holds, and gives the condition.
+macro_rules! require {
+    ($findings:expr, $holds:expr, $check:ident, $($detail:tt)+) => {{
+        let holds: bool = $holds;
+        if !holds {
+            let detail = format!($($detail)+);
+            $findings.violate($crate::Check::$check, detail);
+        }
+        holds
+    }};
+}
+pub(crate) use require;
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { promise, check, ledger, block, detail } = self;
+        write!(f, "{promise:?} {} on {ledger} at block {block}: {detail}", check.code())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seen = &self.coverage;
+        let rows = [
+            ("blocks", seen.blocks),
+            ("blocks compared between replicas", seen.blocks_compared),
+            ("commands", seen.commands),
+            ("signatures (a sample)", seen.signatures),
+            ("acknowledgements", seen.acknowledgements),
+            ("checkpoints", seen.checkpoints),
+            ("messages", seen.messages),
+            ("bounds against real heights", seen.real_heights),
+            ("fills", seen.fills),
+            ("margin checks", seen.margin_checks),
+            ("releases", seen.releases),
+            ("seizures", seen.seizures),
+            ("late seizures", seen.late_seizures),
+            ("payouts", seen.payouts),
+            ("views", seen.views),
+            ("observations left unchecked", seen.unchecked),
+        ];
+        rows.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))?;
+        self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
+        match self.counts.values().sum() {
+            0u64 => write!(f, "The audit is clean."),
+            count => write!(f, "A promise is broken. Violations: {count}."),
+        }
+    }
+}
