@@ -23,6 +23,8 @@ mod status;
 pub mod stream;
 mod text;
 mod time;
+#[cfg(test)]
+mod vectors;
 mod view;
 
 pub use block::*;

@@ -6,7 +6,7 @@ use crate::*;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[derive(thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
-#[serde(tag = "code", rename_all = "snake_case")]
+#[serde(remote = "Self", tag = "code", rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Refusal {
     #[error("the request could not be read: {cause}")]
@@ -129,6 +129,25 @@ pub enum ProofFault {
     Frozen,
 }
 
+/// In JSON a refusal carries its `message`, wherever it is nested.
+impl Serialize for Refusal {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Explained<'a> {
+            #[serde(flatten, serialize_with = "Refusal::serialize")]
+            refusal: &'a Refusal,
+            message: String,
+        }
+        Explained { refusal: self, message: self.to_string() }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Refusal {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Refusal::deserialize(from)
+    }
+}
+
 impl From<ProofFault> for Refusal {
     fn from(fault: ProofFault) -> Self {
         Refusal::BadProof { fault }
@@ -188,5 +207,18 @@ impl Refusal {
             return Err(Refusal::PastLimit { what: what.to_owned(), limit: limit as u64 });
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_has_the_code_its_fields_and_the_message() {
+        let refusal = Refusal::OffLot { lot: Size(1_000) };
+        let json = r#"{"code":"off_lot","lot":"0.001","message":"the size must be a multiple of 0.001"}"#;
+        assert_eq!(serde_json::to_string(&refusal).unwrap(), json);
+        assert_eq!(serde_json::from_str::<Refusal>(json).unwrap(), refusal);
     }
 }

@@ -1,0 +1,33 @@
+//! Pins what traders sign to the vectors that are published with the docs.
+
+use crate::derives::*;
+use crate::*;
+
+#[derive(Deserialize)]
+struct Vectors {
+    vectors: Vec<Vector>,
+}
+
+#[derive(Deserialize)]
+struct Vector {
+    name: String,
+    seed: Hash,
+    command: Command,
+    bytes: String,
+    signature: Signature,
+}
+
+#[test]
+fn every_published_vector_encodes_and_signs_as_written() {
+    let text = include_str!("../../../docs/signing-vectors.json");
+    let Vectors { vectors } = serde_json::from_str(text).unwrap();
+    let mut tags = std::collections::BTreeSet::new();
+    for Vector { name, seed, command, bytes, signature } in vectors {
+        tags.insert(encode(&command.action)[0]);
+        assert_eq!(hex::encode(command.signing_bytes()), bytes, "{name}");
+        let signed = command.sign(&SecretKey::from_seed(seed.0));
+        assert_eq!(signed.signature, signature, "{name}");
+        assert!(Verified::check(signed).is_ok(), "{name}");
+    }
+    assert_eq!(tags, (0..=11).collect(), "every action but the operators' has a vector");
+}
