@@ -1,0 +1,19 @@
+//! Pauses between tries: short at first, and spread out so that clients do not return in step.
+
+use std::time::Duration;
+
+use host::Random;
+
+const PAUSE_MIN: Duration = Duration::from_millis(5);
+const PAUSE_MAX: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(crate) struct Backoff(Duration);
+
+impl Backoff {
+    pub async fn pause(&mut self, random: &Random) {
+        self.0 = (self.0 * 2).clamp(PAUSE_MIN, PAUSE_MAX);
+        let micros = self.0.as_micros() as u64;
+        tokio::time::sleep(Duration::from_micros(random.range(micros / 2..micros))).await;
+    }
+}

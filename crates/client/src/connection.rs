@@ -1,0 +1,220 @@
+//! One connection to one server, shared by any number of calls and subscriptions.
+//!
+//! It never retries. When it ends, everything that waits on it is told so.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use host::Host;
+use host::frame::{self, FrameReader, FrameWriter};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use tokio_util::sync::DropGuard;
+use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
+use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, Stamp, decode, encode};
+
+use crate::driver::{Activity, Driver, OWN_CALL, Outgoing, Shared, Subscriber, Tagged};
+
+/// How long connecting, TLS and the greeting may take together.
+const OPENING_MAX: Duration = Duration::from_secs(4);
+
+/// Where a server is, and the key that it must prove. Only loopback goes without TLS.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    pub address: String,
+    pub identity: Option<Key>,
+}
+
+impl From<&ReplicaInfo> for Endpoint {
+    fn from(replica: &ReplicaInfo) -> Self {
+        Self { address: replica.client_address.clone(), identity: Some(replica.identity) }
+    }
+}
+
+/// Reads `host:port` or `identity@host:port`.
+impl std::str::FromStr for Endpoint {
+    type Err = wire::ParseError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (identity, address) = match text.split_once('@') {
+            Some((identity, address)) => (Some(identity.parse()?), address),
+            None => (None, text),
+        };
+        Ok(Self { address: address.to_owned(), identity })
+    }
+}
+
+/// What to do when a subscriber falls behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overflow {
+    /// End the subscription, so that it holds up nothing else on the connection.
+    End,
+    /// Stop reading from the server. For a subscription with a connection to itself.
+    Wait,
+}
+
+impl Overflow {
+    /// How many responses may wait for the subscriber.
+    fn queue_max(self) -> usize {
+        match self {
+            Overflow::End => 1_024,
+            Overflow::Wait => 64,
+        }
+    }
+}
+
+/// An open connection. It closes when its last clone and subscription are dropped.
+#[derive(Clone)]
+pub struct Connection(Arc<Handle>);
+
+struct Handle {
+    outgoing: mpsc::UnboundedSender<Outgoing>,
+    shared: Arc<Shared>,
+    welcomed_at: Stamp,
+    next_id: AtomicU64,
+    _close: DropGuard,
+}
+
+impl Connection {
+    /// Connects and exchanges greetings.
+    pub async fn open(
+        host: &Host,
+        endpoint: &Endpoint,
+        deployment: DeploymentId,
+        ledger: LedgerId,
+    ) -> io::Result<Self> {
+        let hello = Request::Hello { version: stream::VERSION, deployment, ledger };
+        let greeted = timeout(OPENING_MAX, greet(host, endpoint, hello)).await;
+        let (reader, writer, welcomed_at) = greeted.map_err(|_| {
+            io::Error::new(io::ErrorKind::TimedOut, format!("{} is silent", endpoint.address))
+        })??;
+        let (outgoing, shared) = Driver::spawn(reader, writer);
+        let _close = shared.closed.clone().drop_guard();
+        let next_id = AtomicU64::new(OWN_CALL + 1);
+        Ok(Self(Arc::new(Handle { outgoing, shared, welcomed_at, next_id, _close })))
+    }
+
+    /// Sends `request` at once. The answer is `None` if the connection ends first.
+    pub fn call(&self, request: &Request) -> impl Future<Output = Option<Response>> + use<> {
+        self.call_encoded(encode(request).into())
+    }
+
+    pub(crate) fn call_encoded(
+        &self,
+        request: Bytes,
+    ) -> impl Future<Output = Option<Response>> + use<> {
+        let (sender, answer) = oneshot::channel();
+        match Refusal::unless_within("bytes", request.len() + size_of::<u64>(), CALL_BYTES_MAX) {
+            Ok(()) => self.send(Outgoing::Call(self.new_id(), request, sender)),
+            Err(refusal) => drop(sender.send(Response::Refused(refusal))),
+        }
+        async { answer.await.ok() }
+    }
+
+    /// Sends a request that has many responses. They carry `tag`.
+    pub fn subscribe(&self, tag: u64, request: &Request, overflow: Overflow) -> Subscription {
+        let (sender, responses) = mpsc::channel(overflow.queue_max());
+        let (connection, ids) = (self.clone(), vec![]);
+        let mut subscription =
+            Subscription { connection, ids, overflow, sender: sender.downgrade(), responses };
+        subscription.add(tag, request);
+        subscription
+    }
+
+    /// Ends the connection for all its users.
+    pub fn close(&self) {
+        self.0.shared.closed.cancel();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.shared.closed.is_cancelled()
+    }
+
+    /// Waits until the connection has ended.
+    pub async fn closed(&self) {
+        self.0.shared.closed.cancelled().await
+    }
+
+    /// The ledger's clock when the connection opened.
+    pub(crate) fn welcomed_at(&self) -> Stamp {
+        self.0.welcomed_at
+    }
+
+    pub(crate) fn activity(&self) -> Activity {
+        *self.0.shared.activity.lock()
+    }
+
+    fn new_id(&self) -> u64 {
+        self.0.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// After the end, this drops the sender inside `outgoing`, which tells whoever waits.
+    fn send(&self, outgoing: Outgoing) {
+        let _ = self.0.outgoing.send(outgoing);
+    }
+}
+
+/// The responses to one request or several, in one queue. Dropping it unsubscribes.
+pub struct Subscription {
+    connection: Connection,
+    ids: Vec<u64>,
+    overflow: Overflow,
+    sender: mpsc::WeakSender<Tagged>,
+    responses: mpsc::Receiver<Tagged>,
+}
+
+impl Subscription {
+    /// The next response and its tag, or `None` once the subscription has ended. Cancel-safe.
+    pub async fn next(&mut self) -> Option<(u64, Response)> {
+        self.responses.recv().await.map(|(tag, response)| (tag, *response))
+    }
+
+    /// Sends another request. With several, only [`Overflow::Wait`] keeps them all going.
+    pub(crate) fn add(&mut self, tag: u64, request: &Request) {
+        let Some(responses) = self.sender.upgrade() else { return };
+        let id = self.connection.new_id();
+        let subscriber = Subscriber { tag, responses, overflow: self.overflow };
+        self.connection.send(Outgoing::Subscribe(id, encode(request).into(), subscriber));
+        self.ids.push(id);
+    }
+
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        for id in &self.ids {
+            self.connection.send(Outgoing::Unsubscribe(*id));
+        }
+    }
+}
+
+async fn greet(
+    host: &Host,
+    endpoint: &Endpoint,
+    hello: Request,
+) -> io::Result<(FrameReader, FrameWriter, Stamp)> {
+    let Endpoint { address, identity } = endpoint;
+    let failed = |why: &dyn std::fmt::Display| io::Error::other(format!("{address}: {why}"));
+    let pinned = match stream::is_loopback(address) {
+        true => None,
+        false => Some(identity.ok_or_else(|| failed(&"off loopback, its identity is needed"))?),
+    };
+    let mut socket = host.net.connect(address).await?;
+    if let Some(identity) = pinned {
+        socket = host.tls.connect(socket, None, identity.0).await.map_err(|why| failed(&why))?;
+    }
+    let (mut reader, mut writer) = frame::split(socket, ANSWER_BYTES_MAX);
+    writer.send(&encode(&Call { id: OWN_CALL, request: hello })).await?;
+    let answer = reader.next().await.map_err(|why| failed(&why))?;
+    match answer.map(|frame| decode::<Answer>(&frame).map(|answer| answer.response)) {
+        Some(Ok(Response::Welcome { now, .. })) => Ok((reader, writer, now)),
+        Some(Ok(Response::Refused(refusal))) => Err(failed(&refusal)),
+        _ => Err(failed(&"it did not greet as a Tidewater server does")),
+    }
+}

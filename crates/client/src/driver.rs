@@ -1,0 +1,188 @@
+//! The task behind a connection: it gathers calls into
+//! few writes, hands each answer to whoever waits for it, and notices a silent server.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use host::frame::{FrameReader, FrameWriter};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use wire::stream::{Answer, Request, Response};
+use wire::{decode, encode};
+
+use crate::Overflow;
+
+/// A server that says nothing for this long is asked for its status.
+const PING_AFTER: Duration = Duration::from_secs(3);
+/// One that stays silent for this many such periods is given up.
+const SILENT_PERIODS_MAX: u32 = 3;
+/// Calls stay in their queue while this much waits for the socket.
+const UNSENT_BYTES_MAX: usize = 256 << 10;
+/// The id of the greeting and of pings, whose answers nobody waits for.
+pub(crate) const OWN_CALL: u64 = 0;
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    pub closed: CancellationToken,
+    pub activity: Mutex<Activity>,
+}
+
+/// What a connection is waiting for, and whether any of it is arriving.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Activity {
+    pub calls: usize,
+    pub subscriptions: usize,
+    /// Answers so far that a replica cut off from its peers could not have kept giving.
+    pub progress: u64,
+}
+
+pub(crate) enum Outgoing {
+    Call(u64, Bytes, oneshot::Sender<Response>),
+    Subscribe(u64, Bytes, Subscriber),
+    Unsubscribe(u64),
+}
+
+/// A response, and the tag of the request that it answers.
+pub(crate) type Tagged = (u64, Box<Response>);
+
+pub(crate) struct Subscriber {
+    pub tag: u64,
+    pub responses: mpsc::Sender<Tagged>,
+    pub overflow: Overflow,
+}
+
+/// The task that owns the socket.
+pub(crate) struct Driver {
+    reader: FrameReader,
+    writer: FrameWriter,
+    queue: mpsc::UnboundedReceiver<Outgoing>,
+    shared: Arc<Shared>,
+    calls: BTreeMap<u64, oneshot::Sender<Response>>,
+    subscribers: BTreeMap<u64, Subscriber>,
+    progress: u64,
+}
+
+impl Driver {
+    pub fn spawn(
+        reader: FrameReader,
+        writer: FrameWriter,
+    ) -> (mpsc::UnboundedSender<Outgoing>, Arc<Shared>) {
+        let (outgoing, queue) = mpsc::unbounded_channel();
+        let shared = Arc::new(Shared::default());
+        let (calls, subscribers) = Default::default();
+        let driver =
+            Self { reader, writer, queue, shared: shared.clone(), calls, subscribers, progress: 0 };
+        tokio::spawn(driver.run());
+        (outgoing, shared)
+    }
+
+    async fn run(mut self) {
+        let closed = self.shared.closed.clone();
+        if let Some(Err(error)) = closed.run_until_cancelled(self.exchange()).await {
+            tracing::debug!(%error, "a connection ended");
+        }
+        closed.cancel();
+    }
+
+    async fn exchange(&mut self) -> io::Result<()> {
+        let mut periods = tokio::time::interval_at(Instant::now() + PING_AFTER, PING_AFTER);
+        periods.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (mut silent_periods, mut unflushed) = (0, false);
+        loop {
+            let has_room = self.writer.queued_bytes() < UNSENT_BYTES_MAX;
+            unflushed |= self.writer.queued_bytes() > 0;
+            tokio::select! {
+                flushed = self.writer.flush(), if unflushed => unflushed = flushed.map(|()| false)?,
+                Some(first) = self.queue.recv(), if has_room => self.send_ready(first),
+                frame = self.reader.next() => {
+                    self.receive_ready(frame?.ok_or(io::ErrorKind::UnexpectedEof)?).await?;
+                    silent_periods = 0;
+                }
+                _ = periods.tick() => {
+                    match silent_periods {
+                        0 => {}
+                        SILENT_PERIODS_MAX => return Err(io::ErrorKind::TimedOut.into()),
+                        _ => self.write(OWN_CALL, &encode(&Request::Status)),
+                    }
+                    silent_periods += 1;
+                }
+            }
+            *self.shared.activity.lock() = Activity {
+                calls: self.calls.len(),
+                subscriptions: self.subscribers.len(),
+                progress: self.progress,
+            };
+        }
+    }
+
+    /// Gathers everything that is ready into one write.
+    fn send_ready(&mut self, first: Outgoing) {
+        self.send(first);
+        while self.writer.queued_bytes() < UNSENT_BYTES_MAX
+            && let Ok(next) = self.queue.try_recv()
+        {
+            self.send(next);
+        }
+    }
+
+    fn send(&mut self, outgoing: Outgoing) {
+        match outgoing {
+            Outgoing::Call(id, request, answer) => {
+                self.write(id, &request);
+                self.calls.insert(id, answer);
+            }
+            Outgoing::Subscribe(id, request, subscriber) => {
+                self.write(id, &request);
+                self.subscribers.insert(id, subscriber);
+            }
+            Outgoing::Unsubscribe(id) => self.unsubscribe(id),
+        }
+    }
+
+    fn unsubscribe(&mut self, id: u64) {
+        if self.subscribers.remove(&id).is_some() {
+            self.write(id, &encode(&Request::Unsubscribe));
+        }
+    }
+
+    /// Queues a call, whose encoding is its id's followed by its request's.
+    fn write(&mut self, id: u64, request: &[u8]) {
+        self.writer.queue_with(|frame| {
+            frame.extend_from_slice(&id.to_le_bytes());
+            frame.extend_from_slice(request);
+        });
+    }
+
+    async fn receive_ready(&mut self, first: Bytes) -> io::Result<()> {
+        let mut next = Some(first);
+        while let Some(frame) = next {
+            let Answer { id, response } = decode(&frame).map_err(io::Error::other)?;
+            self.progress +=
+                u64::from(!matches!(response, Response::Refused(_) | Response::Status(_)));
+            match self.calls.remove(&id) {
+                Some(answer) => drop(answer.send(response)),
+                None => self.publish(id, response).await,
+            }
+            next = self.reader.buffered()?;
+        }
+        Ok(())
+    }
+
+    async fn publish(&mut self, id: u64, response: Response) {
+        let Some(Subscriber { tag, responses, overflow }) = self.subscribers.get(&id) else {
+            return;
+        };
+        let taken = match overflow {
+            Overflow::End => responses.try_send((*tag, Box::new(response))).is_ok(),
+            Overflow::Wait => responses.send((*tag, Box::new(response))).await.is_ok(),
+        };
+        if !taken {
+            self.unsubscribe(id);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! The three things that a failed call can mean: no, nothing was sent, and nobody knows yet.
+
+use wire::{Refusal, Signed};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The ledger said no, and nothing changed.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The ledger could not be reached in time, and nothing changed.
+    #[error("{ledger} did not answer: {cause}")]
+    Unreachable { ledger: String, cause: String },
+    /// The command may have run. Submit `signed` again to find out: it cannot run twice.
+    #[error("the command may or may not have run ({cause}); check before sending a new one")]
+    Unknown { signed: Box<Signed>, cause: String },
+    /// The server's answer does not fit the question, so nothing can be concluded from it.
+    #[error("the server did not answer with {expected}; check that it runs the same version")]
+    Protocol { expected: &'static str },
+}
+
+impl Error {
+    /// The stable name, such as `margin_short` or `unreachable`.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Error::Refused(refusal) => refusal.code(),
+            Error::Unreachable { .. } => "unreachable",
+            Error::Unknown { .. } => "outcome_unknown",
+            Error::Protocol { .. } => "protocol",
+        }
+    }
+}

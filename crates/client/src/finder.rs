@@ -1,0 +1,207 @@
+//! Finds a ledger's leader by asking its replicas, and keeps up with where they are.
+//!
+//! A leader is given up only when it resigns, its connection ends, or another replica leads in a
+//! later term. Slowness alone starts a survey of the others, which costs a few bytes, and never a
+//! resend. So a dead leader is left as soon as it has a successor, and a slow one is not flooded.
+
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use host::Host;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use wire::stream::{Consistency, Request, Response};
+use wire::{
+    DeploymentId, KEYS, LedgerId, Query, ReplicaInfo, ReplicaStatus, Role, Span, View,
+    check_replicas,
+};
+
+use crate::{Connection, Endpoint};
+
+/// The least time between two questions to one replica.
+const SURVEY_GAP: Duration = Duration::from_millis(15);
+/// The same for asking one where the others are.
+const ROSTER_GAP: Duration = Duration::from_secs(1);
+
+/// A replica whose newest block is this much older than another's is not keeping up.
+const LAG_MAX: Span = Span::millis(250);
+
+/// A replica that said it leads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Leader {
+    pub term: u64,
+    pub endpoint: Endpoint,
+}
+
+/// Which ledger to greet, and from where.
+#[derive(Clone)]
+pub(crate) struct Dialer {
+    pub host: Host,
+    pub deployment: DeploymentId,
+    pub ledger: LedgerId,
+}
+
+impl Dialer {
+    pub async fn open(&self, endpoint: &Endpoint) -> std::io::Result<Connection> {
+        Connection::open(&self.host, endpoint, self.deployment, self.ledger).await
+    }
+}
+
+pub(crate) struct Finder {
+    known: Arc<Known>,
+    surveys: watch::Sender<()>,
+    started: Once,
+}
+
+struct Known {
+    dialer: Dialer,
+    leader: watch::Sender<Option<Leader>>,
+    roster: watch::Sender<Roster>,
+    /// For each replica, why it is not the leader.
+    troubles: Mutex<[Option<String>; KEYS]>,
+    /// What each replica last said of itself.
+    statuses: Mutex<[Option<ReplicaStatus>; KEYS]>,
+}
+
+/// Where the replicas were at a block.
+struct Roster {
+    block: u64,
+    endpoints: Vec<Endpoint>,
+}
+
+impl Finder {
+    pub fn new(dialer: Dialer, replicas: &[ReplicaInfo]) -> Self {
+        let roster = Roster { block: 0, endpoints: replicas.iter().map(Endpoint::from).collect() };
+        let known = Known {
+            dialer,
+            leader: watch::Sender::new(None),
+            roster: watch::Sender::new(roster),
+            troubles: Mutex::default(),
+            statuses: Mutex::default(),
+        };
+        Self { known: Arc::new(known), surveys: watch::Sender::new(()), started: Once::new() }
+    }
+
+    pub fn leader(&self) -> watch::Receiver<Option<Leader>> {
+        self.known.leader.subscribe()
+    }
+
+    pub fn endpoints(&self) -> Vec<Endpoint> {
+        self.known.roster.borrow().endpoints.clone()
+    }
+
+    /// Asks each replica who leads, unless it has yet to answer the last time.
+    pub fn survey(&self) {
+        self.started.call_once(|| {
+            for seat in 0..self.endpoints().len() {
+                tokio::spawn(self.known.clone().watch_seat(seat, self.surveys.subscribe()));
+            }
+        });
+        self.surveys.send_replace(());
+    }
+
+    /// Stops believing in `leader`, unless another has been found since.
+    pub fn forget(&self, leader: &Leader) {
+        self.known.leader.send_if_modified(|known| known.take_if(|it| it == leader).is_some());
+    }
+
+    /// The seats whose replicas last said that they follow, and were keeping up.
+    pub fn sound_followers(&self) -> Vec<usize> {
+        let statuses = self.known.statuses.lock();
+        let newest =
+            statuses.iter().flatten().map(|it| it.executed.stamp).max().unwrap_or_default();
+        let sound = |status: &ReplicaStatus| {
+            status.role == Role::Follower && newest.since(status.executed.stamp) <= LAG_MAX
+        };
+        (0..KEYS).filter(|seat| statuses[*seat].as_ref().is_some_and(sound)).collect()
+    }
+
+    /// Passes over a follower until it has answered another survey.
+    pub fn doubt(&self, seat: usize) {
+        self.known.statuses.lock()[seat] = None;
+    }
+
+    /// Why calls are going unanswered, as far as is known.
+    pub fn trouble(&self) -> String {
+        if let Some(leader) = &*self.known.leader.borrow() {
+            return format!("its leader at {} is slow or has no majority", leader.endpoint.address);
+        }
+        let troubles = self.known.troubles.lock();
+        let failures: Vec<&String> = troubles.iter().flatten().collect();
+        match failures.first() {
+            Some(first) => format!("{} of its replicas are out of reach ({first})", failures.len()),
+            None => "it has no leader".to_owned(),
+        }
+    }
+}
+
+impl Known {
+    /// Asks the holder of one seat at each survey, until the finder is dropped.
+    async fn watch_seat(self: Arc<Self>, seat: usize, mut surveys: watch::Receiver<()>) {
+        let mut roster = self.roster.subscribe();
+        loop {
+            let endpoint = roster.borrow().endpoints[seat].clone();
+            tokio::select! {
+                () = self.watch_replica(seat, &endpoint, &mut surveys) => return,
+                _ = roster.wait_for(|roster| roster.endpoints[seat] != endpoint) => {}
+            }
+            surveys.mark_changed();
+        }
+    }
+
+    async fn watch_replica(&self, seat: usize, at: &Endpoint, surveys: &mut watch::Receiver<()>) {
+        let mut connection: Option<Connection> = None;
+        let mut roster_due = Instant::now();
+        while surveys.changed().await.is_ok() {
+            if connection.as_ref().is_none_or(Connection::is_closed) {
+                let opened = self.dialer.open(at).await;
+                self.troubles.lock()[seat] = opened.as_ref().err().map(ToString::to_string);
+                connection = opened.ok();
+            }
+            if let Some(connection) = &connection {
+                let roster = (Instant::now() >= roster_due).then(|| {
+                    roster_due = Instant::now() + ROSTER_GAP;
+                    let consistency = Consistency::Committed;
+                    connection.call(&Request::Query { query: Query::Ledger, consistency })
+                });
+                self.note_status(seat, at, connection.call(&Request::Status).await);
+                if let Some(roster) = roster {
+                    self.note_roster(roster.await);
+                }
+            }
+            sleep(SURVEY_GAP).await;
+        }
+    }
+
+    fn note_status(&self, seat: usize, endpoint: &Endpoint, answer: Option<Response>) {
+        let Some(Response::Status(status)) = answer else { return };
+        self.statuses.lock()[seat] = Some(status.clone());
+        self.leader.send_if_modified(|known| {
+            if status.role != Role::Leader {
+                let resigned = |it: &mut Leader| it.endpoint == *endpoint && it.term <= status.term;
+                return known.take_if(resigned).is_some();
+            }
+            let newer = known.as_ref().is_none_or(|known| known.term < status.term);
+            if newer {
+                *known = Some(Leader { term: status.term, endpoint: endpoint.clone() });
+            }
+            newer
+        });
+    }
+
+    fn note_roster(&self, answer: Option<Response>) {
+        let Some(Response::View { at, view: View::Ledger(view) }) = answer else { return };
+        self.roster.send_if_modified(|roster| {
+            let endpoints: Vec<_> = view.replicas.iter().map(Endpoint::from).collect();
+            let newer = at.number > roster.block;
+            let moved =
+                newer && endpoints != roster.endpoints && check_replicas(&view.replicas).is_ok();
+            roster.block = roster.block.max(at.number);
+            if moved {
+                roster.endpoints = endpoints;
+            }
+            moved
+        });
+    }
+}

@@ -1,0 +1,230 @@
+//! One ledger: signing commands for it, and getting calls answered through whatever goes wrong.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use host::Host;
+use tokio::time::{Instant, timeout};
+use wire::stream::{Request, Response};
+use wire::*;
+
+use crate::backoff::Backoff;
+use crate::finder::{Dialer, Finder};
+use crate::line::{Line, Route, Wanted};
+use crate::{Connection, Endpoint, Error, Options, Result};
+
+/// A handle on one ledger. Clones share a connection.
+#[derive(Clone)]
+pub struct Ledger(Arc<Inner>);
+
+struct Inner {
+    name: String,
+    line: Line,
+    options: Options,
+}
+
+/// Why a call ended without an answer.
+struct Failure {
+    /// `None` if the caller's patience ran out with no word from the ledger.
+    refusal: Option<Refusal>,
+    /// Whether some copy of the request may have entered the log.
+    in_doubt: bool,
+}
+
+impl Ledger {
+    pub(crate) fn new(
+        host: &Host,
+        deployment: &Deployment,
+        id: LedgerId,
+        options: Options,
+    ) -> Self {
+        let info = &deployment.ledgers[id.index()];
+        let dialer = Dialer { host: host.clone(), deployment: deployment.id, ledger: id };
+        let route = match &options.gateway {
+            Some(gateway) => Route::Gateway(gateway.clone()),
+            None => Route::Replicas(
+                Arc::new(Finder::new(dialer.clone(), &info.replicas)),
+                Wanted::Leader,
+            ),
+        };
+        Self(Arc::new(Inner { name: info.name.clone(), line: Line::new(dialer, route), options }))
+    }
+
+    pub fn id(&self) -> LedgerId {
+        self.line().dialer().ledger
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// The same ledger on a connection of its own, so that neither's traffic waits for the other's.
+    pub fn separate(&self) -> Self {
+        self.by_route(self.line().route().clone())
+    }
+
+    /// The same ledger on a connection of its own to a follower that keeps up, which takes queries,
+    /// feeds and proofs off the leader. It is not for commands.
+    pub fn follower(&self) -> Self {
+        self.by_route(match self.line().route() {
+            Route::Replicas(finder, _) => Route::Replicas(finder.clone(), Wanted::Follower),
+            gateway => gateway.clone(),
+        })
+    }
+
+    fn by_route(&self, route: Route) -> Self {
+        let line = Line::new(self.line().dialer().clone(), route);
+        Self(Arc::new(Inner { name: self.0.name.clone(), line, options: self.0.options.clone() }))
+    }
+
+    /// The connection to the leader or gateway, however long it takes to have one. It is closed
+    /// when the leader changes.
+    pub async fn connection(&self) -> Connection {
+        self.line().connection().await
+    }
+
+    /// An estimate of the ledger's clock. Only the first call waits for a connection.
+    pub async fn now(&self) -> Result<Stamp> {
+        if self.line().now().is_none() {
+            let _ = timeout(self.0.options.patience, self.connection()).await;
+        }
+        self.line().now().ok_or_else(|| self.unreachable(None))
+    }
+
+    /// A command with a new request id, whose deadline counts from `now` on the ledger's clock.
+    pub fn command(&self, signer: Key, action: Action, now: Stamp) -> Command {
+        let Dialer { host, deployment, ledger } = self.line().dialer();
+        let (request, deadline) =
+            (RequestId(host.random.bytes()), now.after(self.0.options.deadline));
+        Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
+    }
+
+    /// Signs `action` as a new command.
+    pub async fn sign(&self, key: &SecretKey, action: Action) -> Result<Signed> {
+        Ok(self.command(key.public(), action, self.now().await?).sign(key))
+    }
+
+    /// Sends a command until the ledger gives its final word, which may be a refusal.
+    ///
+    /// An error other than [`Error::Unknown`] means that no copy sent by this call ran.
+    pub async fn submit(&self, signed: Signed) -> Result<Receipt> {
+        let request = Request::Submit(signed);
+        let cause = match self.call(&request).await {
+            Ok(Response::Receipt(Receipt { outcome: Err(Refusal::OutcomeForgotten), .. }))
+            | Err(Failure { refusal: Some(Refusal::OutcomeForgotten), .. }) => {
+                Refusal::OutcomeForgotten.to_string()
+            }
+            Ok(Response::Receipt(receipt)) => return Ok(receipt),
+            Ok(_) => Error::Protocol { expected: "a receipt" }.to_string(),
+            Err(Failure { refusal, in_doubt: true }) => self.error(refusal).to_string(),
+            Err(Failure { refusal, in_doubt: false }) => return Err(self.error(refusal)),
+        };
+        let Request::Submit(signed) = request else { unreachable!("it was made above") };
+        Err(Error::Unknown { signed: Box::new(signed), cause })
+    }
+
+    /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
+    /// command was out of time and never ran, signs it once more.
+    pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
+        let run = async |action| Ok(self.submit(self.sign(key, action).await?).await?.outcome?);
+        let began = Instant::now();
+        match run(action.clone()).await {
+            Err(Error::Refused(Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. }))
+                if Span::from(began.elapsed()) < self.0.options.deadline =>
+            {
+                self.line().set_clock(self.overview().await?.at.stamp);
+                run(action).await
+            }
+            result => result,
+        }
+    }
+
+    /// Gets an answer to a request that is safe to repeat.
+    pub async fn ask(&self, request: &Request) -> Result<Response> {
+        self.call(request).await.map_err(|failure| self.error(failure.refusal))
+    }
+
+    /// Where the replicas are by the latest news, in order; or the gateway alone.
+    pub fn endpoints(&self) -> Vec<Endpoint> {
+        match self.line().route() {
+            Route::Replicas(finder, _) => finder.endpoints(),
+            Route::Gateway(gateway) => vec![gateway.clone()],
+        }
+    }
+
+    /// What each of the [`endpoints`](Self::endpoints) says of itself, asked once.
+    pub async fn statuses(&self, within: std::time::Duration) -> Vec<Result<ReplicaStatus>> {
+        let unreachable = |cause| Error::Unreachable { ledger: self.0.name.clone(), cause };
+        let ask = async |endpoint: &Endpoint| {
+            let opened = self.line().dialer().open(endpoint).await;
+            let connection = opened.map_err(|error| unreachable(error.to_string()))?;
+            match connection.call(&Request::Status).await {
+                Some(Response::Status(status)) => Ok(status),
+                Some(Response::Refused(refusal)) => Err(refusal.into()),
+                Some(_) => Err(Error::Protocol { expected: "its status" }),
+                None => Err(unreachable(format!("{} hung up", endpoint.address))),
+            }
+        };
+        let endpoints = self.endpoints();
+        let answers = join_all(endpoints.iter().map(|it| timeout(within, ask(it)))).await;
+        let silent = |it: &Endpoint| Err(unreachable(format!("{} is silent", it.address)));
+        answers
+            .into_iter()
+            .zip(&endpoints)
+            .map(|(answer, it)| answer.unwrap_or(silent(it)))
+            .collect()
+    }
+
+    pub(crate) fn line(&self) -> &Line {
+        &self.0.line
+    }
+
+    pub(crate) async fn pause(&self, backoff: &mut Backoff) {
+        backoff.pause(&self.line().dialer().host.random).await
+    }
+
+    async fn call(&self, request: &Request) -> Result<Response, Failure> {
+        let mut failure = Failure { refusal: None, in_doubt: false };
+        let tries = self.keep_trying(encode(request).into(), &mut failure);
+        timeout(self.0.options.patience, tries).await.ok().flatten().ok_or(failure)
+    }
+
+    /// Repeats `request` until it is answered or refused for good. `failure` is true at each await.
+    async fn keep_trying(&self, request: Bytes, failure: &mut Failure) -> Option<Response> {
+        let mut backoff = Backoff::default();
+        loop {
+            let connection = self.connection().await;
+            let doubted_before = std::mem::replace(&mut failure.in_doubt, true);
+            let refusal = match connection.call_encoded(request.clone()).await {
+                Some(Response::Refused(refusal)) => failure.refusal.insert(refusal),
+                Some(response) => return Some(response),
+                None => continue,
+            };
+            // A leader that is deposed with a command in its log refuses it in these same words.
+            if !self.line().reroute(&connection, refusal) {
+                failure.in_doubt = doubted_before;
+                let resend = self.0.options.resend_when_overloaded || doubted_before;
+                if !(resend && *refusal == Refusal::Overloaded) {
+                    return None;
+                }
+            }
+            if !connection.is_closed() {
+                self.pause(&mut backoff).await;
+            }
+        }
+    }
+
+    fn error(&self, refusal: Option<Refusal>) -> Error {
+        match refusal {
+            None | Some(Refusal::NotLeader { .. }) => self.unreachable(None),
+            Some(Refusal::Unavailable { cause }) => self.unreachable(Some(cause)),
+            Some(refusal) => refusal.into(),
+        }
+    }
+
+    fn unreachable(&self, cause: Option<String>) -> Error {
+        let cause = cause.unwrap_or_else(|| self.line().trouble());
+        Error::Unreachable { ledger: self.0.name.clone(), cause }
+    }
+}

@@ -1,0 +1,133 @@
+//! The client that traders, reporters, relays and tools use to reach a deployment.
+//!
+//! It finds each ledger's leader, keeps many calls in flight on one connection, and carries them
+//! across a failover. A command is resent as the same signed bytes, so it runs at most once, and
+//! it is never called refused while a copy of it may have run: see [`Error::Unknown`].
+//!
+//! ```no_run
+//! # async fn example(deployment: wire::Deployment, key: wire::SecretKey) -> client::Result<()> {
+//! use wire::{Amount, AssetId, Span, Usd};
+//!
+//! let client = client::Client::new(host::Host::real(), deployment);
+//! let trader = client.trader(key);
+//! trader.lock(AssetId(0), Amount::whole(1_000), Span::hours(24)).await?;
+//! let account = trader.follow().until(|account| account.margin.credit > Usd::ZERO).await?;
+//! println!("${} is free for new risk", account.margin.free);
+//! # Ok(()) }
+//! ```
+
+mod account;
+mod backoff;
+mod connection;
+mod driver;
+mod error;
+mod feed;
+mod finder;
+mod ledger;
+mod line;
+mod proofs;
+mod queries;
+mod records;
+mod resumable;
+mod trader;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use host::Host;
+use wire::{AssetId, Deployment, Key, LedgerId, Listings, Refusal, SecretKey, Span};
+
+pub use account::{AccountChange, AccountFollower};
+pub use connection::{Connection, Endpoint, Overflow, Subscription};
+pub use error::{Error, Result};
+pub use feed::{Feed, FeedItem, Feeds};
+pub use ledger::Ledger;
+pub use proofs::Proofs;
+pub use queries::At;
+pub use records::Records;
+pub use trader::{Placed, Trader};
+
+/// How a client reaches its deployment, and how long it keeps trying.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Send everything through this gateway rather than to the replicas.
+    pub gateway: Option<Endpoint>,
+    /// How far ahead of the ledger's clock a command's deadline is set.
+    pub deadline: Span,
+    /// How long one call keeps trying. Beyond `deadline`, a resend learns whether the command ran.
+    pub patience: Duration,
+    /// Whether to back off and resend when a ledger sheds load, or to return that refusal.
+    pub resend_when_overloaded: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            gateway: None,
+            deadline: Span::seconds(20),
+            patience: Duration::from_secs(30),
+            resend_when_overloaded: true,
+        }
+    }
+}
+
+/// A whole deployment. Clones share connections, which open on first use and close with the last.
+#[derive(Clone)]
+pub struct Client {
+    deployment: Arc<Deployment>,
+    ledgers: Arc<[Ledger]>,
+}
+
+impl Client {
+    /// A client that talks to the replicas, with the default options.
+    pub fn new(host: Host, deployment: impl Into<Arc<Deployment>>) -> Self {
+        Self::with_options(host, deployment, Options::default())
+    }
+
+    pub fn with_options(
+        host: Host,
+        deployment: impl Into<Arc<Deployment>>,
+        options: Options,
+    ) -> Self {
+        let deployment = deployment.into();
+        let ledger = |id| Ledger::new(&host, &deployment, id, options.clone());
+        Self { ledgers: deployment.ledger_ids().map(ledger).collect(), deployment }
+    }
+
+    pub fn deployment(&self) -> &Arc<Deployment> {
+        &self.deployment
+    }
+
+    pub fn venue(&self) -> &Ledger {
+        &self.ledgers[LedgerId::VENUE.index()]
+    }
+
+    pub fn ledger(&self, ledger: LedgerId) -> Result<&Ledger> {
+        Ok(self.ledgers.get(ledger.index()).ok_or(Refusal::UnknownLedger { ledger })?)
+    }
+
+    /// The venue, then each collateral ledger.
+    pub fn ledgers(&self) -> &[Ledger] {
+        &self.ledgers
+    }
+
+    /// The ledger that holds `asset`. The venue is asked about one added since the founding.
+    pub async fn home_of(&self, asset: AssetId) -> Result<&Ledger> {
+        if let Some(founding) = self.deployment.assets.get(asset.index()) {
+            return self.ledger(founding.ledger);
+        }
+        let Listings { assets, .. } = self.venue().listings().await?.value;
+        let listed = assets.iter().find(|listed| listed.asset.id == asset);
+        self.ledger(listed.ok_or(Refusal::UnknownAsset { asset })?.asset.ledger)
+    }
+
+    /// Acts for the account that `key` names.
+    pub fn trader(&self, key: SecretKey) -> Trader {
+        Trader::new(self.clone(), key)
+    }
+
+    /// Follows any account at the venue as it changes.
+    pub fn follow(&self, account: Key) -> AccountFollower {
+        AccountFollower::new(self.venue().clone(), account)
+    }
+}

@@ -1,0 +1,49 @@
+//! The proofs of one lane, as its source ledger makes them.
+
+use wire::stream::{Request, Response};
+use wire::{Cursor, LedgerId, Proof};
+
+use crate::resumable::Resumable;
+use crate::{Error, Ledger, Overflow, Result};
+
+/// Consecutive runs of one lane, on a connection of their own and across failovers.
+pub struct Proofs {
+    source: Resumable,
+    destination: LedgerId,
+    lane: u8,
+    cursor: Cursor,
+}
+
+impl Ledger {
+    /// This ledger's proofs for one lane to `destination`, continuing from `from`.
+    pub fn proofs(&self, destination: LedgerId, lane: u8, from: Cursor) -> Proofs {
+        let source = Resumable::new(self.separate(), Overflow::Wait);
+        Proofs { source, destination, lane, cursor: from }
+    }
+}
+
+impl Proofs {
+    /// Drops whatever is on its way, and continues from `cursor` instead.
+    pub fn seek(&mut self, cursor: Cursor) {
+        self.cursor = cursor;
+        self.source.restart();
+    }
+
+    /// Waits through any outage, and fails only if the source refuses. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Proof> {
+        let Self { destination, lane, cursor: from, .. } = *self;
+        match self.source.next(|| [(0, Request::Proofs { destination, lane, from })]).await.1 {
+            Response::Proof(proof) => {
+                let checkpoint = &proof.certificate.checkpoint;
+                let epoch = checkpoint.epoch.saturating_add(checkpoint.next_keys.is_some().into());
+                self.cursor = Cursor { epoch, applied: proof.run.end().max(from.applied) };
+                Ok(proof)
+            }
+            Response::Refused(refusal) => {
+                self.source.restart();
+                Err(refusal.into())
+            }
+            _ => Err(Error::Protocol { expected: "a proof" }),
+        }
+    }
+}

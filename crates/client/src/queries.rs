@@ -1,0 +1,61 @@
+//! Typed questions to a ledger. All are linearizable; [`Ledger::query`] offers the choice.
+
+use wire::stream::{Consistency, Request, Response};
+use wire::*;
+
+use crate::{Error, Ledger, Result};
+
+/// A value, and the block that it was read at.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct At<T> {
+    pub at: BlockInfo,
+    pub value: T,
+}
+
+macro_rules! typed {
+    ($($(#[$doc:meta])+ $name:ident($($field:ident: $type:ty),*): $query:ident -> $view:ident($out:ty);)+) => {$(
+        $(#[$doc])+
+        pub async fn $name(&self, $($field: $type),*) -> Result<At<$out>> {
+            match self.query(Query::$query { $($field),* }, Consistency::Linearizable).await? {
+                At { at, value: View::$view(value) } => Ok(At { at, value }),
+                _ => Err(Error::Protocol { expected: "the view that was asked for" }),
+            }
+        }
+    )+};
+}
+
+impl Ledger {
+    pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>> {
+        match self.ask(&Request::Query { query, consistency }).await? {
+            Response::View { at, view } => Ok(At { at, value: view }),
+            _ => Err(Error::Protocol { expected: "a view" }),
+        }
+    }
+
+    typed! {
+        /// Either ledger: its replicas, operators and links.
+        overview(): Ledger -> Ledger(Box<LedgerView>);
+        /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
+        handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);
+        /// Either ledger: the subtree roots of the first `size` messages of a lane to `peer`.
+        sent_frontier(peer: LedgerId, lane: u8, size: u64): SentFrontier -> Frontier(Frontier);
+        /// Collateral ledger: one owner's balances and live liens.
+        holdings(owner: Key): Holdings -> Holdings(Holdings);
+        /// Collateral ledger: where each asset's supply is.
+        supply(): Supply -> Supply(Vec<Supply>);
+        /// Venue: one account, whole.
+        account(account: Key): Account -> Account(Box<Account>);
+        /// Venue: only the account's margin.
+        margin(account: Key): Margin -> Margin(Margin);
+        /// Venue: the best `depth` prices on each side.
+        book(market: MarketId, depth: u32): Book -> Book(Book);
+        /// Venue: the latest trades, newest last.
+        trades(market: MarketId): Trades -> Trades(Vec<Trade>);
+        /// Venue: markets and assets, with their prices.
+        listings(): Listings -> Listings(Listings);
+        /// Venue: the insurance fund, the pool, and credit against claims.
+        risk(): Risk -> Risk(Box<Risk>);
+        /// Venue: what `action` would do to the account, without doing it.
+        preview(account: Key, action: Action): Preview -> Preview(Box<Preview>);
+    }
+}

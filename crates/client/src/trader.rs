@@ -1,0 +1,188 @@
+//! What one key can do, with each action sent to the ledger that it belongs on.
+
+use wire::*;
+
+use crate::{AccountFollower, Client, Error, Result};
+
+/// A key and a client. Each method returns once its command has committed.
+#[derive(Clone)]
+pub struct Trader {
+    client: Client,
+    key: SecretKey,
+    /// The account that this key trades for as an agent.
+    principal: Option<Key>,
+}
+
+/// An order that was placed or amended. `filled` traded at once, and `open` is still waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placed {
+    pub order: OrderId,
+    pub filled: Size,
+    pub notional: Usd,
+    pub open: Size,
+}
+
+const UNEXPECTED: Error = Error::Protocol { expected: "the result of this action" };
+
+impl Trader {
+    pub(crate) fn new(client: Client, key: SecretKey) -> Self {
+        Self { client, key, principal: None }
+    }
+
+    /// Trades for `account`, which has approved this key as its agent.
+    pub fn as_agent_of(self, account: Key) -> Self {
+        Self { principal: Some(account), ..self }
+    }
+
+    /// The account that orders go to.
+    pub fn key(&self) -> Key {
+        self.principal.unwrap_or(self.key.public())
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Runs any action on its ledger. A release is asked for at the venue, which answers at once.
+    pub async fn execute(&self, action: Action) -> Result<Done> {
+        let ledger = match action {
+            Action::Mint { asset, .. }
+            | Action::Transfer { asset, .. }
+            | Action::Lock { asset, .. }
+            | Action::FundPool { asset, .. } => self.client.home_of(asset).await?,
+            Action::TopUp { lien, .. } | Action::Extend { lien, .. } => {
+                self.client.ledger(lien.ledger)?
+            }
+            _ => self.client.venue(),
+        };
+        ledger.execute(&self.key, action).await
+    }
+
+    /// As the asset's issuer, creates `amount` for `to`.
+    pub async fn mint(&self, asset: AssetId, to: Key, amount: Amount) -> Result<()> {
+        self.execute(Action::Mint { asset, grants: vec![Grant { to, amount }] }).await.map(drop)
+    }
+
+    pub async fn transfer(&self, asset: AssetId, to: Key, amount: Amount) -> Result<()> {
+        self.execute(Action::Transfer { asset, to, amount }).await.map(drop)
+    }
+
+    /// Locks free funds. Their credit follows when a relay has carried the proof to the venue.
+    pub async fn lock(&self, asset: AssetId, amount: Amount, life: Span) -> Result<Lien> {
+        self.change_lien(Action::Lock { asset, amount, life }).await
+    }
+
+    pub async fn top_up(&self, lien: LienId, amount: Amount, life: Option<Span>) -> Result<Lien> {
+        self.change_lien(Action::TopUp { lien, amount, life }).await
+    }
+
+    pub async fn extend(&self, lien: LienId, life: Span) -> Result<Lien> {
+        self.change_lien(Action::Extend { lien, life }).await
+    }
+
+    /// Has the venue drop `amount` of its claim, or all that it can spare, and returns how much.
+    pub async fn release(&self, lien: LienId, amount: Option<Amount>) -> Result<Amount> {
+        match self.execute(Action::Release { lien, amount }).await? {
+            Done::Dropped { amount, .. } => Ok(amount),
+            _ => Err(UNEXPECTED),
+        }
+    }
+
+    /// Gives free funds to the venue's insurance fund.
+    pub async fn fund_pool(&self, asset: AssetId, amount: Amount) -> Result<()> {
+        self.execute(Action::FundPool { asset, amount }).await.map(drop)
+    }
+
+    /// Takes `value` of cash out as `asset`, accepting a cut of at most `cut_max`.
+    pub async fn payout(&self, asset: AssetId, value: Usd, cut_max: Rate) -> Result<Payout> {
+        match self.execute(Action::Payout { asset, value, cut_max }).await? {
+            Done::Payout { payout } => Ok(payout),
+            _ => Err(UNEXPECTED),
+        }
+    }
+
+    /// Sends a batch under one signature. Each instruction succeeds or fails by itself.
+    pub async fn trade(&self, instructions: Vec<Instruction>) -> Result<Vec<InstructionResult>> {
+        match self.execute(Action::Trade { account: self.principal, instructions }).await? {
+            Done::Traded { results } => Ok(results),
+            _ => Err(UNEXPECTED),
+        }
+    }
+
+    pub async fn place(&self, order: NewOrder) -> Result<Placed> {
+        self.open(Instruction::Place { order }).await
+    }
+
+    pub async fn amend(&self, order: OrderRef, price: Price, size: Size) -> Result<Placed> {
+        self.open(Instruction::Amend { order, price, size }).await
+    }
+
+    pub async fn cancel(&self, order: OrderRef) -> Result<()> {
+        self.instruct(Instruction::Cancel { order }).await.map(drop)
+    }
+
+    /// Cancels every order in one market or in all, and returns how many there were.
+    pub async fn cancel_all(&self, market: Option<MarketId>) -> Result<u32> {
+        match self.instruct(Instruction::CancelAll { market }).await? {
+            InstructionResult::Cancelled { orders } => Ok(orders),
+            _ => Err(UNEXPECTED),
+        }
+    }
+
+    /// Cancels all orders unless this is called again within `after`. `None` disarms.
+    pub async fn dead_mans_switch(&self, after: Option<Span>) -> Result<()> {
+        self.execute(Action::DeadMansSwitch { account: self.principal, after }).await.map(drop)
+    }
+
+    /// Lets `agent` trade for `life`, or with `None` stops it at once.
+    pub async fn approve_agent(&self, agent: Key, life: Option<Span>) -> Result<()> {
+        self.execute(Action::ApproveAgent { agent, life }).await.map(drop)
+    }
+
+    pub async fn account(&self) -> Result<Account> {
+        Ok(*self.client.venue().account(self.key()).await?.value)
+    }
+
+    /// Balances and live liens on one collateral ledger.
+    pub async fn holdings(&self, ledger: LedgerId) -> Result<Holdings> {
+        Ok(self.client.ledger(ledger)?.holdings(self.key()).await?.value)
+    }
+
+    /// How much of `asset` is free to lock or send.
+    pub async fn free(&self, asset: AssetId) -> Result<Amount> {
+        let holdings = self.holdings(self.client.home_of(asset).await?.id()).await?;
+        Ok(holdings.balances.iter().filter(|it| it.asset == asset).map(|it| it.free).sum())
+    }
+
+    /// What `action` would do to the account, without doing it.
+    pub async fn preview(&self, action: Action) -> Result<Preview> {
+        Ok(*self.client.venue().preview(self.key(), action).await?.value)
+    }
+
+    pub fn follow(&self) -> AccountFollower {
+        self.client.follow(self.key())
+    }
+
+    async fn change_lien(&self, action: Action) -> Result<Lien> {
+        match self.execute(action).await? {
+            Done::Lien { lien } => Ok(lien),
+            _ => Err(UNEXPECTED),
+        }
+    }
+
+    async fn open(&self, instruction: Instruction) -> Result<Placed> {
+        match self.instruct(instruction).await? {
+            InstructionResult::Placed { order, filled, notional, open } => {
+                Ok(Placed { order, filled, notional, open })
+            }
+            _ => Err(UNEXPECTED),
+        }
+    }
+
+    async fn instruct(&self, instruction: Instruction) -> Result<InstructionResult> {
+        match self.trade(vec![instruction]).await?.pop().ok_or(UNEXPECTED)? {
+            InstructionResult::Refused { refusal } => Err(refusal.into()),
+            result => Ok(result),
+        }
+    }
+}
