@@ -1,9 +1,11 @@
 //! Ledgers without replicas, for tests and benchmarks: real keys, proofs and blocks on a fake clock.
 
+use std::sync::{Arc, Mutex};
+
 use link::{Link, Unsigned};
 use wire::*;
 
-use crate::{CheckedBlock, Ledger, Rules};
+use crate::{CheckedBlock, Context, Ledger, Rules};
 
 /// The secret of `name`'s key number `index`, as in `key("operator", ledger, 2)`.
 pub fn key(name: &str, ledger: LedgerId, index: usize) -> SecretKey {
@@ -179,5 +181,49 @@ impl<R: Rules> Solo<R> {
         let attestations: Vec<_> =
             (0..).zip(&unsigned.keys.0).filter_map(attest).take(QUORUM).collect();
         link::certify(&unsigned.checkpoint, &attestations)
+    }
+}
+
+/// Rules that send whatever a test tells them to, keep what they receive, and accept any command.
+#[derive(Clone, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Puppet {
+    pub received: Vec<Message>,
+    pub commands_run: u64,
+    #[borsh(skip)]
+    lines: Arc<Mutex<Vec<(LedgerId, Message)>>>,
+}
+
+impl Rules for Puppet {
+    fn found(_: &Deployment, _: LedgerId) -> Self {
+        Self::default()
+    }
+
+    fn execute(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+    ) -> Vec<Outcome> {
+        self.received.extend(inbox.iter().map(|(_, message)| message.clone()));
+        self.commands_run += commands.len() as u64;
+        context.sent.append(&mut self.lines.lock().expect("no test panics holding it"));
+        vec![Ok(Done::Accepted); commands.len()]
+    }
+
+    fn query(&self, _: Context, _: &Query) -> Result<View, Refusal> {
+        Err(Refusal::WrongLedger)
+    }
+}
+
+impl Solo<Puppet> {
+    /// Commits a block that sends `messages` to `peer`.
+    pub fn say(&mut self, peer: LedgerId, messages: impl IntoIterator<Item = Message>) {
+        let lines = messages.into_iter().map(|message| (peer, message));
+        self.ledger.rules().lines.lock().expect("no test panics holding it").extend(lines);
+        self.commit(vec![], vec![]);
+    }
+
+    pub fn received(&self) -> &[Message] {
+        &self.ledger.rules().received
     }
 }

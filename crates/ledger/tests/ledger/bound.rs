@@ -1,0 +1,115 @@
+//! The echo, freshness and the upper bound on a height.
+
+use super::*;
+
+fn idle(venue: &mut Solo<Puppet>, span: Span) -> Bound {
+    venue.wait(span);
+    venue.commit(vec![], vec![]);
+    bound(venue)
+}
+
+#[test]
+fn a_link_has_no_bound_until_an_echo_returns() {
+    let (mut venue, mut home) = pair();
+    home.wait(Span::seconds(5));
+    home.say(VENUE, notes(0..1));
+    home.relay_to(&mut venue);
+    assert_eq!(bound(&venue), Bound { proven: Height(50), upper: None, fresh: false });
+    round_trip(&mut venue, &mut home);
+    assert_eq!(bound(&venue), Bound { proven: Height(51), upper: Some(Height(53)), fresh: true });
+}
+
+#[test]
+fn the_bound_keeps_rising_while_relays_are_silent_and_the_link_heals_by_itself() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    let proven = Height(1);
+    assert_eq!(
+        idle(&mut venue, Span::seconds(2)),
+        Bound { proven, upper: Some(Height(24)), fresh: true }
+    );
+    assert!(!idle(&mut venue, Span(1)).fresh);
+    assert_eq!(idle(&mut venue, Span::seconds(598)).upper, Some(Height(1 + 2 + 6_007)));
+
+    // The ledger had stalled, so its true height is far below the bound.
+    round_trip(&mut venue, &mut home);
+    assert_eq!(bound(&venue), Bound { proven: Height(2), upper: Some(Height(4)), fresh: true });
+}
+
+#[test]
+fn a_relay_that_runs_steadily_behind_never_makes_a_link_fresh() {
+    let (mut venue, mut home) = pair();
+    let mut delayed = std::collections::VecDeque::new();
+    for _ in 0..100 {
+        venue.wait(Span::millis(100));
+        home.wait(Span::millis(100));
+        let due = if delayed.len() > 25 { delayed.pop_front().unwrap() } else { vec![] };
+        venue.commit(due, vec![]);
+        venue.relay_to(&mut home);
+        delayed.push_back(home.proofs_for(&venue, 0));
+        assert_eq!(bound(&venue).upper, None);
+    }
+    assert_eq!(bound(&venue).proven, Height(74));
+}
+
+#[test]
+fn withholding_seizures_makes_the_link_stale() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    venue.say(HOME, notes(0..1));
+    for _ in 0..21 {
+        assert!(bound(&venue).fresh);
+        idle(&mut venue, Span::millis(100));
+        home.wait(Span::millis(100));
+        home.commit(venue.proofs_for(&home, ORDINARY_LANE), vec![]);
+        home.relay_to(&mut venue);
+    }
+    assert!(!bound(&venue).fresh);
+}
+
+#[test]
+fn an_echo_counts_only_once_its_checkpoints_lane_is_applied_in_full() {
+    let (mut venue, mut home) = pair();
+    venue.commit(vec![], vec![]);
+    venue.relay_to(&mut home);
+    home.wait(Span::seconds(1));
+    home.say(VENUE, notes(0..2_000));
+    let mut proofs = home.proofs_for(&venue, 0);
+    venue.commit(vec![proofs.remove(0)], vec![]);
+    assert_eq!(bound(&venue), Bound::default());
+    venue.commit(proofs, vec![]);
+    assert_eq!(bound(&venue), Bound { proven: Height(10), upper: Some(Height(12)), fresh: true });
+}
+
+#[test]
+fn a_new_term_needs_a_new_echo_and_gets_one_without_waiting_a_pace() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    venue.now.term += 1;
+    assert!(!idle(&mut venue, Span(1)).fresh);
+    venue.relay_to(&mut home);
+    home.relay_to(&mut venue);
+    assert!(bound(&venue).fresh);
+}
+
+#[test]
+fn an_old_checkpoint_refreshes_nothing() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    let old = home.proofs_for(&venue, 0).remove(0);
+    round_trip(&mut venue, &mut home);
+    let stale = idle(&mut venue, Span::seconds(3));
+    assert_eq!(admit(&venue, HOME, &old), Ok(None));
+    venue.commit(vec![old], vec![]);
+    assert_eq!(bound(&venue), stale);
+}
+
+#[test]
+fn the_two_clocks_need_not_agree() {
+    for skew in [Span::hours(1_000).0 as i64, -(Span::hours(1_000).0 as i64)] {
+        let (mut venue, mut home) = pair();
+        home.now.stamp = Stamp(home.now.stamp.0.strict_add_signed(skew));
+        round_trip(&mut venue, &mut home);
+        assert_eq!(bound(&venue), Bound { proven: Height(1), upper: Some(Height(3)), fresh: true });
+    }
+}

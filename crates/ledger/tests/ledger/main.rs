@@ -1,0 +1,74 @@
+//! Two ledgers and the link between them, with real keys and proofs on a fake clock.
+
+mod bound;
+mod formats;
+mod keys;
+mod proofs;
+mod resends;
+
+use link::CheckedProof;
+use tidewater_ledger::testing::{Puppet, Solo, deployment};
+use wire::*;
+
+const VENUE: LedgerId = LedgerId::VENUE;
+const HOME: LedgerId = LedgerId(1);
+
+/// The venue and one collateral ledger.
+fn pair() -> (Solo<Puppet>, Solo<Puppet>) {
+    let deployment = deployment(2);
+    (Solo::found(&deployment, VENUE), Solo::found(&deployment, HOME))
+}
+
+/// Messages that can be told apart, for the lane to the venue or the urgent lane from it.
+fn notes(numbers: std::ops::Range<u64>) -> Vec<Message> {
+    numbers
+        .map(|number| Message::SeizureResult { seizure: SeizureId(number), executed: true })
+        .collect()
+}
+
+/// Lets one pace pass, and carries a checkpoint to `home` and its echo back.
+fn round_trip(venue: &mut Solo<Puppet>, home: &mut Solo<Puppet>) {
+    venue.wait(Span::millis(100));
+    home.wait(Span::millis(100));
+    venue.commit(vec![], vec![]);
+    venue.relay_to(home);
+    home.relay_to(venue);
+}
+
+fn bound(venue: &Solo<Puppet>) -> Bound {
+    venue.link(HOME).bound(venue.ledger.last())
+}
+
+/// What a leader would say to `proof`, with nothing else proposed.
+fn admit(
+    receiver: &Solo<Puppet>,
+    source: LedgerId,
+    proof: &Proof,
+) -> Result<Option<Proof>, ProofFault> {
+    let link = receiver.link(source);
+    let admitted = link.admit(&mut link.inbox().clone(), CheckedProof::unchecked(proof.clone()))?;
+    Ok(admitted.map(CheckedProof::into_proof))
+}
+
+/// Requires that a leader refuses `proof`, and that it does nothing even if it reaches the log.
+#[track_caller]
+fn assert_refused(receiver: &Solo<Puppet>, source: LedgerId, proof: &Proof, fault: ProofFault) {
+    assert_eq!(admit(receiver, source, proof), Err(fault));
+    let mut after = receiver.clone();
+    after.commit(vec![proof.clone()], vec![]);
+    assert_eq!(after.received(), receiver.received());
+    assert_eq!(after.link(source).inbox(), receiver.link(source).inbox());
+}
+
+fn saved(solo: &Solo<Puppet>) -> Vec<u8> {
+    let mut bytes = vec![];
+    solo.ledger.save(&mut bytes).unwrap();
+    bytes
+}
+
+/// Replaces the state with what a snapshot of it reads back as.
+fn restart(solo: &mut Solo<Puppet>) {
+    let bytes = saved(solo);
+    solo.ledger = tidewater_ledger::Ledger::load(&mut &bytes[..]).unwrap();
+    assert_eq!(saved(solo), bytes);
+}
