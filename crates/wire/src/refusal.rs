@@ -217,7 +217,8 @@ mod tests {
     #[test]
     fn json_has_the_code_its_fields_and_the_message() {
         let refusal = Refusal::OffLot { lot: Size(1_000) };
-        let json = r#"{"code":"off_lot","lot":"0.001","message":"the size must be a multiple of 0.001"}"#;
+        let json =
+            r#"{"code":"off_lot","lot":"0.001","message":"the size must be a multiple of 0.001"}"#;
         assert_eq!(serde_json::to_string(&refusal).unwrap(), json);
         assert_eq!(serde_json::from_str::<Refusal>(json).unwrap(), refusal);
     }

@@ -1,0 +1,105 @@
+use tidewater_history::*;
+use wire::*;
+
+use crate::fixture::*;
+use crate::open;
+
+const FUNDING: CashReason = CashReason::Funding { market: MarketId(0) };
+
+/// The blocks of a trader's entries, page by page.
+fn pages(history: &History, account: Key, kind: Option<Kind>, limit: u32) -> Vec<Vec<u64>> {
+    let (mut pages, mut before) = (vec![], None);
+    loop {
+        let page = history.account(account, kind, Paging { before, limit: Some(limit) }).unwrap();
+        pages.push(page.items.iter().map(|entry| entry.block).collect());
+        before = page.next;
+        if before.is_none() {
+            return pages;
+        }
+    }
+}
+
+#[test]
+fn a_trader_pages_through_its_own_entries_newest_first() {
+    let (_folder, mut writer) = open();
+    for number in 1..=6 {
+        let own =
+            if number % 3 == 0 { cash(ADA, FUNDING, "1", "1") } else { fill(ADA, "0", "0", "0") };
+        writer.store(&[block(number, vec![fill(BOB, "0", "0", "0"), own])]).unwrap();
+    }
+    let history = writer.history();
+    assert_eq!(pages(&history, ADA, None, 3), [[6, 5, 4], [3, 2, 1]]);
+    assert_eq!(pages(&history, ADA, Some(Kind::Fill), 3), [vec![5, 4, 2], vec![1]]);
+    assert_eq!(pages(&history, ADA, Some(Kind::Funding), 1), [[6], [3]]);
+    assert_eq!(pages(&history, ADA, Some(Kind::Seizure), 1), [[0; 0]]);
+    assert_eq!(pages(&history, Key::FUND, None, 1), [[0; 0]]);
+}
+
+#[test]
+fn a_restart_resumes_without_gaps_or_doubles() {
+    let (folder, mut writer) = open();
+    let blocks: Vec<_> =
+        (1..=4).map(|number| block(number, vec![fill(ADA, "0", "0", "0")])).collect();
+    writer.store(&blocks[..3]).unwrap();
+    drop(writer);
+
+    let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    assert_eq!(writer.history().coverage().unwrap()[0].through, 3);
+    writer.store(&blocks[1..]).unwrap();
+    assert_eq!(pages(&writer.history(), ADA, None, 10), [[4, 3, 2, 1]]);
+    assert_eq!(writer.history().coverage().unwrap()[0].gaps, []);
+}
+
+#[test]
+fn a_batch_that_fails_leaves_nothing_behind() {
+    let (_folder, mut writer) = open();
+    let good = block(1, vec![fill(ADA, "0", "0", "0")]);
+    let mut broken = block(2, vec![]);
+    broken.1.effects.deliveries.push(Delivery { proof: 0, before: Frontier::default() });
+    assert!(matches!(writer.store(&[good.clone(), broken]), Err(Error::Damaged(_))));
+    assert_eq!(pages(&writer.history(), ADA, None, 10), [[0; 0]]);
+
+    writer.store(&[good]).unwrap();
+    assert_eq!(pages(&writer.history(), ADA, None, 10), [[1]]);
+}
+
+#[test]
+fn missing_blocks_are_named_on_every_page() {
+    let (_folder, mut writer) = open();
+    let mut after_an_election = block(3, vec![]);
+    after_an_election.1.effects.previous = 1;
+    writer.store(&[block(1, vec![]), after_an_election, block(9, vec![])]).unwrap();
+    let expected = [
+        Coverage { ledger: LedgerId::VENUE, through: 9, gaps: vec![Gap { after: 3, through: 8 }] },
+        Coverage { ledger: FERROW, through: 0, gaps: vec![] },
+    ];
+    assert_eq!(writer.history().liquidations(Paging::default()).unwrap().coverage, expected);
+}
+
+#[test]
+fn liquidations_list_breaches_and_forced_fills_only() {
+    let (_folder, mut writer) = open();
+    let [mut forced, mut maker] = [ADA, BOB].map(|account| fill(account, "0", "0", "0"));
+    for (event, is_maker) in [(&mut forced, false), (&mut maker, true)] {
+        let Event::Fill { fill, .. } = event else { unreachable!() };
+        (fill.kind, fill.maker) = (FillKind::Liquidation, is_maker);
+    }
+    let breach = Event::Breach { account: ADA };
+    writer
+        .store(&[block(1, vec![fill(ADA, "0", "0", "0"), breach.clone(), forced.clone(), maker])])
+        .unwrap();
+    let page = writer.history().liquidations(Paging::default()).unwrap();
+    assert_eq!(
+        page.items.into_iter().map(|entry| entry.event).collect::<Vec<_>>(),
+        [forced, breach]
+    );
+    assert!(writer.history().proof(1).unwrap().is_none(), "an event is not a receipt");
+}
+
+#[test]
+fn a_folder_serves_one_gateway_and_one_deployment() {
+    let (folder, writer) = open();
+    assert!(matches!(Writer::open(folder.path(), &deployment(1)), Err(Error::InUse(_))));
+    drop(writer);
+    assert!(matches!(Writer::open(folder.path(), &deployment(2)), Err(Error::OtherDeployment(_))));
+}
