@@ -10,6 +10,7 @@ pub mod frame;
 mod net;
 mod random;
 mod real;
+pub mod simulated;
 pub mod tls;
 mod work;
 

@@ -1,0 +1,57 @@
+//! Tasks in place of threads. A job runs in an instant, after a delay that stands for its length.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+
+use super::{Machine, draw};
+use crate::{Executor, Job, Threads};
+
+pub(super) struct Tasks(pub(super) Machine);
+
+async fn run(machine: &Machine, job: Job) {
+    let delay = draw(&machine.0.random, &machine.0.job_delay.lock());
+    // Timers count whole milliseconds and round up, which would leave no job quick.
+    if delay >= Duration::from_millis(1) {
+        tokio::time::sleep(Duration::from_millis(delay.as_millis() as u64)).await;
+    }
+    job();
+}
+
+impl Threads for Tasks {
+    fn pool(&self) -> &dyn Executor {
+        self
+    }
+
+    fn parallelism(&self) -> usize {
+        4
+    }
+
+    fn dedicated(&self, _: &str) -> Arc<dyn Executor> {
+        let (sender, mut jobs) = mpsc::unbounded_channel();
+        let machine = self.0.clone();
+        tokio::spawn(async move {
+            while let Some(job) = jobs.recv().await {
+                run(&machine, job).await;
+            }
+        });
+        Arc::new(Serial(sender))
+    }
+}
+
+impl Executor for Tasks {
+    fn execute(&self, job: Job) {
+        let machine = self.0.clone();
+        tokio::spawn(async move { run(&machine, job).await });
+    }
+}
+
+struct Serial(mpsc::UnboundedSender<Job>);
+
+impl Executor for Serial {
+    fn execute(&self, job: Job) {
+        // The task is gone only when its runtime is, and the job goes with it.
+        drop(self.0.send(job));
+    }
+}
