@@ -1,0 +1,233 @@
+//! The store's public face. Changes show in reads at once, and reach the disk in the order made.
+
+use std::ops::Range;
+use std::path::Path;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use host::{Host, Worker};
+use tokio::sync::oneshot;
+
+use crate::index::Source;
+use crate::janitor::Janitor;
+use crate::recover::recover;
+use crate::shared::{Change, Completion, Shared, View};
+use crate::writer::Writer;
+use crate::{
+    Entry, Error, Floor, LogId, Options, Recovery, Result, Snapshot, SnapshotDraft, SnapshotWriter,
+};
+
+/// One replica's data folder. Cheap to clone. No method blocks, unless it says so.
+#[derive(Clone)]
+pub struct Store {
+    shared: Arc<Shared>,
+    writer: Worker<Writer>,
+    janitor: Worker<Janitor>,
+    reader: Worker<()>,
+}
+
+impl Store {
+    /// Locks the folder at `path`, creating it if need be, and recovers what it holds.
+    pub async fn open(host: &Host, path: &Path, options: Options) -> Result<(Self, Recovery)> {
+        let reader = host.worker("log-reader", ());
+        let (machine, path) = (host.clone(), path.to_owned());
+        let (writer, recovery) = reader.run(move |()| recover(&machine, &path, options)).await?;
+        let (shared, janitor) = (writer.shared.clone(), writer.janitor.clone());
+        Ok((Self { shared, writer: host.worker("log", writer), janitor, reader }, recovery))
+    }
+
+    /// Adds entries, replacing any at or after their indexes. An empty log takes any first index.
+    ///
+    /// `synced` is called on the log's thread, and must not block.
+    pub fn append(&self, entries: Vec<Entry>, synced: impl FnOnce(Result<()>) + Send + 'static) {
+        self.change(Box::new(synced), |view| {
+            let mut appended = Vec::with_capacity(entries.len());
+            for entry in entries {
+                let index = entry.id.index;
+                if view.state.purged.is_some_and(|purged| index <= purged.index) {
+                    continue;
+                }
+                if let Some(last) = view.index.last().filter(|last| index > last.index + 1) {
+                    self.shared.fail(Error::Gap { index, next: last.index + 1 });
+                    break;
+                }
+                let ticket = view.index.push(entry.id, Source::Memory(entry.payload.clone()));
+                appended.push((entry, ticket));
+            }
+            Change::Append(appended)
+        });
+    }
+
+    pub fn save_vote(&self, vote: Vec<u8>) -> Synced {
+        self.synced(|view| {
+            view.state.vote = Some(vote.clone());
+            Change::Vote(vote)
+        })
+    }
+
+    /// Drops the entries from index `from` on.
+    pub fn truncate(&self, from: u64) -> Synced {
+        self.synced(|view| {
+            view.index.truncate(from);
+            Change::Truncate(from)
+        })
+    }
+
+    /// Drops the entries up to and including `through`, which may lie past the end of the log, and
+    /// frees their segments. Install a snapshot that covers them first.
+    pub fn purge(&self, through: LogId) -> Synced {
+        self.synced(|view| {
+            if view.state.purged.is_some_and(|purged| purged.index >= through.index) {
+                return Change::Nothing;
+            }
+            view.state.purged = Some(through);
+            view.index.purge(through.index);
+            Change::Purge(through)
+        })
+    }
+
+    /// Declares the disk believable from now on, subject to `floor`, and writes the witness.
+    /// Call it again to change the floor.
+    pub fn vouch(&self, floor: Option<Floor>) -> Synced {
+        self.synced(|_| Change::Vouch(floor))
+    }
+
+    /// Completes when every earlier change has.
+    pub fn flush(&self) -> Synced {
+        self.synced(|_| Change::Nothing)
+    }
+
+    pub fn vote(&self) -> Option<Vec<u8>> {
+        self.shared.view.lock().state.vote.clone()
+    }
+
+    pub fn purged(&self) -> Option<LogId> {
+        self.shared.view.lock().state.purged
+    }
+
+    /// The last entry, synced or not; or the last purged one if there is none.
+    pub fn last(&self) -> Option<LogId> {
+        let view = self.shared.view.lock();
+        view.index.last().or(view.state.purged)
+    }
+
+    /// The id of the entry at `index`, if the log holds it.
+    pub fn id_at(&self, index: u64) -> Option<LogId> {
+        self.shared.view.lock().index.id_at(index)
+    }
+
+    /// The payload bytes of all entries.
+    pub fn log_bytes(&self) -> u64 {
+        self.bytes_from(0)
+    }
+
+    /// The payload bytes of the entries from `index` on.
+    pub fn bytes_from(&self, index: u64) -> u64 {
+        self.shared.view.lock().index.bytes_from(index)
+    }
+
+    /// The entries held in `range`, cut short at `bytes_max` of payload but never to nothing.
+    pub async fn read(&self, range: Range<u64>, bytes_max: u64) -> Result<Vec<Entry>> {
+        let sources = self.shared.view.lock().index.sources(range, bytes_max);
+        if sources.iter().all(|(_, source)| matches!(source, Source::Memory(_))) {
+            return load(sources);
+        }
+        let shared = self.shared.clone();
+        self.reader.run(move |()| shared.guard(|| load(sources))).await
+    }
+
+    /// The newest installed snapshot.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.shared.view.lock().snapshot.clone()
+    }
+
+    /// Starts a snapshot of the state after entry `last`. Blocks, as does the writer.
+    pub fn begin_snapshot(&self, last: LogId, meta: Vec<u8>) -> Result<SnapshotWriter> {
+        let mut view = self.shared.view.lock();
+        view.drafts_begun += 1;
+        let number = view.drafts_begun;
+        drop(view);
+        SnapshotWriter::create(&self.shared, number, last, meta)
+    }
+
+    /// Durably makes `draft` the store's snapshot, unless the store already has a later one.
+    /// Either way, returns the draft's contents.
+    pub async fn install_snapshot(&self, draft: SnapshotDraft) -> Result<Snapshot> {
+        let (store, contents) = (self.clone(), draft.snapshot().clone());
+        self.janitor.run(move |_| store.shared.guard(|| store.publish(draft))).await?.await?;
+        Ok(contents)
+    }
+
+    /// Waits until the store has stopped, and says why. The replica should then exit.
+    pub async fn failed(&self) -> Error {
+        let mut failure = self.shared.failure.subscribe();
+        let cause = failure.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
+        cause.expect("this handle keeps the sender alive")
+    }
+
+    /// Stops the store, for damage that was found while reading a [`Snapshot`].
+    pub fn fail(&self, cause: Error) {
+        self.shared.fail(cause);
+    }
+
+    /// Finishes the changes made so far, refuses any more, and unlocks the folder.
+    pub async fn close(&self) -> Result<()> {
+        let flushed = self.flush().await;
+        self.shared.fail(Error::Closed);
+        self.writer.run(|_| ()).await;
+        self.janitor.run(|_| ()).await;
+        self.shared.lock.lock().take();
+        flushed
+    }
+
+    /// Runs on the janitor's thread, which also pays for freeing the file that is replaced.
+    fn publish(&self, draft: SnapshotDraft) -> Result<Synced> {
+        let (current, last) = (self.snapshot(), draft.snapshot().last());
+        if current.as_ref().is_some_and(|current| current.last().index > last.index) {
+            return Ok(self.flush());
+        }
+        let snapshot = draft.publish()?;
+        // The log names the snapshot, so that the witness covers it too.
+        Ok(self.synced(|view| {
+            view.snapshot = Some(snapshot);
+            Change::Snapshot(last)
+        }))
+    }
+
+    fn synced(&self, change: impl FnOnce(&mut View) -> Change) -> Synced {
+        let (sender, receiver) = oneshot::channel();
+        self.change(Box::new(move |result| drop(sender.send(result))), change);
+        Synced(receiver)
+    }
+
+    fn change(&self, completion: Completion, change: impl FnOnce(&mut View) -> Change) {
+        let mut view = self.shared.view.lock();
+        let change = change(&mut view);
+        view.queue.push((change, completion));
+        let first_in_queue = view.queue.len() == 1;
+        drop(view);
+        if first_in_queue {
+            self.writer.submit(Writer::drain);
+        }
+    }
+}
+
+fn load(sources: Vec<(LogId, Source)>) -> Result<Vec<Entry>> {
+    let entry = |(id, source)| match source {
+        Source::Memory(payload) => Ok(Entry { id, payload }),
+        Source::Disk(place) => Ok(Entry { id, payload: place.read()? }),
+    };
+    sources.into_iter().map(entry).collect()
+}
+
+/// Completes when a change is synced and witnessed. The change is made whether or not it is awaited.
+pub struct Synced(oneshot::Receiver<Result<()>>);
+
+impl Future for Synced {
+    type Output = Result<()>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<()>> {
+        Pin::new(&mut self.0).poll(context).map(|result| result.unwrap_or(Err(Error::Closed)))
+    }
+}

@@ -1,0 +1,155 @@
+//! Start-up: decides whether the disk can be believed, and leaves it consistent either way.
+//!
+//! The witness is deleted before anything is repaired, so a crash in the middle of a repair comes
+//! back in doubt too. Damaged files are set aside, not destroyed. Writing resumes in a new segment,
+//! so nothing is ever repaired in place.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use host::{Folder, Host};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::janitor::{BLANK_PREFIX, Janitor};
+use crate::replay::Replay;
+use crate::segment::{Segment, Used};
+use crate::shared::{Change, Shared, View};
+use crate::snapshot::{self, Snapshot};
+use crate::witness::{Testimony, Witness};
+use crate::writer::Writer;
+use crate::{Doubt, Error, Options, Recovery, Result, Standing};
+
+/// The files that the latest repair could not use.
+const SET_ASIDE_PREFIX: &str = "damaged-";
+
+/// Blocks until the store's first write of this start is synced.
+pub(crate) fn recover(host: &Host, path: &Path, options: Options) -> Result<(Writer, Recovery)> {
+    let folder = host.disk.folder(path)?;
+    let lock = folder.lock().map_err(|error| match error.kind() {
+        ErrorKind::WouldBlock => Error::InUse(path.to_owned()),
+        _ => error.into(),
+    })?;
+    let witness = Witness::new(host.disk.witness_folder(path)?);
+    let testimony = witness.read()?;
+
+    let mut found = Found::survey(&*folder, testimony)?;
+    let recovery = found.judge(testimony);
+    let mut first_write = Vec::new();
+    match recovery.standing {
+        Standing::Sound { floor } => first_write.push(Change::Vouch(floor)),
+        Standing::InDoubt(_) => witness.delete()?,
+    }
+    found.tidy(&*folder, recovery.damage.is_some())?;
+    first_write.extend(found.reconcile());
+
+    let mut janitor = Janitor::new(folder.clone(), host.random.clone(), options);
+    let Found { replay: Replay { index, state, mut segments, mark, .. }, snapshot, .. } = found;
+    let number = segments.back().map_or(1, |used| used.segment.number + 1);
+    let segment = janitor.prepare(number, 0)?;
+    let offset = segment.start;
+    segments.push_back(Used::new(segment));
+
+    let view = View { index, state: state.clone(), snapshot, queue: Vec::new(), drafts_begun: 0 };
+    let shared = Arc::new(Shared {
+        folder,
+        options,
+        view: Mutex::new(view),
+        spare: Mutex::new(None),
+        failure: watch::Sender::new(None),
+        lock: Mutex::new(Some(lock)),
+    });
+    let (janitor, mark) = (host.worker("log-janitor", janitor), mark.unwrap_or_default());
+    let mut writer = Writer { shared, janitor, witness, segments, offset, mark, state };
+    writer.start(first_write)?;
+    Ok((writer, recovery))
+}
+
+/// The contents of the data folder.
+struct Found {
+    names: Vec<String>,
+    replay: Replay,
+    snapshot: Option<Snapshot>,
+    snapshot_damage: Option<String>,
+}
+
+impl Found {
+    fn survey(folder: &dyn Folder, testimony: Option<Testimony>) -> Result<Self> {
+        let names = folder.list()?;
+        let numbers: Vec<u64> = names.iter().filter_map(|name| Segment::number_in(name)).collect();
+        let replay = Replay::run(folder, &numbers, testimony.map(|testimony| testimony.mark))?;
+        let (snapshot, snapshot_damage) = match Snapshot::open_and_check(folder) {
+            Err(Error::Damaged(damage)) => (None, Some(damage)),
+            opened => (opened?, None),
+        };
+        Ok(Self { names, replay, snapshot, snapshot_damage })
+    }
+
+    fn judge(&self, testimony: Option<Testimony>) -> Recovery {
+        let damage = self.damage();
+        let standing = match testimony {
+            _ if damage.is_some() => Standing::InDoubt(Doubt::Damaged),
+            None => Standing::InDoubt(Doubt::NoWitness),
+            Some(_) if !self.replay.holds_witnessed => Standing::InDoubt(Doubt::OldDisk),
+            Some(testimony) => Standing::Sound { floor: testimony.floor },
+        };
+        Recovery { standing, damage, torn_write: self.replay.ends_in_torn_write() }
+    }
+
+    fn damage(&self) -> Option<String> {
+        let state = &self.replay.state;
+        let missing = if !self.replay.is_whole() {
+            Some(format!("{} is missing or damaged", Segment::name(state.oldest_segment)))
+        } else if !self.snapshot_reaches(state.snapshot.max(state.purged)) {
+            Some("the snapshot is missing, or older than the log says".to_owned())
+        } else {
+            None
+        };
+        self.replay.damage.clone().or(self.snapshot_damage.clone()).or(missing)
+    }
+
+    fn snapshot_reaches(&self, id: Option<crate::LogId>) -> bool {
+        self.snapshot.as_ref().map(|snapshot| snapshot.last().index) >= id.map(|id| id.index)
+    }
+
+    /// Clears away the files that will not be used, newest first, and makes the rest durable.
+    fn tidy(&self, folder: &dyn Folder, damaged: bool) -> Result<()> {
+        let starts = |name: &str, prefixes: &[&str]| prefixes.iter().any(|p| name.starts_with(p));
+        for name in &self.names {
+            if starts(name, &[BLANK_PREFIX, snapshot::DRAFT_PREFIX])
+                || damaged && starts(name, &[SET_ASIDE_PREFIX])
+            {
+                folder.remove(name)?;
+            }
+        }
+        for name in self.names.iter().rev().filter(|name| self.is_unusable(name)) {
+            match damaged {
+                true => folder.rename(name, &format!("{SET_ASIDE_PREFIX}{name}"))?,
+                false => folder.remove(name)?,
+            }
+        }
+        self.replay.sync_last_write()?;
+        Ok(folder.sync()?)
+    }
+
+    fn is_unusable(&self, name: &str) -> bool {
+        match Segment::number_in(name) {
+            Some(number) => self.replay.segments.iter().all(|used| used.segment.number != number),
+            None => name == snapshot::NAME && self.snapshot.is_none(),
+        }
+    }
+
+    /// Drops the entries if they no longer join up with the snapshot. The vote always stays.
+    fn reconcile(&mut self) -> Option<Change> {
+        let snapshot = self.snapshot.as_ref().map(Snapshot::last);
+        self.replay.state.snapshot = snapshot;
+        if self.replay.is_whole() && self.snapshot_reaches(self.replay.state.purged) {
+            return None;
+        }
+        self.replay.state.purged = snapshot;
+        self.replay.index.truncate(0);
+        self.replay.segments.iter_mut().for_each(|used| used.highest_index = None);
+        Some(Change::Truncate(0))
+    }
+}

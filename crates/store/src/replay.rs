@@ -1,0 +1,158 @@
+//! Reads the log back, as far as it is intact.
+//!
+//! The first write that does not check out is a torn tail only if no later write exists anywhere.
+//! Otherwise it is damage, and is never taken for the end of the log.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use borsh::BorshDeserialize;
+use host::Folder;
+
+use crate::batch::{HEADER_BYTES, Header, Mark, Record, State};
+use crate::index::{Index, Source};
+use crate::segment::{Place, Segment, Used};
+use crate::{Error, Result};
+
+/// The log up to its last intact write.
+#[derive(Default)]
+pub(crate) struct Replay {
+    pub(crate) index: Index,
+    pub(crate) state: State,
+    /// The segments that hold intact writes, oldest first.
+    pub(crate) segments: VecDeque<Used>,
+    pub(crate) mark: Option<Mark>,
+    /// Where the last intact write lies in the last segment.
+    last_write: Range<usize>,
+    /// Whether the log holds the write that the witness names.
+    pub(crate) holds_witnessed: bool,
+    pub(crate) damage: Option<String>,
+    /// The highest write number on any intact header of a write that was not applied.
+    stray_write: Option<u64>,
+    witnessed: Option<Mark>,
+}
+
+impl Replay {
+    /// Replays the segments with these numbers, in ascending order.
+    pub(crate) fn run(
+        folder: &dyn Folder,
+        numbers: &[u64],
+        witnessed: Option<Mark>,
+    ) -> Result<Self> {
+        let mut replay = Self { witnessed, ..Self::default() };
+        for &number in numbers {
+            match Segment::open(folder, number).and_then(|segment| replay.read(segment)) {
+                Err(Error::Damaged(damage)) => return Ok(Self { damage: Some(damage), ..replay }),
+                other => other?,
+            }
+        }
+        if replay.stray_write > Some(replay.writes().saturating_add(1)) {
+            replay.damage = Some(replay.describe_break());
+        }
+        Ok(replay)
+    }
+
+    pub(crate) fn ends_in_torn_write(&self) -> bool {
+        self.damage.is_none() && self.stray_write.is_some()
+    }
+
+    /// Whether every segment that the state still needs was found.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.segments.front().is_none_or(|used| used.segment.number <= self.state.oldest_segment)
+    }
+
+    /// Makes sure that the last write is on the disk and not only in the page cache. It is written
+    /// again first, because after a failed sync the kernel believes those pages to be clean.
+    pub(crate) fn sync_last_write(&self) -> Result<()> {
+        let Some(Used { segment, .. }) = self.segments.back() else { return Ok(()) };
+        let mut bytes = vec![0; self.last_write.len()];
+        segment.file.read_at(self.last_write.start as u64, &mut bytes)?;
+        segment.file.write_at(self.last_write.start as u64, &bytes)?;
+        Ok(segment.file.sync()?)
+    }
+
+    fn read(&mut self, segment: Segment) -> Result<()> {
+        let mut bytes = vec![0; segment.capacity as usize];
+        segment.file.read_at(0, &mut bytes)?;
+        let (salt, start) = (segment.salt, segment.start as usize);
+        let mut unused = Some(segment);
+        let mut offset = start;
+
+        while let Some(header) = Header::parse(salt, &bytes[offset..])
+            && let Some(body) = header.body(&bytes[offset..])
+        {
+            let records = decode(body).filter(|_| self.mark.is_none_or(|m| m == header.previous));
+            let records = records.ok_or_else(|| Error::Damaged(self.describe_break()))?;
+            self.segments.extend(unused.take().map(Used::new));
+            self.apply(records, offset + HEADER_BYTES);
+            self.last_write = offset..offset + HEADER_BYTES + body.len();
+            offset = self.last_write.end;
+            self.mark = Some(header.mark());
+            self.holds_witnessed |= self.mark == self.witnessed;
+            self.stray_write = None;
+        }
+
+        let rest = &bytes[offset..];
+        let strays = memchr::memmem::find_iter(rest, &salt)
+            .filter_map(|at| Header::parse(salt, &rest[at..]))
+            .map(|header| header.mark().writes);
+        self.stray_write = self.stray_write.max(strays.max());
+        Ok(())
+    }
+
+    fn apply(&mut self, records: Vec<Decoded<'_>>, body_offset: usize) {
+        let used = self.segments.back_mut().expect("the segment was just added");
+        for Decoded { record, payload, offset } in records {
+            match record {
+                Record::Entry { id, .. } => {
+                    let place = Place::of(payload, &used.segment, (body_offset + offset) as u64);
+                    self.index.push(id, Source::Disk(place));
+                    used.holds(id.index);
+                }
+                Record::Truncate { from } => self.index.truncate(from),
+                Record::State(state) => {
+                    state.purged.into_iter().for_each(|purged| self.index.purge(purged.index));
+                    self.state = state;
+                }
+            }
+        }
+    }
+
+    fn writes(&self) -> u64 {
+        self.mark.map_or(0, |mark| mark.writes)
+    }
+
+    fn describe_break(&self) -> String {
+        match self.segments.back() {
+            Some(used) => format!(
+                "the log is damaged after write {} in {}",
+                self.writes(),
+                Segment::name(used.segment.number)
+            ),
+            None => "the log is damaged at its start".to_owned(),
+        }
+    }
+}
+
+struct Decoded<'a> {
+    record: Record,
+    payload: &'a [u8],
+    /// Of the payload, within the batch's body.
+    offset: usize,
+}
+
+fn decode(body: &[u8]) -> Option<Vec<Decoded<'_>>> {
+    let mut rest = body;
+    let mut records = Vec::new();
+    while !rest.is_empty() {
+        let record = Record::deserialize(&mut rest).ok()?;
+        let length = match record {
+            Record::Entry { id, .. } if id.index == u64::MAX => return None,
+            Record::Entry { length, .. } => length as usize,
+            _ => 0,
+        };
+        let offset = body.len() - rest.len();
+        records.push(Decoded { record, payload: rest.split_off(..length)?, offset });
+    }
+    Some(records)
+}

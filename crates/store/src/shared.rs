@@ -1,0 +1,60 @@
+//! What a store's handles and its threads have in common.
+
+use std::sync::Arc;
+
+use host::{Folder, FolderLock};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::batch::State;
+use crate::index::{Index, Ticket};
+use crate::segment::Segment;
+use crate::{Entry, Error, Floor, LogId, Options, Result, Snapshot};
+
+pub(crate) struct Shared {
+    pub(crate) folder: Arc<dyn Folder>,
+    pub(crate) options: Options,
+    pub(crate) view: Mutex<View>,
+    /// The next segment, once the janitor has it ready.
+    pub(crate) spare: Mutex<Option<Segment>>,
+    pub(crate) failure: watch::Sender<Option<Error>>,
+    pub(crate) lock: Mutex<Option<FolderLock>>,
+}
+
+/// The store as it will be once `queue` is written.
+pub(crate) struct View {
+    pub(crate) index: Index,
+    pub(crate) state: State,
+    pub(crate) snapshot: Option<Snapshot>,
+    pub(crate) queue: Vec<(Change, Completion)>,
+    pub(crate) drafts_begun: u64,
+}
+
+pub(crate) enum Change {
+    Append(Vec<(Entry, Ticket)>),
+    Truncate(u64),
+    Vote(Vec<u8>),
+    Purge(LogId),
+    Snapshot(LogId),
+    Vouch(Option<Floor>),
+    Nothing,
+}
+
+pub(crate) type Completion = Box<dyn FnOnce(Result<()>) + Send>;
+
+impl Shared {
+    pub(crate) fn healthy(&self) -> Result<()> {
+        self.failure.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    /// Stops the store for good. Only the first cause is kept.
+    pub(crate) fn fail(&self, error: Error) {
+        self.failure.send_modify(|failure| _ = failure.get_or_insert(error));
+    }
+
+    /// Runs `work` unless the store has stopped, and stops the store if it fails.
+    pub(crate) fn guard<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.healthy()?;
+        work().inspect_err(|error| self.fail(error.clone()))
+    }
+}

@@ -1,0 +1,77 @@
+//! The record, kept in memory-backed storage away from the data folder, of the last synced write.
+//!
+//! A disk cannot show that it is old. The witness can, because it is not restored with the disk;
+//! and when the machine reboots it is simply gone, which is just as safe.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use host::{File, Folder};
+
+use crate::batch::Mark;
+use crate::sealed::{Magic, seal, unseal};
+use crate::{Error, Floor, Result};
+
+const MAGIC: Magic = *b"TIDE-WIT";
+const NAME: &str = "witness";
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Testimony {
+    pub(crate) mark: Mark,
+    pub(crate) floor: Option<Floor>,
+}
+
+pub(crate) struct Witness {
+    folder: Arc<dyn Folder>,
+    /// Absent while the store is in doubt.
+    vouching: Option<(Arc<dyn File>, Option<Floor>)>,
+}
+
+impl Witness {
+    pub(crate) fn new(folder: Arc<dyn Folder>) -> Self {
+        Self { folder, vouching: None }
+    }
+
+    /// What an earlier process left. A damaged witness says nothing.
+    pub(crate) fn read(&self) -> Result<Option<Testimony>> {
+        let Some(file) = self.file()? else { return Ok(None) };
+        match unseal(MAGIC, NAME, &*file) {
+            Ok((testimony, _)) => Ok(Some(testimony)),
+            Err(Error::Damaged(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn delete(&self) -> Result<()> {
+        if self.file()?.is_some() {
+            self.folder.remove(NAME)?;
+        }
+        Ok(())
+    }
+
+    /// From the next [`update`](Self::update) on, testifies with this floor.
+    pub(crate) fn vouch(&mut self, floor: Option<Floor>) -> Result<()> {
+        let file = match self.file()? {
+            Some(file) => file,
+            None => self.folder.create(NAME)?,
+        };
+        self.vouching = Some((file, floor));
+        Ok(())
+    }
+
+    /// One small write, which the death of the process cannot tear.
+    pub(crate) fn update(&self, mark: Mark) -> Result<()> {
+        if let Some((file, floor)) = &self.vouching {
+            file.write_at(0, &seal(MAGIC, &Testimony { mark, floor: *floor }))?;
+        }
+        Ok(())
+    }
+
+    fn file(&self) -> Result<Option<Arc<dyn File>>> {
+        match self.folder.open(NAME) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            opened => Ok(Some(opened?)),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The log's thread: turns everything that is waiting into one write and one sync.
+//!
+//! A write begins only after the one before it is synced. So only the last can ever be torn, and
+//! recovery may call any other bad write damage.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use host::Worker;
+use planted::Bug;
+
+use crate::Result;
+use crate::batch::{Batch, Mark, Record, State};
+use crate::index::Ticket;
+use crate::janitor::Janitor;
+use crate::segment::{Place, Segment, Used};
+use crate::shared::{Change, Shared};
+use crate::witness::Witness;
+
+/// More than a record takes, payloads and votes aside.
+const RECORD_BYTES: usize = 64;
+
+pub(crate) struct Writer {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) janitor: Worker<Janitor>,
+    pub(crate) witness: Witness,
+    /// Oldest first. Writes go to the last.
+    pub(crate) segments: VecDeque<Used>,
+    pub(crate) offset: u64,
+    pub(crate) mark: Mark,
+    pub(crate) state: State,
+}
+
+/// A write, and where its entries will lie.
+struct Draft {
+    batch: Batch,
+    places: Vec<(u64, Ticket, Place)>,
+}
+
+impl Writer {
+    /// The first write of this start, after which no earlier copy of the disk passes as current.
+    pub(crate) fn start(&mut self, changes: Vec<Change>) -> Result<()> {
+        self.write(changes)?;
+        self.order_spare();
+        Ok(())
+    }
+
+    /// Writes and completes every waiting change.
+    pub(crate) fn drain(&mut self) {
+        let shared = self.shared.clone();
+        let queue = std::mem::take(&mut shared.view.lock().queue);
+        let (changes, completions): (Vec<_>, Vec<_>) = queue.into_iter().unzip();
+        let result = shared.guard(|| self.write(changes));
+        completions.into_iter().for_each(|complete| complete(result.clone()));
+    }
+
+    fn write(&mut self, changes: Vec<Change>) -> Result<()> {
+        let bytes = changes.iter().map(estimate_bytes).sum();
+        self.make_room(bytes as u64);
+        let mut draft = Draft { batch: Batch::with_capacity(bytes), places: Vec::new() };
+        if self.offset == self.segment().start {
+            self.push_state(&mut draft);
+        }
+        for change in changes {
+            self.encode(change, &mut draft)?;
+        }
+        if !draft.batch.is_empty() {
+            self.sync(draft.batch)?;
+        }
+        self.witness.update(self.mark)?;
+
+        let mut view = self.shared.view.lock();
+        for (index, ticket, place) in draft.places {
+            view.index.written(index, ticket, place);
+        }
+        view.index.evict(self.shared.options.cache_bytes);
+        drop(view);
+        self.retire_unneeded();
+        Ok(())
+    }
+
+    fn encode(&mut self, change: Change, draft: &mut Draft) -> Result<()> {
+        match change {
+            Change::Append(entries) => {
+                let used = self.segments.back_mut().expect("there is always a segment");
+                for (entry, ticket) in entries {
+                    let offset = self.offset + draft.batch.push_entry(entry.id, &entry.payload);
+                    let place = Place::of(&entry.payload, &used.segment, offset);
+                    draft.places.push((entry.id.index, ticket, place));
+                    used.holds(entry.id.index);
+                }
+            }
+            Change::Truncate(from) => draft.batch.push(&Record::Truncate { from }),
+            Change::Vote(vote) => {
+                self.state.vote = Some(vote);
+                self.push_state(draft);
+            }
+            Change::Purge(through) => {
+                self.state.purged = Some(through);
+                self.push_state(draft);
+            }
+            Change::Snapshot(last) => {
+                self.state.snapshot = Some(last);
+                self.push_state(draft);
+            }
+            Change::Vouch(floor) => self.witness.vouch(floor)?,
+            Change::Nothing => {}
+        }
+        Ok(())
+    }
+
+    /// Records the state, which frees the older segments whose entries have all been purged.
+    fn push_state(&mut self, draft: &mut Draft) {
+        let purged = self.state.purged.map(|id| id.index);
+        let needed = self.segments.iter().find(|used| used.highest_index > purged);
+        self.state.oldest_segment = needed.map_or(self.segment(), |used| &used.segment).number;
+        draft.batch.push(&Record::State(self.state.clone()));
+    }
+
+    fn sync(&mut self, batch: Batch) -> Result<()> {
+        let segment = self.segment();
+        let (bytes, mark) = batch.finish(segment.salt, self.mark);
+        segment.file.write_at(self.offset, &bytes)?;
+        if !Bug::NoSync.planted() {
+            segment.file.sync()?;
+        }
+        self.offset += bytes.len() as u64;
+        self.mark = mark;
+        Ok(())
+    }
+
+    /// Moves on to the spare segment if this one is full. Until there is a spare, this one grows.
+    fn make_room(&mut self, bytes: u64) {
+        let full = self.offset + bytes > self.segment().capacity;
+        if !full || self.offset == self.segment().start {
+            return;
+        }
+        let Some(spare) = self.shared.spare.lock().take() else { return };
+        self.offset = spare.start;
+        self.segments.push_back(Used::new(spare));
+        self.order_spare();
+    }
+
+    fn order_spare(&self) {
+        let (number, bytes) = (self.segment().number + 1, 2 * self.segment().capacity);
+        let shared = self.shared.clone();
+        self.janitor.submit(move |janitor| {
+            let spare = shared.guard(|| janitor.prepare(number, bytes));
+            *shared.spare.lock() = spare.ok();
+        });
+    }
+
+    fn retire_unneeded(&mut self) {
+        let oldest = self.state.oldest_segment;
+        while let Some(used) = self.segments.pop_front_if(|used| used.segment.number < oldest) {
+            let shared = self.shared.clone();
+            self.janitor.submit(move |janitor| drop(shared.guard(|| janitor.retire(used.segment))));
+        }
+    }
+
+    fn segment(&self) -> &Arc<Segment> {
+        &self.segments.back().expect("there is always a segment").segment
+    }
+}
+
+fn estimate_bytes(change: &Change) -> usize {
+    match change {
+        Change::Append(entries) => {
+            entries.iter().map(|(entry, _)| RECORD_BYTES + entry.payload.len()).sum()
+        }
+        _ => RECORD_BYTES,
+    }
+}
