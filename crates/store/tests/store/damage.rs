@@ -1,0 +1,169 @@
+//! Torn writes, flipped bits and lost files.
+
+use std::path::{Path, PathBuf};
+
+use host::Random;
+use host::simulated::{DiskImage, Machine};
+use tidewater_store::{Doubt, Recovery, Standing, Store};
+
+use crate::rig::*;
+
+/// A stopped machine with a snapshot and several segments, the oldest of them purged away.
+async fn used_machine() -> Machine {
+    let machine = machine(1);
+    let store = found(&machine).await;
+    store.save_vote(b"vote".to_vec()).await.unwrap();
+    append_each(&store, entries(1, 0..14)).await;
+    save_snapshot(&store, id(1, 7), b"state").await.unwrap();
+    store.purge(id(1, 6)).await.unwrap();
+    append_each(&store, entries(1, 14..18)).await;
+    store.close().await.unwrap();
+    machine
+}
+
+/// Checks that the store holds a consistent part of `used_machine`, and says whether that is all.
+async fn holds_everything(store: &Store) -> bool {
+    let held = read_all(store).await;
+    let first = store.purged().map_or(0, |purged| purged.index + 1);
+    assert_eq!(held, entries(1, first..first + held.len() as u64));
+    let snapshot = store.snapshot().map(|snapshot| (snapshot.last(), snapshot_bytes(store)));
+    assert!(snapshot.as_ref().map(|(last, _)| *last) >= store.purged());
+    assert!(snapshot.as_ref().is_none_or(|found| *found == (id(1, 7), b"state".to_vec())));
+    held == entries(1, 7..18) && snapshot.is_some() && store.vote().unwrap() == b"vote"
+}
+
+/// After any damage the store must take a snapshot from a peer and be sound again.
+async fn heals(machine: &Machine, store: Store) {
+    store.vouch(None).await.unwrap();
+    save_snapshot(&store, id(2, 30), b"healed").await.unwrap();
+    store.purge(id(2, 30)).await.unwrap();
+    append(&store, entries(2, 31..33)).await.unwrap();
+    let (store, recovery) = open(machine).await;
+    assert_eq!(recovery, Recovery { standing: SOUND, damage: None, torn_write: false });
+    assert_eq!(read_all(&store).await, entries(2, 31..33));
+}
+
+/// The file that holds the last write, and where that write's payload is.
+fn last_payload(image: &DiskImage) -> (PathBuf, usize) {
+    let payload = &entries(1, 17..18)[0].payload;
+    let find = |(path, bytes): (&PathBuf, &Vec<u8>)| {
+        Some((path.clone(), memchr::memmem::find(bytes, payload)?))
+    };
+    image.iter().find_map(find).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flip_in_any_byte_is_harmless_or_puts_the_store_in_doubt() {
+    let mut noticed = 0;
+    for (path, bytes) in used_machine().await.disk_image() {
+        for byte in 0..bytes.len() as u64 {
+            let machine = used_machine().await;
+            machine.flip_bit(&path, byte * 8 + byte % 8);
+            let (store, recovery) = open(&machine).await;
+            let whole = holds_everything(&store).await;
+            assert!(whole || recovery.standing != SOUND, "byte {byte} of {path:?} went unnoticed");
+            noticed += u32::from(!whole);
+            heals(&machine, store).await;
+        }
+    }
+    assert!(noticed > 1_500, "only {noticed} flips hit anything");
+}
+
+#[tokio::test(start_paused = true)]
+async fn even_without_a_witness_only_the_last_write_can_pass_for_the_end_of_the_log() {
+    let image = used_machine().await.disk_image();
+    for (path, bytes) in &image {
+        for byte in 0..bytes.len() as u64 {
+            let machine = machine(2);
+            machine.restore_disk(&image);
+            machine.flip_bit(path, byte * 8 + (byte + 3) % 8);
+            let (store, recovery) = open(&machine).await;
+            if recovery.damage.is_none() {
+                assert!(store.last() >= Some(id(1, 16)), "byte {byte} of {path:?} cut the log");
+                assert!(store.snapshot().is_some());
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_last_write_is_dropped_and_the_log_goes_on() {
+    let mut image = used_machine().await.disk_image();
+    let (path, offset) = last_payload(&image);
+    image.get_mut(&path).unwrap()[offset + 10..].fill(0);
+    let machine = machine(2);
+    machine.restore_disk(&image);
+
+    let (store, recovery) = open(&machine).await;
+    assert_eq!((recovery.torn_write, recovery.damage), (true, None));
+    append(&store, entries(2, 17..19)).await.unwrap();
+    let (store, recovery) = open(&machine).await;
+    assert_eq!((recovery.torn_write, recovery.damage), (false, None));
+    assert_eq!(read_all(&store).await, [entries(1, 7..17), entries(2, 17..19)].concat());
+}
+
+#[tokio::test(start_paused = true)]
+async fn losing_any_needed_file_puts_the_store_in_doubt() {
+    let image = used_machine().await.disk_image();
+    let newest_used = last_payload(&image).0;
+    for path in image.keys().filter(|path| **path <= newest_used || path.ends_with("snapshot")) {
+        let (machine, mut image) = (used_machine().await, image.clone());
+        if image.remove(path).is_some() && !path.to_str().unwrap().contains("blank") {
+            machine.restore_disk(&image);
+            let (store, recovery) = open(&machine).await;
+            assert!(!holds_everything(&store).await && recovery.standing != SOUND, "{path:?}");
+            heals(&machine, store).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_is_set_aside_and_the_vote_is_kept() {
+    let machine = used_machine().await;
+    let size = machine.disk_image()[Path::new("data/snapshot")].len() as u64;
+    machine.flip_bit("data/snapshot".as_ref(), (size - 6) * 8);
+    let (store, recovery) = open(&machine).await;
+    assert_eq!(recovery.standing, Standing::InDoubt(Doubt::Damaged));
+    assert_eq!(recovery.damage.unwrap(), "chunk 0 of the snapshot is damaged");
+    assert_eq!((store.last(), store.vote().unwrap()), (None, b"vote".to_vec()));
+    assert!(file_names(&machine).contains(&"damaged-snapshot".to_owned()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flip_under_a_running_store_stops_it_instead_of_being_served() {
+    let machine = used_machine().await;
+    let (store, _) = open(&machine).await;
+    let (path, offset) = last_payload(&machine.disk_image());
+    machine.flip_bit(&path, offset as u64 * 8);
+    assert_eq!(store.read(17..18, 1000).await.unwrap_err().code(), "disk_damaged");
+    assert_eq!(store.failed().await.code(), "disk_damaged");
+    assert_eq!(open(&machine).await.1.standing, Standing::InDoubt(Doubt::Damaged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_cut_spliced_and_scribbled_on_never_cause_a_panic_or_a_wrong_entry() {
+    let original = used_machine().await.disk_image();
+    let (paths, random) = (Vec::from_iter(original.keys()), Random::from_seed(7));
+    for seed in 0..2_000 {
+        let mut image = original.clone();
+        for _ in 0..random.range(1..4) {
+            let donor = &original[*random.pick(&paths)];
+            let bytes = image.get_mut(*random.pick(&paths)).unwrap();
+            let at = random.range(0..bytes.len() as u64 + 1) as usize;
+            match random.range(0..4) {
+                0 => bytes.truncate(at),
+                1 => bytes.clone_from(donor),
+                2 => drop(bytes.splice(at..at, donor.iter().copied().take(200))),
+                _ => bytes[at..]
+                    .iter_mut()
+                    .zip(random.bytes::<9>())
+                    .for_each(|(old, new)| *old = new),
+            }
+        }
+        let machine = machine(100 + seed);
+        machine.restore_disk(&image);
+        let (store, _) = open(&machine).await;
+        holds_everything(&store).await;
+        heals(&machine, store).await;
+    }
+}

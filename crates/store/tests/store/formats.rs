@@ -1,0 +1,78 @@
+//! Known answers: stored bytes never change by accident.
+//!
+//! They were worked out apart from this crate, with Python's `zlib.crc32` and `hashlib.sha256`.
+
+use std::path::Path;
+
+use host::Random;
+use tidewater_store::{Entry, Floor, Store};
+
+use crate::rig::*;
+
+const SEGMENT: &str = "\
+    544944452d4c4f47010000001000000001000000000000009a45c67d3e96a7e5a3f2fea5\
+    9a45c67d3e96a7e50000000000000000000000000000000000000000000000000c000000000000006e58445bd3b696d1\
+    020000000100000000000000\
+    9a45c67d3e96a7e5010000000000000050893fe5ea899c8bd4d941166d4276183700000000000000f2dd540bcbdcd5c4\
+    020104000000766f746500000100000000000000000200000000000000050000000000000005000000626c6f636b0106\
+    00000000000000\
+    9a45c67d3e96a7e50200000000000000d30dce21a8482c74a92af9f500f15eb52400000000000000b50409096c571a13\
+    020104000000766f74650001020000000000000004000000000000000100000000000000";
+const SNAPSHOT: &str = "\
+    544944452d534e500100000020000000020000000000000004000000000000000500000000000000040000006d657461\
+    11d4ba65\
+    73746174656463c56a";
+const WITNESS: &str = "\
+    544944452d574954010000003200000003000000000000009bd0d75a0e1c31d3e3f822547d6fa3c70103000000000000\
+    000102000000000000000500000000000000571339ad";
+
+#[tokio::test(start_paused = true)]
+async fn version_1_is_written_byte_for_byte() {
+    let machine = machine(1);
+    let host = host::Host { random: Random::from_seed(1), ..machine.start() };
+    let (store, _) = Store::open(&host, "data".as_ref(), TINY).await.unwrap();
+    store.vouch(Some(Floor { term: 3, log_id: Some(id(2, 5)) })).await.unwrap();
+    drop(store.save_vote(b"vote".to_vec()));
+    store.append(vec![Entry { id: id(2, 5), payload: "block".into() }], drop);
+    store.truncate(6).await.unwrap();
+    save_snapshot(&store, id(2, 4), b"state").await.unwrap();
+
+    let image = machine.disk_image();
+    let witness = host.disk.witness_folder("data".as_ref()).unwrap().read("witness").unwrap();
+    let segment = hex::encode(&image[Path::new("data/log-000000000001")]);
+    assert_eq!(segment, format!("{SEGMENT:0<1024}"));
+    assert_eq!(hex::encode(&image[Path::new("data/snapshot")]), SNAPSHOT);
+    assert_eq!(hex::encode(witness.unwrap()), WITNESS);
+}
+
+fn version_1_disk() -> host::simulated::DiskImage {
+    let files = [("data/log-000000000001", SEGMENT), ("data/snapshot", SNAPSHOT)];
+    files.map(|(path, bytes)| (path.into(), hex::decode(bytes).unwrap())).into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_1_is_read() {
+    let machine = machine(1);
+    machine.restore_disk(&version_1_disk());
+    let witness_folder = machine.start().disk.witness_folder("data".as_ref()).unwrap();
+    witness_folder.replace("witness", &hex::decode(WITNESS).unwrap()).unwrap();
+    let (store, recovery) = open(&machine).await;
+    let floor = Some(Floor { term: 3, log_id: Some(id(2, 5)) });
+    assert_eq!(recovery.standing, tidewater_store::Standing::Sound { floor });
+    assert_eq!(read_all(&store).await, [Entry { id: id(2, 5), payload: "block".into() }]);
+    assert_eq!((store.vote().unwrap(), snapshot_bytes(&store)), (b"vote".into(), b"state".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newer_version_is_refused_and_left_untouched() {
+    let mut image = version_1_disk();
+    let segment = image.get_mut(Path::new("data/log-000000000001")).unwrap();
+    segment[8] = 2;
+    let checksum = crc32fast::hash(&segment[..32]);
+    segment[32..36].copy_from_slice(&checksum.to_le_bytes());
+    let machine = machine(1);
+    machine.restore_disk(&image);
+    let refusal = try_open(&machine).await.err().unwrap().to_string();
+    assert_eq!(refusal, "log-000000000001 has format version 2, which this build cannot read");
+    assert_eq!(machine.disk_image(), image);
+}
