@@ -29,7 +29,9 @@ mod proofs;
 mod queries;
 mod records;
 mod resumable;
+mod survey;
 mod trader;
+mod whereabouts;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,7 +47,9 @@ pub use ledger::Ledger;
 pub use proofs::Proofs;
 pub use queries::At;
 pub use records::Records;
+pub use survey::{LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, survey};
 pub use trader::{Placed, Trader};
+pub use whereabouts::{InFlight, LienWhereabouts, Whereabouts, whereabouts};
 
 /// How a client reaches its deployment, and how long it keeps trying.
 #[derive(Clone, Debug)]
@@ -92,6 +96,11 @@ impl Client {
         let deployment = deployment.into();
         let ledger = |id| Ledger::new(&host, &deployment, id, options.clone());
         Self { ledgers: deployment.ledger_ids().map(ledger).collect(), deployment }
+    }
+
+    /// The same deployment through each ledger's [`follower`](Ledger::follower). Not for commands.
+    pub fn followers(&self) -> Self {
+        Self { ledgers: self.ledgers.iter().map(Ledger::follower).collect(), ..self.clone() }
     }
 
     pub fn deployment(&self) -> &Arc<Deployment> {

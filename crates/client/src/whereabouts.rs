@@ -1,0 +1,219 @@
+//! "Where is my collateral?": each lien as its own ledger and the venue see it, side by side.
+//!
+//! The ledgers are read at about the same moment, and share no clock. So what is in flight is
+//! exact whenever nothing about the lien changed during the reads.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{join_all, join3};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use wire::*;
+
+use crate::survey::{link_to, read};
+use crate::{Client, Reading};
+
+/// One trader's collateral on every ledger. What depends on a silent ledger is left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Whereabouts {
+    pub account: Key,
+    pub margin: Option<Margin>,
+    pub ledgers: Vec<Reading>,
+    pub free: Vec<Balance>,
+    pub liens: Vec<LienWhereabouts>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LienWhereabouts {
+    pub id: LienId,
+    pub asset: AssetId,
+    pub expiry: Height,
+    /// Its own ledger's record, until it expires or is emptied.
+    pub lien: Option<Lien>,
+    /// The venue's, from when the lock is proven there.
+    pub claim: Option<Claim>,
+    pub link_fresh: Option<bool>,
+    /// The least time before it expires.
+    pub time_left: Option<Span>,
+    /// How long it will go on backing new risk unless it is extended.
+    pub renew_within: Option<Span>,
+    pub in_flight: Option<InFlight>,
+}
+
+/// What one ledger has done to a lien and the other has not yet confirmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InFlight {
+    /// Seized by the venue, with no result yet.
+    pub seizing: Amount,
+    /// Locked and on its way to the venue, or released and on its way back.
+    pub other: Amount,
+    /// Whether a later expiry is on its way to the venue.
+    pub extension: bool,
+}
+
+/// Reads every ledger at once, and waits at most `within` for them.
+pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whereabouts {
+    let (venue, homes) = (client.venue(), &client.ledgers()[1..]);
+    let ((reading, at_venue), (_, overview), at_homes) = join3(
+        read(venue, within, venue.account(account)),
+        read(venue, within, venue.overview()),
+        join_all(homes.iter().map(|home| read(home, within, home.holdings(account)))),
+    )
+    .await;
+    let margin = at_venue.as_ref().map(|account| account.margin);
+    let mut all =
+        Whereabouts { account, margin, ledgers: vec![reading], free: vec![], liens: vec![] };
+    for (reading, holdings) in at_homes {
+        let sides = Sides {
+            ledger: reading.ledger,
+            protocol: client.deployment().protocol,
+            height: reading.at.map(|at| at.height),
+            holdings: holdings.as_ref(),
+            bound: overview.as_deref().and_then(|view| link_to(view, reading.ledger)?.bound),
+            account: at_venue.as_deref(),
+        };
+        all.liens.extend(sides.liens());
+        all.free.extend(holdings.into_iter().flat_map(|holdings| holdings.balances));
+        all.ledgers.push(reading);
+    }
+    all
+}
+
+/// What one collateral ledger and the venue each said, if they did.
+struct Sides<'a> {
+    ledger: LedgerId,
+    protocol: Protocol,
+    height: Option<Height>,
+    holdings: Option<&'a Holdings>,
+    bound: Option<Bound>,
+    account: Option<&'a Account>,
+}
+
+impl Sides<'_> {
+    fn liens(&self) -> Vec<LienWhereabouts> {
+        let liens = self.holdings.map_or(&[][..], |holdings| &holdings.liens);
+        let claims = self.account.map_or(&[][..], |account| &account.claims);
+        let ids = liens.iter().map(|lien| lien.id).chain(claims.iter().map(|claim| claim.lien));
+        let ids: BTreeSet<_> = ids.filter(|id| id.ledger == self.ledger).collect();
+        let join = |id| {
+            let lien = liens.iter().find(|lien| lien.id == id).copied();
+            self.join(lien, claims.iter().find(|claim| claim.lien == id).copied())
+        };
+        ids.into_iter().filter_map(join).collect()
+    }
+
+    fn join(&self, lien: Option<Lien>, claim: Option<Claim>) -> Option<LienWhereabouts> {
+        let claimed = claim.map(|claim| (claim.lien, claim.asset, claim.expiry));
+        let (id, asset, expiry) =
+            lien.map(|lien| (lien.id, lien.asset, lien.expiry)).or(claimed)?;
+        let upper = self.bound.and_then(|bound| bound.upper);
+        let backing_ends = Height(expiry.0.saturating_sub(self.protocol.backing_window()));
+        Some(LienWhereabouts {
+            id,
+            asset,
+            expiry,
+            lien,
+            claim,
+            link_fresh: self.bound.map(|bound| bound.fresh),
+            time_left: self.height.or(upper).map(|now| self.seconds_between(now, expiry)),
+            renew_within: upper.or(self.height).map(|now| self.seconds_between(now, backing_ends)),
+            in_flight: self
+                .holdings
+                .and(self.account)
+                .map(|account| in_flight(id, lien, claim, account)),
+        })
+    }
+
+    fn seconds_between(&self, now: Height, then: Height) -> Span {
+        Span::seconds(Duration::from(self.protocol.span_of(now.until(then))).as_secs())
+    }
+}
+
+/// What remains of a lien is its claim plus the locks, seizures and drops not yet applied.
+fn in_flight(id: LienId, lien: Option<Lien>, claim: Option<Claim>, account: &Account) -> InFlight {
+    let seizures = account.seizures.iter().filter(|seizure| seizure.lien == id);
+    let seizing: Amount = seizures.map(|seizure| seizure.amount).sum();
+    let explained = claim.map_or(seizing, |claim| claim.amount + seizing);
+    InFlight {
+        seizing,
+        other: Amount(lien.map_or(0, |lien| lien.remaining.0.saturating_sub(explained.0))),
+        extension: lien.zip(claim).is_some_and(|(lien, claim)| lien.expiry > claim.expiry),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: LienId = LienId { ledger: LedgerId(1), serial: 42 };
+
+    /// At height 1,000, of 1,200 locked: the venue is seizing 50, and has not yet heard of a top-up
+    /// of 200 that also extended the lien.
+    fn seen_by(home: bool, venue: bool) -> LienWhereabouts {
+        let (asset, whole, none) = (AssetId(0), Amount::whole(1_200), Amount::ZERO);
+        let lien = Lien {
+            id: ID,
+            owner: Key::FUND,
+            asset,
+            expiry: Height(73_000),
+            locked: whole,
+            remaining: whole,
+            seized: none,
+            dropped: none,
+        };
+        let claim = Claim {
+            lien: ID,
+            asset,
+            amount: Amount::whole(950),
+            expiry: Height(37_000),
+            stage: Stage::Backing,
+            credit: Usd::whole(931),
+        };
+        let seizure = Seizure {
+            id: SeizureId(1),
+            lien: ID,
+            asset,
+            amount: Amount::whole(50),
+            value: Usd::whole(50),
+            reason: SeizureReason::Breach,
+        };
+        let holdings = Holdings { balances: vec![], liens: vec![lien] };
+        let account =
+            Account { claims: vec![claim], seizures: vec![seizure], ..Account::default() };
+        let sides = Sides {
+            ledger: ID.ledger,
+            protocol: Protocol::default(),
+            height: home.then_some(Height(1_000)),
+            holdings: home.then_some(&holdings),
+            bound: venue.then_some(Bound {
+                proven: Height(999),
+                upper: Some(Height(1_010)),
+                fresh: true,
+            }),
+            account: venue.then_some(&account),
+        };
+        sides.liens().remove(0)
+    }
+
+    #[test]
+    fn the_difference_between_lien_and_claim_is_in_flight() {
+        let lien = seen_by(true, true);
+        let expected =
+            InFlight { seizing: Amount::whole(50), other: Amount::whole(200), extension: true };
+        assert_eq!(lien.in_flight, Some(expected));
+        assert_eq!(lien.time_left, Some(Span::hours(2)));
+        assert_eq!(lien.renew_within, Some(Span::seconds(75 * 60 - 1)));
+    }
+
+    #[test]
+    fn a_silent_ledger_leaves_its_part_unknown() {
+        let without_home = seen_by(false, true);
+        assert_eq!((without_home.lien, without_home.in_flight), (None, None));
+        assert_eq!(without_home.time_left, Some(Span::seconds(3_599)));
+
+        let without_venue = seen_by(true, false);
+        assert_eq!((without_venue.claim, without_venue.in_flight), (None, None));
+        assert_eq!(without_venue.link_fresh, None);
+    }
+}
