@@ -13,6 +13,7 @@ use crate::index::Source;
 use crate::janitor::Janitor;
 use crate::recover::recover;
 use crate::shared::{Change, Completion, Shared, View};
+use crate::snapshot;
 use crate::writer::Writer;
 use crate::{
     Entry, Error, Floor, LogId, Options, Recovery, Result, Snapshot, SnapshotDraft, SnapshotWriter,
@@ -179,6 +180,15 @@ impl Store {
         self.janitor.run(|_| ()).await;
         self.shared.lock.lock().take();
         flushed
+    }
+
+    /// Closes, and removes the snapshot. The next [`open`](Self::open) is in doubt and drops the
+    /// entries that built on it. The vote stays.
+    pub async fn close_and_discard(&self) -> Result<()> {
+        self.close().await?;
+        let folder = self.shared.folder.clone();
+        let removed = self.janitor.run(move |_| folder.remove(snapshot::NAME).and(folder.sync()));
+        Ok(removed.await?)
     }
 
     /// Runs on the janitor's thread, which also pays for freeing the file that is replaced.

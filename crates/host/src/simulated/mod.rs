@@ -92,6 +92,11 @@ impl World {
         self.wires.lock().cut(from.id(), to.id());
     }
 
+    /// Ends one cut.
+    pub fn mend(&self, from: &Machine, to: &Machine) {
+        self.wires.lock().mend(from.id(), to.id());
+    }
+
     /// Ends every cut.
     pub fn heal(&self) {
         self.wires.lock().heal();

@@ -122,6 +122,11 @@ impl Wires {
         self.cuts.insert((from, to));
     }
 
+    pub(super) fn mend(&mut self, from: MachineId, to: MachineId) {
+        self.cuts.remove(&(from, to));
+        self.wake_all();
+    }
+
     pub(super) fn heal(&mut self) {
         self.cuts.clear();
         self.wake_all();
