@@ -6,6 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use host::tls::{Identity, PublicKey};
 
+use crate::StartError;
+
 /// Replicas in a group.
 pub const SEATS: usize = 5;
 
@@ -13,7 +15,7 @@ pub const SEATS: usize = 5;
 pub type Seat = u8;
 
 /// The holder of a seat.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
     /// Zero for a founder, and higher with each replacement. The highest one known holds the seat.
     pub generation: u64,
@@ -37,6 +39,16 @@ pub struct Config {
     /// Holds the log, the vote and the snapshots.
     pub folder: PathBuf,
     pub tuning: Tuning,
+}
+
+impl Config {
+    pub(crate) fn check(&self) -> Result<(), StartError> {
+        match self.members.get(usize::from(self.seat)) {
+            None => Err(StartError::NoSuchSeat(self.seat)),
+            Some(own) if own.key == self.identity.public_key() => Ok(()),
+            Some(_) => Err(StartError::WrongIdentity(self.seat)),
+        }
+    }
 }
 
 /// Settings that trade time and space. None of them bears on safety.

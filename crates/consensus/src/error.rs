@@ -15,6 +15,8 @@ pub enum StartError {
     #[error("{} already holds a ledger, so nothing was founded there", .0.display())]
     AlreadyFounded(PathBuf),
     #[error(transparent)]
+    Store(#[from] store::Error),
+    #[error(transparent)]
     Io(#[from] io::Error),
 }
 
@@ -24,6 +26,8 @@ impl StartError {
             Self::NoSuchSeat(_) => "no_such_seat",
             Self::WrongIdentity(_) => "wrong_identity",
             Self::AlreadyFounded(_) => "already_founded",
+            Self::Store(error) => error.code(),
+            Self::Io(error) if error.kind() == io::ErrorKind::AddrInUse => "port_in_use",
             Self::Io(_) => "io",
         }
     }

@@ -1,20 +1,23 @@
 //! The public face of one replica's part in replication.
-#![allow(unused_variables, clippy::unimplemented)]
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use host::Host;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{Config, Frozen, Member, Progress, Refusal, SEATS, Seat};
-use crate::{StartError, StateMachine, Status};
+use crate::leader::{self, Order};
+use crate::net::protocol::Request;
+use crate::node::Node;
+use crate::raft::Block;
+use crate::supervisor::Supervisor;
+use crate::{BLOCK_BYTES_MAX, Config, Member, Progress, Refusal, SEATS, Seat};
+use crate::{Standing, StartError, StateMachine, Status, folder, reads};
 
-/// Writes a new group's first state into an empty folder. Each of the five founders does this once,
-/// with the same `genesis`, and the group starts when all five have been up together.
-///
-/// Founding a lost folder again by mistake does no harm: it is taken for an old disk.
-pub async fn found(host: &Host, config: &Config, genesis: Frozen) -> Result<(), StartError> {
-    unimplemented!()
-}
+/// Notes that may wait for their reader. More are dropped.
+const NOTES_MAX: usize = 4096;
 
 /// A small message from another replica of the group.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,7 +28,12 @@ pub struct Note {
 
 /// A running replica. Cheap to clone; it stops when the last clone is dropped.
 #[derive(Clone)]
-pub struct Consensus {}
+pub struct Consensus {
+    node: Arc<Node>,
+    orders: mpsc::UnboundedSender<Order>,
+    readers: mpsc::UnboundedSender<reads::Reader>,
+    stop: Arc<DropGuard>,
+}
 
 impl Consensus {
     /// Opens the folder, binds the port and returns. The rest happens in the background, as
@@ -35,20 +43,40 @@ impl Consensus {
         config: Config,
         machine: impl StateMachine,
     ) -> Result<(Self, mpsc::Receiver<Note>), StartError> {
-        unimplemented!()
+        config.check()?;
+        let listener = host.net.listen(&config.listen).await?;
+        let opened = folder::open(&host, &config.folder).await?;
+        let (notes, inbox) = mpsc::channel(NOTES_MAX);
+        let (node, channels) = Node::new(host, config, notes);
+        let (orders, pending_orders) = mpsc::unbounded_channel();
+        let (readers, pending_readers) = mpsc::unbounded_channel();
+        let stop = CancellationToken::new();
+        let supervisor = Supervisor {
+            node: node.clone(),
+            preview: Arc::new(machine.preview()),
+            machine: Arc::new(Mutex::new(machine)),
+            orders: pending_orders,
+            readers: pending_readers,
+            stop: stop.clone(),
+        };
+        tokio::spawn(async move {
+            supervisor.run(listener, opened).await;
+            drop(channels);
+        });
+        Ok((Self { node, orders, readers, stop: Arc::new(stop.drop_guard()) }, inbox))
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {
-        unimplemented!()
+        self.node.role.watch()
     }
 
     pub fn progress(&self) -> Progress {
-        unimplemented!()
+        self.node.progress.lock().as_ref().map(|read| read()).unwrap_or_default()
     }
 
     /// The current holder of each seat.
     pub fn members(&self) -> [Member; SEATS] {
-        unimplemented!()
+        self.node.roster.members()
     }
 
     /// Queues `block` for the log, without waiting for earlier ones. The caller bounds how many
@@ -58,7 +86,14 @@ impl Consensus {
     /// prefix of those accepted here. So either it reaches [`StateMachine::apply`], or
     /// [`Status::leading`] changes and its fate is known once an entry of a later term is applied.
     pub fn propose(&self, term: u64, block: Bytes) -> Result<(), Refusal> {
-        unimplemented!()
+        if block.len() > BLOCK_BYTES_MAX {
+            return Err(Refusal::BlockTooLarge(block.len()));
+        }
+        if self.node.role.status().leading != Some(term) {
+            return Err(Refusal::NotLeader);
+        }
+        let order = Order::Propose { term, block: Block::new(&block) };
+        self.orders.send(order).map_err(|_| Refusal::NotLeader)
     }
 
     /// An index at or past every entry committed before this call. A read is linearizable once the
@@ -66,39 +101,48 @@ impl Consensus {
     ///
     /// Works on any replica, and trusts no clock. Concurrent calls share one round of heartbeats.
     pub async fn read_barrier(&self) -> Result<u64, Refusal> {
-        unimplemented!()
+        if !self.node.role.status().is_sound() {
+            return Err(Refusal::NoLeader);
+        }
+        let (reader, barrier) = oneshot::channel();
+        drop(self.readers.send(reader));
+        timeout(reads::PATIENCE, barrier).await.ok().and_then(Result::ok).ok_or(Refusal::NoLeader)
     }
 
     /// Sends a note, which is dropped if `to` is out of reach. Notes never wait behind blocks.
     pub fn send(&self, to: Seat, note: Bytes) {
-        unimplemented!()
+        self.node.peers.tell(to, Request::Note(note));
     }
 
     /// Sends a note to the other four replicas.
     pub fn broadcast(&self, note: Bytes) {
-        unimplemented!()
+        self.node.peers.seats().for_each(|seat| self.send(seat, note.clone()));
     }
 
     /// Stops leading in favour of `to`, or else of the best-placed replica, and returns that seat.
     pub async fn hand_over(&self, to: Option<Seat>) -> Result<Seat, Refusal> {
-        unimplemented!()
+        leader::hand_over(&self.node, &self.orders, to).await
     }
 
     /// Gives `seat` to `member`, unless that generation or a later one already holds it. Call it on
     /// every replica once the decision has committed; repeating it is harmless. The old holder
     /// stops, and the new one rejoins as any empty disk does.
     pub fn replace(&self, seat: Seat, member: Member) {
-        unimplemented!()
+        self.node.roster.learn(seat, &member);
     }
 
     /// Discards this replica's state and log, and fetches them from its peers. It counts as an
     /// empty disk meanwhile, so call it only when three other replicas agree against this one.
     pub fn rebuild(&self) {
-        unimplemented!()
+        if self.node.role.status().is_sound() {
+            self.node.rebuild.notify_one();
+        }
     }
 
     /// Stops, and waits until the folder and the port are free.
     pub async fn stop(&self) {
-        unimplemented!()
+        self.stop.token().cancel();
+        let stopped = |status: &Status| matches!(status.standing, Standing::Stopped { .. });
+        drop(self.status().wait_for(stopped).await);
     }
 }

@@ -3,15 +3,30 @@
 //! A block is delivered only once three disks have synced it, and is then never lost, even if two
 //! replicas come back with old or empty disks. This crate knows nothing of what blocks mean.
 
+mod compaction;
 mod config;
+mod election;
 mod error;
+mod folder;
 mod handle;
+mod leader;
 mod machine;
+mod net;
+mod node;
+mod raft;
+mod reads;
+mod rejoin;
+mod role;
+mod roster;
+mod service;
 mod status;
+mod supervisor;
+mod transfer;
 
 pub use config::{Config, Member, SEATS, Seat, Tuning};
 pub use error::{Refusal, StartError};
-pub use handle::{Consensus, Note, found};
+pub use folder::{found, override_doubt};
+pub use handle::{Consensus, Note};
 pub use machine::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
 pub use status::{Progress, Standing, Status};
 

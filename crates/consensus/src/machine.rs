@@ -19,7 +19,7 @@ use futures::future::BoxFuture;
     Hash,
     BorshSerialize,
     BorshDeserialize,
-    serde::Serialize,
+    serde::Serialize
 )]
 pub struct Position {
     pub term: u64,

@@ -1,0 +1,170 @@
+//! Decides when a leader has failed, and who stands first. None of this bears on safety.
+//!
+//! A leader has failed when it falls silent, or at once when its connection closes. The seats after
+//! it then stand in turn, so votes rarely split. Each first asks for pre-votes, which a replica
+//! that still hears the leader refuses, so one deaf or paused replica disturbs nobody.
+
+use std::time::Duration;
+
+use openraft::raft::TransferLeaderRequest;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::node::Node;
+use crate::raft::Raft;
+use crate::{Config, SEATS, Seat};
+
+/// The first seat waits for the others to notice the failure too. Each later one waits a turn more.
+const FIRST_TURN: Duration = Duration::from_millis(5);
+const TURNS_PER_SILENCE: u32 = 6;
+/// Failed rounds double the wait this many times, for slow disks and long round trips.
+const DOUBLINGS_MAX: u32 = 3;
+
+/// When this replica last heard from the others.
+pub(crate) struct Pulse {
+    seat: Seat,
+    silence: Duration,
+    random: host::Random,
+    times: Mutex<Times>,
+    sooner: Notify,
+}
+
+struct Times {
+    leader: Option<Seat>,
+    /// When the leader counts as failed.
+    silent_at: Instant,
+    stand_at: Instant,
+    /// Rounds since a leader was last heard.
+    rounds: u32,
+    /// When each seat last answered this replica's appends.
+    answered: [Instant; SEATS],
+}
+
+impl Pulse {
+    pub fn new(config: &Config, random: host::Random) -> Self {
+        let now = Instant::now();
+        let answered = [now; SEATS];
+        let times = Times { leader: None, silent_at: now, stand_at: now, rounds: 0, answered };
+        let (seat, silence) = (config.seat, config.tuning.silence);
+        Self { seat, silence, random, times: Mutex::new(times), sooner: Notify::new() }
+    }
+
+    /// How long this replica lets others go first once `leader` has failed.
+    fn turn_after(&self, leader: Seat) -> Duration {
+        let ahead = (usize::from(self.seat) + SEATS - usize::from(leader) - 1) % SEATS;
+        FIRST_TURN + self.silence / TURNS_PER_SILENCE * ahead as u32
+    }
+
+    /// Raft has started, or this replica has stopped leading. Any leader has time to be heard.
+    pub fn restart(&self) {
+        let mut times = self.times.lock();
+        times.rounds = 0;
+        times.stand_at = Instant::now() + self.silence + self.turn_after(SEATS as Seat - 1);
+    }
+
+    /// Tells whether `leader` is news.
+    pub fn heard(&self, leader: Seat) -> bool {
+        let mut times = self.times.lock();
+        times.silent_at = Instant::now() + self.silence;
+        times.stand_at = times.silent_at + self.turn_after(leader);
+        times.rounds = 0;
+        let news = times.leader.replace(leader) != Some(leader);
+        if news {
+            self.sooner.notify_one();
+        }
+        news
+    }
+
+    pub fn hung_up(&self, seat: Seat) {
+        let mut times = self.times.lock();
+        if times.leader == Some(seat) {
+            times.silent_at = Instant::now();
+            times.stand_at = times.silent_at + self.turn_after(seat);
+            self.sooner.notify_one();
+        }
+    }
+
+    /// Whether a leader seems alive. It gives up a little early, because the candidate's clock
+    /// started from another copy of the last heartbeat.
+    pub fn has_leader(&self) -> bool {
+        Instant::now() + self.silence / TURNS_PER_SILENCE < self.times.lock().silent_at
+    }
+
+    /// Gives a round of voting, this replica's or another's, time to finish.
+    pub fn await_round(&self) {
+        let mut times = self.times.lock();
+        let least = self.silence.as_micros() as u64 * (1 << (times.rounds / 2).min(DOUBLINGS_MAX));
+        let wait = Duration::from_micros(self.random.range(least..2 * least + 1));
+        times.stand_at = Instant::now() + wait;
+        times.rounds += 1;
+    }
+
+    pub fn answered(&self, seat: Seat) {
+        self.times.lock().answered[usize::from(seat)] = Instant::now();
+    }
+
+    /// The other seats with the time of their last answers, latest first.
+    pub fn followers(&self) -> Vec<(Instant, Seat)> {
+        let answered = self.times.lock().answered;
+        let mut seats: Vec<_> =
+            answered.into_iter().zip(0..).filter(|it| it.1 != self.seat).collect();
+        seats.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
+        seats
+    }
+
+    /// Sleeps until `deadline`. If this process was itself stalled, sleeps a little more, so that
+    /// it reads what has arrived before it blames anyone.
+    pub async fn sleep_fairly(&self, deadline: Instant) {
+        let deadline = deadline.max(Instant::now());
+        sleep_until(deadline).await;
+        let moment = self.silence / TURNS_PER_SILENCE;
+        if deadline.elapsed() > moment {
+            sleep(2 * moment).await;
+        }
+    }
+
+    /// Waits until the leader has failed, and names it, or until it is time to stand.
+    async fn next_alarm(&self) -> Option<Seat> {
+        loop {
+            let deadline = {
+                let mut times = self.times.lock();
+                let deadline =
+                    if times.leader.is_some() { times.silent_at } else { times.stand_at };
+                if deadline <= Instant::now() {
+                    return times.leader.take();
+                }
+                deadline
+            };
+            tokio::select! {
+                () = self.sleep_fairly(deadline) => {}
+                () = self.sooner.notified() => {}
+            }
+        }
+    }
+}
+
+/// Stands for election whenever it is this replica's turn.
+pub(crate) async fn run(node: &Node, raft: &Raft) {
+    node.pulse.restart();
+    loop {
+        if let Some(leader) = node.pulse.next_alarm().await {
+            node.role.lost(leader);
+        } else if node.role.won().is_some() || !node.role.status().is_sound() {
+            node.pulse.restart();
+        } else {
+            node.pulse.await_round();
+            release_lease(raft).await;
+            drop(raft.trigger().elect(true).await);
+        }
+    }
+}
+
+/// Frees `openraft` from its own, slower promise to stay loyal to the leader. Reads use no lease,
+/// so nothing relies on that promise. A handover to nobody is its way to say so.
+pub(crate) async fn release_lease(raft: &Raft) {
+    const NOBODY: u64 = u64::MAX;
+    if let Ok(vote) = raft.with_raft_state(|state| *state.vote_ref()).await {
+        drop(raft.handle_transfer_leader(TransferLeaderRequest::new(vote, NOBODY, None)).await);
+    }
+}

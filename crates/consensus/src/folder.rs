@@ -1,0 +1,125 @@
+//! A replica's data folder, in Raft's terms: opening it, founding it, and reading its ends.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use host::{Host, Worker};
+use openraft::EntryPayload;
+use store::Store;
+
+use crate::node::Node;
+use crate::raft::{Ballot, Entry, Layout, Record, SnapshotLabel, decode, encode};
+use crate::{Config, Frozen, Member, Position, StartError};
+
+/// The file whose presence is an operator's override.
+const OVERRIDE: &str = "override";
+/// How much of the log is searched at a time.
+const SEARCH_BYTES: u64 = 8 << 20;
+
+/// Writes a new group's first state into an empty folder. Each of the five founders does this once,
+/// with the same `genesis`, and the group starts when all five have been up together.
+///
+/// It leaves no witness, so a lost folder that is founded again by mistake is just an old disk.
+pub async fn found(host: &Host, config: &Config, genesis: Frozen) -> Result<(), StartError> {
+    config.check()?;
+    let (store, _) = Store::open(host, &config.folder, store::Options::default()).await?;
+    let founded = async {
+        if last(&store).is_some() || store.vote().is_some() {
+            return Err(StartError::AlreadyFounded(config.folder.clone()));
+        }
+        let origin = Some(Position::default());
+        let label = SnapshotLabel {
+            last: origin,
+            layout_since: origin,
+            layout: Layout::of(&config.members),
+        };
+        write_snapshot(&store, &host.worker("snapshot", ()), &label, genesis).await?;
+        Ok(())
+    };
+    let founded = founded.await;
+    store.close().await?;
+    founded
+}
+
+/// Lets the replica that runs in `folder` stop waiting for absent peers, and take its floor from
+/// any two that answer. A write that only the absent ones hold is then lost. Blocks.
+///
+/// It lapses when the replica becomes sound or restarts, so it cannot be left on by accident.
+pub fn override_doubt(host: &Host, folder: &Path) -> io::Result<()> {
+    host.disk.folder(folder)?.replace(OVERRIDE, b"")
+}
+
+pub(crate) async fn is_overridden(node: &Node) -> io::Result<bool> {
+    let (disk, folder) = (node.host.disk.clone(), node.config.folder.clone());
+    node.transfers.run(move |()| Ok(disk.folder(&folder)?.read(OVERRIDE)?.is_some())).await
+}
+
+/// An open folder, and what it held.
+pub(crate) struct Opened {
+    pub store: Store,
+    pub standing: store::Standing,
+    /// The latest holders of the seats in its snapshot and log.
+    pub holders: BTreeMap<u64, Member>,
+}
+
+pub(crate) async fn open(host: &Host, path: &Path) -> Result<Opened, store::Error> {
+    let (store, recovery) = Store::open(host, path, store::Options::default()).await?;
+    if let Some(damage) = &recovery.damage {
+        tracing::warn!(damage, "the disk is damaged, and will be healed from peers");
+    }
+    let (disk, path) = (host.disk.clone(), path.to_owned());
+    match host.compute(move || disk.folder(&path)?.remove(OVERRIDE)).await {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+        _ => {}
+    }
+    // A new snapshot is installed before the log that it replaces is dropped.
+    if let Some(last) = store.snapshot().map(|snapshot| snapshot.last())
+        && store.purged() != Some(last)
+        && store.id_at(last.index) != Some(last)
+    {
+        drop(store.truncate(0));
+        store.purge(last).await?;
+    }
+    Ok(Opened { holders: holders(&store).await?, standing: recovery.standing, store })
+}
+
+pub(crate) async fn write_snapshot(
+    store: &Store,
+    writer: &Worker<()>,
+    label: &SnapshotLabel,
+    state: Frozen,
+) -> io::Result<store::Snapshot> {
+    let (files, last, label) = (store.clone(), label.last.unwrap_or_default(), encode(label));
+    let draft = writer.run(move |()| {
+        let mut file = files.begin_snapshot(last.stored(), label)?;
+        state(&mut file)?;
+        io::Result::Ok(file.finish()?)
+    });
+    Ok(store.install_snapshot(draft.await?).await?)
+}
+
+pub(crate) fn ballot(store: &Store) -> io::Result<Option<Ballot>> {
+    store.vote().map(|bytes| decode(&bytes)).transpose()
+}
+
+/// The end of the log or of the snapshot, synced or not.
+pub(crate) fn last(store: &Store) -> Option<Position> {
+    store.last().max(store.snapshot().map(|snapshot| snapshot.last())).map(Position::from)
+}
+
+async fn holders(store: &Store) -> io::Result<BTreeMap<u64, Member>> {
+    let Some(snapshot) = store.snapshot() else { return Ok(BTreeMap::new()) };
+    let mut layout = decode::<SnapshotLabel>(snapshot.meta())?.layout;
+    let mut next = snapshot.last().index + 1;
+    loop {
+        let entries = store.read(next..u64::MAX, SEARCH_BYTES).await?;
+        let Some(last) = entries.last() else { return Ok(layout.holders) };
+        next = last.id.index + 1;
+        for entry in entries {
+            if let EntryPayload::Membership(found) = Entry::try_from(Record::from(entry))?.payload {
+                layout = Layout::from(&found);
+            }
+        }
+    }
+}

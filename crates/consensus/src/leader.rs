@@ -1,0 +1,138 @@
+//! A leader's duties: appending proposals in order, recording replacements, and stepping down.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::ChangeMembers;
+use openraft::impls::OneshotResponder;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::Node;
+use crate::raft::{Block, Raft};
+use crate::{Member, Position, Refusal, Seat, rejoin};
+
+/// How long a handover may take before its caller is told that it failed.
+const HANDOVER: Duration = Duration::from_secs(3);
+const RECORD_RETRY: Duration = Duration::from_millis(100);
+
+/// Orders are carried out in the sequence given, and only in their own term.
+pub(crate) enum Order {
+    Propose { term: u64, block: Block },
+    StepDown { term: u64, successor: Seat },
+}
+
+pub(crate) async fn carry_out(
+    node: &Node,
+    raft: &Raft,
+    orders: &mut mpsc::UnboundedReceiver<Order>,
+) {
+    while let Some(order) = orders.recv().await {
+        match order {
+            Order::Propose { term, block } => {
+                if node.role.won() == Some(term) && !append(raft, term, block).await {
+                    // Resigning keeps the blocks behind this one out too, so the log has no gap.
+                    step_down(node, raft, term, node.pulse.followers()[0].1).await;
+                }
+            }
+            Order::StepDown { term, successor } => step_down(node, raft, term, successor).await,
+        }
+    }
+}
+
+/// Tells whether the block entered the log. It does not wait for the disk.
+async fn append(raft: &Raft, term: u64, block: Block) -> bool {
+    let (responder, mut outcome) = OneshotResponder::new_pair();
+    let leader = Position { term, index: 0 }.raft().leader_id;
+    let sent = raft.write(block).with_leader(leader).responder(responder).await;
+    // Raft handles calls in order, so by the end of this one it has refused the block or never will.
+    let handled = raft.with_raft_state(|_| ()).await;
+    sent.and(handled).is_ok() && !matches!(outcome.try_recv(), Ok(Err(_)))
+}
+
+async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Seat) {
+    if node.role.resign(term) {
+        tracing::info!(term, successor, "stepping down");
+        node.pulse.restart();
+        drop(raft.trigger().transfer_leader(successor.into()).await);
+    }
+}
+
+/// Steps down when a majority stops answering, so that clients look elsewhere.
+pub(crate) async fn watch_majority(node: &Node, raft: &Raft) {
+    let silence = node.config.tuning.silence;
+    let mut status = node.role.watch();
+    loop {
+        let Some(term) = node.role.won() else {
+            drop(status.changed().await);
+            continue;
+        };
+        // A term's first answers wait for votes to be synced, on disks that may be slow.
+        let mut deadline = Instant::now() + 8 * silence;
+        while node.role.won() == Some(term) {
+            tokio::select! {
+                () = node.pulse.sleep_fairly(deadline) => {}
+                _ = status.changed() => if node.role.status().leading.is_none() { continue },
+            }
+            let followers = node.pulse.followers();
+            deadline = followers[1].0 + silence + silence / 4;
+            if deadline <= Instant::now() {
+                step_down(node, raft, term, followers[0].1).await;
+            }
+        }
+    }
+}
+
+/// Writes each seat's new holder into the log, which is what lets that holder get a floor.
+pub(crate) async fn record_replacements(node: &Node, raft: &Raft) {
+    let (mut status, mut roster) = (node.role.watch(), node.roster.watch());
+    loop {
+        let members = roster.borrow_and_update().clone();
+        let leading = status.borrow_and_update().leading.is_some();
+        let mut unrecorded = BTreeMap::new();
+        for (seat, member) in (0..).zip(members) {
+            if leading && committed_generation(raft, seat).await < Some(member.generation) {
+                unrecorded.insert(u64::from(seat), member);
+            }
+        }
+        if unrecorded.is_empty() {
+            tokio::select! { _ = status.changed() => {}, _ = roster.changed() => {} }
+        } else if raft.change_membership(ChangeMembers::SetNodes(unrecorded), false).await.is_err()
+        {
+            sleep(RECORD_RETRY).await;
+        }
+    }
+}
+
+/// The generation of the holder of `seat`, according to the committed log.
+pub(crate) async fn committed_generation(raft: &Raft, seat: Seat) -> Option<u64> {
+    let holder = raft.with_raft_state(move |state| {
+        state.membership_state.committed().get_node(&seat.into()).map(|it: &Member| it.generation)
+    });
+    holder.await.ok().flatten()
+}
+
+/// Hands leadership to `to`, or to the sound replica with the longest log, and waits for it.
+pub(crate) async fn hand_over(
+    node: &Node,
+    orders: &mpsc::UnboundedSender<Order>,
+    to: Option<Seat>,
+) -> Result<Seat, Refusal> {
+    let term = node.role.status().leading.ok_or(Refusal::NotLeader)?;
+    if to == Some(node.config.seat) {
+        return Ok(node.config.seat);
+    }
+    let wanted = node.peers.seats().filter(|&seat| to.is_none_or(|to| to == seat));
+    let asked = wanted.map(|seat| async move {
+        let report = timeout(node.config.tuning.silence, rejoin::ask(node, seat)).await.ok()??;
+        (report.sound && report.term == term).then_some((report.last, seat))
+    });
+    let best = join_all(asked).await.into_iter().flatten().max();
+    let (_, successor) = best.ok_or(Refusal::NoSuccessor)?;
+    drop(orders.send(Order::StepDown { term, successor }));
+    let mut status = node.role.watch();
+    let elected = status.wait_for(|status| status.term > term && status.leader.is_some());
+    let elected = timeout(HANDOVER, elected).await.ok().and_then(|status| status.ok()?.leader);
+    elected.ok_or(Refusal::NoLeader)
+}

@@ -1,0 +1,212 @@
+//! The dialling side: a connection to each peer for each lane, kept open and redialled.
+//!
+//! A call is answered by the current holder of the seat, or fails. It is never sent twice.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use futures::FutureExt;
+use host::frame::{self, FrameReader, FrameWriter};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::protocol::{Request, Response, ServerFrame};
+use super::{FRAME_BYTES_MAX, PATIENCE};
+use crate::raft::{decode, encode};
+use crate::roster::Roster;
+use crate::{Member, SEATS, Seat};
+
+/// Calls that may wait for one connection. More fail at once.
+const QUEUE_CALLS_MAX: usize = 4096;
+/// How much is gathered for one write.
+const WRITE_BYTES_MAX: usize = 256 << 10;
+/// The pause after a failure, and the longer one when there is nothing to send.
+const REDIAL: Duration = Duration::from_millis(20);
+const REDIAL_IDLE: Duration = Duration::from_millis(250);
+
+/// Traffic on one lane never waits behind another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Heartbeats, votes, notes and everything else that is small.
+    Control,
+    Log,
+    Snapshot,
+}
+
+const LANES: [Lane; 3] = [Lane::Control, Lane::Log, Lane::Snapshot];
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the peer did not answer")]
+pub(crate) struct NoAnswer;
+
+struct Call {
+    request: Request,
+    reply: Option<oneshot::Sender<Response>>,
+}
+
+/// The channels to the other four seats.
+pub(crate) struct Peers {
+    channels: BTreeMap<Seat, [mpsc::Sender<Call>; LANES.len()]>,
+}
+
+impl Peers {
+    /// The channels work for as long as the returned tasks live.
+    pub fn dial(host: &host::Host, roster: &Roster) -> (Self, JoinSet<()>) {
+        let mut tasks = JoinSet::new();
+        let others = (0..SEATS as Seat).filter(|&seat| seat != roster.seat());
+        let channels = others.map(|seat| {
+            let lanes = LANES.map(|_| {
+                let (sender, calls) = mpsc::channel(QUEUE_CALLS_MAX);
+                let channel = Channel { host: host.clone(), roster: roster.clone(), seat };
+                tasks.spawn(channel.run(calls));
+                sender
+            });
+            (seat, lanes)
+        });
+        (Self { channels: channels.collect() }, tasks)
+    }
+
+    /// The other four seats.
+    pub fn seats(&self) -> impl Iterator<Item = Seat> {
+        self.channels.keys().copied()
+    }
+
+    /// Queues `request` at once, whether or not the answer is awaited.
+    pub fn call(
+        &self,
+        seat: Seat,
+        lane: Lane,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, NoAnswer>> + use<> {
+        let (reply, answer) = oneshot::channel();
+        self.queue(seat, lane, Call { request, reply: Some(reply) });
+        answer.map(|answer| answer.map_err(|_| NoAnswer))
+    }
+
+    /// Sends a request that has no answer.
+    pub fn tell(&self, seat: Seat, request: Request) {
+        self.queue(seat, Lane::Control, Call { request, reply: None });
+    }
+
+    fn queue(&self, seat: Seat, lane: Lane, call: Call) {
+        if let Some(lanes) = self.channels.get(&seat) {
+            // Dropping a call fails it.
+            drop(lanes[lane as usize].try_send(call));
+        }
+    }
+}
+
+type Unanswered = Mutex<BTreeMap<u64, oneshot::Sender<Response>>>;
+
+struct Channel {
+    host: host::Host,
+    roster: Roster,
+    seat: Seat,
+}
+
+impl Channel {
+    async fn run(self, mut calls: mpsc::Receiver<Call>) {
+        let mut last_failure = String::new();
+        let mut first = None;
+        loop {
+            let holder = self.roster.holder(self.seat);
+            let Err(error) = tokio::select! {
+                biased;
+                () = self.roster.replaced(self.seat, holder.generation) => continue,
+                failed = self.converse(&holder, first.take(), &mut calls) => failed,
+            };
+            let failure = error.to_string();
+            if failure != last_failure {
+                tracing::debug!(seat = self.seat, %error, "lost touch with a peer");
+                last_failure = failure;
+            }
+            while calls.try_recv().is_ok() {}
+            sleep(REDIAL).await;
+            first = timeout(REDIAL_IDLE, calls.recv()).await.ok().flatten();
+        }
+    }
+
+    async fn converse(
+        &self,
+        holder: &Member,
+        first: Option<Call>,
+        calls: &mut mpsc::Receiver<Call>,
+    ) -> io::Result<Infallible> {
+        let connect = async {
+            let stream = self.host.net.connect(&holder.address).await?;
+            self.host.tls.connect(stream, Some(self.roster.identity()), holder.key).await
+        };
+        let (reader, mut writer) =
+            frame::split(timeout(PATIENCE, connect).await??, FRAME_BYTES_MAX);
+        writer.send(&encode(&self.roster.hello())).await?;
+        let unanswered = Unanswered::default();
+        tokio::select! {
+            biased;
+            failed = write_calls(writer, first, calls, &unanswered) => failed,
+            failed = self.read_answers(holder, reader, &unanswered) => failed,
+        }
+    }
+
+    async fn read_answers(
+        &self,
+        holder: &Member,
+        mut reader: FrameReader,
+        unanswered: &Unanswered,
+    ) -> io::Result<Infallible> {
+        let mut heard = Instant::now();
+        let mut check = std::pin::pin!(sleep_until(heard + PATIENCE));
+        loop {
+            let frame = tokio::select! {
+                biased;
+                frame = reader.next() => frame?.ok_or(io::ErrorKind::UnexpectedEof)?,
+                () = &mut check => {
+                    if heard.elapsed() >= PATIENCE {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    check.as_mut().reset(heard + PATIENCE);
+                    continue;
+                }
+            };
+            heard = Instant::now();
+            match decode(&frame)? {
+                ServerFrame::Hello(hello) => self.roster.greeted(&hello, holder.key)?,
+                ServerFrame::Answer(id, response) => {
+                    self.roster.confirm(self.seat, holder.key)?;
+                    if let Some(reply) = unanswered.lock().remove(&id) {
+                        drop(reply.send(response));
+                    }
+                }
+            }
+        }
+    }
+}
+
+async fn write_calls(
+    mut writer: FrameWriter,
+    mut next: Option<Call>,
+    calls: &mut mpsc::Receiver<Call>,
+    unanswered: &Unanswered,
+) -> io::Result<Infallible> {
+    let mut id = 0u64;
+    loop {
+        let call = match next.take() {
+            Some(call) => call,
+            None => calls.recv().await.ok_or(io::ErrorKind::BrokenPipe)?,
+        };
+        id += 1;
+        if let Some(reply) = call.reply {
+            unanswered.lock().insert(id, reply);
+        }
+        let frame = (id, call.request);
+        writer.queue_with(|buffer| frame.serialize(buffer).expect("writing to memory cannot fail"));
+        next = calls.try_recv().ok();
+        if next.is_none() || writer.queued_bytes() >= WRITE_BYTES_MAX {
+            writer.flush().await?;
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Requests and answers between replicas, over mutual TLS.
+//!
+//! Each replica dials each other one once for each [`Lane`]. A connection carries any number of
+//! requests at once, and delivers them in order.
+
+mod channel;
+pub(crate) mod protocol;
+mod server;
+
+use std::time::Duration;
+
+pub(crate) use channel::{Lane, NoAnswer, Peers};
+pub(crate) use server::serve;
+
+/// Room for the largest block, and for the entries that may precede it in a request.
+const FRAME_BYTES_MAX: usize = 2 * crate::BLOCK_BYTES_MAX;
+/// How often a server shows that it is alive.
+const KEEPALIVE: Duration = Duration::from_secs(1);
+/// How long a handshake may take, and how long a server may be silent.
+const PATIENCE: Duration = Duration::from_secs(3);

@@ -1,0 +1,180 @@
+//! What replicas say to each other.
+//!
+//! A client's first frame is a [`Hello`], and each later one an id and a [`Request`]. A server's
+//! frames are [`ServerFrame`]s.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest};
+
+use crate::raft::{Ballot, Record, SnapshotLabel, Types};
+use crate::rejoin::Report;
+use crate::{Member, Position, SEATS, Seat};
+
+pub(crate) const VERSION: u32 = 1;
+
+/// Who is speaking, and whom it takes for the holders of the seats.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    pub version: u32,
+    pub group: String,
+    pub seat: Seat,
+    pub members: [Member; SEATS],
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ServerFrame {
+    /// Sent first, and again as a keepalive.
+    Hello(Box<Hello>),
+    Answer(u64, Response),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Request {
+    Append(Append),
+    PreVote(Candidacy),
+    Vote(Candidacy),
+    HandOver {
+        from: Ballot,
+        to: u64,
+        last: Option<Position>,
+    },
+    Transfer {
+        id: u64,
+        step: TransferStep,
+    },
+    /// For a [`Response::Report`].
+    Report,
+    /// Asks the leader to commit an entry, for a [`Response::Committed`].
+    Floor,
+    /// Asks the leader for a [`Response::ReadIndex`].
+    ReadIndex,
+    /// Gets no answer.
+    Note(Bytes),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum TransferStep {
+    Begin(SnapshotLabel),
+    Piece { offset: u64, bytes: Bytes },
+    Install { leader: Ballot, size: u64 },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Response {
+    /// The replica cannot do this now.
+    Declined,
+    Done,
+    Appended(Appended),
+    Vote {
+        ballot: Ballot,
+        granted: bool,
+        last: Option<Position>,
+    },
+    Installed(Ballot),
+    Report(Report),
+    Committed(Position),
+    ReadIndex(u64),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Append {
+    pub leader: Ballot,
+    pub previous: Option<Position>,
+    pub committed: Option<Position>,
+    pub records: Vec<Record>,
+}
+
+impl Append {
+    pub fn payload_bytes(&self) -> usize {
+        self.records.iter().map(|record| record.payload.len()).sum()
+    }
+}
+
+impl From<AppendEntriesRequest<Types>> for Append {
+    fn from(request: AppendEntriesRequest<Types>) -> Self {
+        Self {
+            leader: request.vote.into(),
+            previous: request.prev_log_id.map(Position::from),
+            committed: request.leader_commit.map(Position::from),
+            records: request.entries.into_iter().map(Record::from).collect(),
+        }
+    }
+}
+
+impl TryFrom<Append> for AppendEntriesRequest<Types> {
+    type Error = io::Error;
+
+    fn try_from(append: Append) -> io::Result<Self> {
+        Ok(Self {
+            vote: append.leader.into(),
+            prev_log_id: append.previous.map(Position::raft),
+            leader_commit: append.committed.map(Position::raft),
+            entries: append.records.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Appended {
+    Synced(Option<Position>),
+    Conflict { at: Position, hint: Option<Vec<Position>> },
+    Outvoted(Ballot),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Synced(last.map(Position::from)),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict {
+                at: log_id.into(),
+                hint: hint.map(|hint| hint.log_ids.into_iter().map(Position::from).collect()),
+            },
+            Err(AppendError::HigherVote(vote)) => Self::Outvoted(vote.into()),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Synced(last) => Ok(last.map(Position::raft)),
+            Appended::Conflict { at, hint } => Err(AppendError::Conflict {
+                log_id: at.raft(),
+                hint: hint
+                    .map(|it| ConflictHint::new(it.into_iter().map(Position::raft).collect())),
+            }),
+            Appended::Outvoted(ballot) => Err(AppendError::HigherVote(ballot.into())),
+        }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Candidacy {
+    pub ballot: Ballot,
+    pub last: Option<Position>,
+    /// The leader that asked this candidate to take over.
+    pub asked_by: Option<Ballot>,
+}
+
+impl From<VoteRequest<Types>> for Candidacy {
+    fn from(request: VoteRequest<Types>) -> Self {
+        Self {
+            ballot: request.vote.into(),
+            last: request.last_log_id.map(Position::from),
+            asked_by: request.leadership_transfer_from.map(Ballot::from),
+        }
+    }
+}
+
+impl From<Candidacy> for VoteRequest<Types> {
+    fn from(candidacy: Candidacy) -> Self {
+        Self {
+            vote: candidacy.ballot.into(),
+            last_log_id: candidacy.last.map(Position::raft),
+            leadership_transfer_from: candidacy.asked_by.map(Into::into),
+        }
+    }
+}

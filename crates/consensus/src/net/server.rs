@@ -1,0 +1,123 @@
+//! The listening side: admits the holders of the seats, and passes their requests on in order.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use host::frame::{self, FrameReader, FrameWriter};
+use host::tls::PublicKey;
+use host::{Listener, Stream};
+use tokio::task::{JoinSet, coop};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use super::protocol::{Hello, Request, ServerFrame};
+use super::{FRAME_BYTES_MAX, KEEPALIVE, PATIENCE};
+use crate::raft::{decode, encode};
+use crate::service::{Caller, Service};
+
+/// Handshakes under way at once. A newcomer displaces the oldest, so that strangers who connect
+/// and say nothing cannot keep a peer out.
+const HANDSHAKES_MAX: usize = 64;
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+struct Connection {
+    caller: Caller,
+    key: PublicKey,
+    reader: FrameReader,
+    writer: FrameWriter,
+}
+
+/// Serves until dropped, which closes every connection.
+pub(crate) async fn serve(listener: &mut dyn Listener, service: &Arc<Service>) {
+    let mut handshakes = JoinSet::new();
+    let mut by_age = std::collections::VecDeque::new();
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => {
+                let Ok((stream, from)) = accepted else {
+                    sleep(ACCEPT_RETRY).await;
+                    continue;
+                };
+                let admitted = timeout(PATIENCE, admit(stream, service.clone()));
+                by_age.push_back(handshakes.spawn(admitted.map(|admitted| (from, admitted))));
+                by_age.retain(|handshake| !handshake.is_finished());
+                if by_age.len() > HANDSHAKES_MAX && let Some(oldest) = by_age.pop_front() {
+                    oldest.abort();
+                }
+            }
+            Some(finished) = handshakes.join_next() => match finished {
+                Ok((_, Ok(Ok(connection)))) => drop(connections.spawn(connection.run(service.clone()))),
+                Ok((from, Ok(Err(error)))) => tracing::debug!(from, %error, "turned a caller away"),
+                _ => {}
+            },
+            Some(_) = connections.join_next() => {}
+        }
+    }
+}
+
+async fn admit(stream: Stream, service: Arc<Service>) -> io::Result<Connection> {
+    let (host, roster) = (&service.node.host, &service.node.roster);
+    let (stream, key) = host.tls.accept(stream, roster.identity()).await?;
+    let key = key.ok_or(io::ErrorKind::PermissionDenied)?;
+    let (mut reader, mut writer) = frame::split(stream, FRAME_BYTES_MAX);
+    // Even to a stranger: this is how a replaced replica finds out. It holds nothing secret.
+    writer.send(&encode(&ServerFrame::Hello(Box::new(roster.hello())))).await?;
+    if !roster.members().iter().any(|member| member.key == key) {
+        writer.close().await?;
+        // Hanging up at once could reset the connection before the greeting is read.
+        sleep(KEEPALIVE).await;
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, "its key holds no seat"));
+    }
+    let hello: Hello = decode(&reader.next().await?.ok_or(io::ErrorKind::UnexpectedEof)?)?;
+    roster.greeted(&hello, key)?;
+    let caller = Caller { seat: hello.seat, generation: roster.holder(hello.seat).generation };
+    Ok(Connection { caller, key, reader, writer })
+}
+
+impl Connection {
+    async fn run(mut self, service: Arc<Service>) {
+        if let Err(error) = self.answer_requests(&service).await {
+            tracing::debug!(seat = self.caller.seat, %error, "a peer's connection failed");
+        }
+        service.node.pulse.hung_up(self.caller.seat);
+    }
+
+    async fn answer_requests(&mut self, service: &Service) -> io::Result<()> {
+        let (caller, roster) = (self.caller, &service.node.roster);
+        let mut answering = FuturesUnordered::new();
+        let mut keepalive = interval(KEEPALIVE);
+        keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                Some(answer) = answering.next() => {
+                    let mut next = Some(answer);
+                    while let Some((id, response)) = next {
+                        self.writer.queue(&encode(&ServerFrame::Answer(id, response)));
+                        next = answering.next().now_or_never().flatten();
+                    }
+                }
+                _ = keepalive.tick() => {
+                    self.writer.queue(&encode(&ServerFrame::Hello(Box::new(roster.hello()))));
+                }
+                frame = self.reader.next() => {
+                    let Some(frame) = frame? else { return Ok(()) };
+                    roster.confirm(caller.seat, self.key)?;
+                    match decode::<(u64, Request)>(&frame)? {
+                        (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
+                        // The first poll hands a request to Raft. If it could be made to yield,
+                        // a later append might overtake it.
+                        (id, request) => answering.push(coop::unconstrained(
+                            service.answer(caller, request).map(move |response| (id, response)),
+                        )),
+                    }
+                    continue;
+                }
+            }
+            self.writer.flush().await?;
+        }
+    }
+}

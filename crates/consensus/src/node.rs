@@ -1,0 +1,57 @@
+//! What the parts of one replica share for as long as its process lives.
+
+use std::sync::Arc;
+
+use host::{Host, Worker};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+
+use crate::election::Pulse;
+use crate::net::Peers;
+use crate::role::Role;
+use crate::roster::Roster;
+use crate::{Config, Note, Progress};
+
+pub(crate) struct Node {
+    pub host: Host,
+    pub config: Arc<Config>,
+    pub roster: Roster,
+    pub peers: Peers,
+    pub role: Arc<Role>,
+    pub pulse: Pulse,
+    pub notes: mpsc::Sender<Note>,
+    /// Writes this replica's own snapshots.
+    pub snapshots: Worker<()>,
+    /// Reads and writes snapshots that are on their way between replicas.
+    pub transfers: Worker<()>,
+    /// Has a clone for each snapshot that is being sent.
+    pub sending: Arc<()>,
+    /// Reads the counters of the Raft that is running, if one is.
+    pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
+    pub rebuild: Notify,
+}
+
+impl Node {
+    /// Also returns the tasks that keep the connections to the peers.
+    pub fn new(host: Host, config: Config, notes: mpsc::Sender<Note>) -> (Arc<Self>, JoinSet<()>) {
+        let config = Arc::new(config);
+        let roster = Roster::new(config.clone());
+        let (peers, channels) = Peers::dial(&host, &roster);
+        let node = Self {
+            roster,
+            peers,
+            role: Arc::new(Role::new(config.seat)),
+            pulse: Pulse::new(&config, host.random.clone()),
+            notes,
+            snapshots: host.worker("snapshot", ()),
+            transfers: host.worker("transfer", ()),
+            sending: Arc::default(),
+            progress: Mutex::default(),
+            rebuild: Notify::new(),
+            config,
+            host,
+        };
+        (Arc::new(node), channels)
+    }
+}

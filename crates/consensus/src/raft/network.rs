@@ -1,0 +1,179 @@
+//! The channels to the peers, as `openraft`'s network.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures::future::{self, BoxFuture};
+use futures::stream::{self, BoxStream, FuturesOrdered};
+use futures::{FutureExt, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{Backoff, RPCOption, RaftNetworkFactory};
+use openraft::network::{NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote};
+use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse};
+use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
+use store::Store;
+
+use super::{Snapshot, SnapshotFile, Types, Vote};
+use crate::net::protocol::{Append, Request, Response};
+use crate::net::{Lane, NoAnswer};
+use crate::node::Node;
+use crate::{Member, Position, Seat, transfer};
+
+/// What may be sent to one follower and not yet acknowledged. Past either limit entries wait, and
+/// then leave together.
+const WINDOW_BYTES: usize = 16 << 20;
+const WINDOW_REQUESTS: usize = 1024;
+
+pub(crate) struct Network {
+    pub node: Arc<Node>,
+    pub store: Store,
+}
+
+impl Network {
+    fn client(&self, seat: u64, holder: &Member, lane: Lane) -> Client {
+        // From here on nothing that an earlier holder of the seat says is counted.
+        self.node.roster.learn(seat as Seat, holder);
+        Client { node: self.node.clone(), store: self.store.clone(), seat: seat as Seat, lane }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, seat: u64, holder: &Member) -> Client {
+        self.client(seat, holder, Lane::Log)
+    }
+
+    async fn new_heartbeat_client(&mut self, seat: u64, holder: &Member) -> Client {
+        self.client(seat, holder, Lane::Control)
+    }
+}
+
+pub(crate) struct Client {
+    node: Arc<Node>,
+    store: Store,
+    seat: Seat,
+    lane: Lane,
+}
+
+type RpcResult<T> = Result<T, RPCError<Types>>;
+
+fn unreachable() -> Unreachable<Types> {
+    Unreachable::new(&NoAnswer)
+}
+
+impl Client {
+    async fn canvass(&self, request: Request) -> RpcResult<VoteResponse<Types>> {
+        match self.node.peers.call(self.seat, Lane::Control, request).await {
+            Ok(Response::Vote { ballot, granted, last }) => {
+                Ok(VoteResponse::new(Vote::from(ballot), last.map(Position::raft), granted))
+            }
+            _ => Err(unreachable().into()),
+        }
+    }
+
+    fn acknowledged(&self, answer: Result<Response, NoAnswer>) -> RpcResult<AppendResult<Types>> {
+        let Ok(Response::Appended(result)) = answer else { return Err(unreachable().into()) };
+        self.node.pulse.answered(self.seat);
+        Ok(result.into())
+    }
+}
+
+impl NetStreamAppend<Types> for Client {
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let mut requests = requests.fuse();
+        let mut window = FuturesOrdered::new();
+        let mut window_bytes = 0;
+        let results = stream::poll_fn(move |context| {
+            while window_bytes < WINDOW_BYTES
+                && window.len() < WINDOW_REQUESTS
+                && let Poll::Ready(Some(request)) = requests.poll_next_unpin(context)
+            {
+                let append = Append::from(request);
+                let bytes = append.payload_bytes();
+                window_bytes += bytes;
+                let call = self.node.peers.call(self.seat, self.lane, Request::Append(append));
+                window.push_back(call.map(move |answer| (bytes, answer)));
+            }
+            match window.poll_next_unpin(context) {
+                Poll::Ready(Some((bytes, answer))) => {
+                    window_bytes -= bytes;
+                    Poll::Ready(Some(self.acknowledged(answer)))
+                }
+                Poll::Ready(None) if requests.is_done() => Poll::Ready(None),
+                _ => Poll::Pending,
+            }
+        });
+        future::ok(results.boxed()).boxed()
+    }
+}
+
+impl NetVote<Types> for Client {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<Types>> {
+        self.canvass(Request::Vote(request.into())).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<Types>> {
+        self.canvass(Request::PreVote(request.into())).await
+    }
+}
+
+impl NetTransferLeader<Types> for Client {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<Types>> {
+        let request = Request::HandOver {
+            from: (*request.from_leader()).into(),
+            to: *request.to_node_id(),
+            last: request.last_log_id().copied().map(Position::from),
+        };
+        let answer = self.node.peers.call(self.seat, Lane::Control, request).await;
+        answer.map(|_| Ok(())).map_err(|_| unreachable().into())
+    }
+}
+
+impl NetSnapshot<Types> for Client {
+    type SnapshotData = SnapshotFile;
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let SnapshotFile::Current(file) = snapshot.snapshot else {
+            unreachable!("only the current snapshot is sent")
+        };
+        tokio::select! {
+            closed = cancelled => Err(closed.into()),
+            sent = transfer::send(&self.node, &self.store, self.seat, vote.into(), file) => match sent {
+                Ok(ballot) => Ok(SnapshotResponse::new(ballot.into())),
+                Err(NoAnswer) => Err(unreachable().into()),
+            },
+        }
+    }
+}
+
+impl NetBackoff<Types> for Client {
+    fn backoff(&self) -> Option<Backoff> {
+        None
+    }
+}

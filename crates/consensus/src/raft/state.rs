@@ -1,0 +1,136 @@
+//! The caller's state machine and the store's snapshots, as `openraft`'s state machine.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::{Stream, TryStreamExt};
+use host::Worker;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::StoredMembershipOf;
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use store::Store;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+use super::{LogId, Snapshot, SnapshotLabel, SnapshotMeta, Types, decode};
+use crate::role::Role;
+use crate::{Entry, Frozen, StateMachine, folder};
+
+/// The state machine outlives each run of Raft, and passes from one to the next.
+pub(crate) type SharedMachine = Arc<Mutex<dyn StateMachine>>;
+
+pub(crate) enum SnapshotFile {
+    Current(store::Snapshot),
+    /// From the leader, complete and synced.
+    Received(store::SnapshotDraft),
+}
+
+pub(crate) struct State {
+    /// Held throughout, so that a run of Raft starts only once the last has let go.
+    machine: OwnedMutexGuard<dyn StateMachine>,
+    store: Store,
+    role: Arc<Role>,
+    writer: Worker<()>,
+    applied: SnapshotMeta,
+}
+
+impl State {
+    /// Restores `machine` from the store's snapshot, if there is one.
+    pub async fn restore(
+        machine: OwnedMutexGuard<dyn StateMachine>,
+        store: Store,
+        role: Arc<Role>,
+        writer: Worker<()>,
+    ) -> io::Result<Self> {
+        let mut state = Self { machine, store, role, writer, applied: SnapshotMeta::default() };
+        if let Some(Snapshot { meta, snapshot }) = state.get_current_snapshot().await? {
+            state.install_snapshot(&meta, snapshot).await?;
+        }
+        Ok(state)
+    }
+}
+
+fn labelled(file: store::Snapshot) -> io::Result<Snapshot> {
+    let meta = decode::<SnapshotLabel>(file.meta())?.try_into()?;
+    Ok(Snapshot { meta, snapshot: SnapshotFile::Current(file) })
+}
+
+impl RaftStateMachine<Types> for State {
+    type SnapshotData = SnapshotFile;
+    type SnapshotBuilder = Builder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut committed: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut entries = Vec::new();
+        while let Some((entry, responder)) = committed.try_next().await? {
+            let block = match entry.payload {
+                EntryPayload::Blank => None,
+                EntryPayload::Normal(block) => Some(block.bytes()),
+                EntryPayload::Membership(members) => {
+                    self.applied.last_membership =
+                        StoredMembership::new(Some(entry.log_id), members);
+                    None
+                }
+            };
+            self.applied.last_log_id = Some(entry.log_id);
+            entries.push(Entry { position: entry.log_id.into(), block });
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        let Some(term) = entries.last().map(|entry| entry.position.term) else { return Ok(()) };
+        self.machine.apply(entries).await;
+        self.role.applied(term);
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Builder {
+        Builder {
+            frozen: parking_lot::Mutex::new(Some(self.machine.freeze().await)),
+            label: (&self.applied).into(),
+            store: self.store.clone(),
+            writer: self.writer.clone(),
+        }
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        file: SnapshotFile,
+    ) -> io::Result<()> {
+        let file = match file {
+            SnapshotFile::Current(file) => file,
+            SnapshotFile::Received(draft) => self.store.install_snapshot(draft).await?,
+        };
+        self.machine.restore(file.last().into(), Box::new(file.reader())).await?;
+        self.applied = meta.clone();
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        self.store.snapshot().map(labelled).transpose()
+    }
+}
+
+pub(crate) struct Builder {
+    frozen: parking_lot::Mutex<Option<Frozen>>,
+    label: SnapshotLabel,
+    store: Store,
+    writer: Worker<()>,
+}
+
+impl RaftSnapshotBuilder<Types> for Builder {
+    type SnapshotData = SnapshotFile;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let frozen = self.frozen.get_mut().take().expect("a builder builds once");
+        let file = folder::write_snapshot(&self.store, &self.writer, &self.label, frozen).await?;
+        // Not `file`'s label: a newer snapshot may have arrived, which is not yet restored.
+        Ok(Snapshot { meta: self.label.clone().try_into()?, snapshot: SnapshotFile::Current(file) })
+    }
+}

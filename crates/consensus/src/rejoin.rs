@@ -1,0 +1,203 @@
+//! How a replica whose disk may be old, empty or damaged comes back without losing a write.
+//!
+//! It may have acknowledged entries and cast votes that it no longer remembers. So it stays out of
+//! Raft until it has a [`Floor`], a bound on everything that it can have forgotten, from either
+//!
+//! 1. an entry proposed at its request, and committed in that same term by three other replicas; or
+//! 2. two successive rounds of reports from all four others, none of which restarted in between.
+//!
+//! It then acknowledges entries, but votes for nobody below the floor, and does not stand until its
+//! own log has reached it. `docs/replication.md` gives the trace that breaks each simpler rule.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+
+use crate::net::Lane;
+use crate::net::protocol::{Request, Response};
+use crate::node::Node;
+use crate::raft::{Ballot, Raft, encode};
+use crate::service::Service;
+use crate::{Position, Seat, Standing, folder};
+
+/// The pause between attempts at each source.
+const RETRY: Duration = Duration::from_millis(50);
+/// How long a peer has to answer.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+const CATCH_UP_CHECK: Duration = Duration::from_millis(10);
+
+/// No forgotten vote is in a later term, and no forgotten entry that can commit is past `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Floor {
+    pub term: u64,
+    pub last: Option<Position>,
+}
+
+/// What every replica tells any other that asks, even while it is in doubt itself.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Report {
+    /// Drawn afresh each time the replica opens its disk.
+    pub start: u64,
+    pub term: u64,
+    /// The end of its real log, unsynced entries included. Never its floor.
+    pub last: Option<Position>,
+    pub sound: bool,
+    /// Whether its configuration or log names the asker as the holder of its seat. Until all four
+    /// do, a restart could make them listen to the asker's predecessor again.
+    pub knows_asker: bool,
+}
+
+type Round = BTreeMap<Seat, Report>;
+
+pub(crate) async fn ask(node: &Node, seat: Seat) -> Option<Report> {
+    match timeout(PATIENCE, node.peers.call(seat, Lane::Control, Request::Report)).await {
+        Ok(Ok(Response::Report(report))) => Some(report),
+        _ => None,
+    }
+}
+
+async fn round(node: &Node) -> Round {
+    let asked = node.peers.seats().map(|seat| async move { Some((seat, ask(node, seat).await?)) });
+    join_all(asked).await.into_iter().flatten().collect()
+}
+
+/// The highest term and, separately, the highest log.
+fn highest(reports: &Round) -> Floor {
+    Floor {
+        term: reports.values().map(|report| report.term).max().unwrap_or(0),
+        last: reports.values().filter_map(|report| report.last).max(),
+    }
+}
+
+/// Source 1. Waits for as long as there is no leader with a majority.
+async fn from_leader(node: &Node) -> Floor {
+    let keep_asking = |seat| async move {
+        loop {
+            let answer = node.peers.call(seat, Lane::Control, Request::Floor).await;
+            if let Ok(Response::Committed(position)) = answer {
+                return Floor { term: position.term, last: Some(position) };
+            }
+            sleep(RETRY).await;
+        }
+    };
+    let mut asking: FuturesUnordered<_> = node.peers.seats().map(keep_asking).collect();
+    asking.next().await.expect("there are four other seats")
+}
+
+/// Source 2, or else the seats that it waits for.
+///
+/// One round is not enough: a report may be overtaken by a commit that counts this replica's
+/// forgotten acknowledgement, and the committer then be wiped before it reports.
+async fn from_reports(node: &Node) -> Result<Floor, Vec<Seat>> {
+    let require = |held: &dyn Fn(&Seat) -> bool| {
+        let missing: Vec<_> = node.peers.seats().filter(|seat| !held(seat)).collect();
+        if missing.is_empty() { Ok(()) } else { Err(missing) }
+    };
+    let first = round(node).await;
+    require(&|seat| first.get(seat).is_some_and(|report| report.knows_asker))?;
+    let second = round(node).await;
+    require(&|seat| second.get(seat).is_some_and(|report| report.start == first[seat].start))?;
+    Ok(highest(&second))
+}
+
+/// Source 2, or what an operator's override makes do with: the reports of any two others. Raft
+/// could elect nobody with fewer, so waiting for them costs nothing.
+async fn from_reports_or_override(node: &Node) -> io::Result<Result<Floor, Vec<Seat>>> {
+    let outcome = from_reports(node).await;
+    if outcome.is_err() && folder::is_overridden(node).await? {
+        let reports = round(node).await;
+        if reports.len() >= 2 {
+            let heard: Vec<_> = reports.keys().collect();
+            tracing::warn!(?heard, "overridden: a write that only absent replicas hold is lost");
+            return Ok(Ok(highest(&reports)));
+        }
+    }
+    Ok(outcome)
+}
+
+/// Waits for a floor from either source.
+pub(crate) async fn find_floor(service: &Service) -> io::Result<Floor> {
+    let node = &service.node;
+    node.role.stand(Standing::InDoubt { waiting_for: node.peers.seats().collect() });
+    let cold_start = async {
+        loop {
+            node.role.stand(match from_reports_or_override(node).await? {
+                Ok(floor) if floor.last.or(folder::last(&service.store)).is_some() => {
+                    return Ok(floor);
+                }
+                Ok(_) => Standing::Unfounded,
+                Err(waiting_for) => Standing::InDoubt { waiting_for },
+            });
+            sleep(RETRY).await;
+        }
+    };
+    tokio::select! {
+        floor = from_leader(node) => Ok(floor),
+        floor = cold_start => floor,
+    }
+}
+
+/// Makes `floor` binding, before Raft starts. A vote for itself in the floor's term makes this
+/// replica refuse lower terms, and cast no new vote in that one.
+pub(crate) async fn adopt(service: &Service, floor: Floor) -> io::Result<()> {
+    let store = &service.store;
+    if folder::ballot(store)?.is_none_or(|ballot| ballot.term < floor.term) {
+        let seat = service.node.config.seat.into();
+        store.save_vote(encode(&Ballot { term: floor.term, seat, elected: false })).await?;
+    }
+    let last = floor.last.map(Position::stored);
+    store.vouch(Some(store::Floor { term: floor.term, log_id: last })).await?;
+    service.set_floor(floor.last);
+    Ok(())
+}
+
+/// Waits until this replica's synced log reaches its floor, and then lets it stand.
+pub(crate) async fn catch_up(
+    service: &Service,
+    raft: &Raft,
+    floor: Option<Floor>,
+) -> io::Result<()> {
+    if let Some(floor) = floor {
+        let reached = async {
+            while folder::last(&service.store) < service.floor() {
+                sleep(CATCH_UP_CHECK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = reached => {}
+            failed = keep_lowering(service, floor) => failed?,
+        }
+        // This queues behind the writes that reached the floor, so it waits for their sync.
+        service.store.vouch(None).await?;
+        service.set_floor(None);
+    }
+    service.node.role.stand(Standing::Sound);
+    raft.runtime_config().elect(true);
+    Ok(())
+}
+
+/// Repeats source 2, because the only holder of an uncommitted floor may lose its disk.
+async fn keep_lowering(service: &Service, mut floor: Floor) -> io::Result<()> {
+    let node = &service.node;
+    let mut waiting_for = Vec::new();
+    loop {
+        let position = floor.last.unwrap_or_default();
+        node.role.stand(Standing::CatchingUp { floor: position, waiting_for });
+        sleep(4 * RETRY).await;
+        waiting_for = match from_reports_or_override(node).await? {
+            Ok(Floor { last, .. }) if last < floor.last => {
+                floor.last = last;
+                adopt(service, floor).await?;
+                Vec::new()
+            }
+            outcome => outcome.err().unwrap_or_default(),
+        };
+    }
+}

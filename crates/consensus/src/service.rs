@@ -1,0 +1,178 @@
+//! Answers the requests of peers, and guards Raft from those that the rejoin rule forbids.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use openraft::raft::{TransferLeaderRequest, VoteResponse};
+use parking_lot::Mutex;
+use store::Store;
+use tokio::time::timeout;
+
+use crate::net::protocol::{Append, Candidacy, Request, Response};
+use crate::node::Node;
+use crate::raft::{Ballot, Raft, Types};
+use crate::rejoin::{self, Report};
+use crate::{Member, Note, Position, Seat, election, folder, leader, reads, transfer};
+
+/// The peer at the other end of a connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub seat: Seat,
+    pub generation: u64,
+}
+
+/// One start of a replica: it lasts from opening the disk to closing it.
+pub(crate) struct Service {
+    pub node: Arc<Node>,
+    pub store: Store,
+    /// Empty while the replica is in doubt.
+    pub raft: OnceLock<Raft>,
+    start: u64,
+    floor: Mutex<Option<Position>>,
+    inbox: transfer::Inbox,
+    holders_on_disk: BTreeMap<u64, Member>,
+}
+
+impl Service {
+    pub fn new(node: Arc<Node>, store: Store, holders: BTreeMap<u64, Member>) -> Self {
+        holders.iter().for_each(|(&seat, holder)| node.roster.learn(seat as Seat, holder));
+        Self {
+            start: node.host.random.u64(),
+            node,
+            store,
+            raft: OnceLock::new(),
+            floor: Mutex::default(),
+            inbox: transfer::Inbox::default(),
+            holders_on_disk: holders,
+        }
+    }
+
+    /// What this replica's log has yet to reach.
+    pub fn floor(&self) -> Option<Position> {
+        *self.floor.lock()
+    }
+
+    pub fn set_floor(&self, floor: Option<Position>) {
+        *self.floor.lock() = floor;
+    }
+
+    pub fn note(&self, from: Seat, bytes: Bytes) {
+        // Notes are a best effort, so a reader that falls behind loses some.
+        drop(self.node.notes.try_send(Note { from, bytes }));
+    }
+
+    pub async fn answer(&self, caller: Caller, request: Request) -> Response {
+        let response = match (request, self.raft.get()) {
+            (Request::Report, _) => self.report(caller).await.ok().map(Response::Report),
+            (Request::Note(_), _) | (_, None) => None,
+            (Request::Append(append), Some(raft)) => self.append(raft, caller, append).await,
+            (Request::PreVote(candidacy), Some(raft)) => self.pre_vote(raft, candidacy).await,
+            (Request::Vote(candidacy), Some(raft)) => self.vote(raft, candidacy).await,
+            (Request::HandOver { from, to, last }, Some(raft)) => {
+                self.hand_over(raft, from, to, last).await
+            }
+            (Request::Transfer { id, step }, Some(raft)) => {
+                let received = self.inbox.receive(&self.node, raft, &self.store, id, step).await;
+                received
+                    .inspect_err(|error| tracing::warn!(%error, "lost a snapshot"))
+                    .ok()
+                    .flatten()
+            }
+            (Request::Floor, Some(raft)) => {
+                timeout(rejoin::PATIENCE, self.commit_floor(raft, caller)).await.ok().flatten()
+            }
+            (Request::ReadIndex, Some(raft)) => reads::confirm(raft).await.map(Response::ReadIndex),
+        };
+        response.unwrap_or(Response::Declined)
+    }
+
+    async fn append(&self, raft: &Raft, caller: Caller, append: Append) -> Option<Response> {
+        let (node, term) = (&self.node, append.leader.term);
+        if term >= node.role.status().term && node.pulse.heard(caller.seat) {
+            node.role.heard(term, caller.seat);
+        }
+        let result = raft.append_entries(append.try_into().ok()?).await.ok()?;
+        Some(Response::Appended(result.into()))
+    }
+
+    async fn pre_vote(&self, raft: &Raft, candidacy: Candidacy) -> Option<Response> {
+        if self.node.pulse.has_leader() || candidacy.last < self.floor() {
+            return None;
+        }
+        election::release_lease(raft).await;
+        Some(self.voted(raft.pre_vote(candidacy.into()).await.ok()?))
+    }
+
+    async fn vote(&self, raft: &Raft, candidacy: Candidacy) -> Option<Response> {
+        if candidacy.last < self.floor() {
+            return None;
+        }
+        if !self.node.pulse.has_leader() {
+            election::release_lease(raft).await;
+        }
+        Some(self.voted(raft.vote(candidacy.into()).await.ok()?))
+    }
+
+    fn voted(&self, response: VoteResponse<Types>) -> Response {
+        if response.vote_granted {
+            self.node.pulse.await_round();
+        }
+        Response::Vote {
+            ballot: response.vote.into(),
+            granted: response.vote_granted,
+            last: response.last_log_id.map(Position::from),
+        }
+    }
+
+    async fn hand_over(
+        &self,
+        raft: &Raft,
+        from: Ballot,
+        to: u64,
+        last: Option<Position>,
+    ) -> Option<Response> {
+        // Raft would stand at once, even below the floor.
+        if !self.node.role.status().is_sound() {
+            return None;
+        }
+        let request = TransferLeaderRequest::new(from.into(), to, last.map(Position::raft));
+        raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Response::Done)
+    }
+
+    /// Source 1 of a floor. The caller takes no part in Raft, so three others commit the entry.
+    async fn commit_floor(&self, raft: &Raft, caller: Caller) -> Option<Response> {
+        let term = self.node.role.won()?;
+        if leader::committed_generation(raft, caller.seat).await < Some(caller.generation) {
+            return None;
+        }
+        let position = Position::from(raft.write_blank().await.ok()?.log_id);
+        // A later leader may be the one that committed it, which proves nothing about later terms.
+        let vote = Ballot::from(raft.with_raft_state(|state| *state.vote_ref()).await.ok()?);
+        (position.term == term && vote.term == term).then_some(Response::Committed(position))
+    }
+
+    async fn report(&self, caller: Caller) -> io::Result<Report> {
+        let knows_asker = self.has_recorded(caller).await;
+        // Nothing leaves a replica before the store has it, synced or not.
+        Ok(Report {
+            start: self.start,
+            term: folder::ballot(&self.store)?.map_or(0, |ballot| ballot.term),
+            last: folder::last(&self.store),
+            sound: self.node.role.status().is_sound(),
+            knows_asker,
+        })
+    }
+
+    /// Whether this replica would still take the caller for its seat's holder after a restart.
+    async fn has_recorded(&self, caller: Caller) -> bool {
+        let configured = self.node.config.members[usize::from(caller.seat)].generation;
+        let logged = match self.raft.get() {
+            _ if configured >= caller.generation => return true,
+            Some(raft) => leader::committed_generation(raft, caller.seat).await,
+            None => self.holders_on_disk.get(&caller.seat.into()).map(|holder| holder.generation),
+        };
+        logged >= Some(caller.generation)
+    }
+}

@@ -1,0 +1,192 @@
+//! Takes a replica from its disk into Raft, and around again when that disk must be healed.
+
+use std::io;
+use std::sync::Arc;
+
+use host::Listener;
+use openraft::async_runtime::WatchReceiver;
+use planted::Bug;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::folder::Opened;
+use crate::node::Node;
+use crate::raft::{self, Log, Network, Raft, SharedMachine, State};
+use crate::rejoin::{self, Floor};
+use crate::service::Service;
+use crate::{Position, Preview, Progress, Standing};
+use crate::{compaction, election, folder, leader, net, reads};
+
+pub(crate) struct Supervisor {
+    pub node: Arc<Node>,
+    pub machine: SharedMachine,
+    pub preview: Arc<Preview>,
+    pub orders: UnboundedReceiver<leader::Order>,
+    pub readers: UnboundedReceiver<reads::Reader>,
+    pub stop: CancellationToken,
+}
+
+/// Why one start of the replica ended.
+enum End {
+    /// Opening the disk again sets the damage aside.
+    Heal(String),
+    Rebuild,
+    Stop(String),
+}
+
+impl From<store::Error> for End {
+    fn from(error: store::Error) -> Self {
+        match error {
+            store::Error::Damaged(damage) => Self::Heal(damage),
+            error => Self::Stop(format!("{}: {error}", error.code())),
+        }
+    }
+}
+
+impl From<io::Error> for End {
+    fn from(error: io::Error) -> Self {
+        error
+            .downcast::<store::Error>()
+            .map_or_else(|error| Self::Stop(error.to_string()), Self::from)
+    }
+}
+
+impl Supervisor {
+    /// Runs until it is stopped or cannot go on, and then frees the folder and the port.
+    pub async fn run(mut self, mut listener: Box<dyn Listener>, mut opened: Opened) {
+        let node = self.node.clone();
+        let reason = loop {
+            let Opened { store, standing, holders } = opened;
+            let service = Arc::new(Service::new(node.clone(), store.clone(), holders));
+            let stop = self.stop.clone();
+            let end = tokio::select! {
+                biased;
+                () = stop.cancelled() => End::Stop("it was asked to stop".into()),
+                () = node.roster.unseated() => End::Stop("its seat has a new holder".into()),
+                () = node.rebuild.notified() => End::Rebuild,
+                error = store.failed() => error.into(),
+                () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
+                end = self.take_part(&service, standing) => end.unwrap_or_else(End::from),
+            };
+            match self.reopen(&service, end).await {
+                Ok(reopened) => opened = reopened,
+                Err(reason) => break reason,
+            }
+        };
+        drop(listener);
+        let term = node.role.status().term;
+        node.role.reset(Standing::Stopped { reason }, term);
+    }
+
+    /// Shuts this start down, and begins the next or says why there is none.
+    async fn reopen(&self, service: &Service, end: End) -> Result<Opened, String> {
+        let node = &self.node;
+        let term = node.role.status().term;
+        node.role.reset(Standing::Starting, term);
+        *node.progress.lock() = None;
+        if let Some(raft) = service.raft.get() {
+            drop(raft.shutdown().await);
+        }
+        node.role.reset(Standing::Starting, term);
+        let closed = match end {
+            End::Rebuild => service.store.close_and_discard().await,
+            _ => service.store.close().await,
+        };
+        match end {
+            End::Stop(reason) => return Err(reason),
+            End::Heal(damage) => tracing::warn!(damage, "found damage while running"),
+            End::Rebuild => closed.map_err(|error| error.to_string())?,
+        }
+        folder::open(&node.host, &node.config.folder).await.map_err(|error| error.to_string())
+    }
+
+    async fn take_part(
+        &mut self,
+        service: &Arc<Service>,
+        disk: store::Standing,
+    ) -> io::Result<End> {
+        let (node, store) = (&service.node, &service.store);
+        let machine = self.machine.clone().lock_owned().await;
+        let restore =
+            State::restore(machine, store.clone(), node.role.clone(), node.snapshots.clone());
+        let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
+        node.role.reset(Standing::Starting, term);
+        let (state, floor) = tokio::try_join!(restore, settle_floor(service, disk))?;
+
+        let log =
+            Log { store: store.clone(), role: node.role.clone(), preview: self.preview.clone() };
+        let settings = raft::settings(&node.config.tuning);
+        let network = Network { node: node.clone(), store: store.clone() };
+        let raft = Raft::new(node.config.seat.into(), settings, network, log, state);
+        let raft = raft.await.map_err(io::Error::other)?;
+        let raft = service.raft.get_or_init(|| raft);
+        let metrics = raft.metrics();
+        *node.progress.lock() = Some(Box::new(move || progress(&metrics.borrow_watched())));
+
+        // These wake rarely, so they share a task, apart from the one that every block wakes.
+        let mut upkeep = AbortOnDropHandle::new(tokio::spawn(upkeep(service.clone(), floor)));
+        let end = tokio::select! {
+            () = leader::carry_out(node, raft, &mut self.orders) => None,
+            () = reads::run(node, raft, &mut self.readers) => None,
+            end = &mut upkeep => Some(end.expect("upkeep does not panic")?),
+        };
+        Ok(end.unwrap_or(End::Stop("its handle was dropped".into())))
+    }
+}
+
+/// The floor that this start is bound by, made binding.
+async fn settle_floor(service: &Service, disk: store::Standing) -> io::Result<Option<Floor>> {
+    let floor = match disk {
+        store::Standing::Sound { floor } => {
+            floor.map(|floor| Floor { term: floor.term, last: floor.log_id.map(Position::from) })
+        }
+        store::Standing::InDoubt(_) if Bug::NoRejoinRule.planted() => None,
+        store::Standing::InDoubt(doubt) => {
+            tracing::info!(%doubt, "in doubt");
+            Some(rejoin::find_floor(service).await?)
+        }
+    };
+    if let Some(floor) = floor {
+        rejoin::adopt(service, floor).await?;
+    }
+    Ok(floor)
+}
+
+async fn upkeep(service: Arc<Service>, floor: Option<Floor>) -> io::Result<End> {
+    let (node, raft) = (&service.node, service.raft.get().expect("Raft has started"));
+    let duties = async {
+        tokio::join!(
+            election::run(node, raft),
+            leader::watch_majority(node, raft),
+            leader::record_replacements(node, raft),
+            compaction::run(node, raft, &service.store),
+        )
+    };
+    tokio::select! {
+        Err(error) = rejoin::catch_up(&service, raft, floor) => Err(error),
+        _ = duties => unreachable!("duties never end"),
+        why = halted(raft) => Ok(End::Stop(why)),
+    }
+}
+
+/// Waits until Raft stops of its own accord. A failure of the store has been noticed by then.
+async fn halted(raft: &Raft) -> String {
+    let mut votes = raft.watch_vote_progress();
+    while votes.changed().await.is_ok() {}
+    match raft.is_initialized().await {
+        Ok(_) => "Raft stopped".into(),
+        Err(fatal) => fatal.to_string(),
+    }
+}
+
+fn progress(metrics: &openraft::RaftMetrics<raft::Types>) -> Progress {
+    let index = |id: Option<raft::LogId>| id.map(|id| id.index);
+    let matched = metrics.replication.iter().flat_map(|seats| seats.values());
+    Progress {
+        last_index: metrics.last_log_index.unwrap_or(0),
+        committed_index: index(metrics.local_committed).unwrap_or(0),
+        snapshot_index: index(metrics.snapshot).unwrap_or(0),
+        matched: matched.map(|&id| index(id)).collect(),
+    }
+}

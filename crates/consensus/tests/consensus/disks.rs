@@ -1,0 +1,145 @@
+//! Founding, and coming back with a disk that is old, empty, damaged or failing.
+
+use std::path::Path;
+
+use host::simulated::{DiskFault, DiskImage};
+use tidewater_consensus::{Standing, Tuning, override_doubt};
+use tokio::time::sleep;
+
+use crate::group::{ALL, FOLDER, Group, fill, frequent_snapshots, ms, others};
+
+#[tokio::test(start_paused = true)]
+async fn empty_disks_never_found_a_group() {
+    let mut group = Group::unfounded(1, Tuning::default());
+    for seat in ALL {
+        group.start(seat).await;
+    }
+    group.assert_leaderless(&ALL).await;
+    assert_eq!(ALL.map(|seat| group.standing(seat)), [const { Standing::Unfounded }; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn founding_refuses_a_used_folder_and_is_harmless_on_a_lost_one() {
+    let mut group = Group::new(2).await;
+    let [a, b, c, d, e] = group.cast().await;
+    group.cut(a, &[d, e]);
+    group.commit("saved").await;
+    group.isolate(&[a, b]);
+    group.kill(c);
+    assert_eq!(group.found(c).await.unwrap_err().code(), "already_founded");
+    group.machine(c).restore_disk(&DiskImage::default());
+    group.found(c).await.unwrap();
+    group.start(c).await;
+    group.assert_leaderless(&[c, d, e]).await;
+    group.heal();
+    group.settle(&["first", "saved"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_holder_cannot_help_elect_a_leader_without_the_block() {
+    let mut group = Group::new(3).await;
+    let [a, b, c, d, e] = group.cast().await;
+    group.cut(a, &[d, e]);
+    group.commit("saved").await;
+    group.power_off(a);
+    group.isolate(&[b]);
+    group.wipe(c).await;
+    group.assert_leaderless(&[c, d, e]).await;
+    group.heal();
+    group.start(a).await;
+    group.settle(&["first", "saved"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_and_an_empty_disk_rejoin_together_under_a_leader() {
+    let mut group = Group::tuned(4, frequent_snapshots()).await;
+    let [a, b, c, ..] = group.cast().await;
+    let (term, old, mut blocks) =
+        (group.status(a).term, group.machine(b).disk_image(), group.blocks(a));
+    fill(&group, &mut blocks, 100).await;
+    group.restart_with(b, &old).await;
+    group.wipe(c).await;
+    group.settle(&blocks).await;
+    assert_eq!(group.status(a).leading, Some(term));
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_restarted_processes_need_no_others() {
+    let mut group = Group::new(5).await;
+    ALL.into_iter().for_each(|seat| group.kill(seat));
+    for seat in [0, 2, 4] {
+        group.start(seat).await;
+    }
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_start_waits_for_the_fifth_and_says_so() {
+    let mut group = Group::new(6).await;
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    for seat in others(&[3]) {
+        group.start(seat).await;
+    }
+    group.assert_leaderless(&others(&[3])).await;
+    assert_eq!(group.standing(0), Standing::InDoubt { waiting_for: vec![3] });
+    group.start(3).await;
+    group.settle(&["first"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_override_lets_three_go_on_but_does_not_outlive_a_restart() {
+    let mut group = Group::new(7).await;
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    let mut hosts = Vec::new();
+    for seat in [0, 1, 2] {
+        override_doubt(&group.machine(seat).start(), FOLDER.as_ref()).unwrap();
+        hosts.push(group.start(seat).await);
+    }
+    group.assert_leaderless(&[0, 1, 2]).await;
+    hosts.iter().for_each(|host| override_doubt(host, FOLDER.as_ref()).unwrap());
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_is_healed_from_peers() {
+    let mut group = Group::tuned(8, frequent_snapshots()).await;
+    let mut blocks = group.blocks(0);
+    fill(&group, &mut blocks, 30).await;
+    group.kill(2);
+    group.machine(2).flip_bit(&Path::new(FOLDER).join("snapshot"), 800_000);
+    group.start(2).await;
+    group.settle(&blocks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_finds_its_snapshot_damaged_heals_without_a_restart() {
+    let mut group = Group::tuned(9, frequent_snapshots()).await;
+    let [a, b, ..] = group.cast().await;
+    let mut blocks = group.blocks(a);
+    fill(&group, &mut blocks, 30).await;
+    sleep(ms(500)).await;
+    group.machine(a).flip_bit(&Path::new(FOLDER).join("snapshot"), 800_000);
+    group.wipe(b).await;
+    group.settle(&blocks).await;
+    assert_eq!(group.replica(a).list.0.lock().restores, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_stops_its_replica_and_acknowledges_nothing() {
+    let mut group = Group::new(10).await;
+    let [a, b, c, d, e] = group.cast().await;
+    group.kill(d);
+    group.kill(e);
+    group.machine(c).fail_disk_after(0, DiskFault::Full);
+    group.propose(a, "second");
+    sleep(ms(1000)).await;
+    let Standing::Stopped { reason } = group.standing(c) else { panic!("{:?}", group.status(c)) };
+    assert!(reason.starts_with("disk_full"), "{reason}");
+    assert!(!group.holds(a, "second") && !group.holds(b, "second"));
+
+    group.machine(c).mend_disk();
+    group.start(c).await;
+    group.settle(&["first", "second"]).await;
+}

@@ -1,0 +1,124 @@
+//! Leaders fail and are replaced quickly, and healthy ones are left alone. Times are virtual.
+
+use std::time::Duration;
+
+use tidewater_consensus::{Refusal, Seat};
+use tokio::time::{Instant, sleep};
+
+use crate::group::{ALL, Group, ms, others};
+
+/// The time until one of the rest can propose, after `fail` is done to the leader.
+async fn failover(seed: u64, one_way: Duration, fail: fn(&mut Group, Seat)) -> Duration {
+    let mut group = Group::new(seed).await;
+    group.world.set_delay(one_way..one_way + ms(1));
+    sleep(ms(500 + seed)).await;
+    let leader = group.leader().await;
+    fail(&mut group, leader);
+    let failed = Instant::now();
+    group.until_some("another leads", |group| group.leading(&others(&[leader]))).await;
+    failed.elapsed()
+}
+
+async fn slowest_failover(one_way: Duration, fail: fn(&mut Group, Seat)) -> Duration {
+    let mut slowest = Duration::ZERO;
+    for seed in 0..10 {
+        slowest = slowest.max(failover(seed, one_way, fail).await);
+    }
+    println!("slowest failover at {one_way:?} one way: {slowest:?}");
+    slowest
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_leader_is_replaced_without_waiting_for_silence() {
+    assert!(slowest_failover(ms(0), Group::kill).await < ms(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_leader_is_replaced_within_450_ms() {
+    assert!(slowest_failover(ms(0), Group::power_off).await < ms(450));
+    assert!(slowest_failover(ms(20), Group::power_off).await < ms(450));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_is_replaced_at_a_round_trip_of_150_ms() {
+    assert!(slowest_failover(ms(75), Group::power_off).await < ms(2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_hears_nobody_steps_aside() {
+    let deafen = |group: &mut Group, leader| {
+        others(&[leader]).into_iter().for_each(|seat| group.cut(seat, &[leader]));
+    };
+    assert!(slowest_failover(ms(0), deafen).await < ms(450));
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_round_trips_and_slow_disks_cause_no_election() {
+    let group = Group::new(1).await;
+    let term = group.status(0).term;
+    group.world.set_delay(ms(60)..ms(80));
+    group.machines.iter().for_each(|machine| machine.set_job_delay(ms(400)..ms(500)));
+    for number in 0..10 {
+        group.commit(&number.to_string()).await;
+        sleep(ms(1000)).await;
+    }
+    assert_eq!(ALL.map(|seat| group.status(seat).term), [term; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_is_elected_even_if_every_sync_takes_half_a_second() {
+    let mut group = Group::new(2).await;
+    group.machines.iter().for_each(|machine| machine.set_job_delay(ms(400)..ms(500)));
+    group.kill(group.leader().await);
+    group.commit("second").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deaf_follower_disturbs_nobody() {
+    let group = Group::new(3).await;
+    let [a, b, ..] = group.cast().await;
+    let term = group.status(a).term;
+    for _ in 0..3 {
+        group.cut(a, &[b]);
+        sleep(ms(2000)).await;
+        assert_eq!(group.status(b).leader, None);
+        group.heal();
+        group.until("it follows again", |group| group.status(b).leader == Some(a)).await;
+    }
+    assert_eq!(group.status(a).leading, Some(term));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_gives_up_its_term_and_its_blocks() {
+    let group = Group::new(4).await;
+    let [a, ..] = group.cast().await;
+    group.isolate(&[a]);
+    group.propose(a, "lost");
+    group.until("it gives up", |group| group.status(a).leading.is_none()).await;
+    group.commit("second").await;
+    group.heal();
+    group.settle(&["first", "second"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handover_keeps_the_blocks_in_flight() {
+    let group = Group::new(5).await;
+    let [a, _, _, d, _] = group.cast().await;
+    group.propose(a, "second");
+    assert_eq!(group.consensus(a).hand_over(Some(d)).await, Ok(d));
+    group.commit("third").await;
+    group.settle(&["first", "second", "third"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leadership_is_never_handed_to_an_absent_replica() {
+    let mut group = Group::new(6).await;
+    let [a, b, c, ..] = group.cast().await;
+    group.kill(b);
+    assert_eq!(group.consensus(c).hand_over(None).await, Err(Refusal::NotLeader));
+    assert_eq!(group.consensus(a).hand_over(Some(b)).await, Err(Refusal::NoSuccessor));
+    assert_eq!(group.leader().await, a);
+    let successor = group.consensus(a).hand_over(None).await.unwrap();
+    assert_eq!(group.leader().await, successor);
+    assert_ne!(successor, a);
+}

@@ -1,0 +1,9 @@
+//! Five real replicas on simulated machines, in virtual time.
+
+mod disks;
+mod elections;
+mod group;
+mod replacing;
+mod replicating;
+mod storms;
+mod traces;

@@ -1,0 +1,83 @@
+//! A seat passes to a new machine, with a new address and key.
+
+use tidewater_consensus::{Seat, Standing};
+use tokio::time::sleep;
+
+use crate::group::{ALL, Group, Replica, holder, ms, others};
+
+/// Starts the second holder of `seat` on a new machine, and returns the first, still running.
+async fn start_successor(group: &mut Group, seat: Seat) -> Option<Replica> {
+    let (index, (identity, member)) = (usize::from(seat), holder(seat, 1));
+    let config = &mut group.configs[index];
+    (config.identity, config.listen) = (identity, member.address.clone());
+    config.members[index] = member;
+    group.machines[index] = group.world.machine("successor");
+    let predecessor = group.replicas[index].take();
+    group.start(seat).await;
+    predecessor
+}
+
+fn decide(group: &Group, seat: Seat) {
+    group.running().into_iter().for_each(|it| group.consensus(it).replace(seat, holder(seat, 1).1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_cannot_seat_itself() {
+    let mut group = Group::new(1).await;
+    let [a, b, ..] = group.cast().await;
+    let predecessor = start_successor(&mut group, b).await.unwrap();
+    sleep(ms(5000)).await;
+    assert_eq!(group.standing(b), Standing::InDoubt { waiting_for: others(&[b]) });
+    assert_eq!(group.consensus(a).members()[usize::from(b)], holder(b, 0).1);
+    assert!(predecessor.consensus.status().borrow().is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_leader_stops_and_its_successor_votes() {
+    let mut group = Group::new(2).await;
+    let [a, b, c, ..] = group.cast().await;
+    let predecessor = start_successor(&mut group, a).await.unwrap();
+    // The old holder is not told: it finds out from its peers.
+    decide(&group, a);
+    group.settle(&["first"]).await;
+    let mut status = predecessor.consensus.status();
+    let stopped = Standing::Stopped { reason: "its seat has a new holder".into() };
+    group.until("the old holder stops", |_| status.borrow().standing == stopped).await;
+    assert!(!status.borrow_and_update().is_sound());
+
+    group.kill(b);
+    group.kill(c);
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_slept_through_a_replacement_follows_the_newcomer() {
+    let mut group = Group::new(3).await;
+    let [_, b, sleeper, ..] = group.cast().await;
+    group.kill(b);
+    group.kill(sleeper);
+    decide(&group, b);
+    start_successor(&mut group, b).await;
+    group.settle(&["first"]).await;
+    assert_eq!(group.consensus(group.leader().await).hand_over(Some(b)).await, Ok(b));
+    group.commit("second").await;
+    group.start(sleeper).await;
+    group.settle(&["first", "second"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_survives_a_cold_start_with_stale_configuration() {
+    let mut group = Group::new(4).await;
+    let [_, b, ..] = group.cast().await;
+    group.kill(b);
+    decide(&group, b);
+    start_successor(&mut group, b).await;
+    group.settle(&["first"]).await;
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    for seat in ALL {
+        group.start(seat).await;
+    }
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+}

@@ -1,0 +1,144 @@
+//! The five schedules that break simpler rejoin rules. Replicas are `a` to `e`, and `a` leads.
+
+use std::time::Duration;
+
+use host::simulated::DiskImage;
+use tidewater_consensus::{Position, Seat, Standing, Tuning};
+use tokio::time::sleep;
+
+use crate::group::{ALL, Group, ms};
+
+/// A group so patient that no election starts before the script is ready for it.
+async fn patient_group() -> (Group, [Seat; 5]) {
+    let tuning = Tuning { silence: Duration::from_secs(4), ..Tuning::default() };
+    let group = Group::tuned(1, tuning).await;
+    let cast = group.cast().await;
+    (group, cast)
+}
+
+fn floor(group: &Group, seat: Seat) -> Option<Position> {
+    match group.standing(seat) {
+        Standing::CatchingUp { floor, .. } => Some(floor),
+        _ => None,
+    }
+}
+
+fn has_left_doubt(group: &Group, seat: Seat) -> bool {
+    group.status(seat).is_sound() || floor(group, seat).is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_round_of_reports_is_not_enough() {
+    let (mut group, [a, b, c, d, e]) = patient_group().await;
+    group.cut(a, &[c, d, e]);
+    group.propose(a, "saved");
+    sleep(ms(50)).await;
+    // b has acknowledged it and forgets. c, d and e report without it; a's report is held up.
+    group.cut(b, &[a]);
+    group.wipe(b).await;
+    sleep(ms(100)).await;
+    // a commits it with c and b's forgotten acknowledgement, is wiped, and reports nothing.
+    group.mend(a, c);
+    group.until("a acknowledges it", |group| group.holds(a, "saved")).await;
+    group.power_off(a);
+    group.cut(a, &[c]);
+    group.wipe(a).await;
+    group.mend(b, a);
+    group.until("b has a floor", |group| has_left_doubt(group, b)).await;
+
+    group.isolate(&[a, c]);
+    group.assert_leaderless(&[b, d, e]).await;
+    group.heal();
+    group.settle(&["first", "saved"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_must_include_unsynced_entries() {
+    let (mut group, [a, b, c, d, e]) = patient_group().await;
+    group.machine(a).set_job_delay(ms(1000)..ms(1000));
+    group.cut(a, &[c, d, e]);
+    group.propose(a, "saved");
+    sleep(ms(50)).await;
+    // b acknowledged it before a's own sync, forgets, and takes its floor before that sync too.
+    group.wipe(b).await;
+    group.until("b has a floor", |group| has_left_doubt(group, b)).await;
+    group.cut(a, &[b]);
+    assert!(!group.holds(a, "saved"));
+    group.mend(a, c);
+    group.until("a acknowledges it", |group| group.holds(a, "saved")).await;
+
+    group.isolate(&[a, c]);
+    group.assert_leaderless(&[b, d, e]).await;
+    group.heal();
+    group.settle(&["first", "saved"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_disk_with_more_writes_does_not_pass_the_witness() {
+    let (mut group, [a, b, c, d, e]) = patient_group().await;
+    let mut blocks = vec!["first".to_owned()];
+    for number in 0..30 {
+        blocks.push(number.to_string());
+        group.commit(&number.to_string()).await;
+    }
+    group.settle(&blocks).await;
+    let earlier = group.machine(e).disk_image();
+    // e is wiped, catches up in far fewer writes than it had made, and acknowledges a block.
+    group.wipe(e).await;
+    group.settle(&blocks).await;
+    group.cut(a, &[c, d]);
+    group.commit("saved").await;
+    blocks.push("saved".into());
+
+    group.isolate(&[a, b]);
+    group.restart_with(e, &earlier).await;
+    group.assert_leaderless(&[c, d, e]).await;
+    let mut absent = vec![a, b];
+    absent.sort();
+    assert_eq!(group.standing(e), Standing::InDoubt { waiting_for: absent });
+    group.heal();
+    group.settle(&blocks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_floor_drops_when_its_only_holder_is_wiped() {
+    let (mut group, [a, b, c, d, e]) = patient_group().await;
+    group.isolate(&[a]);
+    group.propose(a, "uncommitted");
+    sleep(ms(50)).await;
+    let index = group.consensus(a).progress().last_index;
+    cold_start(&mut group).await;
+    for seat in [b, c, d, e] {
+        assert_eq!(floor(&group, seat).map(|floor| floor.index), Some(index));
+    }
+    group.restart_with(a, &DiskImage::default()).await;
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_floor_outlives_the_process() {
+    let (mut group, [a, b, _, d, e]) = patient_group().await;
+    group.cut(a, &[b]);
+    group.commit("saved").await;
+    sleep(ms(50)).await;
+    cold_start(&mut group).await;
+    assert!(floor(&group, b).is_some());
+    group.kill(d);
+    group.kill(e);
+    group.kill(b);
+    group.start(b).await;
+    group.settle(&["first", "saved"]).await;
+}
+
+/// Cuts the power of all five, and starts them until each has a floor.
+async fn cold_start(group: &mut Group) {
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    group.heal();
+    for seat in ALL {
+        group.start(seat).await;
+    }
+    group
+        .until("all have floors", |group| ALL.iter().all(|&seat| has_left_doubt(group, seat)))
+        .await;
+}
