@@ -23,20 +23,12 @@ impl Ledger {
 }
 
 impl Proofs {
-    /// Drops whatever is on its way, and continues from `cursor` instead.
-    pub fn seek(&mut self, cursor: Cursor) {
-        self.cursor = cursor;
-        self.source.restart();
-    }
-
     /// Waits through any outage, and fails only if the source refuses. Cancel-safe.
     pub async fn next(&mut self) -> Result<Proof> {
         let Self { destination, lane, cursor: from, .. } = *self;
         match self.source.next(|| [(0, Request::Proofs { destination, lane, from })]).await.1 {
             Response::Proof(proof) => {
-                let checkpoint = &proof.certificate.checkpoint;
-                let epoch = checkpoint.epoch.saturating_add(checkpoint.next_keys.is_some().into());
-                self.cursor = Cursor { epoch, applied: proof.run.end().max(from.applied) };
+                self.cursor = from.past(&proof);
                 Ok(proof)
             }
             Response::Refused(refusal) => {

@@ -146,6 +146,15 @@ impl Checkpoint {
     }
 }
 
+impl Cursor {
+    /// Where a receiver that stood here stands once it has accepted `proof`.
+    pub fn past(self, proof: &Proof) -> Self {
+        let Checkpoint { epoch, next_keys, .. } = proof.certificate.checkpoint;
+        let epoch = epoch.saturating_add(next_keys.is_some().into());
+        Self { epoch, applied: self.applied.max(proof.run.end()) }
+    }
+}
+
 impl Run {
     /// The position after the last message.
     pub fn end(&self) -> u64 {

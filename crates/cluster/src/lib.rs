@@ -1,0 +1,19 @@
+//! A whole deployment on one machine: its folder, its keys, and a child process for each part.
+//!
+//! One party holds every key here, so this is for trying Tidewater, tests and drills. Children
+//! never outlive the process that started them, even if that is killed.
+
+mod child;
+mod error;
+pub mod keys;
+mod plan;
+mod ports;
+mod site;
+mod supervisor;
+
+pub use child::die_with_supervisor;
+pub use error::{Error, Result};
+pub use plan::Plan;
+pub use ports::GatewayAddresses;
+pub use site::{Site, read_deployment};
+pub use supervisor::{Cluster, Process};

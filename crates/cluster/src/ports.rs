@@ -1,0 +1,76 @@
+//! Loopback addresses for a local cluster.
+//!
+//! Replicas keep their addresses for good, so each cluster takes a random host in 127.0.0.0/8, where
+//! no other cluster will settle while it is stopped. Ports lie below those that the kernel hands out.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+
+use host::Random;
+use serde::{Deserialize, Serialize};
+use wire::{Key, ReplicaInfo};
+
+use crate::{Error, Result};
+
+const PORTS: Range<u64> = 10_000..30_000;
+/// How many ports are tried before giving up.
+const TRIES_MAX: usize = 100;
+
+/// Where a cluster's gateway listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayAddresses {
+    pub http: String,
+    pub stream: String,
+}
+
+impl GatewayAddresses {
+    /// Two ports on 127.0.0.1 that are free now.
+    pub fn choose() -> Result<Self> {
+        let port = Random::from_system().range(PORTS) as u16;
+        let mut addresses = ReplicaAddresses { host: Ipv4Addr::LOCALHOST, port };
+        Ok(Self { http: addresses.next_free()?, stream: addresses.next_free()? })
+    }
+
+    pub fn require_free(&self) -> Result<()> {
+        require_free(&self.http).and(require_free(&self.stream))
+    }
+}
+
+pub(crate) struct ReplicaAddresses {
+    host: Ipv4Addr,
+    port: u16,
+}
+
+impl ReplicaAddresses {
+    pub fn new(random: &Random) -> Self {
+        let [a, b, c] = [(); 3].map(|()| random.range(1..255) as u8);
+        Self { host: Ipv4Addr::new(127, a, b, c), port: random.range(PORTS) as u16 }
+    }
+
+    pub fn next_replica(&mut self, identity: Key) -> Result<ReplicaInfo> {
+        Ok(ReplicaInfo {
+            identity,
+            peer_address: self.next_free()?,
+            client_address: self.next_free()?,
+            metrics_address: self.next_free()?,
+        })
+    }
+
+    fn next_free(&mut self) -> Result<String> {
+        let mut tries = 0;
+        loop {
+            (self.port, tries) = (self.port + 1, tries + 1);
+            let address = format!("{}:{}", self.host, self.port);
+            match require_free(&address) {
+                Err(_) if tries < TRIES_MAX => {}
+                free => return free.map(|()| address),
+            }
+        }
+    }
+}
+
+pub(crate) fn require_free(address: &str) -> Result<()> {
+    let bound = TcpListener::bind(address).map(drop);
+    bound.map_err(|source| Error::PortInUse { address: address.to_owned(), source })
+}

@@ -1,0 +1,186 @@
+//! Carries one lane: reads proofs from a follower of the source and pushes them to the
+//! destination's leader, many at a time. Whatever goes wrong, it asks for the receiver's cursor
+//! and continues from there.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use client::{Client, Connection, Ledger};
+use futures::stream::{self, FuturesOrdered};
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+use wire::stream::{Request, Response};
+use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
+
+use crate::merge::{checkpoint_size, merged};
+use crate::recent::Recent;
+use crate::{Passage, ProofStream, Route};
+
+/// The most proofs sent and not yet answered.
+const IN_FLIGHT_MAX: usize = 32;
+/// How often the cursor is asked for, which is how an idle lane notices a restore or a repair.
+const CURSOR_POLL: Duration = Duration::from_secs(1);
+/// When other relays are this many messages ahead, it is quicker to skip to where they are.
+const BEHIND_MAX: u64 = 64 * RUN_MESSAGES_MAX as u64;
+/// The pause after a setback doubles between these, until a proof is taken again.
+const PAUSE_MIN: Duration = Duration::from_millis(2);
+const PAUSE_MAX: Duration = Duration::from_millis(250);
+
+pub(crate) struct Carrier {
+    route: Route,
+    source: Ledger,
+    destination: Ledger,
+    passage: Passage,
+    pause: Duration,
+}
+
+/// What has come from the source since one cursor, and what is still to come.
+struct Supply {
+    proofs: ProofStream,
+    recent: Recent,
+    /// Runs to send again before any new one.
+    again: VecDeque<Proof>,
+}
+
+/// Why pushing stopped.
+#[derive(Debug)]
+enum Setback {
+    /// The receiver is not where it was thought to be. The proofs in hand may still do.
+    Moved,
+    /// The proofs in hand are of no use.
+    Useless,
+}
+
+impl Carrier {
+    pub fn new(client: &Client, route: Route, passage: Passage) -> client::Result<Self> {
+        let source = client.ledger(route.source)?.follower();
+        let destination = client.ledger(route.destination)?.separate();
+        Ok(Self { route, source, destination, passage, pause: Duration::ZERO })
+    }
+
+    pub async fn run(mut self) {
+        let mut kept: Option<Supply> = None;
+        loop {
+            let connection = self.destination.connection().await;
+            if let Some(cursor) = self.cursor().await {
+                let rewound = kept.take().and_then(|supply| supply.rewound_to(cursor));
+                let mut supply = rewound.unwrap_or_else(|| self.supply_from(cursor));
+                let setback = self.push(&connection, &mut supply, cursor).await;
+                tracing::debug!(route = ?self.route, ?setback, "resuming from the cursor");
+                kept = matches!(setback, Setback::Moved).then_some(supply);
+            }
+            if !self.pause.is_zero() {
+                sleep(self.pause).await;
+            }
+            self.pause = (self.pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
+        }
+    }
+
+    fn cursor_request(&self) -> Request {
+        Request::Cursor { source: self.route.source, lane: self.route.lane }
+    }
+
+    async fn cursor(&mut self) -> Option<Cursor> {
+        match self.destination.ask(&self.cursor_request()).await {
+            Ok(Response::Cursor(cursor)) => return Some(cursor),
+            Ok(_) => tracing::warn!(route = ?self.route, "the destination gave no cursor"),
+            Err(error) => tracing::warn!(route = ?self.route, code = error.code(), "{error}"),
+        }
+        None
+    }
+
+    fn supply_from(&self, cursor: Cursor) -> Supply {
+        let route = self.route;
+        let proofs = self.source.proofs(route.destination, route.lane, cursor);
+        let proofs = stream::unfold(proofs, move |mut proofs| async move {
+            let warn =
+                |error: &client::Error| tracing::warn!(?route, code = error.code(), "{error}");
+            proofs.next().await.inspect_err(warn).ok().map(|proof| (proof, proofs))
+        });
+        let proofs = (self.passage)(route, merged(proofs));
+        Supply { proofs, recent: Recent::new(cursor), again: VecDeque::new() }
+    }
+
+    /// Delivers proofs on one connection until something is amiss.
+    async fn push(&mut self, to: &Connection, supply: &mut Supply, mut known: Cursor) -> Setback {
+        let mut in_flight = FuturesOrdered::new();
+        let mut expected = known;
+        let mut polls = interval_at(Instant::now() + CURSOR_POLL, CURSOR_POLL);
+        polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let has_room = in_flight.len() < IN_FLIGHT_MAX;
+            let request = tokio::select! {
+                proof = supply.next(), if has_room => {
+                    let Some(proof) = proof else { return Setback::Useless };
+                    expected = expected.past(&proof);
+                    let Some(proof) = without_applied(proof, known) else { continue };
+                    Request::Deliver(proof)
+                }
+                _ = polls.tick(), if has_room => self.cursor_request(),
+                Some((answer, expected)) = in_flight.next() => {
+                    match self.judge(answer, expected, supply.recent.head()) {
+                        Ok(cursor) => (known, self.pause) = (cursor, Duration::ZERO),
+                        Err(setback) => return setback,
+                    }
+                    continue;
+                }
+                () = to.closed() => return Setback::Moved,
+            };
+            in_flight.push_back(to.call(&request).map(move |answer| (answer, expected)));
+        }
+    }
+
+    /// The receiver's cursor, if it stands at least where the proofs sent so far should put it.
+    fn judge(
+        &self,
+        answer: Option<Response>,
+        expected: Cursor,
+        head: Cursor,
+    ) -> Result<Cursor, Setback> {
+        use ProofFault::{Gap, WrongEpoch};
+        match answer {
+            Some(Response::Cursor(at)) if at.applied.saturating_sub(head.applied) > BEHIND_MAX => {
+                Err(Setback::Useless)
+            }
+            Some(Response::Cursor(at))
+                if at.epoch == expected.epoch && at.applied >= expected.applied =>
+            {
+                Ok(at)
+            }
+            Some(Response::Refused(Refusal::BadProof { fault: Gap | WrongEpoch })) => {
+                Err(Setback::Moved)
+            }
+            Some(Response::Refused(refusal)) if !refusal.is_retryable() => {
+                if self.pause < PAUSE_MAX {
+                    tracing::warn!(route = ?self.route, code = refusal.code(), "{refusal}");
+                }
+                Err(Setback::Useless)
+            }
+            _ => Err(Setback::Moved),
+        }
+    }
+}
+
+impl Supply {
+    /// Cancel-safe.
+    async fn next(&mut self) -> Option<Proof> {
+        match self.again.pop_front() {
+            Some(proof) => Some(proof),
+            None => self.proofs.next().await.inspect(|proof| self.recent.push(proof)),
+        }
+    }
+
+    fn rewound_to(self, cursor: Cursor) -> Option<Self> {
+        Some(Self { again: self.recent.since(cursor)?, ..self })
+    }
+}
+
+/// Leaves out messages that another relay has delivered. The checkpoint may still be news, but
+/// only once the receiver has everything that it covers.
+fn without_applied(mut proof: Proof, known: Cursor) -> Option<Proof> {
+    if proof.run.messages.is_empty() || proof.run.end() > known.applied {
+        return Some(proof);
+    }
+    proof.run = Run { lane: proof.run.lane, start: 0, messages: vec![], boundary: vec![] };
+    checkpoint_size(&proof).is_some_and(|size| size <= known.applied).then_some(proof)
+}

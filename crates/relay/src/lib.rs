@@ -1,0 +1,72 @@
+//! Carries proofs between ledgers.
+//!
+//! A relay holds no keys and no state, and knows nothing of what messages mean. It needs only the
+//! public deployment file, and any number may run at once. Each lane has its own connections to
+//! both ledgers, so a seizure never waits behind a queue of releases.
+
+mod carrier;
+mod merge;
+mod recent;
+
+use std::sync::Arc;
+
+use client::{Client, Endpoint};
+use futures::stream::BoxStream;
+use host::Host;
+use tokio::task::JoinSet;
+use wire::{Deployment, LedgerId, Proof, lanes_from};
+
+/// One lane of one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Route {
+    pub source: LedgerId,
+    pub destination: LedgerId,
+    pub lane: u8,
+}
+
+/// The proofs of one route, in order.
+pub type ProofStream = BoxStream<'static, Proof>;
+
+/// What proofs pass through on their way to being delivered. Drills and the simulator use it to
+/// delay, lose or alter them. It is called again whenever a route restarts from its receiver's
+/// cursor, and runs that wait while it takes none are merged into longer ones.
+pub type Passage = Arc<dyn Fn(Route, ProofStream) -> ProofStream + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Config {
+    pub deployment: Arc<Deployment>,
+    /// Reach the ledgers through this gateway rather than at their replicas.
+    pub gateway: Option<Endpoint>,
+    /// The collateral ledgers whose links to serve, in both directions.
+    pub ledgers: Vec<LedgerId>,
+    pub passage: Passage,
+}
+
+impl Config {
+    /// An honest relay for every link.
+    pub fn new(deployment: impl Into<Arc<Deployment>>) -> Self {
+        let deployment = deployment.into();
+        let ledgers = deployment.peers_of(LedgerId::VENUE).collect();
+        Self { deployment, gateway: None, ledgers, passage: Arc::new(|_, proofs| proofs) }
+    }
+
+    fn routes(&self) -> impl Iterator<Item = Route> {
+        let links =
+            self.ledgers.iter().flat_map(|it| [(*it, LedgerId::VENUE), (LedgerId::VENUE, *it)]);
+        links.flat_map(|(source, destination)| {
+            (0..lanes_from(source) as u8).map(move |lane| Route { source, destination, lane })
+        })
+    }
+}
+
+/// Relays until it is dropped. It fails only at the start, if it is given an unknown ledger.
+pub async fn run(host: Host, config: Config) -> client::Result<()> {
+    let options = client::Options { gateway: config.gateway.clone(), ..Default::default() };
+    let client = Client::with_options(host, config.deployment.clone(), options);
+    let mut carriers = JoinSet::new();
+    for route in config.routes() {
+        carriers.spawn(carrier::Carrier::new(&client, route, config.passage.clone())?.run());
+    }
+    carriers.join_all().await;
+    Ok(())
+}

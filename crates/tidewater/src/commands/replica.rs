@@ -1,0 +1,87 @@
+//! `tidewater replica`.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cluster::keys;
+use host::Host;
+use wire::{KEYS, LedgerId, ReplicaId, Span};
+
+use crate::failure::Outcome;
+use crate::output::Output;
+use crate::service::stop_requested;
+use crate::target::{DeploymentFile, ledger_named};
+
+/// Run one replica of one ledger
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater replica --ledger saltmarsh --replica 0 --keys keys --data data --found    # once
+  tidewater replica --ledger saltmarsh --replica 0 --keys keys --data data")]
+pub struct Replica {
+    /// The ledger that it belongs to
+    #[arg(long, value_name = "NAME")]
+    ledger: String,
+    /// Its place in that ledger, from 0 to 4
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..KEYS as i64))]
+    replica: u8,
+    /// The folder with its identity.key and link*.key
+    #[arg(long, value_name = "DIR")]
+    keys: PathBuf,
+    /// The folder for its log, snapshots and records
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Write the ledger's first state and exit. Only for a new deployment, never for a lost disk
+    #[arg(long)]
+    found: bool,
+    /// Listen on this interface, where the listed addresses are not the machine's own
+    #[arg(long, value_name = "IP")]
+    bind: Option<IpAddr>,
+    /// How long a leader may be silent before it is replaced; keep it above the round trip
+    #[arg(long, value_name = "DURATION", default_value_t = replica::Options::default().tuning.silence.into())]
+    silence: Span,
+    /// How much disk the newest records may take, in MiB
+    #[arg(long, value_name = "MIB", default_value_t = (replica::Options::default().records_bytes_max >> 20) as u32)]
+    records_mib: u32,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+impl Replica {
+    pub async fn run(self, _: Output) -> Outcome {
+        let config = self.config()?;
+        let host = Host::real();
+        match config.ledger {
+            LedgerId::VENUE => serve::<venue::Venue>(host, config, self.found).await,
+            _ => serve::<collateral::Collateral>(host, config, self.found).await,
+        }
+    }
+
+    fn config(&self) -> Outcome<replica::Config> {
+        let deployment = self.deployment.read()?;
+        let key_folder = keys::Folder(self.keys.clone());
+        for path in key_folder.link_paths()? {
+            keys::read(&path)?; // Later reads pass over a bad file in silence.
+        }
+        let mut options = replica::Options { bind: self.bind, ..Default::default() };
+        options.records_bytes_max = u64::from(self.records_mib) << 20;
+        options.tuning.silence = self.silence.into();
+        Ok(replica::Config {
+            ledger: ledger_named(&deployment, &self.ledger)?,
+            deployment: Arc::new(deployment),
+            replica: ReplicaId(self.replica),
+            identity: keys::read(&key_folder.identity_path())?,
+            link_keys: Arc::new(key_folder),
+            folder: self.data.clone(),
+            options,
+        })
+    }
+}
+
+async fn serve<R: ledger::Rules>(host: Host, config: replica::Config, found: bool) -> Outcome {
+    match found {
+        true => Ok(replica::found::<R>(&host, &config).await?),
+        false => Ok(replica::run::<R>(host, config, stop_requested()?).await?),
+    }
+}

@@ -1,0 +1,85 @@
+//! How a command fails: a stable code, a message that names the cause, and an exit status.
+
+use std::process::ExitCode;
+
+use crate::output::Output;
+
+pub type Outcome<T = ()> = Result<T, Failure>;
+
+/// The exit status when the request was sound but did not succeed.
+const FAILED: u8 = 1;
+/// The same for a bad call or file, as for the errors that clap finds.
+const BAD_INPUT: u8 = 2;
+/// The same when a command may or may not have run.
+const UNKNOWN: u8 = 4;
+
+#[derive(Debug)]
+pub struct Failure {
+    pub code: &'static str,
+    pub message: String,
+    pub status: u8,
+}
+
+impl Failure {
+    pub fn new(code: &'static str, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), status: FAILED }
+    }
+
+    /// The call or one of its files is wrong, so repeating it cannot help.
+    pub fn bad_input(code: &'static str, message: impl ToString) -> Self {
+        Self { status: BAD_INPUT, ..Self::new(code, message) }
+    }
+
+    /// Writes the failure to standard error.
+    pub fn report(self, output: Output) -> ExitCode {
+        let Self { code, message, status } = self;
+        match output.json {
+            true => eprintln!("{}", serde_json::json!({ "code": code, "message": message })),
+            false => eprintln!("error [{code}]: {}", message.trim_end()),
+        }
+        status.into()
+    }
+}
+
+impl From<client::Error> for Failure {
+    fn from(error: client::Error) -> Self {
+        let status = if matches!(error, client::Error::Unknown { .. }) { UNKNOWN } else { FAILED };
+        Self { status, ..Self::new(error.code(), error) }
+    }
+}
+
+impl From<wire::Refusal> for Failure {
+    fn from(refusal: wire::Refusal) -> Self {
+        Self::new(refusal.code(), refusal)
+    }
+}
+
+impl From<cluster::Error> for Failure {
+    fn from(error: cluster::Error) -> Self {
+        use cluster::Error::*;
+        match error {
+            BadConfig { .. } | BadPlan(_) | BadKey(_) | KeyExposed(_) | KeyExists(_) => {
+                Self::bad_input(error.code(), error)
+            }
+            _ => Self::new(error.code(), error),
+        }
+    }
+}
+
+impl From<replica::Error> for Failure {
+    fn from(error: replica::Error) -> Self {
+        match error {
+            replica::Error::Io(error) => error.into(),
+            _ => Self::new(error.code(), error),
+        }
+    }
+}
+
+impl From<std::io::Error> for Failure {
+    fn from(error: std::io::Error) -> Self {
+        Self::new(
+            if error.kind() == std::io::ErrorKind::AddrInUse { "port_in_use" } else { "io" },
+            error,
+        )
+    }
+}

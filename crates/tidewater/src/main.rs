@@ -1,0 +1,58 @@
+//! The one binary. Each subcommand is a file in `commands`.
+
+mod commands;
+mod failure;
+mod output;
+mod service;
+mod target;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::failure::Outcome;
+use crate::output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A derivatives venue whose collateral stays on its home ledgers.
+#[derive(Parser)]
+#[command(
+    name = "tidewater",
+    version,
+    after_help = "\
+Example:
+  tidewater demo    # watch the whole story on a cluster of its own
+  tidewater up      # start a local cluster to trade on"
+)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print results, errors and logs as JSON
+    #[arg(long, global = true, display_order = 900)]
+    json: bool,
+}
+
+fn main() -> ExitCode {
+    let Cli { command, json } = Cli::parse();
+    let output = Output { json };
+    match run(command, output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => failure.report(output),
+    }
+}
+
+fn run(command: Command, output: Output) -> Outcome {
+    cluster::die_with_supervisor()?;
+    service::start_logging(output);
+    let runtime = match command.threads() {
+        1 => tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+        threads => tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .enable_all()
+            .build()?,
+    };
+    runtime.block_on(command.run(output))
+}

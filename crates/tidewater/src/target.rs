@@ -1,0 +1,70 @@
+//! The options that say which deployment a command is for, and how to reach it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use client::{Client, Endpoint, Options};
+use host::Host;
+use wire::{Deployment, LedgerId, Span};
+
+use crate::failure::{Failure, Outcome};
+
+/// A person is waiting, so commands give up sooner than the library does.
+const DEADLINE: Span = Span::seconds(10);
+const PATIENCE: Duration = Duration::from_secs(12);
+
+#[derive(clap::Args)]
+pub struct DeploymentFile {
+    /// The public deployment file
+    #[arg(long = "deployment", value_name = "FILE", display_order = 800)]
+    #[arg(env = "TIDEWATER_DEPLOYMENT", default_value = "tidewater-data/deployment.toml")]
+    pub path: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    #[command(flatten)]
+    pub deployment: DeploymentFile,
+    /// Go through a gateway's binary stream. Off loopback, its key is needed too
+    #[arg(long, env = "TIDEWATER_GATEWAY", value_name = "[KEY@]HOST:PORT", display_order = 801)]
+    pub gateway: Option<Endpoint>,
+}
+
+impl DeploymentFile {
+    pub fn read(&self) -> Outcome<Deployment> {
+        if !self.path.exists() {
+            let path = self.path.display();
+            let advice = "start a cluster with `tidewater up`, or name its file with --deployment";
+            return Err(Failure::bad_input(
+                "no_deployment",
+                format!("{path} does not exist; {advice}"),
+            ));
+        }
+        Ok(cluster::read_deployment(&self.path)?)
+    }
+}
+
+impl Target {
+    pub fn connect(&self) -> Outcome<Client> {
+        let gateway = self.gateway.clone();
+        let options =
+            Options { gateway, deadline: DEADLINE, patience: PATIENCE, ..Options::default() };
+        Ok(Client::with_options(Host::real(), self.deployment.read()?, options))
+    }
+}
+
+pub fn ledger_named(deployment: &Deployment, name: &str) -> Outcome<LedgerId> {
+    let names = deployment.ledgers.iter().map(|ledger| ledger.name.as_str());
+    deployment.ledger_named(name).ok_or_else(|| unknown("unknown_ledger", "ledger", name, names))
+}
+
+/// Says that there is no such `kind` of thing, and what there is.
+pub fn unknown<'a>(
+    code: &'static str,
+    kind: &str,
+    name: &str,
+    known: impl Iterator<Item = &'a str>,
+) -> Failure {
+    let known = known.collect::<Vec<_>>().join(", ");
+    Failure::bad_input(code, format!("there is no {kind} {name:?}; choose from {known}"))
+}
