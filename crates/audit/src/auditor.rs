@@ -1,48 +1,97 @@
-//! The audit's entry point.
+//! Puts observations in causal order, and hands each to the checks that concern it.
+//!
+//! A record waits until every block whose checkpoint it holds has been executed. The model is
+//! therefore always at a state that the ledgers could all have been in at once.
+
+use std::collections::{BTreeMap, VecDeque};
 
 use wire::*;
 
-use crate::chain::Chain;
+use crate::bounds::Knowledge;
+use crate::chain::{Chain, Known};
 use crate::commands::Commands;
-use crate::report::Findings;
-use crate::{Acknowledgement, Fact, Observation, Report};
+use crate::money::Money;
+use crate::report::{Findings, require};
+use crate::signatures::Signers;
+use crate::*;
 
 /// Rechecks every promise of one deployment. It does no I/O and reads no clock.
 pub struct Auditor {
-    ledgers: Vec<(Chain, Commands, Vec<Acknowledgement>)>,
+    protocol: Protocol,
+    ledgers: Vec<Followed>,
+    /// Absent if some ledger's first records are missing.
+    money: Option<Money>,
     findings: Findings,
-    facts: Vec<Fact>,
+    causes: Vec<SeizureCause>,
+}
+
+/// One ledger, apart from its money.
+struct Followed {
+    chain: Chain,
+    commands: Commands,
+    signers: Signers,
+    /// What the venue knows of this ledger.
+    knowledge: Knowledge,
+    /// The newest checkpoint of the venue's whose urgent lane this ledger has applied in full.
+    echo: Option<Echo>,
+    /// Records that are received and not yet executed.
+    queue: VecDeque<(Record, Moment)>,
+    executed: u64,
+    /// Other observations, by the block that each waits for.
+    early: BTreeMap<u64, Vec<Observation>>,
 }
 
 impl Auditor {
-    /// An auditor of a deployment as it was founded.
+    /// An auditor of a sound deployment, as it was founded.
     pub fn new(deployment: &Deployment) -> Self {
-        let pace = deployment.protocol.pace;
-        let ledger = |id| (Chain::new(id, pace), Commands::default(), vec![]);
-        let names = deployment.ledgers.iter().map(|ledger| ledger.name.clone()).collect();
-        let ledgers = deployment.ledger_ids().map(ledger).collect();
-        Self { ledgers, findings: Findings::new(names), facts: vec![] }
+        let followed = |id| Followed {
+            chain: Chain::new(id, deployment.protocol.pace),
+            commands: Commands::default(),
+            signers: Signers::new(deployment, id),
+            knowledge: Knowledge::default(),
+            echo: None,
+            queue: VecDeque::new(),
+            executed: 0,
+            early: BTreeMap::new(),
+        };
+        Self {
+            protocol: deployment.protocol,
+            ledgers: deployment.ledger_ids().map(followed).collect(),
+            money: Some(Money::new(deployment)),
+            findings: Findings::new(deployment.ledgers.iter().map(|it| it.name.clone()).collect()),
+            causes: vec![],
+        }
     }
 
-    /// Checks all that this observation makes checkable, and returns what that showed about
-    /// performance. A record waits for the records of the blocks whose proofs it holds.
-    pub fn observe(&mut self, observation: Observation) -> &[Fact] {
-        let out = &mut self.findings;
-        match observation {
-            Observation::Record { ledger, at, encoded } => {
-                let (chain, commands, acks) = &mut self.ledgers[ledger.index()];
-                if let Some(record) = chain.receive(&encoded, at, out) {
-                    out.count().blocks += 1;
-                    commands.execute(&record, at, out);
-                    for ack in acks.extract_if(.., |ack| ack.block <= record.number) {
-                        commands.confirm(&ack, out);
+    /// Checks all that this observation makes checkable, and returns the causes of the seizures
+    /// that were issued in the blocks that it executed.
+    pub fn observe(&mut self, observation: Observation) -> &[SeizureCause] {
+        self.causes.clear();
+        let (id, block) = observation.place();
+        match (self.ledgers.get_mut(id.index()), observation) {
+            (None, _) => self
+                .findings
+                .at(id, block)
+                .violate(Check::MalformedRecord, "there is no such ledger"),
+            (Some(ledger), Observation::Record { at, encoded, .. }) => {
+                if let Some(record) = ledger.chain.receive(block, &encoded, at, &mut self.findings)
+                {
+                    if ledger.chain.joined_after() == record.effects.previous
+                        && record.effects.previous > 0
+                    {
+                        self.money = None;
+                        self.findings.report.partial.push(self.findings.name(id));
                     }
+                    ledger.queue.push_back((record, at));
+                    self.advance();
                 }
             }
-            Observation::Acknowledged(ack) => self.ledgers[ack.ledger.index()].2.push(ack),
-            Observation::Read(_) | Observation::Signed(_) => out.count().unchecked += 1,
+            (Some(ledger), other) if block > ledger.executed => {
+                ledger.early.entry(block).or_default().push(other)
+            }
+            (Some(_), other) => self.judge(&other),
         }
-        &self.facts
+        &self.causes
     }
 
     /// What has been found so far.
@@ -50,14 +99,209 @@ impl Auditor {
         &self.findings.report
     }
 
+    /// The newest block of `ledger` that has been checked in full.
+    pub fn checked_through(&self, ledger: LedgerId) -> u64 {
+        self.ledgers.get(ledger.index()).map_or(0, |ledger| ledger.executed)
+    }
+
     /// Ends the audit. Each ledger's records must have been given up to a block that was read
     /// linearizably after the last acknowledgement: one that names a later block is lost.
     pub fn finish(mut self) -> Report {
-        for (_, commands, acks) in &self.ledgers {
-            for ack in acks {
-                commands.confirm(ack, self.findings.at(ack.ledger, ack.block));
+        let out = &mut self.findings;
+        for ledger in &mut self.ledgers {
+            // These wait for another ledger's records, which their receipts do not need.
+            for (record, seen) in std::mem::take(&mut ledger.queue) {
+                ledger.commands.execute(
+                    &record,
+                    seen,
+                    out.at(ledger.chain.ledger(), record.number),
+                );
+                out.count().unchecked += 1;
             }
+            for observation in ledger.early.values().flatten() {
+                match observation {
+                    Observation::Acknowledged(ack) if !ledger.chain.is_broken() => {
+                        ledger.commands.confirm(ack, out.at(ack.ledger, ack.block));
+                    }
+                    _ => out.count().unchecked += 1,
+                }
+            }
+        }
+        if let Some(money) = &self.money {
+            money.check_across_links(out);
         }
         self.findings.report
     }
+
+    /// Executes records until each ledger's next one is missing, or waits for a missing one.
+    fn advance(&mut self) {
+        while let Some(id) = self.next_ready() {
+            let Some((record, seen)) = self.ledgers[id.index()].queue.pop_front() else { return };
+            self.execute(id, &record, seen);
+            let early = &mut self.ledgers[id.index()].early;
+            let due: Vec<_> = early.extract_if(..=record.number, |_, _| true).collect();
+            due.iter().flat_map(|(_, waited)| waited).for_each(|waited| self.judge(waited));
+        }
+    }
+
+    /// A ledger whose next record can be executed. Records that wait for each other cannot both be
+    /// true, so one of them goes ahead and has its checkpoint found false.
+    fn next_ready(&self) -> Option<LedgerId> {
+        let ids = || (0..self.ledgers.len() as u16).map(LedgerId);
+        let is_ready = |id: &LedgerId| {
+            !self.ledgers[id.index()].queue.is_empty() && self.awaited_by(*id).is_none()
+        };
+        let in_a_circle = |id: &LedgerId| {
+            self.awaited_by(*id).and_then(|other| self.awaited_by(other)) == Some(*id)
+        };
+        ids().find(is_ready).or_else(|| ids().find(in_a_circle))
+    }
+
+    fn awaited_by(&self, id: LedgerId) -> Option<LedgerId> {
+        let (record, _) = self.ledgers[id.index()].queue.front()?;
+        let is_ahead = |checkpoint: &&Checkpoint| {
+            let source = self.ledgers.get(checkpoint.source.index());
+            source.is_some_and(|source| source.executed < checkpoint.block)
+        };
+        let awaited = checkpoints(record).find(is_ahead)?;
+        Some(awaited.source)
+    }
+
+    fn execute(&mut self, id: LedgerId, record: &Record, seen: Moment) {
+        self.findings.at(id, record.number).count().blocks += 1;
+        for Proof { certificate, .. } in &record.block.proofs {
+            let (checkpoint, out) = (&certificate.checkpoint, &mut self.findings);
+            let addressed = checkpoint.destination == id
+                && (checkpoint.source == LedgerId::VENUE) != (id == LedgerId::VENUE);
+            require!(out, addressed, FalseCheckpoint, "it holds a proof from another link");
+            self.check_checkpoint(checkpoint);
+            if let Some(source) = self.ledgers.get_mut(checkpoint.source.index())
+                && self.money.is_some()
+            {
+                source.signers.check_certificate(certificate, &mut self.findings);
+            }
+        }
+        let (ledger, out) = (&mut self.ledgers[id.index()], &mut self.findings);
+        let accepted = ledger.commands.execute(record, seen, out);
+        ledger.signers.check_commands(&accepted, record.block.stamp, out);
+        let mut arrived = vec![];
+        if let Some(money) = &mut self.money {
+            ledger.signers.check_operations(&accepted, out);
+            arrived = money.lanes.deliver(id, record, out);
+        }
+        if id == LedgerId::VENUE {
+            self.take_bounds(record)
+        } else {
+            self.take_echo(id, record)
+        }
+        if let Some(money) = &mut self.money {
+            let bounds = self.ledgers.iter().map(|ledger| ledger.knowledge.declared()).collect();
+            let block = money::Executed { ledger: id, record, accepted, arrived, bounds };
+            self.causes.extend(money.execute(&block, &mut self.findings));
+        }
+        let ledger = &mut self.ledgers[id.index()];
+        let oldest_waiting = self.money.as_ref().and_then(|money| money.lanes.oldest_waiting(id));
+        ledger.chain.forget_before(oldest_waiting.unwrap_or(record.number));
+        ledger.executed = record.number;
+    }
+
+    /// The checkpoints in a record whose urgent lane has now been applied in full.
+    fn applied_in_full<'a>(&self, record: &'a Record) -> Vec<&'a Checkpoint> {
+        let in_full = |it: &&Checkpoint| {
+            self.money.as_ref().is_none_or(|money| money.lanes.is_applied_in_full(it))
+        };
+        checkpoints(record).filter(in_full).collect()
+    }
+
+    fn take_echo(&mut self, id: LedgerId, record: &Record) {
+        let offered = self.applied_in_full(record);
+        let ledger = &mut self.ledgers[id.index()];
+        let echoes = offered.iter().map(|it| Echo { term: it.term, stamp: it.stamp });
+        ledger.echo = echoes.chain(ledger.echo).max_by_key(|echo| (echo.term, echo.stamp));
+        ledger.chain.set_echo(record.number, ledger.echo);
+    }
+
+    fn take_bounds(&mut self, record: &Record) {
+        let (offered, now) = (self.applied_in_full(record), record.block.stamp);
+        for event in &record.effects.events {
+            if let Event::Bound { ledger, bound } = event
+                && let Some(ledger) = self.ledgers.get_mut(ledger.index())
+            {
+                ledger.knowledge.declare(*bound);
+            }
+        }
+        for Followed { chain, knowledge, .. } in &mut self.ledgers[1..] {
+            knowledge.enter(record.term, self.protocol.pace);
+            for checkpoint in offered.iter().filter(|it| it.source == chain.ledger()) {
+                knowledge.learn(checkpoint, now, &self.protocol);
+            }
+            if self.money.is_some() {
+                knowledge.check(chain.ledger(), now, &self.protocol, &mut self.findings);
+            }
+            knowledge.leave(record.number);
+        }
+    }
+
+    /// Checks that a checkpoint describes a block that its source really committed.
+    fn check_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        let Checkpoint { source, block, term, stamp, height, echo, .. } = *checkpoint;
+        let (info, out) = (BlockInfo { number: block, term, stamp, height }, &mut self.findings);
+        let ledger = self.ledgers.get(source.index()).filter(|ledger| block <= ledger.executed);
+        let committed = match ledger.map(|ledger| ledger.chain.find(block)) {
+            Some(Known::Forgotten) => return,
+            Some(Known::Block(summary)) => Some(summary).filter(|summary| summary.info == info),
+            _ => None,
+        };
+        out.count().checkpoints += 1;
+        let Some(committed) = committed else {
+            let name = out.name(source);
+            return out.violate(
+                Check::FalseCheckpoint,
+                format_args!("{name} signed for {info:?}, which it never committed"),
+            );
+        };
+        let Some(money) = &self.money else { return };
+        money.lanes.check_sizes(checkpoint, out);
+        let order = |echo: Option<Echo>| echo.map(|echo| (echo.term, echo.stamp));
+        let earned = source == LedgerId::VENUE || order(echo) <= order(committed.echo);
+        require!(
+            out,
+            earned,
+            FalseCheckpoint,
+            "{} echoed {echo:?} before applying it",
+            out.name(source)
+        );
+    }
+
+    /// Checks an observation whose block has been executed.
+    fn judge(&mut self, observation: &Observation) {
+        let (id, block) = observation.place();
+        let (ledger, out) = (&self.ledgers[id.index()], self.findings.at(id, block));
+        match observation {
+            Observation::Record { .. } => {}
+            Observation::Signed(checkpoint) => self.check_checkpoint(checkpoint),
+            Observation::Acknowledged(ack) => {
+                if !ledger.commands.confirm(ack, out) || id != LedgerId::VENUE {
+                    return;
+                }
+                let window = self.protocol.window();
+                for Followed { chain, knowledge, .. } in &self.ledgers[1..] {
+                    if let Some(real) = chain.final_before(ack.sent) {
+                        knowledge.check_real(chain.ledger(), block, real.height, window, out);
+                    }
+                }
+            }
+            Observation::Read(reading) => {
+                ledger.chain.check_read(reading, out);
+                match &self.money {
+                    Some(money) if block == ledger.executed => money.check_view(reading, out),
+                    _ => out.count().unchecked += 1,
+                }
+            }
+        }
+    }
+}
+
+fn checkpoints(record: &Record) -> impl Iterator<Item = &Checkpoint> {
+    record.block.proofs.iter().map(|proof| &proof.certificate.checkpoint)
 }

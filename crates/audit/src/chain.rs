@@ -7,7 +7,7 @@ use wire::*;
 
 use crate::observation::Fingerprint;
 use crate::report::{Findings, require};
-use crate::{Check, Moment};
+use crate::{Check, Moment, Reading};
 
 /// Blocks are remembered for at least this long, and so are this many.
 const KEPT_FOR: Duration = Duration::from_secs(120);
@@ -19,6 +19,8 @@ pub struct Summary {
     pub info: BlockInfo,
     /// When it was first seen. This never falls from one block to the next.
     pub seen: Moment,
+    /// The newest echo that this block's checkpoint may carry.
+    pub echo: Option<Echo>,
     fingerprint: Fingerprint,
 }
 
@@ -35,6 +37,7 @@ pub struct Chain {
     ledger: LedgerId,
     pace: Span,
     blocks: VecDeque<Summary>,
+    joined_after: u64,
     forgotten_through: u64,
     /// The stamp of the block that last raised the height.
     raised: Option<Stamp>,
@@ -45,16 +48,38 @@ pub struct Chain {
 impl Chain {
     pub fn new(ledger: LedgerId, pace: Span) -> Self {
         let blocks = VecDeque::new();
-        Self { ledger, pace, blocks, forgotten_through: 0, raised: None, broken: false }
+        Self {
+            ledger,
+            pace,
+            blocks,
+            joined_after: 0,
+            forgotten_through: 0,
+            raised: None,
+            broken: false,
+        }
+    }
+
+    pub fn ledger(&self) -> LedgerId {
+        self.ledger
     }
 
     /// The number of the newest block received.
-    pub fn head(&self) -> u64 {
+    fn head(&self) -> u64 {
         self.blocks.back().map_or(0, |block| block.info.number)
+    }
+
+    /// The block before the first that was received, or 0 if none is missing.
+    pub fn joined_after(&self) -> u64 {
+        self.joined_after
     }
 
     pub fn is_broken(&self) -> bool {
         self.broken
+    }
+
+    pub fn set_echo(&mut self, number: u64, echo: Option<Echo>) {
+        let place = self.blocks.partition_point(|block| block.info.number < number);
+        self.blocks[place].echo = echo;
     }
 
     pub fn find(&self, number: u64) -> Known<'_> {
@@ -72,11 +97,29 @@ impl Chain {
         Some(self.blocks[count.checked_sub(1)?].info)
     }
 
+    /// Checks that a read names a committed block, and that a linearizable one missed none.
+    pub fn check_read(&self, reading: &Reading, out: &mut Findings) {
+        let real = match self.find(reading.at.number) {
+            Known::Block(summary) => summary.info == reading.at,
+            Known::Forgotten => true,
+            Known::Skipped | Known::NotYet => false,
+        };
+        require!(out, real, WrongView, "a read names {:?}, which was never committed", reading.at);
+        if let Some(BlockInfo { number, .. }) = reading.asked.and_then(|at| self.final_before(at)) {
+            let current = number <= reading.at.number;
+            require!(out, current, StaleRead, "block {number} was final before this read was sent");
+        }
+    }
+
     /// Takes a record from any replica, and returns it if it is the next of the chain.
-    pub fn receive(&mut self, encoded: &[u8], at: Moment, out: &mut Findings) -> Option<Record> {
+    pub fn receive(
+        &mut self,
+        number: u64,
+        encoded: &[u8],
+        at: Moment,
+        out: &mut Findings,
+    ) -> Option<Record> {
         let fingerprint = Fingerprint::of_bytes(encoded);
-        // A record starts with its number, so a second copy need not be decoded.
-        let number = encoded.first_chunk().map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes));
         out.at(self.ledger, number);
         match self.find(number) {
             Known::NotYet if !self.broken => return self.extend(encoded, fingerprint, at, out),
@@ -106,9 +149,13 @@ impl Chain {
         let (stamp, height) = (record.block.stamp, record.block.height);
         let info = BlockInfo { number: record.number, term: record.term, stamp, height };
         let last = self.blocks.back().map(|last| (last.info, last.seen));
-        let (last, last_seen) = last.unwrap_or_default();
+        if last.is_none() {
+            self.joined_after = record.effects.previous;
+            self.forgotten_through = record.effects.previous;
+        }
+        let (last, last_seen) = last.unwrap_or((info, at));
         self.check_time(last, info, out);
-        self.blocks.push_back(Summary { info, seen: at.max(last_seen), fingerprint });
+        self.blocks.push_back(Summary { info, seen: at.max(last_seen), echo: None, fingerprint });
         Some(record)
     }
 
@@ -118,7 +165,8 @@ impl Chain {
             .ok()?;
         let (previous, head) = (record.effects.previous, self.head());
         let (commands, receipts) = (record.block.commands.len(), record.effects.receipts.len());
-        let sound = require!(out, previous == head, Gap, "it follows block {previous}, not {head}")
+        let follows = previous == head || self.blocks.is_empty();
+        let sound = require!(out, follows, Gap, "it follows block {previous}, not {head}")
             && require!(
                 out,
                 commands == receipts,
@@ -129,7 +177,7 @@ impl Chain {
     }
 
     fn check_time(&mut self, last: BlockInfo, next: BlockInfo, out: &mut Findings) {
-        let fell = Span(last.stamp.since(next.stamp).0);
+        let fell = last.stamp.since(next.stamp);
         require!(out, fell == Span(0), ClockFell, "the stamp fell by {fell}");
         require!(out, next.term >= last.term, ClockFell, "the term fell to {}", next.term);
         if next.height == last.height {

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use wire::*;
 
 use crate::observation::Fingerprint;
 use crate::report::{Findings, require};
-use crate::{Acknowledgement, Moment};
+use crate::{Acknowledgement, Map, Moment};
 
 /// How long after a command's deadline the observer may still hand in its acknowledgement.
 const KEPT_FOR: Duration = Duration::from_secs(20);
@@ -18,8 +17,8 @@ const GROUP: Span = Span::seconds(1);
 #[derive(Default)]
 struct Group {
     /// For each command, its receipt.
-    decided: HashMap<Fingerprint, Fingerprint>,
-    /// Receipts that only say that a copy of a command could not be considered.
+    decided: Map<Fingerprint, Fingerprint>,
+    /// For each receipt that turned a copy away unconsidered, the command and that receipt.
     turned_away: foldhash::HashSet<(Fingerprint, Fingerprint)>,
     /// When a block first passed this group's deadlines, or last added to it after that.
     closed: Option<Moment>,
@@ -31,65 +30,102 @@ pub struct Commands {
     groups: BTreeMap<u64, Group>,
     /// An acknowledgement for a group below this may have been forgotten.
     forgotten_below: u64,
+    /// The first block that was seen. A receipt from before it cannot be checked.
+    first_block: Option<u64>,
 }
 
+/// A command that a block accepted, and what it did.
+pub type Accepted<'a> = (&'a Signed, &'a Done);
+
 impl Commands {
-    pub fn execute(&mut self, record: &Record, seen: Moment, out: &mut Findings) {
-        let stamp = record.block.stamp;
+    /// Checks a block's receipts, and returns the commands that took effect in it.
+    pub fn execute<'a>(
+        &mut self,
+        record: &'a Record,
+        seen: Moment,
+        out: &mut Findings,
+    ) -> Vec<Accepted<'a>> {
+        self.first_block.get_or_insert(record.number);
+        let mut accepted = Vec::with_capacity(record.block.commands.len());
         for (signed, receipt) in record.block.commands.iter().zip(&record.effects.receipts) {
-            self.decide(&signed.command, receipt, record, out);
+            if self.is_first_verdict(&signed.command, receipt, out)
+                && self.is_decided_here(&signed.command, receipt, record, out)
+                && let Ok(done) = &receipt.outcome
+            {
+                accepted.push((signed, done));
+            }
         }
         out.count().commands += record.block.commands.len() as u64;
-        self.forget(stamp, seen);
+        self.forget(record.block.stamp, seen);
+        accepted
     }
 
-    fn decide(
+    fn is_first_verdict(
         &mut self,
+        command: &Command,
+        receipt: &Receipt,
+        out: &mut Findings,
+    ) -> bool {
+        use Refusal::*;
+        let Command { request, signer, deadline, .. } = command;
+        let group = self.groups.entry(deadline.0 / GROUP.0).or_default();
+        let (asked, told) = (Fingerprint::of(command), Fingerprint::of(receipt));
+        group.closed = None;
+        let first = group.decided.get(&asked).copied();
+        let consistent = match &receipt.outcome {
+            Err(
+                why @ (OutcomeForgotten | RequestReused | DeadlinePassed | DeadlineTooFar { .. }),
+            ) => {
+                group.turned_away.insert((asked, told));
+                first.is_none() || *why == OutcomeForgotten
+            }
+            _ if first.is_none() => return group.decided.insert(asked, told).is_none(),
+            _ => first == Some(told),
+        };
+        let again = &receipt.outcome;
+        require!(
+            out,
+            consistent,
+            RanTwice,
+            "request {request} of {signer} was decided again: {again:?}"
+        );
+        false
+    }
+
+    fn is_decided_here(
+        &self,
         command: &Command,
         receipt: &Receipt,
         record: &Record,
         out: &mut Findings,
-    ) {
-        let (request, signer) = (command.request, command.signer);
-        let group = self.groups.entry(command.deadline.0 / GROUP.0).or_default();
-        let (asked, told) = (Fingerprint::of(command), Fingerprint::of(receipt));
-        group.closed = None;
-        if says_nothing(receipt) {
-            group.turned_away.insert((asked, told));
-            return;
-        }
-        if let Some(first) = group.decided.insert(asked, told) {
-            let outcome = &receipt.outcome;
-            require!(
-                out,
-                first == told,
-                RanTwice,
-                "request {request} of {signer} was decided again, as {outcome:?}"
-            );
-            return;
-        }
-        let (block, late) = (receipt.block, record.block.stamp.since(command.deadline));
-        if (block, receipt.stamp) == (record.number, record.block.stamp) {
+    ) -> bool {
+        let Command { request, signer, deadline, .. } = command;
+        let (block, late) = (receipt.block, record.block.stamp.since(*deadline));
+        let here = (block, receipt.stamp) == (record.number, record.block.stamp);
+        if here {
             let in_time = late == Span(0) || receipt.outcome.is_err();
             require!(out, in_time, RanLate, "request {request} of {signer} ran {late} too late");
         } else {
+            let out_of_sight =
+                Some(block) < self.first_block || block < record.number && late > Span(0);
             require!(
                 out,
-                block < record.number && late > Span(0),
+                out_of_sight,
                 MalformedRecord,
                 "request {request} of {signer} has a receipt from block {block}, which lacks it"
             );
         }
+        here
     }
 
-    /// Checks an acknowledgement whose block has been executed, or never will be.
+    /// Whether an acknowledgement is borne out. Its block has been executed, or never will be.
     pub fn confirm(&self, ack: &Acknowledgement, out: &mut Findings) -> bool {
         let second = ack.deadline.0 / GROUP.0;
         let group = self.groups.get(&second);
         let decided = group.and_then(|group| group.decided.get(&ack.command));
         let found = decided == Some(&ack.receipt)
             || group.is_some_and(|group| group.turned_away.contains(&(ack.command, ack.receipt)));
-        if !found && second < self.forgotten_below {
+        if !found && (second < self.forgotten_below || Some(ack.block) < self.first_block) {
             out.count().unchecked += 1;
             return false;
         }
@@ -100,19 +136,10 @@ impl Commands {
     }
 
     fn forget(&mut self, stamp: Stamp, now: Moment) {
-        for (_, group) in self.groups.range_mut(..stamp.0 / GROUP.0) {
-            group.closed.get_or_insert(now);
-        }
-        while let Some(oldest) = self.groups.first_entry()
-            && oldest.get().closed.is_some_and(|closed| now.since(closed) > KEPT_FOR)
-        {
-            self.forgotten_below = self.forgotten_below.max(oldest.key() + 1);
-            oldest.remove();
+        let old =
+            |_: &u64, group: &mut Group| now.since(*group.closed.get_or_insert(now)) > KEPT_FOR;
+        if let Some((second, _)) = self.groups.extract_if(..stamp.0 / GROUP.0, old).last() {
+            self.forgotten_below = self.forgotten_below.max(second + 1);
         }
     }
-}
-
-/// Whether a receipt is about one copy's arrival, and is not the command's own verdict.
-fn says_nothing(receipt: &Receipt) -> bool {
-    matches!(receipt.outcome, Err(Refusal::OutcomeForgotten))
 }

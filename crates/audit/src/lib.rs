@@ -5,13 +5,22 @@
 //! ledgers that it checks, and never compares one ledger's clock with another's.
 
 mod auditor;
+mod bounds;
 mod chain;
+mod collateral;
 mod commands;
-mod fact;
+mod lanes;
+mod money;
 mod observation;
 mod report;
+mod signatures;
+mod venue;
+mod wide;
 
 pub use auditor::Auditor;
-pub use fact::Fact;
 pub use observation::{Acknowledgement, Moment, Observation, Reading};
 pub use report::{Check, Coverage, Promise, Report, Violation};
+pub use venue::SeizureCause;
+
+/// The seed is fixed, so the same observations give the same report.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

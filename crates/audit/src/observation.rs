@@ -72,6 +72,19 @@ impl Observation {
             receipt: Fingerprint::of(receipt),
         })
     }
+
+    /// The ledger and the block that this is about.
+    pub(crate) fn place(&self) -> (LedgerId, u64) {
+        match self {
+            // A record starts with its number, so a second copy of one need not be decoded.
+            Self::Record { ledger, encoded, .. } => {
+                (*ledger, encoded.first_chunk().map_or(u64::MAX, |it| u64::from_le_bytes(*it)))
+            }
+            Self::Acknowledged(ack) => (ack.ledger, ack.block),
+            Self::Read(reading) => (reading.ledger, reading.at.number),
+            Self::Signed(checkpoint) => (checkpoint.source, checkpoint.block),
+        }
+    }
 }
 
 impl Moment {

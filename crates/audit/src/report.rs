@@ -152,6 +152,9 @@ pub struct Report {
     /// How often each check failed in all.
     pub counts: BTreeMap<Check, u64>,
     pub coverage: Coverage,
+    /// Ledgers whose records did not start at founding. If there are any, no balance is known, so
+    /// only blocks, receipts, checkpoints and bounds were checked.
+    pub partial: Vec<String>,
 }
 
 impl Report {
@@ -241,6 +244,10 @@ impl fmt::Display for Report {
         ];
         rows.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
+        if !self.partial.is_empty() {
+            let ledgers = self.partial.join(", ");
+            writeln!(f, "Money was NOT checked: the records of {ledgers} start after founding.")?;
+        }
         match self.counts.values().sum() {
             0u64 => write!(f, "The audit is clean."),
             count => write!(f, "A promise is broken. Violations: {count}."),

@@ -1,0 +1,169 @@
+//! The venue's bound on each collateral ledger's height, checked in two independent ways.
+//!
+//! From records alone: the bound must follow from the proofs in the venue's blocks. And against
+//! the real height: a block is stamped after its commands were sent, so a height that was seen
+//! final before one of them was sent had been reached at that stamp. Only the observer's clock is
+//! used for that, so it holds however wrong the ledgers' clocks are.
+
+use std::collections::VecDeque;
+
+use wire::*;
+
+use crate::report::{Findings, require};
+
+/// How many changes of a bound are kept for acknowledgements that come after their block.
+const HISTORY_MAX: usize = 4_096;
+
+/// A height, and the venue's stamp that its checkpoint echoed.
+#[derive(Clone, Copy)]
+struct Pair {
+    height: Height,
+    echo: Stamp,
+}
+
+impl Pair {
+    /// The ledger cannot be above this at the venue's stamp `now`.
+    fn upper(self, now: Stamp, pace: Span) -> Height {
+        let passed =
+            (u128::from(now.since(self.echo).0) * 1_001).div_ceil(u128::from(pace.0) * 1_000);
+        self.height.plus(2).plus(passed.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Orders pairs by the bound that they give at any later stamp.
+    fn looseness(&self, pace: Span) -> i128 {
+        i128::from(self.height.0) * i128::from(pace.0) * 1_000 - i128::from(self.echo.0) * 1_001
+    }
+}
+
+/// The venue's upper bound from one block on.
+#[derive(Clone, Copy, PartialEq)]
+struct Upper {
+    height: Option<Height>,
+    /// Whether its echo is from the same term, and so from the same clock.
+    same_clock: bool,
+}
+
+/// What the venue may know, and says that it knows, of one collateral ledger.
+#[derive(Default)]
+pub struct Knowledge {
+    declared: Bound,
+    proven: Height,
+    term: u64,
+    fresh_in_term: bool,
+    /// The newest echo of this term.
+    echo: Option<Stamp>,
+    /// The tightest pairs of this term and, until the link is fresh in it, of those before.
+    tightest: Option<Pair>,
+    inherited: Option<Pair>,
+    history: VecDeque<(u64, Upper)>,
+}
+
+impl Knowledge {
+    pub fn declared(&self) -> Bound {
+        self.declared
+    }
+
+    pub fn declare(&mut self, bound: Bound) {
+        self.declared = bound;
+    }
+
+    /// Starts a block of the venue.
+    pub fn enter(&mut self, term: u64, pace: Span) {
+        if term != self.term {
+            self.inherited = self.pairs().min_by_key(|pair| pair.looseness(pace));
+            (self.term, self.fresh_in_term, self.echo, self.tightest) = (term, false, None, None);
+        }
+    }
+
+    /// Learns from a checkpoint whose lane the venue has applied in full at its stamp `now`.
+    pub fn learn(&mut self, checkpoint: &Checkpoint, now: Stamp, protocol: &Protocol) {
+        self.proven = self.proven.max(checkpoint.height);
+        let fresh =
+            |echo: &Echo| echo.term == self.term && now.since(echo.stamp) <= protocol.stale_after;
+        if let Some(echo) = checkpoint.echo.filter(fresh) {
+            let pairs = self
+                .tightest
+                .into_iter()
+                .chain([Pair { height: checkpoint.height, echo: echo.stamp }]);
+            self.tightest = pairs.min_by_key(|pair| pair.looseness(protocol.pace));
+            self.echo = self.echo.max(Some(echo.stamp));
+        }
+    }
+
+    fn pairs(&self) -> impl Iterator<Item = Pair> + use<> {
+        self.tightest.into_iter().chain(self.inherited)
+    }
+
+    /// Checks that the declared bound claims no more than the proofs so far allow.
+    pub fn check(&self, ledger: LedgerId, now: Stamp, protocol: &Protocol, out: &mut Findings) {
+        let Bound { proven, upper, fresh } = self.declared;
+        let reached = self.proven;
+        require!(
+            out,
+            proven <= reached,
+            BoundUnproven,
+            "{} is proven to reach {reached}, not {proven}",
+            out.name(ledger)
+        );
+        let age = self.echo.map(|echo| now.since(echo));
+        require!(
+            out,
+            !fresh || age.is_some_and(|age| age <= protocol.stale_after),
+            StaleLink,
+            "the link to {} counts as fresh, and the age of this term's newest echo is {}",
+            out.name(ledger),
+            age.map_or("unknown".to_owned(), |age| age.to_string())
+        );
+        let Some(upper) = upper else { return };
+        let least = self.pairs().map(|pair| pair.upper(now, protocol.pace).max(proven)).min();
+        require!(
+            out,
+            least.is_some_and(|least| upper >= least),
+            BoundUnproven,
+            "the upper bound on {} is {upper}, and its echoes allow {}",
+            out.name(ledger),
+            least.map_or("none".to_owned(), |least| format!("no less than {least}"))
+        );
+    }
+
+    /// Ends block `number` of the venue.
+    pub fn leave(&mut self, number: u64) {
+        if self.declared.fresh {
+            (self.fresh_in_term, self.inherited) = (true, None);
+        }
+        let upper = Upper { height: self.declared.upper, same_clock: self.fresh_in_term };
+        if self.history.back().is_none_or(|(_, last)| *last != upper) {
+            if self.history.len() == HISTORY_MAX {
+                self.history.pop_front();
+            }
+            self.history.push_back((number, upper));
+        }
+    }
+
+    /// Checks the bound of the venue's `block` against a height that was final before its stamp.
+    ///
+    /// An echo from an earlier term is as wrong as two leaders' clocks differ. The promise allows
+    /// for that up to the seizure window, past which a claim with credit could really have expired.
+    pub fn check_real(
+        &self,
+        ledger: LedgerId,
+        block: u64,
+        real: Height,
+        window: u64,
+        out: &mut Findings,
+    ) {
+        let place = self.history.partition_point(|(since, _)| *since <= block).checked_sub(1);
+        let Some((_, Upper { height: Some(upper), same_clock })) = place.map(|it| self.history[it])
+        else {
+            return;
+        };
+        out.count().real_heights += 1;
+        require!(
+            out,
+            real <= upper.plus(if same_clock { 0 } else { window }),
+            BoundBelowRealHeight,
+            "credit was judged as if {} were at most at height {upper}, and {real} was already final",
+            out.name(ledger)
+        );
+    }
+}

@@ -1,0 +1,328 @@
+//! A collateral ledger, worked out again from the commands that it accepted and the messages that
+//! it applied. Only the moment of an expiry is taken from its events; the rest are compared.
+
+mod compare;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wire::*;
+
+use crate::money::Executed;
+use crate::report::{Findings, require};
+use crate::wide::{Wide, ZERO, wide};
+use crate::{Check, Map};
+
+/// An expired lien must be returned within this many heights of the last one that was.
+const RETURN_HEIGHTS_MAX: u64 = 10;
+
+pub struct Collateral {
+    id: LedgerId,
+    protocol: Protocol,
+    block: u64,
+    height: Height,
+    assets: BTreeMap<AssetId, Stock>,
+    free: Map<(Key, AssetId), Wide>,
+    liens: Map<LienId, Lien>,
+    by_expiry: BTreeSet<(Height, LienId)>,
+    newest_lien: Option<LienId>,
+    last_return: Height,
+    changed: Changed,
+}
+
+/// Where one asset's supply is.
+#[derive(Default)]
+struct Stock {
+    issuer: Option<Key>,
+    minted: Wide,
+    free: Wide,
+    locked: Wide,
+    pool: Wide,
+}
+
+/// What the current block has changed in the model.
+#[derive(Default)]
+struct Changed {
+    /// Balances and pools as they were before it.
+    free: BTreeMap<(Key, AssetId), Wide>,
+    pools: BTreeMap<AssetId, Wide>,
+    /// Liens as they are now, including those that have ended.
+    liens: BTreeMap<LienId, Lien>,
+    due: Vec<(LedgerId, Message)>,
+}
+
+impl Collateral {
+    pub fn new(deployment: &Deployment, id: LedgerId) -> Self {
+        let stock =
+            |asset: &Asset| (asset.id, Stock { issuer: Some(asset.issuer), ..Stock::default() });
+        Self {
+            id,
+            protocol: deployment.protocol,
+            block: 0,
+            height: Height(0),
+            assets: deployment.assets.iter().filter(|it| it.ledger == id).map(stock).collect(),
+            free: Map::default(),
+            liens: Map::default(),
+            by_expiry: BTreeSet::new(),
+            newest_lien: None,
+            last_return: Height(0),
+            changed: Changed::default(),
+        }
+    }
+
+    /// Checks one block, and returns the messages that it had to send.
+    pub fn execute(&mut self, block: &Executed, out: &mut Findings) -> Vec<(LedgerId, Message)> {
+        (self.block, self.height) = (block.record.number, block.record.block.height);
+        let events = &block.record.effects.events;
+        self.return_expired(events, out);
+        for (_, message) in &block.arrived {
+            self.apply_message(message, out);
+        }
+        for (signed, done) in &block.accepted {
+            self.apply_command(&signed.command, done, out);
+        }
+        let changed = std::mem::take(&mut self.changed);
+        self.compare_events(&changed, events, out);
+        changed.due
+    }
+
+    /// Charges violations to this ledger's newest block.
+    pub fn stand_at(&self, out: &mut Findings) {
+        out.at(self.id, self.block);
+    }
+
+    /// Each live lien's id, owner and remainder.
+    pub fn live_liens(&self) -> impl Iterator<Item = (LienId, Key, Wide)> {
+        let live = self.liens.values().filter(|lien| self.height < lien.expiry);
+        live.map(|lien| (lien.id, lien.owner, wide(lien.remaining)))
+    }
+
+    pub fn pools(&self) -> impl Iterator<Item = (AssetId, Wide)> {
+        self.assets.iter().map(|(asset, stock)| (*asset, stock.pool))
+    }
+
+    fn return_expired(&mut self, events: &[Event], out: &mut Findings) {
+        let height = self.height;
+        for event in events {
+            let Event::Lien { lien: Lien { id, .. }, change: LienChange::Expired, .. } = event
+            else {
+                continue;
+            };
+            let Some(lien) = self.liens.get(id).copied() else {
+                out.violate(Check::WrongLien, format_args!("lien {id} expired after it had ended"));
+                continue;
+            };
+            let Lien { remaining, expiry, .. } = lien;
+            require!(
+                out,
+                height >= expiry,
+                ReleasedWithoutProof,
+                "lien {id} returned {remaining} at height {height}, and lives until {expiry}"
+            );
+            self.add_free(lien.owner, lien.asset, wide(remaining), out);
+            self.store(Lien { remaining: Amount::ZERO, ..lien });
+            self.last_return = height;
+        }
+        if let Some(&(expiry, id)) = self.by_expiry.first()
+            && expiry.max(self.last_return).until(height) > RETURN_HEIGHTS_MAX
+        {
+            out.violate(
+                Check::WrongLien,
+                format_args!("lien {id} expired at {expiry}, and is still held"),
+            );
+            self.last_return = height;
+        }
+    }
+
+    fn apply_message(&mut self, message: &Message, out: &mut Findings) {
+        match *message {
+            Message::Seize { seizure, lien, amount } => {
+                let lien = self.take_from(lien, amount, out);
+                if let Some(lien) = lien {
+                    self.store(Lien { seized: plus(lien.seized, amount), ..lien });
+                    self.add_to_pool(lien.asset, wide(amount), out);
+                }
+                out.count().late_seizures += u64::from(lien.is_none());
+                self.send(Message::SeizureResult { seizure, executed: lien.is_some() });
+            }
+            Message::Drop { lien, amount } => {
+                if let Some(lien) = self.take_from(lien, amount, out) {
+                    self.store(Lien { dropped: plus(lien.dropped, amount), ..lien });
+                    self.add_free(lien.owner, lien.asset, wide(amount), out);
+                }
+            }
+            Message::Payout { to, asset, amount, .. } => {
+                self.add_to_pool(asset, -wide(amount), out);
+                self.add_free(to, asset, wide(amount), out);
+            }
+            _ => {}
+        }
+    }
+
+    fn apply_command(&mut self, command: &Command, done: &Done, out: &mut Findings) {
+        let owner = command.signer;
+        match (&command.action, done) {
+            (Action::Mint { asset, grants }, _) => self.mint(owner, *asset, grants, out),
+            (&Action::Transfer { asset, to, amount }, _) => {
+                self.add_free(owner, asset, -wide(amount), out);
+                self.add_free(to, asset, wide(amount), out);
+            }
+            (&Action::FundPool { asset, amount }, _) => {
+                self.add_free(owner, asset, -wide(amount), out);
+                self.add_to_pool(asset, wide(amount), out);
+                self.send(Message::PoolFunded { asset, amount });
+            }
+            (&Action::Lock { asset, amount, life }, Done::Lien { lien: told }) => {
+                let id = told.id;
+                let new = id.ledger == self.id && Some(id) > self.newest_lien;
+                require!(out, new, WrongLien, "the lien id {id} is not new");
+                self.newest_lien = self.newest_lien.max(Some(id));
+                let [locked, remaining, seized, dropped] = [Amount::ZERO; 4];
+                let expiry = self.height;
+                let empty = Lien { id, owner, asset, expiry, locked, remaining, seized, dropped };
+                self.lock(empty, amount, Some(life), told, out);
+            }
+            (&Action::TopUp { lien, amount, life }, Done::Lien { lien: told }) => {
+                if let Some(lien) = self.owned(lien, owner, out) {
+                    self.lock(lien, amount, life, told, out);
+                }
+            }
+            (&Action::Extend { lien, life }, Done::Lien { lien: told }) => {
+                if let Some(lien) = self.owned(lien, owner, out) {
+                    self.lock(lien, Amount::ZERO, Some(life), told, out);
+                }
+            }
+            (&Action::Release { lien, amount }, _) => {
+                self.owned(lien, owner, out);
+                self.send(Message::ReleaseAsked { lien, owner, amount });
+            }
+            (Action::Operate { operation }, _) => {
+                if let Operation::SetAsset { asset } = &**operation {
+                    self.assets.entry(asset.id).or_default().issuer = Some(asset.issuer);
+                }
+            }
+            (action, _) => out.violate(
+                Check::MalformedRecord,
+                format_args!("{action:?} cannot give {done:?} here"),
+            ),
+        }
+    }
+
+    fn mint(&mut self, signer: Key, asset: AssetId, grants: &[Grant], out: &mut Findings) {
+        let stock = self.assets.entry(asset).or_default();
+        require!(out, stock.issuer == Some(signer), Unauthorised, "{signer} minted asset {asset}");
+        stock.minted += grants.iter().map(|grant| wide(grant.amount)).sum();
+        for grant in grants {
+            self.add_free(grant.to, asset, wide(grant.amount), out);
+        }
+    }
+
+    /// Adds to a lien and to its life, and checks what its owner was `told`.
+    fn lock(
+        &mut self,
+        old: Lien,
+        added: Amount,
+        life: Option<Span>,
+        told: &Lien,
+        out: &mut Findings,
+    ) {
+        let Lien { id, owner, asset, .. } = old;
+        let asked = self.height.plus(life.map_or(0, |life| life.0.div_ceil(self.protocol.pace.0)));
+        let expiry = old.expiry.max(asked);
+        let (locked, remaining) = (plus(old.locked, added), plus(old.remaining, added));
+        let lien = Lien { expiry, locked, remaining, ..old };
+        require!(out, *told == lien, WrongLien, "the owner was told {told:?}, and it is {lien:?}");
+        let left = self.height.until(expiry);
+        let least = if added == Amount::ZERO { 0 } else { self.protocol.backing_window() };
+        let allowed = least..=self.protocol.heights_ceil(LIEN_LIFE_MAX);
+        require!(
+            out,
+            allowed.contains(&left),
+            WrongLien,
+            "lien {id} has {left} heights left, outside {allowed:?}"
+        );
+        self.add_free(owner, asset, -wide(added), out);
+        self.store(lien);
+        self.send(Message::Locked { lien: id, owner, asset, added, expiry });
+    }
+
+    fn live(&self, id: LienId) -> Option<Lien> {
+        self.liens.get(&id).filter(|lien| self.height < lien.expiry).copied()
+    }
+
+    fn owned(&self, id: LienId, signer: Key, out: &mut Findings) -> Option<Lien> {
+        let lien = self.live(id).filter(|lien| lien.owner == signer);
+        require!(
+            out,
+            lien.is_some(),
+            WrongLien,
+            "{signer} acted on {id}, which is not a live lien of its own"
+        );
+        lien
+    }
+
+    /// The lien without `amount`, if it is live.
+    fn take_from(&self, id: LienId, amount: Amount, out: &mut Findings) -> Option<Lien> {
+        let lien = self.live(id)?;
+        let held = lien.remaining;
+        require!(
+            out,
+            amount <= held,
+            NotConserved,
+            "the venue named {amount} of lien {id}, which holds {held}"
+        );
+        Some(Lien { remaining: held - amount.min(held), ..lien })
+    }
+
+    fn store(&mut self, lien: Lien) {
+        let stock = self.assets.entry(lien.asset).or_default();
+        if let Some(old) = self.liens.remove(&lien.id) {
+            stock.locked -= wide(old.remaining);
+            self.by_expiry.remove(&(old.expiry, old.id));
+        }
+        if lien.remaining > Amount::ZERO {
+            stock.locked += wide(lien.remaining);
+            self.by_expiry.insert((lien.expiry, lien.id));
+            self.liens.insert(lien.id, lien);
+        }
+        self.changed.liens.insert(lien.id, lien);
+    }
+
+    fn add_free(&mut self, owner: Key, asset: AssetId, change: Wide, out: &mut Findings) {
+        let before = self.free.remove(&(owner, asset)).unwrap_or(ZERO);
+        let after = before + change;
+        require!(
+            out,
+            after >= before.min(ZERO),
+            NotConserved,
+            "{owner} spent {} of asset {asset}, and had {before}",
+            -change
+        );
+        if after != ZERO {
+            self.free.insert((owner, asset), after);
+        }
+        self.assets.entry(asset).or_default().free += change;
+        self.changed.free.entry((owner, asset)).or_insert(before);
+    }
+
+    fn add_to_pool(&mut self, asset: AssetId, change: Wide, out: &mut Findings) {
+        let pool = &mut self.assets.entry(asset).or_default().pool;
+        self.changed.pools.entry(asset).or_insert(*pool);
+        let covered = change >= ZERO || *pool + change >= ZERO;
+        require!(
+            out,
+            covered,
+            UnbackedPayout,
+            "{} of asset {asset} is due from a pool of {pool}",
+            -change
+        );
+        *pool += change;
+    }
+
+    fn send(&mut self, message: Message) {
+        self.changed.due.push((LedgerId::VENUE, message));
+    }
+}
+
+fn plus(amount: Amount, more: Amount) -> Amount {
+    Amount(amount.0.saturating_add(more.0))
+}

@@ -1,0 +1,114 @@
+//! Who signed what. Checking every signature would cost the audit as many cores as a replica, so
+//! it checks every operator command and a steady sample of the other commands and certificates.
+
+use wire::*;
+
+use crate::commands::Accepted;
+use crate::report::{Findings, require};
+
+/// The sample: this many commands and this many certificates in each second of a ledger's stamps.
+const SAMPLED_PER_SECOND: u32 = 50;
+
+/// One ledger's keys.
+pub struct Signers {
+    deployment: DeploymentId,
+    ledger: LedgerId,
+    operators: KeySet,
+    /// Every key set that the ledger has had, newest last.
+    link_keys: Vec<KeySet>,
+    commands: Sample,
+    certificates: Sample,
+}
+
+#[derive(Default)]
+struct Sample {
+    second: u64,
+    taken: u32,
+}
+
+impl Sample {
+    fn takes(&mut self, stamp: Stamp) -> bool {
+        let second = stamp.0 / Span::seconds(1).0;
+        if second > self.second {
+            *self = Sample { second, taken: 0 };
+        }
+        self.taken = self.taken.saturating_add(1);
+        self.taken <= SAMPLED_PER_SECOND
+    }
+}
+
+impl Signers {
+    pub fn new(deployment: &Deployment, ledger: LedgerId) -> Self {
+        let info = &deployment.ledgers[ledger.index()];
+        Self {
+            deployment: deployment.id,
+            ledger,
+            operators: info.operators,
+            link_keys: vec![info.link_keys],
+            commands: Sample::default(),
+            certificates: Sample::default(),
+        }
+    }
+
+    /// Checks that a block's commands were meant for this ledger, and signed.
+    pub fn check_commands(&mut self, accepted: &[Accepted], stamp: Stamp, out: &mut Findings) {
+        for (signed, _) in accepted {
+            let Command { deployment, ledger, signer, request, action, .. } = &signed.command;
+            let addressed = (*deployment, *ledger) == (self.deployment, self.ledger);
+            require!(
+                out,
+                addressed,
+                Unauthorised,
+                "request {request} was meant for another ledger"
+            );
+            if matches!(action, Action::Operate { .. }) || self.commands.takes(stamp) {
+                let bytes = signed.command.signing_bytes();
+                let good =
+                    signed.signers().all(|(key, signature)| key.verifies(&bytes, &signature));
+                require!(out, good, Unauthorised, "{signer} did not sign request {request}");
+                out.count().signatures += 1;
+            }
+        }
+    }
+
+    /// Checks that three operators were behind each operation, and follows changes of keys.
+    pub fn check_operations(&mut self, accepted: &[Accepted], out: &mut Findings) {
+        for (signed, _) in accepted {
+            let Action::Operate { operation } = &signed.command.action else { continue };
+            let signed_by = |operator: &&Key| signed.signers().any(|(key, _)| key == **operator);
+            let count = self.operators.0.iter().filter(signed_by).count();
+            require!(out, count >= QUORUM, Unauthorised, "{count} operators signed {operation:?}");
+            match &**operation {
+                Operation::SetOperators { operators } => self.operators = *operators,
+                Operation::RotateKeys { keys } => self.link_keys.push(*keys),
+                Operation::RepairLink { repair } => self.link_keys.push(repair.own_keys),
+                _ => {}
+            }
+        }
+    }
+
+    /// Checks that three keys of one of this ledger's sets signed.
+    pub fn check_certificate(&mut self, certificate: &Certificate, out: &mut Findings) {
+        let Certificate { checkpoint, attestations } = certificate;
+        if !self.certificates.takes(checkpoint.stamp) {
+            return;
+        }
+        let bytes = checkpoint.signing_bytes();
+        let has_quorum = |keys: &KeySet| {
+            let signed = |(seat, key): &(usize, &Key)| {
+                let mut theirs = attestations.iter().filter(|it| it.replica.index() == *seat);
+                theirs.any(|it| key.verifies(&bytes, &it.signature))
+            };
+            keys.0.iter().enumerate().filter(signed).count() >= QUORUM
+        };
+        let is_final = self.link_keys.iter().rev().any(has_quorum);
+        let block = checkpoint.block;
+        require!(
+            out,
+            is_final,
+            FalseCheckpoint,
+            "block {block}'s checkpoint lacks three signatures"
+        );
+        out.count().signatures += 1;
+    }
+}

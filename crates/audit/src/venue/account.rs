@@ -1,0 +1,115 @@
+//! What one account holds.
+
+use wire::*;
+
+use crate::wide::{Wide, ZERO, wide};
+
+pub static EMPTY: Book =
+    Book { cash: ZERO, holdings: vec![], claims: vec![], seizures: vec![], changed_in: 0 };
+
+#[derive(Default)]
+pub struct Book {
+    pub cash: Wide,
+    /// By market.
+    pub holdings: Vec<Holding>,
+    /// By lien.
+    pub claims: Vec<Held>,
+    /// Unconfirmed seizures, each with its lien's proven expiry.
+    pub seizures: Vec<(Seizure, Height)>,
+    /// The last block that changed its money.
+    pub changed_in: u64,
+}
+
+/// A position and the resting orders in its market.
+#[derive(Clone, Copy, Default)]
+pub struct Holding {
+    pub market: MarketId,
+    pub size: Size,
+    pub bids: Size,
+    pub asks: Size,
+    pub cost: Wide,
+    /// Funding accrued to the account is this, less its lots times the market's index.
+    pub funding_basis: Wide,
+}
+
+/// A claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    pub lien: LienId,
+    pub asset: AssetId,
+    pub amount: Amount,
+    pub expiry: Height,
+}
+
+impl Holding {
+    /// The larger of the positions left by all bids filling, and by all asks.
+    pub fn exposure(&self) -> Wide {
+        let size = wide(self.size);
+        (size + wide(self.bids)).abs().max((size - wide(self.asks)).abs())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.exposure() == ZERO && self.cost == ZERO && self.funding_basis == ZERO
+    }
+}
+
+impl From<&Claim> for Held {
+    fn from(&Claim { lien, asset, amount, expiry, .. }: &Claim) -> Self {
+        Self { lien, asset, amount, expiry }
+    }
+}
+
+impl Book {
+    pub fn is_empty(&self) -> bool {
+        self.cash == ZERO
+            && self.holdings.is_empty()
+            && self.claims.is_empty()
+            && self.seizures.is_empty()
+    }
+
+    pub fn positions(&self) -> impl Iterator<Item = &Holding> {
+        self.holdings.iter().filter(|holding| holding.size != Size::ZERO)
+    }
+
+    pub fn has_positions(&self) -> bool {
+        self.positions().next().is_some()
+    }
+
+    /// Changes the holding in `market`, which need not exist before or after.
+    pub fn change_holding<T>(
+        &mut self,
+        market: MarketId,
+        change: impl FnOnce(&mut Holding) -> T,
+    ) -> T {
+        let place =
+            self.holdings.binary_search_by_key(&market, |it| it.market).unwrap_or_else(|place| {
+                self.holdings.reserve_exact(1);
+                self.holdings.insert(place, Holding { market, ..Holding::default() });
+                place
+            });
+        let result = change(&mut self.holdings[place]);
+        if self.holdings[place].is_empty() {
+            self.holdings.remove(place);
+        }
+        result
+    }
+
+    pub fn claim(&self, lien: LienId) -> Option<Held> {
+        Some(self.claims[self.claims.binary_search_by_key(&lien, |it| it.lien).ok()?])
+    }
+
+    /// Sets a claim, and forgets one of zero.
+    pub fn set_claim(&mut self, claim: Held) {
+        match (self.claims.binary_search_by_key(&claim.lien, |it| it.lien), claim.amount) {
+            (Ok(place), Amount::ZERO) => _ = self.claims.remove(place),
+            (Ok(place), _) => self.claims[place] = claim,
+            (Err(_), Amount::ZERO) => {}
+            (Err(place), _) => self.claims.insert(place, claim),
+        }
+    }
+
+    /// How many micro-dollars the venue's rounding, term by term, may differ from the model's.
+    pub fn rounding(&self) -> Wide {
+        Wide(2 * (1 + self.holdings.len() + self.claims.len() + self.seizures.len()) as i128)
+    }
+}

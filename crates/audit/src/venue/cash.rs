@@ -1,0 +1,147 @@
+//! Cash and payouts. Cash enters the venue's books only for a seizure or a deposit, and leaves only
+//! for a payout or a late seizure. Everything else moves it between accounts.
+
+use wire::*;
+
+use super::prices::Priced;
+use super::{Venue, take_first};
+use crate::Check;
+use crate::report::{Findings, require};
+use crate::wide::{Wide, ZERO, wide};
+
+impl Venue {
+    /// Notes that this block's events must move an account's cash by `change`.
+    pub(super) fn expect_cash(&mut self, account: Key, change: Wide) {
+        let due = self.cash_due(account) + change;
+        match due {
+            ZERO => self.block.cash_due.remove(&account),
+            _ => self.block.cash_due.insert(account, due),
+        };
+    }
+
+    pub(super) fn cash_due(&self, account: Key) -> Wide {
+        self.block.cash_due.get(&account).copied().unwrap_or(ZERO)
+    }
+
+    pub(super) fn move_cash(
+        &mut self,
+        account: Key,
+        reason: CashReason,
+        change: Usd,
+        cash: Usd,
+        out: &mut Findings,
+    ) {
+        let change = wide(change);
+        match reason {
+            CashReason::Funding { market } => self.settle_funding(account, market, change, out),
+            CashReason::PoolFunded { asset, amount } => {
+                self.book_deposit(account, asset, amount, change, out)
+            }
+            CashReason::BadDebt => self.block.transferred += change,
+            CashReason::Seizure { .. }
+            | CashReason::LateSeizure { .. }
+            | CashReason::Payout { .. }
+            | CashReason::PayoutCut { .. } => self.expect_cash(account, -change),
+        }
+        self.book_mut(account).cash += change;
+        self.compare_cash(account, cash, out);
+        self.forget_if_empty(account);
+    }
+
+    /// Takes the venue's figure from here on, so that one fault is reported once.
+    pub(super) fn compare_cash(&mut self, account: Key, said: Usd, out: &mut Findings) {
+        let model = std::mem::replace(&mut self.book_mut(account).cash, wide(said));
+        require!(
+            out,
+            model == wide(said),
+            NotConserved,
+            "{account} has ${said} of cash, and should have ${model}"
+        );
+    }
+
+    fn settle_funding(&mut self, account: Key, market: MarketId, paid: Wide, out: &mut Findings) {
+        let world = &self.world;
+        let accrued = self.accounts.entry(account).or_default().change_holding(market, |holding| {
+            let accrued = world.accrued_funding(holding);
+            holding.funding_basis -= accrued;
+            accrued
+        });
+        require!(
+            out,
+            paid == accrued,
+            NotConserved,
+            "{account} got ${paid} of funding in market {market}, and ${accrued} had accrued"
+        );
+    }
+
+    fn book_deposit(
+        &mut self,
+        account: Key,
+        asset: AssetId,
+        amount: Amount,
+        value: Wide,
+        out: &mut Findings,
+    ) {
+        let proven = take_first(&mut self.block.deposits, |deposit| *deposit == (asset, amount));
+        let worth = self.world.scene.worth(asset, amount);
+        require!(
+            out,
+            proven.is_some() && account == Key::FUND && (ZERO..=worth).contains(&value),
+            NotConserved,
+            "{account} got ${value} for {amount} of asset {asset}, worth ${worth}; proven: {}",
+            proven.is_some()
+        );
+    }
+
+    pub(super) fn pay_out(&mut self, account: Key, payout: &Payout, out: &mut Findings) {
+        let Payout { id, to, asset, amount, .. } = *payout;
+        let (value, cut) = (wide(payout.value), wide(payout.cut));
+        out.count().payouts += 1;
+        let asked = take_first(&mut self.block.payouts, |&(from, recipient, paid_as, most)| {
+            (from, recipient, paid_as) == (account, to, asset) && value + cut <= wide(most)
+        });
+        require!(out, asked.is_some(), UnbackedPayout, "{account} did not ask for {payout:?}");
+        let worth = self.world.scene.worth(asset, amount);
+        require!(
+            out,
+            worth <= value && cut >= ZERO,
+            UnbackedPayout,
+            "{payout:?} is worth ${worth}"
+        );
+        let pool = self.pool.entry(asset).or_default();
+        require!(
+            out,
+            wide(amount) <= *pool,
+            UnbackedPayout,
+            "payout {id} takes {amount} of asset {asset}, and the proven pool is {pool}"
+        );
+        *pool -= wide(amount);
+        self.expect_cash(account, -(value + cut));
+        self.expect_cash(Key::FUND, cut);
+        self.require_fresh(Priced::Asset(asset), "a payout", out);
+        if account != Key::FUND {
+            self.require_withdrawable(account, "a payout", Check::UnbackedPayout, out);
+        }
+        let home = self.world.home(asset).unwrap_or(LedgerId::VENUE);
+        self.block.due.push((home, Message::Payout { payout: id, to, asset, amount }));
+    }
+
+    /// A release or a payout must leave both initial margin and a share of notional covered.
+    pub(super) fn require_withdrawable(
+        &self,
+        account: Key,
+        what: &str,
+        check: Check,
+        out: &mut Findings,
+    ) {
+        let share = self.world.terms.withdrawal_margin;
+        self.require_fresh_marks(account, what, out);
+        self.require_cover(
+            account,
+            what,
+            check,
+            |it| it.initial_with_orders.max(it.notional.times(share)),
+            out,
+        );
+    }
+}

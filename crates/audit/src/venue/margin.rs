@@ -1,0 +1,265 @@
+//! The margin rules: what a claim counts for, what an account owes, and what it must have.
+
+use wire::*;
+
+use super::account::{Book, Held, Holding};
+use crate::Map;
+use crate::wide::{ONE, Wide, ZERO, wide};
+
+/// The terms and conditions that every account is judged under.
+pub struct World {
+    pub protocol: Protocol,
+    pub terms: VenueTerms,
+    markets: Vec<Option<Listed>>,
+    assets: Map<AssetId, Asset>,
+    pub scene: Scene,
+}
+
+struct Listed {
+    terms: Market,
+    /// What one lot that was always long has owed in funding.
+    funding_index: Wide,
+}
+
+/// Prices and bounds at one block. A price that is not known is zero.
+#[derive(Clone, Default)]
+pub struct Scene {
+    pub marks: Vec<Price>,
+    pub prices: Vec<Price>,
+    pub bounds: Vec<Bound>,
+}
+
+/// An account's cash and positions, valued.
+pub struct Standing {
+    cash: Wide,
+    unrealised: Wide,
+    funding: Wide,
+    pub maintenance: Wide,
+    /// Initial margin on positions alone, and on the worse of all bids or all asks filling.
+    pub initial: Wide,
+    pub initial_with_orders: Wide,
+    pub notional: Wide,
+}
+
+/// Which collateral counts toward a requirement.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Counting {
+    /// As for new risk, a release or a payout.
+    Backing,
+    /// The same, if every link were fresh.
+    BackingIfFresh,
+    /// As in the test for a breach.
+    Credit,
+}
+
+impl Standing {
+    /// When negative, what the account owes.
+    pub fn balance(&self) -> Wide {
+        self.cash + self.unrealised + self.funding
+    }
+
+    /// The balance without any net unrealised gain. Unpaid funding may be read as either cash or
+    /// an unrealised result, so the larger reading is allowed.
+    pub fn without_gain(&self) -> Wide {
+        let Self { cash, unrealised, funding, .. } = *self;
+        cash + (funding + unrealised.min(ZERO)).max((funding + unrealised).min(ZERO))
+    }
+}
+
+impl World {
+    pub fn new(deployment: &Deployment) -> Self {
+        let mut world = Self {
+            protocol: deployment.protocol,
+            terms: deployment.venue.clone(),
+            markets: vec![],
+            assets: deployment.assets.iter().map(|asset| (asset.id, asset.clone())).collect(),
+            scene: Scene::default(),
+        };
+        deployment.markets.iter().for_each(|market| world.list(market));
+        world
+    }
+
+    pub fn operate(&mut self, operation: &Operation) {
+        match operation {
+            Operation::SetMarket { market } => self.list(market),
+            Operation::SetAsset { asset } => _ = self.assets.insert(asset.id, asset.clone()),
+            Operation::SetTerms { terms } => self.terms = terms.clone(),
+            _ => {}
+        }
+    }
+
+    fn list(&mut self, market: &Market) {
+        let listed = slot(&mut self.markets, market.id.index());
+        let funding_index = listed.as_ref().map_or(ZERO, |listed| listed.funding_index);
+        *listed = Some(Listed { terms: market.clone(), funding_index });
+    }
+
+    fn listed(&self, market: MarketId) -> Option<&Listed> {
+        self.markets.get(market.index())?.as_ref()
+    }
+
+    pub fn add_funding(&mut self, market: MarketId, per_lot: Usd) {
+        if let Some(Some(listed)) = self.markets.get_mut(market.index()) {
+            listed.funding_index += wide(per_lot);
+        }
+    }
+
+    /// What `size` would have owed in funding, had it always been held.
+    pub fn funding_on(&self, market: MarketId, size: Size) -> Wide {
+        let listed = self.listed(market).filter(|listed| listed.funding_index != ZERO);
+        listed.map_or(ZERO, |listed| wide(size) / wide(listed.terms.lot) * listed.funding_index)
+    }
+
+    pub fn accrued_funding(&self, holding: &Holding) -> Wide {
+        holding.funding_basis - self.funding_on(holding.market, holding.size)
+    }
+
+    pub fn home(&self, asset: AssetId) -> Option<LedgerId> {
+        self.assets.get(&asset).map(|asset| asset.ledger)
+    }
+
+    pub fn is_home(&self, asset: AssetId, ledger: LedgerId) -> bool {
+        self.home(asset) == Some(ledger)
+    }
+
+    /// What a seizure of `amount` fetches: its value less the conversion fee.
+    pub fn fetches(&self, asset: AssetId, amount: Amount) -> Wide {
+        let fee = self.assets.get(&asset).map_or(Rate::ONE, |asset| asset.conversion_fee);
+        self.scene.worth(asset, amount).times(ONE - wide(fee))
+    }
+
+    /// Under the current prices and bounds.
+    pub fn now(&self) -> Valuer<'_> {
+        self.under(&self.scene)
+    }
+
+    pub fn under<'a>(&'a self, scene: &'a Scene) -> Valuer<'a> {
+        Valuer { world: self, scene }
+    }
+}
+
+impl Scene {
+    pub fn bound(&self, ledger: LedgerId) -> Bound {
+        self.bounds.get(ledger.index()).copied().unwrap_or_default()
+    }
+
+    /// An amount of an asset at its full price.
+    pub fn worth(&self, asset: AssetId, amount: Amount) -> Wide {
+        wide(amount).times(self.prices.get(asset.index()).copied().unwrap_or_default())
+    }
+}
+
+/// Values accounts under one scene.
+#[derive(Clone, Copy)]
+pub struct Valuer<'a> {
+    world: &'a World,
+    scene: &'a Scene,
+}
+
+impl Valuer<'_> {
+    pub fn stage(self, lien: LienId, expiry: Height) -> Stage {
+        let protocol = &self.world.protocol;
+        match self.scene.bound(lien.ledger).upper.map(|upper| upper.until(expiry)) {
+            None => Stage::Pending,
+            Some(left) if left <= protocol.window() => Stage::Lapsed,
+            Some(left) if left <= protocol.backing_window() => Stage::Expiring,
+            Some(_) => Stage::Backing,
+        }
+    }
+
+    pub fn has_lapsed_claim(self, book: &Book) -> bool {
+        book.claims.iter().any(|claim| self.stage(claim.lien, claim.expiry) == Stage::Lapsed)
+    }
+
+    fn counts(self, lien: LienId, expiry: Height, counting: Counting) -> bool {
+        match (self.stage(lien, expiry), counting) {
+            (Stage::Backing, Counting::Backing) => self.scene.bound(lien.ledger).fresh,
+            (Stage::Backing, _) | (Stage::Expiring, Counting::Credit) => true,
+            _ => false,
+        }
+    }
+
+    fn after_haircut(self, asset: AssetId, amount: Amount) -> Wide {
+        let haircut = self.world.assets.get(&asset).map_or(Rate::ONE, |asset| asset.haircut);
+        self.scene.worth(asset, amount).times(ONE - wide(haircut))
+    }
+
+    pub fn credit(self, claim: &Held, counting: Counting) -> Wide {
+        let counts = self.counts(claim.lien, claim.expiry, counting);
+        if counts { self.after_haircut(claim.asset, claim.amount) } else { ZERO }
+    }
+
+    pub fn standing(self, book: &Book) -> Standing {
+        // The sums are kept unrounded, and scaled back once at the end.
+        let [mut value, mut notional, mut cost, mut funding] = [ZERO; 4];
+        let [mut maintenance, mut initial, mut with_orders] = [ZERO; 3];
+        for holding in &book.holdings {
+            let Some(Listed { terms, .. }) = self.world.listed(holding.market) else { continue };
+            let mark =
+                wide(self.scene.marks.get(holding.market.index()).copied().unwrap_or_default());
+            let worth = wide(holding.size) * mark;
+            value += worth;
+            notional += worth.abs();
+            cost += holding.cost;
+            funding += self.world.accrued_funding(holding);
+            maintenance += worth.abs() * wide(terms.maintenance_margin);
+            initial += worth.abs() * wide(terms.initial_margin);
+            with_orders += holding.exposure() * mark * wide(terms.initial_margin);
+        }
+        Standing {
+            cash: book.cash,
+            unrealised: value / ONE - cost,
+            funding,
+            maintenance: maintenance / (ONE * ONE),
+            initial: initial / (ONE * ONE),
+            initial_with_orders: with_orders / (ONE * ONE),
+            notional: notional / ONE,
+        }
+    }
+
+    /// How much of the cash from unconfirmed seizures does not count.
+    fn doubtful_cash(self, book: &Book, counting: Counting) -> Wide {
+        let doubt = |&(Seizure { lien, asset, amount, value, .. }, expiry): &(Seizure, Height)| {
+            let worth = if counting == Counting::Credit {
+                let may_be_late = self.scene.bound(lien.ledger).upper >= Some(expiry);
+                if may_be_late { ZERO } else { wide(value) }
+            } else if !self.counts(lien, expiry, counting) {
+                ZERO
+            } else if book.holdings.is_empty() {
+                wide(value)
+            } else {
+                self.after_haircut(asset, amount)
+            };
+            wide(value) - worth
+        };
+        book.seizures.iter().map(doubt).sum()
+    }
+
+    /// What the account has toward `needed`, with `balance` as its cash and results. Claims are
+    /// only added until there is enough, since the busiest accounts have the most of them.
+    pub fn cover(self, book: &Book, balance: Wide, needed: Wide, counting: Counting) -> Wide {
+        let mut cover = balance - self.doubtful_cash(book, counting);
+        for claim in &book.claims {
+            if cover >= needed {
+                break;
+            }
+            cover += self.credit(claim, counting);
+        }
+        cover
+    }
+
+    /// Whether equity is below maintenance margin plus `slack`.
+    pub fn is_in_breach(self, book: &Book, slack: Wide) -> bool {
+        let standing = self.standing(book);
+        let needed = standing.maintenance + slack;
+        self.cover(book, standing.balance(), needed, Counting::Credit) < needed
+    }
+}
+
+/// The item at `index` of a list that grows as needed.
+pub fn slot<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+    if list.len() <= index {
+        list.resize_with(index + 1, T::default);
+    }
+    &mut list[index]
+}

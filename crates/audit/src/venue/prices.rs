@@ -1,0 +1,136 @@
+//! Prices: each is a median of its reporters', and nothing is decided on one that is too old.
+
+use std::fmt;
+
+use wire::*;
+
+use super::Venue;
+use super::margin::slot;
+use crate::Map;
+use crate::report::{Findings, require};
+
+/// Something that has a price.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Priced {
+    Market(MarketId),
+    Asset(AssetId),
+}
+
+/// One reporter's word on one price.
+struct Quote {
+    reporter: Key,
+    stamp: Stamp,
+    price: Price,
+    /// The lowest and highest that it was during the block that last changed it.
+    range: (Price, Price),
+}
+
+/// The reports that the venue has accepted.
+#[derive(Default)]
+pub struct Reports {
+    now: Stamp,
+    quotes: Map<Priced, Vec<Quote>>,
+}
+
+impl Reports {
+    pub fn start_block(&mut self, now: Stamp) {
+        self.now = now;
+    }
+
+    pub fn take(&mut self, reporter: Key, markets: &[MarketPrice], assets: &[AssetPrice]) {
+        for (priced, price) in priced(markets, assets) {
+            let (quotes, stamp) = (self.quotes.entry(priced).or_default(), self.now);
+            match quotes.iter_mut().find(|quote| quote.reporter == reporter) {
+                None => quotes.push(Quote { reporter, stamp, price, range: (price, price) }),
+                Some(quote) => {
+                    let (low, high) =
+                        if quote.stamp == stamp { quote.range } else { (quote.price, quote.price) };
+                    *quote =
+                        Quote { reporter, stamp, price, range: (low.min(price), high.max(price)) };
+                }
+            }
+        }
+    }
+
+    /// The range of each reporter's recent quote. A block may move a price before or after it
+    /// takes its own reports, so either will do.
+    fn recent(&self, priced: Priced, terms: &VenueTerms) -> impl Iterator<Item = (Price, Price)> {
+        let quotes = self.quotes.get(&priced).into_iter().flatten();
+        let counts = |quote: &&Quote| {
+            self.now.since(quote.stamp) <= terms.price_age_max
+                && terms.reporters.contains(&quote.reporter)
+        };
+        let range = |quote: &Quote| {
+            if quote.stamp == self.now { quote.range } else { (quote.price, quote.price) }
+        };
+        quotes.filter(counts).map(range)
+    }
+
+    fn is_fresh(&self, priced: Priced, terms: &VenueTerms) -> bool {
+        self.recent(priced, terms).count() > terms.reporters.len() / 2
+    }
+
+    /// Whether half of a majority of the reporters are at or below `price`, and half at or above.
+    fn supports(&self, priced: Priced, price: Price, terms: &VenueTerms) -> bool {
+        let half = (terms.reporters.len() / 2 + 1).div_ceil(2);
+        self.is_fresh(priced, terms)
+            && self.recent(priced, terms).filter(|(low, _)| *low <= price).count() >= half
+            && self.recent(priced, terms).filter(|(_, high)| *high >= price).count() >= half
+    }
+}
+
+impl Venue {
+    pub(super) fn move_prices(
+        &mut self,
+        markets: &[MarketPrice],
+        assets: &[AssetPrice],
+        out: &mut Findings,
+    ) {
+        for (priced, price) in priced(markets, assets) {
+            let supported = self.reports.supports(priced, price, &self.world.terms);
+            require!(
+                out,
+                supported,
+                BadPrice,
+                "{price} is not the median of recent reports on {priced}"
+            );
+            let scene = &mut self.world.scene;
+            *match priced {
+                Priced::Market(market) => slot(&mut scene.marks, market.index()),
+                Priced::Asset(asset) => slot(&mut scene.prices, asset.index()),
+            } = price;
+        }
+        self.past.remember(self.now.number, &self.world.scene);
+    }
+
+    pub(super) fn require_fresh(&self, priced: Priced, purpose: &str, out: &mut Findings) {
+        let fresh = self.reports.is_fresh(priced, &self.world.terms);
+        require!(
+            out,
+            fresh,
+            BadPrice,
+            "{purpose} went ahead while the price of {priced} was too old"
+        );
+    }
+
+    /// Requires fresh marks for all of an account's positions.
+    pub(super) fn require_fresh_marks(&self, account: Key, purpose: &str, out: &mut Findings) {
+        for position in self.book(account).positions() {
+            self.require_fresh(Priced::Market(position.market), purpose, out);
+        }
+    }
+}
+
+fn priced(markets: &[MarketPrice], assets: &[AssetPrice]) -> impl Iterator<Item = (Priced, Price)> {
+    let markets = markets.iter().map(|it| (Priced::Market(it.market), it.price));
+    markets.chain(assets.iter().map(|it| (Priced::Asset(it.asset), it.price)))
+}
+
+impl fmt::Display for Priced {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Priced::Market(market) => write!(f, "market {market}"),
+            Priced::Asset(asset) => write!(f, "asset {asset}"),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Orders and fills: trades add up, new risk is covered, and only a breach or a lapse forces one.
+
+use wire::*;
+
+use super::Venue;
+use super::margin::{Counting, Standing};
+use super::prices::Priced;
+use crate::Check;
+use crate::report::{Findings, require};
+use crate::wide::{ONE, Wide, ZERO, wide};
+
+/// An order on the book that could add to a position, and so has margin reserved.
+#[derive(Clone, Copy)]
+pub struct Resting {
+    side: Side,
+    size: Size,
+}
+
+/// What one side's fill must be.
+pub struct Leg {
+    market: MarketId,
+    size: Wide,
+    price: Price,
+    kind: FillKind,
+    is_taker: bool,
+    /// Known for the maker once the taker has filled.
+    notional: Option<Wide>,
+}
+
+impl Venue {
+    pub(super) fn change_order(
+        &mut self,
+        account: Key,
+        open: &OpenOrder,
+        change: OrderChange,
+        out: &mut Findings,
+    ) {
+        let NewOrder { market, side, size, reduce_only, trigger, .. } = open.order;
+        let reserves = size > Size::ZERO && !reduce_only && trigger.is_none();
+        let now = reserves.then_some(Resting { side, size });
+        let before = match now {
+            Some(resting) => self.orders.insert(open.id, resting),
+            None => self.orders.remove(&open.id),
+        };
+        let grew = self.accounts.entry(account).or_default().change_holding(market, |holding| {
+            let exposure = holding.exposure();
+            for (order, sign) in [(before, -1), (now, 1)] {
+                let Some(Resting { side, size }) = order else { continue };
+                let total = if side == Side::Buy { &mut holding.bids } else { &mut holding.asks };
+                total.0 = total.0.saturating_add(size.0 * sign);
+            }
+            holding.exposure() > exposure
+        });
+        if grew && account != Key::FUND {
+            let what = if change == OrderChange::Amended { "an amendment" } else { "an order" };
+            self.require_cover(
+                account,
+                what,
+                Check::UncoveredRisk,
+                |it| it.initial_with_orders,
+                out,
+            );
+        } else {
+            self.forget_if_empty(account);
+        }
+    }
+
+    pub(super) fn start_trade(
+        &mut self,
+        market: MarketId,
+        side: Side,
+        size: Size,
+        price: Price,
+        kind: FillKind,
+        out: &mut Findings,
+    ) {
+        require!(out, self.block.fills.is_empty(), NotConserved, "a trade lacks a fill");
+        self.require_fresh(Priced::Market(market), "a trade", out);
+        let bought = if side == Side::Buy { wide(size) } else { -wide(size) };
+        let leg = |size, is_taker| Leg { market, size, price, kind, is_taker, notional: None };
+        self.block.fills.clear();
+        self.block.fills.extend([leg(-bought, false), leg(bought, true)]);
+    }
+
+    pub(super) fn fill(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
+        out.count().fills += 1;
+        let is_taker = self.match_leg(fill, out);
+        let forced = is_taker && fill.kind != FillKind::Order && account != Key::FUND;
+        if forced && self.block.closing.replace(account) != Some(account) {
+            self.check_forced_close(account, fill.kind, out);
+        }
+        let before = self.book_fill(account, fill, out);
+        let after = wide(fill.position);
+        if after.abs() > before.abs() || after * before < ZERO {
+            let imposed = forced || fill.kind == FillKind::Deleverage;
+            require!(
+                out,
+                !imposed,
+                FalseBreach,
+                "a forced trade took {account} from {before} to {after}"
+            );
+            if account != Key::FUND {
+                self.require_cover(account, "a fill", Check::UncoveredRisk, |it| it.initial, out);
+            }
+        }
+    }
+
+    /// Checks a fill against its trade and the other fill, and says whether it is the taker's.
+    fn match_leg(&mut self, fill: &Fill, out: &mut Findings) -> bool {
+        let Some(leg) = self.block.fills.pop() else {
+            out.violate(Check::NotConserved, format_args!("{fill:?} has no trade"));
+            return false;
+        };
+        let notional = wide(fill.notional);
+        // A bankruptcy price is rounded for show, by up to a micro-dollar a contract.
+        let priced = notional.is_near(leg.size.times(leg.price), (leg.size.abs() / ONE).0 + 1);
+        let fits = (fill.market, wide(fill.size), fill.price, fill.kind)
+            == (leg.market, leg.size, leg.price, leg.kind);
+        let balances = leg.notional.is_none_or(|other| other == notional);
+        require!(
+            out,
+            fits && priced && balances,
+            NotConserved,
+            "{fill:?} does not match its trade"
+        );
+        if let Some(other) = self.block.fills.last_mut() {
+            other.notional = Some(-notional);
+        }
+        leg.is_taker
+    }
+
+    /// Moves the position, its cost, the result and the fee. Returns the position before.
+    fn book_fill(&mut self, account: Key, fill: &Fill, out: &mut Findings) -> Wide {
+        let Fill { market, position, .. } = *fill;
+        let (size, notional, realised, fee) =
+            (wide(fill.size), wide(fill.notional), wide(fill.realised), wide(fill.fee));
+        let funding = self.world.funding_on(market, fill.size);
+        self.book_mut(Key::FUND).cash += fee;
+        let book = self.book_mut(account);
+        let (before, cost) = book.change_holding(market, |holding| {
+            let before = (wide(holding.size), holding.cost);
+            holding.size = position;
+            holding.cost += notional + realised;
+            holding.funding_basis += funding;
+            before
+        });
+        let after = before + size;
+        require!(
+            out,
+            wide(position) == after,
+            NotConserved,
+            "{account} holds {position} in market {market}, and should hold {after}"
+        );
+        let closed = if before * size < ZERO { before.abs().min(size.abs()) } else { ZERO };
+        let result = -(share(notional, closed, size.abs()) + share(cost, closed, before.abs()));
+        let rounding = if after == ZERO { 0 } else { 2 };
+        require!(
+            out,
+            realised.is_near(result, rounding),
+            NotConserved,
+            "{account} realised ${realised}, and should have ${result}"
+        );
+        require!(out, fee >= ZERO, NotConserved, "{account} was paid a fee of ${fee}");
+        book.cash += realised - fee;
+        self.compare_cash(account, fill.cash, out);
+        before
+    }
+
+    pub(super) fn check_breach(&mut self, account: Key, out: &mut Findings) {
+        let (book, now) = (self.book(account), self.world.now());
+        if !now.is_in_breach(book, book.rounding()) {
+            let standing = now.standing(book);
+            let (balance, needed) = (standing.balance(), standing.maintenance);
+            out.violate(
+                Check::FalseBreach,
+                format_args!("{account} has a balance of ${balance}, and with its credit covers maintenance margin of ${needed}"),
+            );
+        }
+    }
+
+    fn check_forced_close(&mut self, account: Key, kind: FillKind, out: &mut Findings) {
+        let for_a_lapse =
+            kind != FillKind::Liquidation && self.world.now().has_lapsed_claim(self.book(account));
+        if !for_a_lapse {
+            self.check_breach(account, out);
+        }
+        let in_grace = kind == FillKind::Lapse && self.watch.is_in_grace();
+        require!(out, !in_grace, FalseBreach, "a lapse closed {account}'s position during a grace");
+    }
+
+    /// Requires that collateral which backs new risk, with no unrealised gain, covers what is
+    /// `needed` now that `what` has happened.
+    pub(super) fn require_cover(
+        &self,
+        account: Key,
+        what: &str,
+        check: Check,
+        needed: impl Fn(&Standing) -> Wide,
+        out: &mut Findings,
+    ) {
+        out.count().margin_checks += 1;
+        let (book, now) = (self.book(account), self.world.now());
+        let standing = now.standing(book);
+        let needed = needed(&standing);
+        let balance = standing.without_gain() + self.cash_due(account);
+        let cover = |counting| now.cover(book, balance, needed, counting);
+        let is_enough = |cover| cover + book.rounding() >= needed;
+        let had = cover(Counting::Backing);
+        if is_enough(had) {
+            return;
+        }
+        let (check, links) = match is_enough(cover(Counting::BackingIfFresh)) {
+            true => (Check::StaleLink, " on fresh links"),
+            false => (check, ""),
+        };
+        out.violate(
+            check,
+            format_args!("{what} left {account} needing ${needed}, with ${had}{links}"),
+        );
+    }
+}
+
+/// `whole` × `part` ÷ `of`, without the product of two large numbers.
+fn share(whole: Wide, part: Wide, of: Wide) -> Wide {
+    let each = whole / of;
+    each * part + (whole - each * of) * part / of
+}
