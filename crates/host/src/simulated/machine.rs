@@ -20,6 +20,9 @@ use crate::{Clock, Host, Random};
 /// What a true wall clock reads when the world begins: 2027-01-01.
 const WORLD_BEGAN_MICROS: u64 = 1_798_761_600_000_000;
 
+/// How long a job takes on a healthy machine.
+pub const JOB_DELAY: Range<Duration> = Duration::ZERO..Duration::from_millis(2);
+
 /// A machine that runs one process at a time. Cheap to clone.
 #[derive(Clone)]
 pub struct Machine(pub(super) Arc<Hardware>);
@@ -71,7 +74,7 @@ impl Machine {
             disk: Mutex::default(),
             memory: Mutex::default(),
             disk_fault: Mutex::default(),
-            job_delay: Mutex::new(Duration::ZERO..Duration::from_millis(2)),
+            job_delay: Mutex::new(JOB_DELAY),
             clocks: Mutex::default(),
             alive: Mutex::default(),
             world,
@@ -151,7 +154,7 @@ impl Machine {
         *self.0.disk_fault.lock() = None;
     }
 
-    /// Sets how long a job on a worker or the pool takes, syncs included. It starts as 0 to 2 ms.
+    /// Sets how long a job on a worker or the pool takes, syncs included.
     pub fn set_job_delay(&self, delay: Range<Duration>) {
         *self.0.job_delay.lock() = delay;
     }

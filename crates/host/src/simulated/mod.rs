@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use disk::DiskFault;
-pub use machine::Machine;
+pub use machine::{JOB_DELAY, Machine};
 pub use media::DiskImage;
 
 use crate::Random;
@@ -95,6 +95,11 @@ impl World {
     /// Ends one cut.
     pub fn mend(&self, from: &Machine, to: &Machine) {
         self.wires.lock().mend(from.id(), to.id());
+    }
+
+    /// Spares a machine the network's delay, so that it sees what happens as it happens.
+    pub fn wire_directly(&self, machine: &Machine) {
+        self.wires.lock().undelayed.insert(machine.id());
     }
 
     /// Ends every cut.

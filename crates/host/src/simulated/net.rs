@@ -29,7 +29,7 @@ pub(super) struct SimulatedNet(pub(super) Process);
 impl Net for SimulatedNet {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
-            let one_way = self.0.machine.0.world.wires.lock().draw_delay();
+            let one_way = self.0.machine.0.world.wires.lock().draw_delay(&[self.0.machine.id()]);
             tokio::time::sleep(2 * one_way).await;
             let from = (self.0.machine.id(), self.0.machine.name());
             let end =

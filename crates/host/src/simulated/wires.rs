@@ -49,6 +49,7 @@ struct Port {
 
 pub(super) struct Wires {
     pub(super) delay: Range<Duration>,
+    pub(super) undelayed: BTreeSet<MachineId>,
     random: Random,
     now: Duration,
     powered: Vec<bool>,
@@ -69,6 +70,7 @@ impl Wires {
     pub(super) fn new(random: Random) -> Self {
         Self {
             delay: Duration::from_micros(200)..Duration::from_millis(2),
+            undelayed: BTreeSet::new(),
             random,
             now: Duration::ZERO,
             powered: Vec::new(),
@@ -86,8 +88,12 @@ impl Wires {
         self.trace.finish()
     }
 
-    pub(super) fn draw_delay(&self) -> Duration {
-        draw(&self.random, &self.delay)
+    /// The delay of one packet among these machines.
+    pub(super) fn draw_delay(&self, machines: &[MachineId]) -> Duration {
+        match machines.iter().any(|machine| self.undelayed.contains(machine)) {
+            true => Duration::ZERO,
+            false => draw(&self.random, &self.delay),
+        }
     }
 
     pub(super) fn advance_to(&mut self, now: Duration) {
@@ -110,7 +116,7 @@ impl Wires {
             return;
         }
         if on {
-            return self.wake_all();
+            return self.wake_where(|end| end.peer == machine);
         }
         for end in self.ends.values_mut().filter(|end| end.peer == machine) {
             end.incoming.retain(|(_, bytes)| bytes.is_empty());
@@ -124,17 +130,17 @@ impl Wires {
 
     pub(super) fn mend(&mut self, from: MachineId, to: MachineId) {
         self.cuts.remove(&(from, to));
-        self.wake_all();
+        self.wake_where(|end| (end.peer, end.machine) == (from, to));
     }
 
     pub(super) fn heal(&mut self) {
         self.cuts.clear();
-        self.wake_all();
+        self.wake_where(|_| true);
     }
 
-    fn wake_all(&mut self) {
+    fn wake_where(&mut self, affected: impl Fn(&End) -> bool) {
         self.connecting.drain(..).for_each(Waker::wake);
-        for end in self.ends.values_mut() {
+        for end in self.ends.values_mut().filter(|end| affected(end)) {
             wake(&mut end.reader);
             wake(&mut end.writer);
         }
@@ -281,7 +287,8 @@ impl Wires {
 
     fn send(&mut self, from: EndId, bytes: Bytes) {
         (self.now, from, &bytes).hash(&mut self.trace);
-        let arrival = self.now + self.draw_delay();
+        let end = &self.ends[&from];
+        let arrival = self.now + self.draw_delay(&[end.machine, end.peer]);
         let peer = self.end(from ^ 1);
         peer.incoming_bytes += bytes.len();
         peer.incoming.push_back((arrival, bytes));
