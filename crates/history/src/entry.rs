@@ -1,5 +1,6 @@
 //! What the history keeps, and under which subject and kind it files each event.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use wire::*;
@@ -8,6 +9,7 @@ use wire::*;
 pub(crate) const PAGE_MAX: u32 = 1_000;
 
 /// What an entry is about.
+// Kinds are stored by number, so a change to this list is a new format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
@@ -81,7 +83,7 @@ pub struct Gap {
 }
 
 /// A list of entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Subject {
     Account(Key),
     Lien(LienId),
@@ -96,19 +98,6 @@ impl Paging {
 
     pub(crate) fn size(self) -> u32 {
         self.limit.unwrap_or(100)
-    }
-}
-
-impl Subject {
-    /// Its name in the database. Liens sort by serial, so the new ones share a few pages.
-    pub(crate) fn name(self) -> Vec<u8> {
-        match self {
-            Subject::Account(key) => [&[0][..], &key.0].concat(),
-            Subject::Lien(LienId { ledger, serial }) => {
-                [&[1][..], &ledger.0.to_be_bytes(), &serial.to_be_bytes()].concat()
-            }
-            Subject::Liquidations => vec![2],
-        }
     }
 }
 

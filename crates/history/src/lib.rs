@@ -7,6 +7,7 @@
 
 mod entry;
 mod error;
+mod heads;
 mod reader;
 mod statement;
 mod writer;

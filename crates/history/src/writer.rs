@@ -1,5 +1,7 @@
 //! Stores records. A batch is stored whole, with its cursors, or not at all.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 
@@ -7,6 +9,7 @@ use rusqlite::{Connection, Transaction, params};
 use wire::*;
 
 use crate::entry::{Subject, filing, is_liquidation, lien_of};
+use crate::heads::{Head, Heads};
 use crate::{Error, History, Kind};
 
 const FORMAT: u32 = 1;
@@ -41,11 +44,12 @@ impl Writer {
             other => return Err(Error::OtherFormat(other)),
         }
         let id =
-            DeploymentId(database.query_row("SELECT id FROM deployment", [], |row| row.get(0))?);
+            DeploymentId(database.query_row("SELECT deployment FROM about", [], |row| row.get(0))?);
         if id != deployment.id {
             return Err(Error::OtherDeployment(id));
         }
-        Ok(Self { database, history: History::at(path), _lock: lock })
+        let history = History::new(path, Heads::recover(&database)?);
+        Ok(Self { database, history, _lock: lock })
     }
 
     /// A handle for reading, from any number of threads.
@@ -57,20 +61,38 @@ impl Writer {
     /// any that are missing in between become a gap.
     pub fn store(&mut self, records: &[(LedgerId, Record)]) -> Result<(), Error> {
         let batch = self.database.transaction()?;
+        let heads = self.history.heads.read();
+        let mut filer =
+            Filer { batch: &batch, heads: &heads, moved: HashMap::new(), last: heads.last };
         for (ledger, record) in records {
             if advance(&batch, *ledger, record)? {
-                let filer = Filer { batch: &batch, ledger: *ledger, record };
-                filer.events()?;
-                filer.proofs()?;
+                filer.events(*ledger, record)?;
+                filer.proofs(*ledger, record)?;
             }
         }
-        Ok(batch.commit()?)
+        let Filer { moved, last, .. } = filer;
+        drop(heads);
+
+        // A reader that sees the new cursors must see the new heads.
+        let mut heads = self.history.heads.write();
+        batch.commit()?;
+        heads.advance(moved, last);
+        let due = heads.are_due();
+        drop(heads);
+        if due { self.save() } else { Ok(()) }
+    }
+
+    /// Writes out what is otherwise found again at the next start, which makes that start quicker.
+    pub fn save(&mut self) -> Result<(), Error> {
+        let saved = self.history.heads.read().save(&mut self.database)?;
+        *self.history.heads.write() = saved;
+        Ok(())
     }
 }
 
 fn create(batch: Transaction, deployment: &Deployment) -> Result<(), Error> {
     batch.execute_batch(include_str!("schema.sql"))?;
-    batch.execute("INSERT INTO deployment VALUES (?)", [deployment.id.0])?;
+    batch.execute("INSERT INTO about VALUES (?, 0)", [deployment.id.0])?;
     for ledger in deployment.ledger_ids() {
         batch.execute("INSERT INTO cursors VALUES (?, 0)", [ledger.0])?;
     }
@@ -93,30 +115,31 @@ fn advance(batch: &Transaction, ledger: LedgerId, record: &Record) -> Result<boo
     Ok(true)
 }
 
-/// Files what one block did.
+/// Files one batch. The heads that it moves are its own until it commits.
 struct Filer<'a> {
-    batch: &'a Transaction<'a>,
-    ledger: LedgerId,
-    record: &'a Record,
+    batch: &'a Connection,
+    heads: &'a Heads,
+    moved: HashMap<Subject, Head>,
+    last: u64,
 }
 
 impl Filer<'_> {
-    fn events(&self) -> Result<(), Error> {
-        for event in &self.record.effects.events {
+    fn events(&mut self, ledger: LedgerId, record: &Record) -> Result<(), Error> {
+        for event in &record.effects.events {
             let Some((account, kind)) = filing(event) else { continue };
             let body = encode(event);
-            self.file(Subject::Account(account), kind, &body)?;
+            self.file(ledger, record, Subject::Account(account), kind, &body)?;
             if is_liquidation(event) {
-                self.file(Subject::Liquidations, kind, &body)?;
+                self.file(ledger, record, Subject::Liquidations, kind, &body)?;
             }
         }
         Ok(())
     }
 
     /// Keeps each proof once, and files a pointer into it under every lien that it names.
-    fn proofs(&self) -> Result<(), Error> {
-        for delivery in &self.record.effects.deliveries {
-            let Some(proof) = self.record.block.proofs.get(delivery.proof as usize) else {
+    fn proofs(&mut self, ledger: LedgerId, record: &Record) -> Result<(), Error> {
+        for delivery in &record.effects.deliveries {
+            let Some(proof) = record.block.proofs.get(delivery.proof as usize) else {
                 return Err(Refusal::invalid("a delivery names no proof of its block").into());
             };
             let applied = (proof.run.start..).zip(&proof.run.messages);
@@ -131,24 +154,40 @@ impl Filer<'_> {
             let mut keep = self.batch.prepare_cached("INSERT INTO proofs (body) VALUES (?)")?;
             let id = keep.insert([encode(&(proof, delivery))])?;
             for (lien, position, message) in receipts {
-                self.file(Subject::Lien(lien), Kind::Lien, &encode(&(id, position, message)))?;
+                let pointer = encode(&(id, position, message));
+                self.file(ledger, record, Subject::Lien(lien), Kind::Lien, &pointer)?;
             }
         }
         Ok(())
     }
 
-    fn file(&self, subject: Subject, kind: Kind, body: &[u8]) -> Result<(), Error> {
-        let Record { number, block, .. } = self.record;
-        let mut insert =
-            self.batch.prepare_cached("INSERT INTO entries VALUES (NULL, ?, ?, ?, ?, ?, ?)")?;
-        insert.execute(params![
-            subject.name(),
-            kind as u8,
-            self.ledger.0,
-            number,
-            block.stamp.0,
-            body
-        ])?;
+    fn file(
+        &mut self,
+        ledger: LedgerId,
+        record: &Record,
+        subject: Subject,
+        kind: Kind,
+        body: &[u8],
+    ) -> Result<(), Error> {
+        let head = match self.moved.entry(subject) {
+            Entry::Occupied(head) => head.into_mut(),
+            Entry::Vacant(place) => place.insert(self.heads.get(self.batch, subject)?),
+        };
+        self.last += 1;
+        self.batch
+            .prepare_cached("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?
+            .execute(params![
+                self.last,
+                encode(&subject),
+                kind as u8,
+                head.newest(None),
+                head.newest(Some(kind)),
+                ledger.0,
+                record.number,
+                record.block.stamp.0,
+                body
+            ])?;
+        head.set(kind, self.last);
         Ok(())
     }
 }

@@ -40,7 +40,9 @@ fn a_restart_resumes_without_gaps_or_doubles() {
     let (folder, mut writer) = open();
     let blocks: Vec<_> =
         (1..=4).map(|number| block(number, vec![fill(ADA, "0", "0", "0")])).collect();
-    writer.store(&blocks[..3]).unwrap();
+    writer.store(&blocks[..2]).unwrap();
+    writer.save().unwrap();
+    writer.store(&blocks[2..3]).unwrap();
     drop(writer);
 
     let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
@@ -102,4 +104,15 @@ fn a_folder_serves_one_gateway_and_one_deployment() {
     assert!(matches!(Writer::open(folder.path(), &deployment(1)), Err(Error::InUse(_))));
     drop(writer);
     assert!(matches!(Writer::open(folder.path(), &deployment(2)), Err(Error::OtherDeployment(_))));
+}
+
+#[test]
+fn a_page_of_one_list_does_not_continue_another() {
+    let (_folder, mut writer) = open();
+    writer.store(&[block(1, vec![fill(ADA, "0", "0", "0"), fill(BOB, "0", "0", "0")])]).unwrap();
+    for (kind, before) in [(None, 2), (Some(Kind::Funding), 1), (None, 0), (None, u64::MAX)] {
+        let page =
+            writer.history().account(ADA, kind, Paging { before: Some(before), limit: None });
+        assert!(matches!(page, Err(Error::UnknownPage)), "{kind:?} before {before}");
+    }
 }

@@ -74,3 +74,13 @@ fn a_statement_is_refused_until_its_block_is_stored() {
     let early = statement(&writer, 2, Account::default());
     assert!(matches!(early, Err(Error::Behind { through: 1, needed: 2 })));
 }
+
+#[test]
+fn a_statement_of_several_pages_is_whole_and_in_order() {
+    let (_folder, mut writer) = open();
+    let fills = (1..=2_500).map(|cash| fill(ADA, "1", "0", &cash.to_string()));
+    writer.store(&[block(1, fills.collect())]).unwrap();
+    let csv = statement(&writer, 1, account("2500", "2500", vec![])).unwrap();
+    let totals = csv.lines().map(|line| line.rsplit(',').next().unwrap().parse::<u32>().unwrap());
+    assert!(totals.eq((1..=2_500).chain([2_500, 2_500])));
+}
