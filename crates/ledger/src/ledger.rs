@@ -249,6 +249,9 @@ impl<R: Rules> Ledger<R> {
                 operators.check().map(|()| self.gate.operators = *operators)
             }
             Operation::ReplaceReplica { replica, with } => seat(replica).and_then(|()| {
+                let last = self.replicas[replica.index()].generation;
+                let cause = format_args!("the generation must be above {last}");
+                Refusal::unless(with.generation > last, cause)?;
                 let mut replicas = self.replicas.clone();
                 replicas[replica.index()] = with.clone();
                 wire::check_replicas(&replicas).map(|()| self.replicas = replicas)

@@ -29,6 +29,7 @@ pub fn deployment(collateral_ledgers: u16) -> Deployment {
                 peer_address: address(1),
                 client_address: address(2),
                 metrics_address: address(3),
+                generation: 0,
             }
         };
         LedgerInfo {

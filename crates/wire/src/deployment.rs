@@ -68,6 +68,9 @@ pub struct ReplicaInfo {
     pub client_address: String,
     /// For health checks and metrics.
     pub metrics_address: String,
+    /// Zero for a founder, and higher with each replacement in this place.
+    #[serde(default)]
+    pub generation: u64,
 }
 
 impl Default for Protocol {
