@@ -9,15 +9,18 @@ mod bounds;
 mod chain;
 mod collateral;
 mod commands;
+mod follow;
 mod lanes;
 mod money;
 mod observation;
 mod report;
+pub mod saved;
 mod signatures;
 mod venue;
 mod wide;
 
 pub use auditor::Auditor;
+pub use follow::follow;
 pub use observation::{Acknowledgement, Moment, Observation, Reading};
 pub use report::{Check, Coverage, Promise, Report, Violation};
 pub use venue::SeizureCause;

@@ -1,5 +1,6 @@
 //! The subcommands. A struct's doc comment is its help, and its `after_help` is its example.
 
+mod audit;
 mod completions;
 mod relay;
 
@@ -35,6 +36,7 @@ commands! {
     // Operating
 
     // Checking
+    Audit(audit::Audit),
 
     // The shell
     Completions(completions::Completions),
@@ -44,7 +46,7 @@ impl Command {
     /// How many threads its async runtime gets.
     pub fn threads(&self) -> usize {
         match self {
-            Self::Relay(_) => 2,
+            Self::Audit(_) | Self::Relay(_) => 2,
             _ => 1,
         }
     }

@@ -1,0 +1,147 @@
+//! A saved record: a deployment and everything that was observed of it, to be audited again.
+//!
+//! After the magic bytes and a version come frames, each a length, a CRC-32 and that many bytes.
+//! The first holds the deployment, each later one an observation, and an empty one marks the end.
+//! All integers are little-endian `u32`s. A damaged file is an error, and never a verdict.
+
+use std::io::{self, Read, Write};
+
+use borsh::BorshDeserialize;
+use wire::{Deployment, decode, encode};
+
+use crate::Observation;
+
+const MAGIC: &[u8; 16] = b"tidewater audit\n";
+/// The version of the format, which covers the encoding of records too.
+pub const VERSION: u32 = 1;
+
+/// Why a saved record cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("it is not a record saved by `tidewater audit --save`")]
+    NotARecord,
+    #[error("its format is version {0}, and this program reads version {VERSION}")]
+    Version(u32),
+    #[error("it is damaged at byte {offset}: {cause}")]
+    Damaged { offset: u64, cause: String },
+    #[error(
+        "it stops after byte {offset}, without its end; the audit that wrote it did not finish"
+    )]
+    CutShort { offset: u64 },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl Error {
+    /// The stable name, such as `record_damaged`.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NotARecord => "not_a_record",
+            Self::Version(_) => "record_version",
+            Self::Damaged { .. } => "record_damaged",
+            Self::CutShort { .. } => "record_cut_short",
+            Self::Io(_) => "io",
+        }
+    }
+}
+
+/// Writes a saved record. Give it a buffered writer.
+pub struct Writer<W>(W);
+
+impl<W: Write> Writer<W> {
+    pub fn start(mut file: W, deployment: &Deployment) -> io::Result<Self> {
+        file.write_all(MAGIC)?;
+        file.write_all(&VERSION.to_le_bytes())?;
+        let mut writer = Self(file);
+        writer.frame(&encode(deployment))?;
+        Ok(writer)
+    }
+
+    pub fn write(&mut self, observation: &Observation) -> io::Result<()> {
+        self.frame(&encode(observation))
+    }
+
+    /// Marks the record as whole, in the sense that [`Auditor::finish`](crate::Auditor::finish) needs.
+    pub fn finish(mut self) -> io::Result<W> {
+        self.frame(&[])?;
+        self.0.flush()?;
+        Ok(self.0)
+    }
+
+    fn frame(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let length = u32::try_from(bytes.len()).map_err(io::Error::other)?.to_le_bytes();
+        [&length, &checksum(length, bytes), bytes]
+            .iter()
+            .try_for_each(|part| self.0.write_all(part))
+    }
+}
+
+/// Reads a saved record. Give it a buffered reader.
+pub struct Reader<R> {
+    file: R,
+    /// The end of the last sound frame.
+    offset: u64,
+}
+
+impl<R: Read> Reader<R> {
+    pub fn open(file: R) -> Result<(Deployment, Self), Error> {
+        let mut reader = Self { file, offset: 0 };
+        match reader.array() {
+            Ok(magic) if magic == *MAGIC => {}
+            Err(Error::Io(error)) => return Err(error.into()),
+            _ => return Err(Error::NotARecord),
+        }
+        match u32::from_le_bytes(reader.array()?) {
+            VERSION => reader.offset = (MAGIC.len() + size_of_val(&VERSION)) as u64,
+            other => return Err(Error::Version(other)),
+        }
+        let deployment: Deployment =
+            reader.frame()?.ok_or_else(|| reader.damaged("it has no deployment"))?;
+        deployment.check().map_err(|refusal| reader.damaged(refusal))?;
+        Ok((deployment, reader))
+    }
+
+    /// The next observation, or `None` at the marked end.
+    pub fn read(&mut self) -> Result<Option<Observation>, Error> {
+        let observation = self.frame()?;
+        if observation.is_none() && self.file.read(&mut [0])? > 0 {
+            return Err(self.damaged("there is more after its end"));
+        }
+        Ok(observation)
+    }
+
+    fn frame<T: BorshDeserialize>(&mut self) -> Result<Option<T>, Error> {
+        let (length, stated) = (self.array()?, self.array()?);
+        let bytes = self.bytes(u32::from_le_bytes(length) as usize)?;
+        if checksum(length, &bytes) != stated {
+            return Err(self.damaged("a checksum does not match"));
+        }
+        let value = (!bytes.is_empty()).then(|| decode(&bytes)).transpose();
+        let value = value.map_err(|refusal| self.damaged(refusal))?;
+        self.offset += (length.len() + stated.len() + bytes.len()) as u64;
+        Ok(value)
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N], Error> {
+        let bytes = self.bytes(N)?;
+        Ok(std::array::from_fn(|index| bytes[index]))
+    }
+
+    /// The buffer grows with what is read, so a damaged length cannot exhaust memory by itself.
+    fn bytes(&mut self, length: usize) -> Result<Vec<u8>, Error> {
+        let mut bytes = Vec::with_capacity(length.min(1 << 20));
+        self.file.by_ref().take(length as u64).read_to_end(&mut bytes)?;
+        if bytes.len() < length { Err(Error::CutShort { offset: self.offset }) } else { Ok(bytes) }
+    }
+
+    fn damaged(&self, cause: impl ToString) -> Error {
+        Error::Damaged { offset: self.offset, cause: cause.to_string() }
+    }
+}
+
+fn checksum(length: [u8; 4], bytes: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&length);
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}

@@ -1,0 +1,142 @@
+//! `tidewater audit`.
+
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter};
+use std::path::{Path, PathBuf};
+
+use audit::saved::{self, Reader, Writer};
+use audit::{Auditor, Observation, Report};
+use host::Host;
+use tokio::sync::mpsc;
+use wire::Span;
+
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::service::stop_requested;
+use crate::target::Target;
+
+/// The exit status for a broken promise.
+const BROKEN: u8 = 3;
+/// How many observations may wait for the auditor's thread.
+const QUEUE_MAX: usize = 1_024;
+
+/// Recheck every promise from the ledgers' records, with a second model. It needs no keys
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  tidewater audit\n  tidewater audit --follow --save today.audit\n  tidewater audit today.audit --json"
+)]
+pub struct Audit {
+    /// A saved record to audit, in place of a live cluster
+    #[arg(value_name = "RECORD", conflicts_with_all = ["follow", "duration", "save"])]
+    record: Option<PathBuf>,
+    /// Keep following the cluster until Ctrl-C, and log each violation as it is found
+    #[arg(long)]
+    follow: bool,
+    /// The same, for at most this long
+    #[arg(long = "for", value_name = "DURATION")]
+    duration: Option<Span>,
+    /// Also write all that is observed to this new file
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Audit {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (report, ended) = match &self.record {
+            Some(path) => replay(path)?,
+            None => self.observe().await?,
+        };
+        // What was found before a failure still stands, but "clean" would not be true.
+        if ended.is_ok() || !report.is_clean() {
+            output.show(&report, &report)?;
+        }
+        if let Some(first) = report.violations.first() {
+            return Err(Failure { status: BROKEN, ..Failure::new("promise_broken", first) });
+        }
+        ended?;
+        let advice = "the cluster has pruned its first records, so money was not checked; \
+                      a whole audit follows it from founding";
+        if report.partial.is_empty() { Ok(()) } else { Err(Failure::new("audit_partial", advice)) }
+    }
+
+    /// The report, and whether the cluster could be observed to the end.
+    async fn observe(&self) -> Outcome<(Report, Outcome)> {
+        let client = self.target.connect()?;
+        let create = |path: &Path| {
+            let file = File::create_new(path).map_err(|error| unusable(path, error.into()))?;
+            Outcome::Ok(Writer::start(BufWriter::new(file), client.deployment())?)
+        };
+        let writer = self.save.as_deref().map(create).transpose()?;
+        let (sink, queue) = mpsc::channel(QUEUE_MAX);
+        let auditor = Auditor::new(client.deployment());
+        let checking = tokio::task::spawn_blocking(move || check(auditor, writer, queue));
+        let followed = audit::follow(&Host::real(), &client, sink, self.stop()?).await;
+        let (auditor, writer) = checking.await.map_err(io::Error::other)?;
+        let ended = followed.map_err(Failure::from).and_then(|()| {
+            let Some(writer) = writer? else { return Ok(()) };
+            Ok(writer.finish()?.get_ref().sync_all()?)
+        });
+        Ok(conclude(auditor, ended))
+    }
+
+    /// Ends when following should. A second Ctrl-C does not wait for a ledger that is down.
+    fn stop(&self) -> io::Result<impl Future<Output = ()>> {
+        let limit = self.duration.unwrap_or(if self.follow { Span(u64::MAX) } else { Span(0) });
+        let (first, (asked, on_request)) = (stop_requested()?, tokio::sync::oneshot::channel());
+        tokio::spawn(async move {
+            first.await;
+            let second = stop_requested().expect("the handlers are already installed");
+            let _ = asked.send(());
+            tracing::info!("finishing the audit; interrupt again to abandon it");
+            second.await;
+            std::process::exit(1)
+        });
+        Ok(async move { _ = tokio::time::timeout(limit.into(), on_request).await })
+    }
+}
+
+type Saving = Option<Writer<BufWriter<File>>>;
+
+/// Checks and saves observations until there are no more, or the file cannot be written.
+fn check(
+    mut auditor: Auditor,
+    mut writer: Saving,
+    mut queue: mpsc::Receiver<Observation>,
+) -> (Auditor, io::Result<Saving>) {
+    while let Some(observation) = queue.blocking_recv() {
+        if let Some(Err(error)) = writer.as_mut().map(|writer| writer.write(&observation)) {
+            return (auditor, Err(error));
+        }
+        let logged = auditor.report().violations.len();
+        auditor.observe(observation);
+        auditor.report().violations[logged..].iter().for_each(|found| tracing::error!("{found}"));
+    }
+    (auditor, Ok(writer))
+}
+
+/// The report, and whether the file could be read to its end.
+fn replay(path: &Path) -> Outcome<(Report, Outcome)> {
+    let file = File::open(path).map_err(saved::Error::from);
+    let opened = file.and_then(|file| Reader::open(BufReader::new(file)));
+    let (deployment, mut reader) = opened.map_err(|error| unusable(path, error))?;
+    let mut auditor = Auditor::new(&deployment);
+    let ended = loop {
+        match reader.read() {
+            Ok(Some(observation)) => _ = auditor.observe(observation),
+            Ok(None) => break Ok(()),
+            Err(error) => break Err(unusable(path, error)),
+        }
+    };
+    Ok(conclude(auditor, ended))
+}
+
+/// An audit that was cut short is not finished, or receipts past the cut would count as lost.
+fn conclude(auditor: Auditor, ended: Outcome) -> (Report, Outcome) {
+    (if ended.is_ok() { auditor.finish() } else { auditor.report().clone() }, ended)
+}
+
+fn unusable(path: &Path, error: saved::Error) -> Failure {
+    Failure::bad_input(error.code(), format_args!("{}: {error}", path.display()))
+}
