@@ -54,6 +54,7 @@ impl ReplicaAddresses {
             peer_address: self.next_free()?,
             client_address: self.next_free()?,
             metrics_address: self.next_free()?,
+            generation: 0,
         })
     }
 
