@@ -1,7 +1,7 @@
 //! Making a checkpoint final, and checking that one is.
 
 use wire::{
-    Attestation, Certificate, Checkpoint, KeySet, Proof, ProofFault, QUORUM, ReplicaId, SecretKey,
+    Attestation, Certificate, Checkpoint, KeySet, Proof, ProofFault, QUORUM, ReplicaId, Run, SecretKey,
 };
 
 /// One replica's signature on `checkpoint`. It must be made only once the block has committed.
@@ -62,6 +62,12 @@ impl CheckedProof {
 
     pub fn proof(&self) -> &Proof {
         &self.proof
+    }
+
+    /// The certificate alone, which is all that [`check_after`](Self::check_after) looks at.
+    pub fn without_messages(&self) -> Self {
+        let run = Run { lane: self.proof.run.lane, start: 0, messages: vec![], boundary: vec![] };
+        Self { proof: Proof { certificate: self.proof.certificate.clone(), run }, ..*self }
     }
 
     pub fn into_proof(self) -> Proof {

@@ -1,11 +1,13 @@
 //! What a replica is told at its start.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use consensus::Tuning;
-use wire::{Deployment, Key, LedgerId, ReplicaId, SecretKey};
+use consensus::{Member, Tuning};
+use host::tls::Identity;
+use wire::stream::is_loopback;
+use wire::{Deployment, Key, LedgerId, Refusal, ReplicaId, ReplicaInfo, SecretKey};
 
 /// Where a replica finds the secrets that sign checkpoints.
 ///
@@ -53,4 +55,45 @@ impl Default for Options {
     fn default() -> Self {
         Self { bind: None, monitoring: true, records_bytes_max: 2 << 30, tuning: Tuning::default() }
     }
+}
+
+impl Config {
+    /// This replica's own entry in the deployment.
+    pub(crate) fn own(&self) -> Result<&ReplicaInfo, Refusal> {
+        let replicas = &self.deployment.ledger(self.ledger)?.replicas;
+        replicas.get(self.replica.index()).ok_or_else(|| Refusal::out_of_range("replica number"))
+    }
+
+    pub(crate) fn tls_identity(&self) -> Identity {
+        Identity::from_seed(&self.identity.seed())
+    }
+
+    /// What to bind in order to be reached at `address`.
+    pub(crate) fn binding(&self, address: &str) -> String {
+        let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+        match self.options.bind.zip(port) {
+            Some(bound) if !is_loopback(address) => SocketAddr::from(bound).to_string(),
+            _ => address.to_owned(),
+        }
+    }
+
+    /// The configuration of this replica's part in replication.
+    pub fn for_consensus(&self) -> Result<consensus::Config, Refusal> {
+        self.deployment.check()?;
+        let replicas = &self.deployment.ledger(self.ledger)?.replicas;
+        Ok(consensus::Config {
+            group: format!("{}/{}", self.deployment.id, self.ledger),
+            seat: self.replica.0,
+            identity: self.tls_identity(),
+            members: std::array::from_fn(|seat| member(&replicas[seat])),
+            listen: self.binding(&self.own()?.peer_address),
+            folder: self.folder.clone(),
+            tuning: self.options.tuning,
+        })
+    }
+}
+
+pub(crate) fn member(replica: &ReplicaInfo) -> Member {
+    let address = replica.peer_address.clone();
+    Member { generation: replica.generation, address, key: replica.identity.0 }
 }

@@ -1,7 +1,31 @@
 //! Runs one replica of a ledger, whichever its rules.
+//!
+//! A receipt, a feed event or a checkpoint signature leaves a replica only after its block is
+//! synced on three disks and executed. A command goes one way through this crate:
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `serve` | Reads calls, and answers queries, feeds and streams |
+//! | `lead` | On the leader: checks commands and proofs, cuts blocks, and sends receipts |
+//! | `execute` | Checks committed blocks again, and executes them on a thread of its own |
+//! | `sign` | Signs checkpoints, gathers certificates, and compares states with the peers |
+//! | `records` | Keeps what each block did, for the audit and the history |
+//!
+//! Everything runs on a [`host::Host`], so the simulator runs this very code.
 
 mod config;
 mod error;
+mod execute;
+mod fair;
+mod lead;
+pub mod limits;
+mod monitor;
+mod node;
+mod records;
+mod run;
+mod serve;
+mod sign;
 
 pub use config::{Config, KeyRing, Options};
 pub use error::Error;
+pub use run::{found, run};

@@ -1,0 +1,170 @@
+//! The thread that owns the ledger. Nothing that a block did is told to anyone except from here.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use consensus::Position;
+use host::{Clock, Host};
+use ledger::{CheckedBlock, Ledger, Rules};
+use planted::Bug;
+use tokio::sync::OwnedSemaphorePermit;
+use wire::{Action, DeploymentId, Event, Key, LedgerId, Query, View};
+
+use super::{Executed, Head, Outputs};
+use crate::monitor::Stage;
+use crate::serve::FeedNews;
+use crate::sign::StateHasher;
+use crate::{Config, lead, sign};
+
+/// A committed block whose signatures have been checked.
+pub struct Committed {
+    pub position: Position,
+    pub bytes: Bytes,
+    pub block: CheckedBlock,
+    pub committed_at: u64,
+    pub room: Option<OwnedSemaphorePermit>,
+}
+
+pub struct Executor<R> {
+    clock: Arc<dyn Clock>,
+    name: (DeploymentId, LedgerId),
+    state: Option<State<R>>,
+    outputs: Outputs,
+    hasher: StateHasher,
+    /// For planted bugs only: the state after the log's last entry, committed or not.
+    ahead: Option<State<R>>,
+}
+
+#[derive(Clone)]
+struct State<R> {
+    ledger: Ledger<R>,
+    privileged: Arc<[Key]>,
+}
+
+impl<R: Rules> Executor<R> {
+    pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
+        Self {
+            clock: host.clock.clone(),
+            name: (config.deployment.id, config.ledger),
+            state: None,
+            hasher: StateHasher::new(host, outputs.sign.clone()),
+            outputs,
+            ahead: None,
+        }
+    }
+
+    pub fn copy(&self) -> Option<Ledger<R>> {
+        self.state.as_ref().map(|state| state.ledger.clone())
+    }
+
+    pub fn restore(&mut self, position: Position, ledger: Ledger<R>) -> io::Result<()> {
+        if (ledger.gate().deployment, ledger.gate().ledger) != self.name {
+            return Err(io::Error::other("the data folder belongs to another ledger"));
+        }
+        let outputs = &self.outputs;
+        outputs.archive.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
+        _ = outputs.feeds.send(FeedNews::Restored(ledger.last().number));
+        _ = outputs.sign.send(sign::News::Restored);
+        outputs.replicas.send_replace(ledger.replicas().to_vec());
+        let state = State { privileged: privileged(&ledger), ledger };
+        outputs.head.send_replace(Some(state.head(position, 0)));
+        outputs.diverged.store(false, Relaxed);
+        self.state = Some(state);
+        Ok(())
+    }
+
+    /// Passes an entry that has no block.
+    pub fn skip(&mut self, position: Position) {
+        self.outputs.head.send_modify(|head| head.iter_mut().for_each(|it| it.position = position));
+    }
+
+    pub fn execute(&mut self, committed: Committed) {
+        let Committed { position, bytes, block, committed_at, room } = committed;
+        let state = self.state.as_mut().expect("a state is restored first");
+        let (began, previous) = (self.clock.boot_micros(), state.ledger.last().stamp);
+        let executed = state.apply(position, bytes, &block, &*self.clock);
+        let executed = Arc::new(Executed { _room: room, ..executed });
+
+        let outputs = &self.outputs;
+        outputs.head.send_replace(Some(executed.head.clone()));
+        _ = outputs.feeds.send(FeedNews::Block(executed.clone()));
+        _ = outputs.sign.send(sign::News::Block(executed.clone()));
+        _ = outputs.lead.send(lead::News::Executed(executed.clone()));
+        if !executed.operations.is_empty() {
+            outputs.replicas.send_replace(state.ledger.replicas().to_vec());
+        }
+
+        let metrics = &outputs.metrics;
+        metrics.time(Stage::ExecutionWait, committed_at, began);
+        metrics.time(Stage::Execution, began, executed.head.executed_at);
+        metrics.blocks.inc();
+        metrics.commands.inc_by(block.commands.len() as u64);
+        metrics.proofs.inc_by(block.proofs.len() as u64);
+        metrics.messages.inc_by(executed.effects.sent.len() as u64);
+        outputs.archive.add(executed);
+        self.hasher.after_block(previous, &state.ledger);
+    }
+
+    /// The planted bugs that speak of a block as soon as it is in this replica's log.
+    pub fn execute_uncommitted(&mut self, position: Position, bytes: Bytes) {
+        let follows = |state: &State<R>| state.ledger.last().number + 1 == position.index;
+        let same_term = |state: &State<R>| state.ledger.last().term == position.term;
+        let base = self.state.clone().filter(follows).or(self.ahead.take().filter(follows));
+        let Some(mut state) = base.filter(same_term) else { return };
+        let block = wire::decode(&bytes).expect("a leader logs only blocks");
+        let block = CheckedBlock::check(block, state.ledger.links());
+        let executed = Arc::new(state.apply(position, bytes, &block, &*self.clock));
+        if Bug::SignBeforeCommit.planted() {
+            _ = self.outputs.sign.send(sign::News::Block(executed));
+        } else {
+            _ = self.outputs.lead.send(lead::News::Uncommitted(executed));
+        }
+        self.ahead = Some(state);
+    }
+}
+
+impl<R: Rules> State<R> {
+    fn apply(
+        &mut self,
+        position: Position,
+        bytes: Bytes,
+        block: &CheckedBlock,
+        clock: &dyn Clock,
+    ) -> Executed {
+        let ledger::Executed { effects, checkpoints } =
+            self.ledger.apply(position.index, position.term, block);
+        let mut operations = vec![];
+        let mut commands = block.commands.iter().flatten();
+        if commands.any(|it| matches!(it.command().action, Action::Operate { .. })) {
+            operations.extend(effects.events.iter().filter_map(|event| match event {
+                Event::Operated { operation } => Some(*operation.clone()),
+                _ => None,
+            }));
+            self.privileged = privileged(&self.ledger);
+        }
+        let head = self.head(position, clock.boot_micros());
+        Executed { head, bytes, effects: Arc::new(effects), checkpoints, operations, _room: None }
+    }
+
+    fn head(&self, position: Position, executed_at: u64) -> Head {
+        Head {
+            position,
+            block: *self.ledger.last(),
+            executed_at,
+            gate: *self.ledger.gate(),
+            links: self.ledger.links().into(),
+            privileged: self.privileged.clone(),
+            has_work: self.ledger.rules().has_work(),
+        }
+    }
+}
+
+fn privileged<R: Rules>(ledger: &Ledger<R>) -> Arc<[Key]> {
+    let reporters = match ledger.query(&Query::Listings) {
+        Ok(View::Listings(listings)) => listings.terms.reporters,
+        _ => vec![],
+    };
+    reporters.into_iter().chain(ledger.gate().operators.0).collect()
+}

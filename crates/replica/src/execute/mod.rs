@@ -1,0 +1,64 @@
+//! From a committed entry to what it did.
+
+mod executor;
+mod machine;
+mod recheck;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use consensus::Position;
+use ledger::Gate;
+use link::{Link, Unsigned};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo};
+
+pub use machine::{Copier, Machine, StateCopy};
+pub use recheck::Rechecks;
+
+use crate::monitor::Metrics;
+use crate::records::Archive;
+use crate::{lead, serve, sign};
+
+/// The small parts of a ledger's state that other threads need, after some entry.
+#[derive(Clone)]
+pub struct Head {
+    /// The last entry executed, which may have had no block.
+    pub position: Position,
+    pub block: BlockInfo,
+    /// When that block was executed here, on the boot-time clock.
+    pub executed_at: u64,
+    pub gate: Gate,
+    pub links: Arc<[Link]>,
+    /// The reporters and operators, whose commands go first.
+    pub privileged: Arc<[Key]>,
+    /// Whether the rules want another block at once.
+    pub has_work: bool,
+}
+
+/// A committed block and all that it produced.
+pub struct Executed {
+    pub head: Head,
+    /// The block as it is in the log.
+    pub bytes: Bytes,
+    pub effects: Arc<Effects>,
+    pub checkpoints: Vec<Unsigned>,
+    pub operations: Vec<Operation>,
+    /// Execution waits when too many blocks have not been dropped by everyone they were sent to.
+    _room: Option<OwnedSemaphorePermit>,
+}
+
+/// Everyone who hears of executed blocks.
+#[derive(Clone)]
+pub struct Outputs {
+    pub head: watch::Sender<Option<Head>>,
+    pub replicas: watch::Sender<Vec<ReplicaInfo>>,
+    pub diverged: Arc<AtomicBool>,
+    pub lead: UnboundedSender<lead::News>,
+    pub sign: UnboundedSender<sign::News>,
+    pub feeds: UnboundedSender<serve::FeedNews>,
+    pub archive: Arc<Archive>,
+    pub metrics: Arc<Metrics>,
+}

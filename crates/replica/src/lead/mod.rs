@@ -1,0 +1,166 @@
+//! The leader's work: admitting commands and proofs, cutting blocks, and sending receipts.
+
+mod inboxes;
+mod intake;
+mod pacing;
+mod term;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::{Position, Seat};
+use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+use wire::{Certificate, KEYS, LedgerId, Proof, QUORUM, Signed, Stamp};
+
+use pacing::Pacing;
+use term::Term;
+
+use crate::execute::{Executed, Rechecks};
+use crate::node::Node;
+use crate::serve::Reply;
+use crate::sign::Note;
+
+/// Calls on their way from connections to the leader's task.
+const CHANNEL_CALLS_MAX: usize = 1_024;
+/// How long a new leader that has three clocks waits for the other two.
+const LAST_CLOCKS_WAIT: Duration = Duration::from_millis(5);
+const ASK_CLOCKS_AGAIN: Duration = Duration::from_millis(50);
+
+/// What this replica's own threads report.
+pub enum News {
+    /// The entry there, which has a block, has committed.
+    Committed(Position),
+    Executed(Arc<Executed>),
+    /// For a planted bug only.
+    Uncommitted(Arc<Executed>),
+    Handover(Box<Certificate>),
+    Clock {
+        term: u64,
+        from: Seat,
+        wall: Stamp,
+    },
+}
+
+pub struct Submission {
+    pub signed: Signed,
+    /// The size of its frame.
+    pub bytes: usize,
+    pub arrived_at: u64,
+    pub reply: Reply,
+}
+
+/// A relay's call. A connection has one at a time, so connections take turns.
+pub struct RelayCall {
+    pub source: LedgerId,
+    pub lane: u8,
+    pub proof: Option<Box<Proof>>,
+    pub reply: Reply,
+    /// Dropped when the call has been useful, and otherwise told the microseconds that it wasted.
+    pub wasted: oneshot::Sender<u64>,
+}
+
+/// The way in for connections.
+pub struct Entrance {
+    pub commands: Sender<Submission>,
+    pub relays: Sender<RelayCall>,
+}
+
+struct Inputs {
+    commands: Receiver<Submission>,
+    relays: Receiver<RelayCall>,
+    news: UnboundedReceiver<News>,
+}
+
+/// Starts the task that leads whenever this replica is elected.
+pub fn start(
+    node: &Arc<Node>,
+    rechecks: Arc<Rechecks>,
+    news: UnboundedReceiver<News>,
+    tasks: &mut JoinSet<()>,
+) -> Entrance {
+    let (to_commands, commands) = mpsc::channel(CHANNEL_CALLS_MAX);
+    let (to_relays, relays) = mpsc::channel(CHANNEL_CALLS_MAX);
+    tasks.spawn(lead_when_elected(node.clone(), rechecks, Inputs { commands, relays, news }));
+    Entrance { commands: to_commands, relays: to_relays }
+}
+
+async fn lead_when_elected(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs: Inputs) {
+    let (mut status, mut ended) = (node.status.clone(), None);
+    loop {
+        let leading = status.borrow_and_update().leading;
+        if let Some(number) = leading.filter(|_| leading != ended) {
+            ended = leading;
+            let mut term = None;
+            tokio::select! {
+                biased;
+                _ = status.wait_for(|status| status.leading != leading) => {}
+                () = lead(&node, &rechecks, number, &mut term, &mut inputs) => {}
+            }
+            term.into_iter().for_each(Term::end);
+            rechecks.forget_own();
+            continue;
+        }
+        // A replica that has just been elected lets calls wait for its term to begin.
+        let elected = node.leader() == Some(node.config.replica) && leading.is_none();
+        tokio::select! {
+            biased;
+            changed = status.changed() => if changed.is_err() { return },
+            Some(_) = inputs.news.recv() => {}
+            Some(call) = inputs.relays.recv(), if !elected => call.reply.refuse(node.not_leader()),
+            Some(call) = inputs.commands.recv(), if !elected => call.reply.refuse(node.not_leader()),
+        }
+    }
+}
+
+/// Leads in term `number`, keeping its state in `slot` for whoever cancels this.
+async fn lead(
+    node: &Arc<Node>,
+    rechecks: &Arc<Rechecks>,
+    number: u64,
+    slot: &mut Option<Term>,
+    inputs: &mut Inputs,
+) {
+    let mut heads = node.head.clone();
+    let caught_up =
+        heads.wait_for(|head| head.as_ref().is_some_and(|it| it.position.term >= number));
+    let discard_news = async { while inputs.news.recv().await.is_some() {} };
+    let head = tokio::select! {
+        Ok(head) = caught_up => head.clone(),
+        () = discard_news => None,
+    };
+    let Some(head) = head else { return };
+    let clocks = wall_clocks(node, number, &mut inputs.news).await;
+    let pacing = Pacing::new(node.protocol().pace, head.block, clocks, node.now());
+    tracing::info!(term = number, after = head.block.number, "leading");
+    slot.insert(Term::new(node.clone(), rechecks.clone(), number, head, pacing)).run(inputs).await;
+}
+
+/// The wall clocks of at least three replicas, this one among them.
+async fn wall_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News>) -> Vec<Stamp> {
+    // Each is kept as of the boot-time clock's zero, so that waiting does not age it.
+    let at_boot = |wall: Stamp| i128::from(wall.0) - i128::from(node.now());
+    let own = at_boot(Stamp(node.host.clock.wall_micros()));
+    let mut clocks = BTreeMap::from([(node.config.replica.0, own)]);
+    while clocks.len() < QUORUM {
+        Note::AskClock { term: number }.broadcast(node);
+        let mut deadline = Instant::now() + ASK_CLOCKS_AGAIN;
+        while clocks.len() < KEYS
+            && let Ok(Some(news)) = timeout_at(deadline, news.recv()).await
+        {
+            if let News::Clock { term, from, wall } = news
+                && term == number
+                && clocks.insert(from, at_boot(wall)).is_none()
+                && clocks.len() == QUORUM
+            {
+                deadline = Instant::now() + LAST_CLOCKS_WAIT;
+            }
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+    let now = i128::from(node.now());
+    clocks.into_values().map(|at_boot| Stamp((at_boot + now).try_into().unwrap_or(0))).collect()
+}

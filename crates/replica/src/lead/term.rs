@@ -1,0 +1,266 @@
+//! One term of leadership: when to cut a block, what goes in it, and who hears its receipts.
+//!
+//! There is no batching timer. When nothing awaits its commit, whatever is ready is proposed at
+//! once. While something does, further blocks follow at a bounded rate, so that a distant quorum
+//! is kept busy and a near one is not flooded with tiny blocks.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledger::CheckedBlock;
+use link::CheckedProof;
+use tokio::time::{Instant, sleep};
+use wire::stream::Response;
+use wire::{Certificate, Height, LedgerId, Operation, Verified};
+
+use super::inboxes::Inboxes;
+use super::intake::Intake;
+use super::pacing::Pacing;
+use super::{Inputs, News, RelayCall};
+use crate::execute::{Executed, Head, Rechecks};
+use crate::limits::BLOCK_COMMAND_BYTES_MAX;
+use crate::monitor::Stage;
+use crate::node::Node;
+use crate::serve::Reply;
+
+/// Microseconds between blocks that are not full, while an earlier one awaits its commit.
+const SPACING: u64 = 2_000;
+/// Bounds on what awaits its commit.
+const UNCOMMITTED_BLOCKS_MAX: usize = 256;
+const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
+/// With this many committed blocks not yet executed, the next would only wait in a queue where
+/// proofs and prices cannot overtake it.
+const UNEXECUTED_BLOCKS_MAX: usize = 2;
+/// How many commands are admitted between two looks at everything else.
+const ADMIT_AT_ONCE: usize = 256;
+
+pub struct Term {
+    node: Arc<Node>,
+    rechecks: Arc<Rechecks>,
+    number: u64,
+    head: Head,
+    pacing: Pacing,
+    intake: Intake,
+    inboxes: Inboxes,
+    handovers: Vec<Certificate>,
+    /// Blocks that are proposed and not executed, of which the first `committed` have committed.
+    flights: VecDeque<Flight>,
+    committed: usize,
+    blocks_cut: u64,
+    last_cut_at: u64,
+    /// When the oldest proof that waits for a block was checked.
+    proof_checked_at: Option<u64>,
+    /// Links that were fresh under the last leader. Until they are again, orders would be refused
+    /// for no good reason, so they are held for a moment.
+    awaited: Vec<LedgerId>,
+    hold_until: u64,
+}
+
+struct Flight {
+    replies: Vec<Reply>,
+    height: Height,
+    bytes: usize,
+    proposed_at: u64,
+}
+
+impl Term {
+    pub fn new(
+        node: Arc<Node>,
+        rechecks: Arc<Rechecks>,
+        number: u64,
+        head: Head,
+        pacing: Pacing,
+    ) -> Self {
+        let at_venue = node.config.ledger == LedgerId::VENUE;
+        let fresh = head.links.iter().filter(|link| at_venue && link.bound(&head.block).fresh);
+        Self {
+            awaited: fresh.map(|link| link.peer()).collect(),
+            hold_until: node.now() + node.protocol().stale_after.0 / 4,
+            intake: Intake::new(node.clone()),
+            inboxes: Inboxes::new(&head.links),
+            handovers: vec![],
+            flights: VecDeque::new(),
+            committed: 0,
+            blocks_cut: 0,
+            last_cut_at: 0,
+            proof_checked_at: None,
+            node,
+            rechecks,
+            number,
+            head,
+            pacing,
+        }
+    }
+
+    /// Leads until a block cannot be proposed. Cancel-safe.
+    pub async fn run(&mut self, inputs: &mut Inputs) {
+        let (mut alarm, mut alarm_at) = (pin!(sleep(Duration::ZERO)), None);
+        let mut commands = Vec::with_capacity(ADMIT_AT_ONCE);
+        loop {
+            // Whatever has already arrived shares a block.
+            while let Ok(news) = inputs.news.try_recv() {
+                self.learn(news);
+            }
+            for _ in 0..inputs.relays.len() {
+                inputs.relays.try_recv().into_iter().for_each(|call| self.answer_relay(call));
+            }
+            self.intake.start_checks();
+            let now = self.node.now();
+            let due = self.next_cut(now);
+            if due.is_some_and(|due| due <= now) {
+                match self.cut(now) {
+                    Ok(()) => continue,
+                    Err(refusal) => return tracing::info!(%refusal, "no longer leading"),
+                }
+            }
+            if let Some(due) = due.filter(|due| alarm_at.is_none_or(|at| *due < at)) {
+                alarm.as_mut().reset(Instant::now() + Duration::from_micros(due - now));
+                alarm_at = Some(due);
+            }
+            tokio::select! {
+                Some(news) = inputs.news.recv() => self.learn(news),
+                Some(call) = inputs.relays.recv() => self.answer_relay(call),
+                () = self.intake.checked() => {}
+                1.. = inputs.commands.recv_many(&mut commands, ADMIT_AT_ONCE) => {
+                    let stamp = self.pacing.stamp(self.node.now());
+                    commands.drain(..).for_each(|call| self.intake.admit(call, &self.head, stamp));
+                }
+                () = &mut alarm, if alarm_at.is_some() => alarm_at = None,
+            }
+        }
+    }
+
+    /// Sends everyone who is still waiting to the next leader. A resend there is safe.
+    pub fn end(self) {
+        let proposed = self.flights.into_iter().flat_map(|flight| flight.replies);
+        let refusal = self.node.not_leader();
+        proposed.chain(self.intake.into_replies()).for_each(|it| it.refuse(refusal.clone()));
+    }
+
+    fn is_holding(&self, now: u64) -> bool {
+        !self.awaited.is_empty() && now < self.hold_until
+    }
+
+    /// When the next block is due, unless it must wait for a commit or an execution.
+    fn next_cut(&self, now: u64) -> Option<u64> {
+        let uncommitted = self.flights.range(self.committed..);
+        if self.committed >= UNEXECUTED_BLOCKS_MAX
+            || uncommitted.len() >= UNCOMMITTED_BLOCKS_MAX
+            || uncommitted.clone().map(|flight| flight.bytes).sum::<usize>()
+                >= UNCOMMITTED_BYTES_MAX
+        {
+            return None;
+        }
+        let ready = self.intake.ready_bytes(self.is_holding(now)) + self.inboxes.waiting_bytes();
+        let is_wanted = ready > 0
+            || !self.handovers.is_empty()
+            || self.blocks_cut == 0
+            || (self.head.has_work && self.flights.is_empty());
+        if !is_wanted {
+            self.pacing.raise_due()
+        } else if uncommitted.len() == 0
+            || (ready >= BLOCK_COMMAND_BYTES_MAX && self.flights.len() < 2)
+        {
+            Some(now)
+        } else {
+            Some(self.last_cut_at + SPACING)
+        }
+    }
+
+    fn cut(&mut self, now: u64) -> Result<(), consensus::Refusal> {
+        self.blocks_cut += 1;
+        let ready = self.intake.take(self.is_holding(now));
+        let oldest = ready.first().map(|it| it.checked_at).into_iter();
+        if let Some(oldest) = oldest.chain(self.proof_checked_at.take()).min() {
+            self.node.metrics.time(Stage::BlockWait, oldest, now);
+        }
+        let (commands, replies) = ready.into_iter().map(|it| (Ok(it.command), it.reply)).unzip();
+        let (stamp, height) = self.pacing.next(now);
+        let handovers = std::mem::take(&mut self.handovers);
+        let proofs = self.inboxes.take(self.blocks_cut);
+        let block = CheckedBlock { stamp, height, handovers, proofs, commands };
+        let bytes = encode(&block);
+        self.flights.push_back(Flight { replies, height, bytes: bytes.len(), proposed_at: now });
+        self.last_cut_at = now;
+        self.rechecks.expect_own(bytes.clone(), block);
+        self.node.consensus.propose(self.number, bytes)
+    }
+
+    fn answer_relay(&mut self, call: RelayCall) {
+        let began = self.node.now();
+        let admit = |proof: Box<_>| self.inboxes.admit(&self.head.links, *proof);
+        let verdict = call.proof.map_or(Ok(false), admit);
+        let now = self.node.now();
+        if verdict == Ok(true) {
+            self.node.metrics.time(Stage::ProofCheck, began, now);
+            self.proof_checked_at.get_or_insert(now);
+        } else {
+            _ = call.wasted.send(now - began);
+        }
+        let cursor = verdict.and_then(|_| self.inboxes.cursor(call.source, call.lane));
+        call.reply.answer(cursor.map(Response::Cursor));
+    }
+
+    fn learn(&mut self, news: News) {
+        match news {
+            News::Committed(position) if position.term == self.number => {
+                let (flight, now) = (&self.flights[self.committed], self.node.now());
+                self.node.metrics.time(Stage::Replication, flight.proposed_at, now);
+                self.pacing.committed(flight.height, now);
+                self.committed += 1;
+            }
+            News::Executed(block) if block.head.block.term == self.number => self.finish(&block),
+            News::Uncommitted(block) if block.head.block.term == self.number => {
+                let ahead = block.head.block.number - self.head.block.number;
+                if let Some(flight) = self.flights.get_mut(ahead as usize - 1) {
+                    send_receipts(std::mem::take(&mut flight.replies), &block);
+                }
+            }
+            News::Handover(certificate) => self.handovers.push(*certificate),
+            _ => {}
+        }
+    }
+
+    fn finish(&mut self, block: &Executed) {
+        let flight = self.flights.pop_front().expect("this term's blocks were cut here");
+        self.committed -= 1;
+        match self.node.require_sound() {
+            Ok(()) => send_receipts(flight.replies, block),
+            Err(refusal) => flight.replies.iter().for_each(|reply| reply.refuse(refusal.clone())),
+        }
+        self.head = block.head.clone();
+        self.inboxes.executed(self.blocks_cut - self.flights.len() as u64, &self.head.links);
+        if !self.awaited.is_empty() {
+            for link in self.head.links.iter().filter(|link| link.bound(&self.head.block).fresh) {
+                self.awaited.retain(|peer| *peer != link.peer());
+            }
+        }
+        for operation in &block.operations {
+            if let Operation::HandOver { to } = *operation
+                && to != self.node.config.replica
+            {
+                let consensus = self.node.consensus.clone();
+                tokio::spawn(async move {
+                    let outcome = consensus.hand_over(Some(to.0)).await;
+                    tracing::info!(?outcome, "handing over for the operators");
+                });
+            }
+        }
+    }
+}
+
+fn send_receipts(replies: Vec<Reply>, block: &Executed) {
+    for (reply, receipt) in replies.into_iter().zip(&block.effects.receipts) {
+        reply.send(Response::Receipt(receipt.clone()));
+    }
+}
+
+/// The encoding of the [`wire::Block`] that `block` stands for, made without copying its parts.
+fn encode(block: &CheckedBlock) -> Bytes {
+    let proofs: Vec<_> = block.proofs.iter().map(CheckedProof::proof).collect();
+    let commands: Vec<_> = block.commands.iter().flatten().map(Verified::signed).collect();
+    wire::encode(&(block.stamp, block.height, &block.handovers, proofs, commands)).into()
+}

@@ -1,0 +1,51 @@
+//! Every bound on what a client can make a replica hold or do. `docs/limits.md` explains them.
+
+use std::time::Duration;
+
+/// Open client connections. At the limit, the longest silent one makes way for a new one.
+pub const CONNECTIONS_MAX: usize = 4_096;
+/// How long a new connection may take over TLS and `Hello`.
+pub const GREETING_TIME_MAX: Duration = Duration::from_secs(5);
+/// How long a connection without subscriptions may stay silent.
+pub const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// With this much unsent, a connection's calls and streams wait for it to read.
+pub const UNSENT_BYTES_PAUSE: usize = 1 << 20;
+/// Unsent answers over all connections. A reader that is past its share is cut off.
+pub const UNSENT_BYTES_MAX: usize = 256 << 20;
+/// How long a reader may take nothing while answers wait for it.
+pub const UNREAD_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// Commands waiting for their signature check: about 75,000 single orders.
+pub const WAITING_BYTES_MAX: usize = 16 << 20;
+/// The same for reporters and operators, and again for connections that sent a bad signature.
+pub const SIDE_WAITING_BYTES_MAX: usize = 2 << 20;
+/// How long after a bad signature a connection's commands are checked last.
+pub const SUSPICION: Duration = Duration::from_secs(1);
+
+/// Commands in one block, unless a single one is larger.
+pub const BLOCK_COMMAND_BYTES_MAX: usize = 256 << 10;
+/// A block takes no further proof of a link once it has this much of it: about 2,000 messages.
+pub const BLOCK_LINK_BYTES_MAX: usize = 128 << 10;
+/// The same for all links together.
+pub const BLOCK_PROOF_BYTES_MAX: usize = 1 << 20;
+/// Proofs that are checked and wait for a block, on each lane.
+pub const LANE_WAITING_BYTES_MAX: usize = 48 << 20;
+/// A connection may spend one part in this many of its time on calls that are junk or old news.
+pub const WASTE_ONE_IN: u64 = 10;
+
+/// Unanswered queries and unstarted feeds on a connection. Further calls wait.
+pub const QUESTIONS_MAX: usize = 4_096;
+/// Feeds over all connections.
+pub const FEEDS_MAX: usize = 1 << 22;
+/// A feed of a book, of trades or of prices counts as this many, because most blocks update it.
+pub const HEAVY_FEED_WEIGHT: usize = 1_024;
+/// So does a feed of an account that already has this many.
+pub const LIGHT_FEEDS_MAX: usize = 16;
+/// `Records` and `Proofs` streams over all connections.
+pub const STREAMS_MAX: usize = 4_096;
+
+/// Events that are kept for feeds that resume.
+pub const REPLAY_EVENTS_MAX: usize = 1 << 18;
+/// How long they are kept.
+pub const REPLAY_TIME_MAX: Duration = Duration::from_secs(10);

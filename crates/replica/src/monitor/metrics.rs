@@ -1,0 +1,102 @@
+//! What a replica counts and times. `docs/monitoring.md` describes each metric.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use strum::{IntoStaticStr, VariantArray};
+use wire::Refusal;
+
+/// A step on the way of a command or a proof through a replica.
+#[derive(Clone, Copy, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Stage {
+    /// From a command's arrival to the start of its signature check.
+    Queue,
+    SignatureCheck,
+    ProofCheck,
+    /// From being checked to being proposed.
+    BlockWait,
+    /// From the proposal until three disks have synced it.
+    Replication,
+    /// From the commit to the start of execution, which on a follower includes the second check.
+    ExecutionWait,
+    Execution,
+    /// From execution until a checkpoint has three signatures.
+    Signing,
+    /// From execution until the feeds' updates are queued.
+    Feed,
+    Query,
+}
+
+type ByCode = Family<[(&'static str, &'static str); 1], Counter>;
+
+pub struct Metrics {
+    stages: Vec<Histogram>,
+    refusals: ByCode,
+    pub blocks: Counter,
+    pub commands: Counter,
+    pub proofs: Counter,
+    pub messages: Counter,
+    pub certificates: Counter,
+    pub state_comparisons: Counter,
+    pub divergences: Counter,
+    pub connections_cut: Counter,
+    pub record_failures: Counter,
+    pub connections: Gauge,
+    pub feeds: Gauge,
+    pub waiting_bytes: Gauge,
+    pub missing_keys: Gauge,
+    pub(super) registry: Registry,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("tidewater");
+        let by_stage = Family::<[(&str, &str); 1], Histogram>::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(0.000_025, std::f64::consts::SQRT_2, 34))
+        });
+        let stage = |stage: &Stage| by_stage.get_or_create_owned(&[("stage", stage.into())]);
+        let stages = Stage::VARIANTS.iter().map(stage).collect();
+        registry.register("stage_seconds", "Time spent in each stage, by batch", by_stage);
+        let add = &mut registry;
+        Self {
+            stages,
+            refusals: metric(add, "refusals", "Calls refused outside the log"),
+            blocks: metric(add, "blocks", "Blocks executed"),
+            commands: metric(add, "commands", "Commands executed"),
+            proofs: metric(add, "proofs", "Proofs executed"),
+            messages: metric(add, "messages_sent", "Messages put on lanes"),
+            certificates: metric(add, "certificates", "Checkpoints seen to become final"),
+            state_comparisons: metric(add, "state_comparisons", "State hashes that three share"),
+            divergences: metric(add, "divergences", "Times that this state differed"),
+            connections_cut: metric(add, "connections_cut", "Connections ended to make room"),
+            record_failures: metric(add, "record_failures", "Failures to keep records"),
+            connections: metric(add, "connections", "Open client connections"),
+            feeds: metric(add, "feeds", "Open feeds"),
+            waiting_bytes: metric(add, "waiting_bytes", "Commands waiting for their check"),
+            missing_keys: metric(add, "missing_keys", "Link keys needed and not held"),
+            registry,
+        }
+    }
+
+    /// Records a stage that ran between two readings of the boot-time clock.
+    pub fn time(&self, stage: Stage, from: u64, to: u64) {
+        self.stages[stage as usize].observe(to.saturating_sub(from) as f64 / 1e6);
+    }
+
+    pub fn refused(&self, refusal: &Refusal) {
+        self.refusals.get_or_create(&[("code", refusal.code())]).inc();
+    }
+}
+
+/// A new metric, registered.
+pub(super) fn metric<M>(registry: &mut Registry, name: &str, help: &str) -> M
+where
+    M: prometheus_client::registry::Metric + Clone + Default,
+{
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}

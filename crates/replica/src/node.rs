@@ -1,0 +1,92 @@
+//! What every task of a running replica can see.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use consensus::{Consensus, Standing, Status};
+use host::Host;
+use tokio::sync::watch;
+use wire::{Protocol, Refusal, ReplicaId, ReplicaStatus, Role, Span, Stamp};
+
+use crate::Config;
+use crate::execute::Head;
+use crate::monitor::Metrics;
+
+pub struct Node {
+    pub host: Host,
+    pub config: Config,
+    pub consensus: Consensus,
+    pub status: watch::Receiver<Status>,
+    /// `None` until a state has been loaded.
+    pub head: watch::Receiver<Option<Head>>,
+    /// Set when three peers agree on another state, and cleared when theirs has been loaded.
+    pub diverged: Arc<AtomicBool>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Node {
+    /// The boot-time clock, in microseconds.
+    pub fn now(&self) -> u64 {
+        self.host.clock.boot_micros()
+    }
+
+    pub fn protocol(&self) -> &Protocol {
+        &self.config.deployment.protocol
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        self.status.borrow().leader.map(ReplicaId)
+    }
+
+    pub fn not_leader(&self) -> Refusal {
+        Refusal::NotLeader { leader: self.leader() }
+    }
+
+    /// Refuses unless this replica may sign and answer.
+    pub fn require_sound(&self) -> Result<(), Refusal> {
+        if self.diverged.load(Relaxed) {
+            return Err(Refusal::unavailable("this replica's state differs from its peers'"));
+        }
+        if !self.status.borrow().is_sound() {
+            return Err(Refusal::unavailable("this replica is starting or rejoining"));
+        }
+        Ok(())
+    }
+
+    /// The ledger's clock now, unless this replica has lost touch with its leader.
+    pub fn ledger_clock(&self) -> Option<Stamp> {
+        let term = self.status.borrow().term;
+        let head = self.head.borrow();
+        let head = head.as_ref().filter(|head| head.block.term == term)?;
+        let age = Span(self.now().saturating_sub(head.executed_at));
+        (age <= self.protocol().stale_after).then(|| head.block.stamp.after(age))
+    }
+
+    /// The ledger's clock, or else what a new leader would start it from.
+    pub fn likely_stamp(&self) -> Stamp {
+        let wall = || Stamp(self.host.clock.wall_micros()).max(self.describe().executed.stamp);
+        self.ledger_clock().unwrap_or_else(wall)
+    }
+
+    pub fn describe(&self) -> ReplicaStatus {
+        let status = self.status.borrow().clone();
+        let (role, waiting_for) = match status.standing {
+            _ if self.diverged.load(Relaxed) => (Role::Diverged, vec![]),
+            Standing::InDoubt { waiting_for } => (Role::InDoubt, waiting_for),
+            Standing::CatchingUp { waiting_for, .. } => (Role::CatchingUp, waiting_for),
+            Standing::Sound if status.leading.is_some() => (Role::Leader, vec![]),
+            Standing::Sound if status.leader.is_some() => (Role::Follower, vec![]),
+            Standing::Sound => (Role::Candidate, vec![]),
+            _ => (Role::InDoubt, vec![]),
+        };
+        ReplicaStatus {
+            ledger: self.config.ledger,
+            replica: self.config.replica,
+            role,
+            term: status.term,
+            leader: status.leader.map(ReplicaId),
+            executed: self.head.borrow().as_ref().map(|head| head.block).unwrap_or_default(),
+            waiting_for: waiting_for.into_iter().map(ReplicaId).collect(),
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Keeps what each block did on disk, off the voting path.
+//!
+//! Records are synced before any snapshot that covers them, and the later ones are made again from
+//! the log. So a reader can resume after any restart, as long as it is within the retention.
+
+mod segment;
+mod shelf;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use host::{Disk, Host, Worker};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::{Notify, watch};
+use wire::Refusal;
+
+pub use shelf::Bookmark;
+use shelf::{Contents, Shelf};
+
+use crate::execute::Executed;
+use crate::monitor::Metrics;
+use crate::sign::EffectsHasher;
+use crate::{Config, sign};
+
+/// The rest between two writes, so that a busy ledger's blocks share one.
+const WRITE_REST: Duration = Duration::from_millis(10);
+const READ_BYTES: u64 = 256 << 10;
+
+pub struct Archive {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    bytes_max: u64,
+    unwritten: Mutex<Vec<Arc<Executed>>>,
+    added: Notify,
+    /// Held while writing, so only threads that may block take it.
+    scribe: Mutex<Scribe>,
+    contents: watch::Sender<Option<Arc<Contents>>>,
+    writer: Worker<()>,
+    reader: Worker<()>,
+    metrics: Arc<Metrics>,
+}
+
+struct Scribe {
+    /// `None` before the first state, and after a failure.
+    shelf: Option<Shelf>,
+    closed: bool,
+    hasher: EffectsHasher,
+    buffer: Vec<u8>,
+}
+
+impl Archive {
+    pub fn new(
+        host: &Host,
+        config: &Config,
+        metrics: Arc<Metrics>,
+        sign: UnboundedSender<sign::News>,
+    ) -> Self {
+        let hasher = EffectsHasher::new(sign);
+        Self {
+            disk: host.disk.clone(),
+            path: config.folder.join("records"),
+            bytes_max: config.options.records_bytes_max,
+            unwritten: Mutex::default(),
+            added: Notify::new(),
+            scribe: Mutex::new(Scribe { shelf: None, closed: false, hasher, buffer: vec![] }),
+            contents: watch::Sender::new(None),
+            writer: host.worker("record-write", ()),
+            reader: host.worker("record-read", ()),
+            metrics,
+        }
+    }
+
+    pub fn add(&self, block: Arc<Executed>) {
+        self.unwritten.lock().push(block);
+        self.added.notify_one();
+    }
+
+    /// Writes blocks as they are added.
+    pub async fn keep(self: Arc<Self>) {
+        loop {
+            self.added.notified().await;
+            let archive = self.clone();
+            self.writer.run(move |()| archive.write(|_| Ok(()))).await;
+            tokio::time::sleep(WRITE_REST).await;
+        }
+    }
+
+    /// Makes every block added so far durable. It blocks.
+    pub fn sync(&self) {
+        self.write(Shelf::sync);
+    }
+
+    /// Continues from a state that was loaded at block `last`, with the records up to there if
+    /// they are to be `trusted`. It blocks.
+    pub fn reopen(&self, last: u64, trusted: bool) {
+        self.sync();
+        let mut scribe = self.scribe.lock();
+        scribe.hasher.forget();
+        if !scribe.closed {
+            let opened = self.open(last).and_then(|mut shelf| match trusted {
+                true => Ok(shelf),
+                false => shelf.restart(last).map(|()| shelf),
+            });
+            self.publish(&mut scribe, opened);
+        }
+    }
+
+    /// Waits until the folder will not be written again.
+    pub async fn close(self: Arc<Self>) {
+        let archive = self.clone();
+        self.writer
+            .run(move |()| {
+                archive.sync();
+                archive.scribe.lock().closed = true;
+            })
+            .await;
+    }
+
+    /// The next encoded records after `bookmark`, once there are some.
+    pub async fn read(&self, bookmark: &mut Bookmark) -> Result<Vec<Bytes>, Refusal> {
+        let (mut contents, mut moved) = (self.contents.subscribe(), *bookmark);
+        let newer =
+            |held: &Option<Arc<Contents>>| held.as_ref().is_none_or(|it| it.last > moved.after);
+        let held = contents.wait_for(newer).await.ok().and_then(|held| held.clone());
+        let held = held.ok_or_else(|| Refusal::unavailable("this replica has no records"))?;
+        let records;
+        (records, *bookmark) =
+            self.reader.run(move |()| (held.read(&mut moved, READ_BYTES), moved)).await;
+        records.map_err(|oldest| Refusal::RecordsGone { oldest })
+    }
+
+    fn open(&self, last: u64) -> io::Result<Shelf> {
+        Shelf::open(self.disk.folder(&self.path)?, self.bytes_max, last)
+    }
+
+    fn write(&self, then: impl FnOnce(&mut Shelf) -> io::Result<()>) {
+        let scribe = &mut *self.scribe.lock();
+        let blocks = std::mem::take(&mut *self.unwritten.lock());
+        if scribe.closed {
+            return;
+        }
+        scribe.buffer.shrink_to(2 * scribe.buffer.len());
+        scribe.buffer.clear();
+        for block in &blocks {
+            let at = block.head.block;
+            let checksum = segment::put(&mut scribe.buffer, at.number, |it| encode(block, it));
+            scribe.hasher.add(at, checksum);
+        }
+        let shelf = match blocks.first().zip(blocks.last()) {
+            Some((first, last)) => {
+                let (previous, last) = (first.effects.previous, last.head.block.number);
+                let shelf = scribe.shelf.take().map_or_else(|| self.open(previous), Ok);
+                shelf.and_then(|mut it| it.append(previous, last, &scribe.buffer).map(|()| it))
+            }
+            None => match scribe.shelf.take() {
+                Some(shelf) => Ok(shelf),
+                None => return,
+            },
+        };
+        self.publish(scribe, shelf.and_then(|mut shelf| then(&mut shelf).map(|()| shelf)));
+    }
+
+    fn publish(&self, scribe: &mut Scribe, shelf: io::Result<Shelf>) {
+        if let Err(error) = &shelf {
+            self.metrics.record_failures.inc();
+            if self.contents.borrow().is_some() {
+                tracing::error!(%error, "cannot keep records; readers must ask another replica");
+            }
+        }
+        scribe.shelf = shelf.ok();
+        self.contents.send_replace(scribe.shelf.as_ref().map(|shelf| Arc::new(shelf.contents())));
+    }
+}
+
+/// Appends the encoding of a [`wire::Record`], reusing the block's bytes from the log.
+fn encode(block: &Executed, buffer: &mut Vec<u8>) {
+    let at = block.head.block;
+    (at.number, at.term).serialize(buffer).expect("writing to memory cannot fail");
+    buffer.extend_from_slice(&block.bytes);
+    block.effects.serialize(buffer).expect("writing to memory cannot fail");
+}

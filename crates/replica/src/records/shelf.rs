@@ -1,0 +1,178 @@
+//! The newest records, in a folder of files with a bound on their total size.
+//!
+//! The shelf always holds an unbroken chain of blocks. Nothing here is needed to vote or to recover
+//! state, so whatever is missing or damaged is dropped, and readers are sent to another replica.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use host::{File, Folder};
+
+use super::segment::{self, MAGIC};
+
+const SEGMENT_BYTES_MAX: u64 = 16 << 20;
+/// The bound is kept by dropping whole files, so there are at least this many.
+const SEGMENTS_MIN: u64 = 8;
+/// Syncing little and often keeps the log's own syncs from queueing behind a large one.
+const UNSYNCED_BYTES_MAX: u64 = 2 << 20;
+const START: u64 = MAGIC.len() as u64;
+
+pub struct Shelf {
+    folder: Arc<dyn Folder>,
+    bytes_max: u64,
+    segments: VecDeque<Segment>,
+    /// The newest block that is held, or that the next record will follow.
+    last: u64,
+    unsynced: u64,
+}
+
+/// The records that follow block `after`, in the first `size` bytes of a file.
+#[derive(Clone)]
+pub struct Segment {
+    pub after: u64,
+    pub file: Arc<dyn File>,
+    pub size: u64,
+}
+
+impl Shelf {
+    /// Keeps the records up to block `last`, where the replica's state now is, and drops the rest.
+    /// If the chain does not reach that block it starts again from there.
+    pub fn open(folder: Arc<dyn Folder>, bytes_max: u64, last: u64) -> io::Result<Self> {
+        let mut segments = VecDeque::new();
+        for after in folder.list()?.iter().filter_map(|name| segment::parse_name(name)) {
+            let file = folder.open(&segment::name(after))?;
+            segments.push_back(Segment { after, size: file.size()?, file });
+        }
+        let mut shelf = Self { folder, bytes_max, segments, last, unsynced: 0 };
+        while let Some(ahead) = shelf.segments.pop_back_if(|segment| segment.after >= last) {
+            shelf.remove(&ahead)?;
+        }
+        match shelf.segments.back_mut().and_then(|newest| Some((end_of(newest, last)?, newest))) {
+            Some((end, newest)) => {
+                newest.size = end;
+                newest.file.resize(end)?;
+                newest.file.sync()?;
+            }
+            None => shelf.restart(last)?,
+        }
+        shelf.folder.sync()?;
+        Ok(shelf)
+    }
+
+    /// Drops everything. The next record follows block `last`.
+    pub fn restart(&mut self, last: u64) -> io::Result<()> {
+        self.last = last;
+        while let Some(oldest) = self.segments.pop_front() {
+            self.remove(&oldest)?;
+        }
+        self.folder.sync()
+    }
+
+    /// Adds `records`, made by [`segment::put`], which run from after block `previous` to `last`.
+    pub fn append(&mut self, previous: u64, last: u64, records: &[u8]) -> io::Result<()> {
+        if previous != self.last {
+            self.restart(previous)?;
+        }
+        let size_max = SEGMENT_BYTES_MAX.min(self.bytes_max / SEGMENTS_MIN);
+        if self.segments.back().is_none_or(|newest| newest.size >= size_max) {
+            self.begin_segment()?;
+        }
+        let newest = self.segments.back_mut().expect("one was just begun");
+        newest.file.write_at(newest.size, records)?;
+        newest.size += records.len() as u64;
+        self.last = last;
+        self.unsynced += records.len() as u64;
+        if self.unsynced >= UNSYNCED_BYTES_MAX {
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.unsynced = 0;
+        self.segments.back().map_or(Ok(()), |newest| newest.file.sync())
+    }
+
+    /// The files as they are now. They stay readable after the shelf has dropped them.
+    pub fn contents(&self) -> Contents {
+        Contents { segments: self.segments.iter().cloned().collect(), last: self.last }
+    }
+
+    fn begin_segment(&mut self) -> io::Result<()> {
+        self.sync()?;
+        let mut bytes: u64 = self.segments.iter().map(|segment| segment.size).sum();
+        while let Some(oldest) = self.segments.pop_front_if(|_| bytes > self.bytes_max) {
+            bytes -= oldest.size;
+            self.remove(&oldest)?;
+        }
+        let file = self.folder.create(&segment::name(self.last))?;
+        file.write_at(0, MAGIC)?;
+        self.segments.push_back(Segment { after: self.last, file, size: START });
+        self.folder.sync()
+    }
+
+    fn remove(&self, dropped: &Segment) -> io::Result<()> {
+        self.folder.remove(&segment::name(dropped.after))
+    }
+}
+
+/// Where block `number` ends in a segment, if that much of it is sound.
+fn end_of(segment: &Segment, number: u64) -> Option<u64> {
+    let mut magic = [0; MAGIC.len()];
+    segment.file.read_at(0, &mut magic).ok().filter(|()| magic == *MAGIC)?;
+    let records = segment::read(&*segment.file, START, segment.size, segment.size).ok()?;
+    records.iter().find(|record| record.number == number).map(|record| record.end)
+}
+
+/// What a shelf held at one moment.
+#[derive(Clone, Default)]
+pub struct Contents {
+    pub segments: Vec<Segment>,
+    pub last: u64,
+}
+
+/// How far one reader has come.
+#[derive(Clone, Copy)]
+pub struct Bookmark {
+    /// The newest block that it has.
+    pub after: u64,
+    /// The segment, and the offset in it, where its next record was to be.
+    place: Option<(u64, u64)>,
+}
+
+impl Bookmark {
+    pub fn new(after: u64) -> Self {
+        Self { after, place: None }
+    }
+}
+
+impl Contents {
+    /// Every record after this block is held.
+    pub fn oldest(&self) -> u64 {
+        self.segments.first().map_or(self.last, |segment| segment.after)
+    }
+
+    /// Reads about `wanted` bytes onward from a `bookmark` that is behind `last`, and moves it. The
+    /// list is empty while it looks for its place. An error names the block to ask after instead.
+    pub fn read(&self, bookmark: &mut Bookmark, wanted: u64) -> Result<Vec<bytes::Bytes>, u64> {
+        let following = self.segments.partition_point(|segment| segment.after <= bookmark.after);
+        let segment = &self.segments[following.checked_sub(1).ok_or(self.oldest())?];
+        let place = bookmark.place.filter(|(after, _)| *after == segment.after);
+        let offset = place.map_or(START, |(_, offset)| offset);
+        let records =
+            segment::read(&*segment.file, offset, segment.size, wanted).map_err(|error| {
+                tracing::warn!(%error, file = segment::name(segment.after), "cannot read records");
+                self.segments.get(following).map_or(self.last, |next| next.after)
+            })?;
+        let mut unseen = Vec::new();
+        for record in records {
+            bookmark.place = Some((segment.after, record.end));
+            if record.number > bookmark.after {
+                bookmark.after = record.number;
+                unseen.push(record.bytes);
+            }
+        }
+        Ok(unseen)
+    }
+}

@@ -1,0 +1,127 @@
+//! Founding a replica, and running it until it is told to stop.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::{Consensus, Standing};
+use host::Host;
+use ledger::{Ledger, Rules};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use wire::ReplicaInfo;
+
+use crate::execute::{Machine, Outputs};
+use crate::monitor::Metrics;
+use crate::node::Node;
+use crate::records::Archive;
+use crate::serve::Services;
+use crate::{Config, Error, config, lead, monitor, serve, sign};
+
+/// How long a leader that is shutting down tries to hand over.
+const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Writes a ledger's first state into an empty folder. Each of its five founders does this once.
+pub async fn found<R: Rules>(host: &Host, config: &Config) -> Result<(), Error> {
+    let genesis = Ledger::<R>::found(&config.deployment, config.ledger)?;
+    let frozen = Box::new(move |mut writer: &mut dyn std::io::Write| genesis.save(&mut writer));
+    Ok(consensus::found(host, &config.for_consensus()?, frozen).await?)
+}
+
+/// Runs a replica until `shutdown` completes, and then hands over leadership and frees its folder
+/// and ports. An error means that it could not start, or had to stop.
+pub async fn run<R: Rules>(
+    host: Host,
+    config: Config,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let mut tasks = JoinSet::new();
+    let (node, archive) = start::<R>(host, config, &mut tasks).await?;
+    let mut status = node.status.clone();
+    let stopped = async {
+        loop {
+            if let Standing::Stopped { reason } = &status.borrow_and_update().standing {
+                return Error::Stopped { reason: reason.clone() };
+            }
+            if status.changed().await.is_err() {
+                return Error::Stopped { reason: "replication ended".to_owned() };
+            }
+        }
+    };
+    let result = tokio::select! {
+        () = shutdown => Ok(()),
+        error = stopped => Err(error),
+        Some(Err(failure)) = tasks.join_next() => Err(Error::Stopped { reason: failure.to_string() }),
+    };
+    if result.is_ok() && node.status.borrow().leading.is_some() {
+        let outcome = tokio::time::timeout(HAND_OVER_TIME_MAX, node.consensus.hand_over(None));
+        let outcome = outcome.await;
+        tracing::info!(?outcome, "handing over before stopping");
+    }
+    tasks.shutdown().await;
+    archive.close().await;
+    node.consensus.stop().await;
+    result
+}
+
+/// Binds the ports, connects the parts with channels, and starts a task for each.
+async fn start<R: Rules>(
+    host: Host,
+    config: Config,
+    tasks: &mut JoinSet<()>,
+) -> Result<(Arc<Node>, Arc<Archive>), Error> {
+    let replication = config.for_consensus()?;
+    let own = config.own()?.clone();
+    let clients = host.net.listen(&config.binding(&own.client_address)).await?;
+    let monitors = match config.options.monitoring {
+        true => Some(host.net.listen(&config.binding(&own.metrics_address)).await?),
+        false => None,
+    };
+
+    let metrics = Arc::new(Metrics::new());
+    let (to_lead, for_lead) = mpsc::unbounded_channel();
+    let (to_sign, for_sign) = mpsc::unbounded_channel();
+    let (to_feeds, for_feeds) = mpsc::unbounded_channel();
+    let archive = Arc::new(Archive::new(&host, &config, metrics.clone(), to_sign.clone()));
+    let outputs = Outputs {
+        head: watch::Sender::new(None),
+        replicas: watch::Sender::new(vec![]),
+        diverged: Arc::default(),
+        lead: to_lead.clone(),
+        sign: to_sign,
+        feeds: to_feeds.clone(),
+        archive: archive.clone(),
+        metrics: metrics.clone(),
+    };
+    let (head, replicas) = (outputs.head.subscribe(), outputs.replicas.subscribe());
+    let diverged = outputs.diverged.clone();
+    let machine = Machine::<R>::new(&host, &config, outputs);
+    let (rechecks, copier) = (machine.rechecks(), machine.copier());
+    let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
+    let status = consensus.status();
+    let node = Arc::new(Node { host, config, consensus, status, head, diverged, metrics });
+
+    let services = Services {
+        lead: lead::start(&node, rechecks, for_lead, tasks),
+        finals: sign::start(&node, notes, for_sign, to_lead, tasks),
+        reads: serve::start_reads(&node, copier, (to_feeds.clone(), for_feeds), tasks),
+        feeds: to_feeds,
+        archive: archive.clone(),
+        node: node.clone(),
+    };
+    tasks.spawn(serve::listen(clients, Arc::new(services)));
+    tasks.spawn(archive.clone().keep());
+    tasks.spawn(follow_replacements(node.clone(), replicas));
+    if let Some(listener) = monitors {
+        tasks.spawn(monitor::serve(listener, node.clone()));
+    }
+    Ok((node, archive))
+}
+
+/// Tells replication who holds each seat, whenever the ledger's state may have changed that.
+async fn follow_replacements(node: Arc<Node>, mut replicas: watch::Receiver<Vec<ReplicaInfo>>) {
+    while replicas.changed().await.is_ok() {
+        for (seat, replica) in (0..).zip(replicas.borrow_and_update().iter()) {
+            node.consensus.replace(seat, config::member(replica));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Takes connections, and keeps their number bounded without ever locking a newcomer out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use host::Listener;
+use tokio::task::JoinSet;
+use wire::stream::is_loopback;
+
+use super::connection::Connection;
+use super::outbox::Outbox;
+use super::{Services, session};
+use crate::fair::Share;
+use crate::limits::{CONNECTIONS_MAX, FEEDS_MAX, STREAMS_MAX, UNSENT_BYTES_MAX};
+
+/// The rest after a failure to accept, as when file descriptors have run out.
+const ACCEPT_REST: Duration = Duration::from_millis(10);
+
+pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
+    let node = &services.node;
+    let is_plain = node.config.own().is_ok_and(|own| is_loopback(&own.client_address));
+    let identity = (!is_plain).then(|| node.config.tls_identity());
+    let [unsent, feeds, streams] = [UNSENT_BYTES_MAX, FEEDS_MAX, STREAMS_MAX].map(Share::new);
+    let (mut open, mut sessions, mut id) = (BTreeMap::new(), JoinSet::new(), 0);
+    loop {
+        tokio::select! {
+            Some(ended) = sessions.join_next() => {
+                open.remove(&ended.expect("a session does not panic"));
+            }
+            accepted = listener.accept() => match accepted {
+                Ok((stream, _)) => {
+                    if open.len() >= CONNECTIONS_MAX {
+                        evict(&mut open);
+                    }
+                    id += 1;
+                    let connection = Arc::new(Connection {
+                        id,
+                        outbox: Outbox::new(unsent.sibling()),
+                        feeds: feeds.sibling(),
+                        streams: streams.sibling(),
+                        heard_at: node.now().into(),
+                        suspect_until: 0.into(),
+                        metrics: node.metrics.clone(),
+                    });
+                    open.insert(id, connection.clone());
+                    let session = session::run(stream, identity.clone(), connection, services.clone());
+                    sessions.spawn(async move {
+                        session.await;
+                        id
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    evict(&mut open);
+                    tokio::time::sleep(ACCEPT_REST).await;
+                }
+            }
+        }
+        node.metrics.connections.set(open.len() as i64);
+    }
+}
+
+/// Ends the connection that has been silent longest, sparing subscribers while there are others.
+fn evict(open: &mut BTreeMap<u64, Arc<Connection>>) {
+    let idlest = open.values().min_by_key(|it| (it.has_subscriptions(), it.heard_at.load(Relaxed)));
+    if let Some(connection) = idlest.map(|it| it.id).and_then(|id| open.remove(&id)) {
+        connection.outbox.cut_off();
+    }
+}

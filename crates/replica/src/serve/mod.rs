@@ -1,0 +1,33 @@
+//! Serves the binary stream of [`wire::stream`].
+
+mod connection;
+mod feeds;
+mod listener;
+mod outbox;
+mod reads;
+mod session;
+mod streams;
+mod subscribers;
+
+use std::sync::Arc;
+
+use tokio::sync::mpsc::UnboundedSender;
+
+pub use connection::Reply;
+pub use feeds::FeedNews;
+pub use listener::listen;
+pub use reads::start_reads;
+
+use crate::node::Node;
+use crate::records::Archive;
+use crate::{lead, sign};
+
+/// Everything that a connection can call on.
+pub struct Services {
+    pub node: Arc<Node>,
+    pub lead: lead::Entrance,
+    pub reads: reads::Reads,
+    pub feeds: UnboundedSender<FeedNews>,
+    pub finals: sign::Finals,
+    pub archive: Arc<Archive>,
+}

@@ -1,0 +1,106 @@
+//! The answers that wait for one connection.
+//!
+//! Adding an answer never waits, so nobody is held up by a slow reader. A reader that falls too far
+//! behind is cut off, and never sees a gap.
+
+use std::io;
+
+use borsh::BorshSerialize;
+use parking_lot::Mutex;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use wire::stream::{Answer, Response};
+
+use crate::fair::Share;
+use crate::limits::{UNREAD_TIME_MAX, UNSENT_BYTES_PAUSE};
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+pub struct Outbox {
+    /// Whole frames, or `None` once the connection has been cut off.
+    frames: Mutex<Option<Vec<u8>>>,
+    unsent: Share,
+    filled: Notify,
+    drained: Notify,
+    cut: Notify,
+}
+
+impl Outbox {
+    pub fn new(unsent: Share) -> Self {
+        let frames = Mutex::new(Some(Vec::new()));
+        Self { frames, unsent, filled: Notify::new(), drained: Notify::new(), cut: Notify::new() }
+    }
+
+    pub fn send(&self, id: u64, response: Response) {
+        let mut guard = self.frames.lock();
+        let Some(frames) = guard.as_mut() else { return };
+        let start = frames.len();
+        frames.extend_from_slice(&[0; LENGTH_BYTES]);
+        Answer { id, response }.serialize(frames).expect("writing to memory cannot fail");
+        let length = frames.len() - start - LENGTH_BYTES;
+        frames[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        let fits = self.unsent.take(LENGTH_BYTES + length);
+        if !fits {
+            *guard = None;
+        }
+        drop(guard);
+        if !fits {
+            self.cut.notify_waiters();
+        } else if start == 0 {
+            self.filled.notify_waiters();
+        }
+    }
+
+    /// Ends the connection, dropping what it has not been sent.
+    pub fn cut_off(&self) {
+        *self.frames.lock() = None;
+        self.cut.notify_waiters();
+    }
+
+    /// Waits until the reader has nearly caught up.
+    pub async fn room(&self) {
+        self.unsent_at_most(UNSENT_BYTES_PAUSE).await;
+    }
+
+    /// Waits until at most `bytes` are unsent.
+    pub async fn unsent_at_most(&self, bytes: usize) {
+        while self.unsent.held() > bytes {
+            let drained = self.drained.notified();
+            if self.unsent.held() > bytes {
+                drained.await;
+            }
+        }
+    }
+
+    /// Completes once the connection has been cut off.
+    pub async fn is_cut_off(&self) {
+        let cut = self.cut.notified();
+        if self.frames.lock().is_some() {
+            cut.await;
+        }
+    }
+
+    /// Writes answers as they come, until the connection fails.
+    pub async fn pump(&self, mut sink: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut batch = Vec::new();
+        loop {
+            let filled = self.filled.notified();
+            if let Some(frames) = self.frames.lock().as_mut() {
+                std::mem::swap(frames, &mut batch);
+            }
+            if batch.is_empty() {
+                filled.await;
+                continue;
+            }
+            for piece in batch.chunks(UNSENT_BYTES_PAUSE) {
+                let written = async { sink.write_all(piece).await.and(sink.flush().await) };
+                timeout(UNREAD_TIME_MAX, written).await??;
+                self.unsent.give_back(piece.len());
+                self.drained.notify_waiters();
+            }
+            batch.shrink_to(2 * batch.len().min(UNSENT_BYTES_PAUSE));
+            batch.clear();
+        }
+    }
+}

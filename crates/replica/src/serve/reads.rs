@@ -1,0 +1,177 @@
+//! Answers queries, and makes the snapshots that start feeds.
+//!
+//! They run on a frozen copy of the state, on a thread of their own, so no query holds up a block.
+//! Connections take turns. A linearizable read first waits until this replica has executed all that
+//! was committed when it arrived, and the reads that arrive together share that wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use wire::stream::{Consistency, Response};
+use wire::{Query, Refusal, Topic};
+
+use super::Reply;
+use super::feeds::{self, FeedNews};
+use super::subscribers::Subscriber;
+use crate::execute::{Copier, StateCopy};
+use crate::fair::{self, Fifo, Line, Turns};
+use crate::monitor::Stage;
+use crate::node::Node;
+
+/// How long a linearizable read may wait for a leader and for execution.
+const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
+/// The weight that is answered from one copy. A query about one account weighs 1.
+const BATCH_WEIGHT: usize = 512;
+/// The weight of a query that may look at a whole book or ledger.
+const HEAVY: usize = 128;
+
+struct Read {
+    reply: Reply,
+    query: Query,
+    /// The topic and the snapshot's sequence number, if this starts a feed.
+    feed: Option<(Topic, u64)>,
+    _turn: OwnedSemaphorePermit,
+}
+
+/// The way in. Its queues are bounded by the questions that each connection may have outstanding.
+#[derive(Clone)]
+pub struct Reads {
+    linearizable: UnboundedSender<Read>,
+    committed: UnboundedSender<Read>,
+}
+
+impl Reads {
+    pub fn query(&self, reply: Reply, query: Query, how: Consistency, turn: OwnedSemaphorePermit) {
+        let queue = match how {
+            Consistency::Linearizable => &self.linearizable,
+            Consistency::Committed => &self.committed,
+        };
+        _ = queue.send(Read { reply, query, feed: None, _turn: turn });
+    }
+
+    /// Sends a feed's snapshot, and then reports to the feeds' task.
+    pub fn snapshot(
+        &self,
+        reply: Reply,
+        query: Query,
+        feed: (Topic, u64),
+        turn: OwnedSemaphorePermit,
+    ) {
+        _ = self.linearizable.send(Read { reply, query, feed: Some(feed), _turn: turn });
+    }
+}
+
+/// Starts the tasks behind queries and feeds.
+pub fn start_reads(
+    node: &Arc<Node>,
+    copier: Copier,
+    (to_feeds, for_feeds): (UnboundedSender<FeedNews>, UnboundedReceiver<FeedNews>),
+    tasks: &mut JoinSet<()>,
+) -> Reads {
+    let (linearizable, for_barrier) = mpsc::unbounded_channel();
+    let (committed, for_desk) = mpsc::unbounded_channel();
+    let reads = Reads { linearizable, committed: committed.clone() };
+    tasks.spawn(pass_barriers(node.clone(), for_barrier, committed, to_feeds.clone()));
+    tasks.spawn(answer_in_turn(node.clone(), copier, for_desk, to_feeds));
+    tasks.spawn(feeds::run(node.clone(), reads.clone(), for_feeds));
+    reads
+}
+
+async fn pass_barriers(
+    node: Arc<Node>,
+    mut reads: UnboundedReceiver<Read>,
+    desk: UnboundedSender<Read>,
+    feeds: UnboundedSender<FeedNews>,
+) {
+    let mut batch = vec![];
+    while reads.recv_many(&mut batch, usize::MAX).await > 0 {
+        let passed = timeout(BARRIER_TIME_MAX, barrier(&node)).await;
+        let passed = passed.unwrap_or_else(|_| Err(Refusal::unavailable("this replica is behind")));
+        for read in std::mem::take(&mut batch) {
+            match &passed {
+                Ok(()) => _ = desk.send(read),
+                Err(refusal) => read.refuse(refusal.clone(), &feeds),
+            }
+        }
+    }
+}
+
+async fn barrier(node: &Node) -> Result<(), Refusal> {
+    node.require_sound()?;
+    let index = node.consensus.read_barrier().await.map_err(Refusal::unavailable)?;
+    let mut head = node.head.clone();
+    let reached = head.wait_for(|head| head.as_ref().is_some_and(|it| it.position.index >= index));
+    reached.await.map(drop).map_err(Refusal::unavailable)
+}
+
+async fn answer_in_turn(
+    node: Arc<Node>,
+    copier: Copier,
+    mut reads: UnboundedReceiver<Read>,
+    feeds: UnboundedSender<FeedNews>,
+) {
+    let worker = node.host.worker("query", (node.clone(), feeds));
+    let (mut waiting, mut arrived) = (Turns::<u64, Fifo<Read>>::default(), vec![]);
+    loop {
+        if (waiting.weight() == 0 || !reads.is_empty())
+            && reads.recv_many(&mut arrived, usize::MAX).await == 0
+        {
+            return;
+        }
+        for read in arrived.drain(..) {
+            let (connection, weight) = (read.reply.connection.id, weight_of(&read.query));
+            waiting.push((connection, ()), read, weight);
+        }
+        let (batch, copy) = (fair::take(&mut waiting, BATCH_WEIGHT), copier().await);
+        worker.run(|(node, feeds)| answer(node, copy, batch, feeds)).await;
+    }
+}
+
+fn weight_of(query: &Query) -> usize {
+    match query {
+        Query::Account { .. } | Query::Margin { .. } | Query::Holdings { .. } => 1,
+        _ => HEAVY,
+    }
+}
+
+fn answer(
+    node: &Node,
+    copy: Option<Box<dyn StateCopy>>,
+    batch: Vec<Read>,
+    feeds: &UnboundedSender<FeedNews>,
+) {
+    let began = node.now();
+    let loaded = copy.ok_or_else(|| Refusal::unavailable("this replica has no state yet"));
+    let copy = match node.require_sound().and(loaded) {
+        Ok(copy) => copy,
+        Err(refusal) => return batch.into_iter().for_each(|it| it.refuse(refusal.clone(), feeds)),
+    };
+    let (at, mut started) = (copy.block(), vec![]);
+    for read in batch {
+        match (copy.answer(&read.query), read.feed) {
+            (Err(refusal), _) => read.refuse(refusal, feeds),
+            (Ok(view), None) => read.reply.send(Response::View { at, view }),
+            (Ok(view), Some((topic, sequence))) => {
+                read.reply.send(Response::Snapshot { sequence, at, view });
+                started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
+            }
+        }
+    }
+    if !started.is_empty() {
+        _ = feeds.send(FeedNews::Started(started));
+    }
+    node.metrics.time(Stage::Query, began, node.now());
+}
+
+impl Read {
+    fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
+        match self.feed {
+            Some(_) => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
+            None => self.reply.refuse(refusal),
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! One connection: reads its calls and sends each where it belongs.
+//!
+//! Whatever a client sends, it gets a refusal or loses its connection, and nothing else changes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use host::Stream;
+use host::frame::FrameReader;
+use host::tls::Identity;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+use wire::stream::{CALL_BYTES_MAX, Call, Request, Response, VERSION};
+use wire::{LedgerId, Proof, Refusal};
+
+use super::connection::{Connection, Reply};
+use super::feeds::Opening;
+use super::{FeedNews, Services, streams};
+use crate::lead::{RelayCall, Submission};
+use crate::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX, QUESTIONS_MAX, WASTE_ONE_IN};
+
+/// How far a connection's wasted time may run ahead before it is made to wait, in microseconds.
+const WASTE_BURST: u64 = 100_000;
+/// A question counts once more for each this many bytes.
+const QUESTION_BYTES: usize = 1 << 10;
+
+/// Serves a connection until it ends, over TLS if there is an `identity`.
+pub async fn run(
+    stream: Stream,
+    identity: Option<Identity>,
+    connection: Arc<Connection>,
+    services: Arc<Services>,
+) {
+    let (node, outbox) = (&services.node, &connection.outbox);
+    let serving = async {
+        let stream = match &identity {
+            Some(own) => timeout(GREETING_TIME_MAX, node.host.tls.accept(stream, own)).await??.0,
+            None => stream,
+        };
+        let (reading, writing) = tokio::io::split(stream);
+        let mut session = Session::new(connection.clone(), services.clone());
+        let calls = async {
+            let ended = session.read(FrameReader::new(reading, CALL_BYTES_MAX)).await;
+            if let Some(error) =
+                ended.as_ref().err().filter(|it| it.kind() == io::ErrorKind::InvalidData)
+            {
+                session.reply(0).refuse(Refusal::Malformed { cause: error.to_string() });
+            }
+            _ = timeout(GREETING_TIME_MAX, outbox.unsent_at_most(0)).await;
+            ended
+        };
+        tokio::select! {
+            ended = calls => ended,
+            ended = outbox.pump(writing) => ended,
+        }
+    };
+    let ended = tokio::select! {
+        ended = serving => ended,
+        () = outbox.is_cut_off() => {
+            node.metrics.connections_cut.inc();
+            Ok(())
+        }
+    };
+    tracing::debug!(connection = connection.id, ?ended, "a connection ended");
+    outbox.cut_off();
+    _ = services.feeds.send(FeedNews::Closed(connection.id));
+}
+
+struct Session {
+    connection: Arc<Connection>,
+    services: Arc<Services>,
+    questions: Arc<Semaphore>,
+    streams: JoinSet<()>,
+    by_call: BTreeMap<u64, AbortHandle>,
+    /// When the time that it has wasted will have been made up for.
+    forgiven_at: u64,
+}
+
+impl Session {
+    fn new(connection: Arc<Connection>, services: Arc<Services>) -> Self {
+        let questions = Arc::new(Semaphore::new(QUESTIONS_MAX));
+        let (streams, by_call) = Default::default();
+        Self { connection, services, questions, streams, by_call, forgiven_at: 0 }
+    }
+
+    fn reply(&self, call: u64) -> Reply {
+        Reply { connection: self.connection.clone(), call }
+    }
+
+    async fn read(&mut self, mut frames: FrameReader) -> io::Result<()> {
+        let Some(first) = timeout(GREETING_TIME_MAX, frames.next()).await?? else { return Ok(()) };
+        let Some(call) = self.decode(&first) else { return Ok(()) };
+        let welcome = self.greet(&call.request);
+        let is_welcome = welcome.is_ok();
+        self.reply(call.id).answer(welcome);
+        if is_welcome { self.read_calls(frames).await } else { Ok(()) }
+    }
+
+    async fn read_calls(&mut self, mut frames: FrameReader) -> io::Result<()> {
+        loop {
+            let mut next = match timeout(IDLE_TIME_MAX, frames.next()).await {
+                Ok(Ok(None)) => return Ok(()),
+                Ok(frame) => frame?,
+                Err(_) if self.connection.has_subscriptions() => continue,
+                Err(silence) => return Err(silence.into()),
+            };
+            let arrived_at = self.services.node.now();
+            self.connection.heard_at.store(arrived_at, Relaxed);
+            while let Some(frame) = next {
+                self.connection.outbox.room().await;
+                self.handle(&frame, arrived_at).await;
+                tokio::task::coop::consume_budget().await;
+                next = frames.buffered()?;
+            }
+        }
+    }
+
+    fn decode(&self, frame: &[u8]) -> Option<Call> {
+        let id = frame.first_chunk().map_or(0, |id| u64::from_le_bytes(*id));
+        wire::decode(frame).map_err(|refusal| self.reply(id).refuse(refusal)).ok()
+    }
+
+    fn greet(&self, request: &Request) -> Result<Response, Refusal> {
+        let node = &self.services.node;
+        let Request::Hello { version, deployment, ledger } = *request else {
+            return Err(Refusal::invalid("the first call must be Hello"));
+        };
+        let cause = format_args!("this replica speaks version {VERSION} of the stream");
+        Refusal::unless(version == VERSION, cause)?;
+        if deployment != node.config.deployment.id {
+            return Err(Refusal::WrongDeployment);
+        }
+        if ledger != node.config.ledger {
+            return Err(Refusal::WrongLedger);
+        }
+        Ok(Response::Welcome { leader: node.leader(), now: node.likely_stamp() })
+    }
+
+    async fn handle(&mut self, frame: &[u8], arrived_at: u64) {
+        let services = self.services.clone();
+        let (node, bytes) = (&services.node, frame.len());
+        let began = node.now();
+        let Some(Call { id, request }) = self.decode(frame) else {
+            return self.make_up_for(node.now() - began).await;
+        };
+        let reply = self.reply(id);
+        match request {
+            Request::Hello { .. } => reply.answer(self.greet(&request)),
+            Request::Status => reply.send(Response::Status(node.describe())),
+            Request::Submit(signed) => {
+                _ = services
+                    .lead
+                    .commands
+                    .send(Submission { signed, bytes, arrived_at, reply })
+                    .await;
+            }
+            Request::Cursor { source, lane } => self.relay(reply, source, lane, None, began).await,
+            Request::Deliver(proof) => {
+                let (source, lane) = (proof.certificate.checkpoint.source, proof.run.lane);
+                self.relay(reply, source, lane, Some(proof), began).await;
+            }
+            Request::Query { query, consistency } => {
+                services.reads.query(reply, query, consistency, self.question(bytes).await);
+            }
+            Request::Subscribe { topic, resume } => {
+                let turn = self.question(bytes).await;
+                _ = services.feeds.send(FeedNews::Open(Opening { reply, topic, resume, turn }));
+            }
+            Request::Records { after } => {
+                self.stream(&reply, streams::records(services.clone(), reply.clone(), after));
+            }
+            Request::Proofs { destination, lane, from } => {
+                let to = (destination, lane);
+                self.stream(&reply, streams::proofs(services.clone(), reply.clone(), to, from));
+            }
+            Request::Unsubscribe => match self.by_call.remove(&id) {
+                Some(stream) => stream.abort(),
+                None => {
+                    let turn = self.question(bytes).await;
+                    _ = services.feeds.send(FeedNews::Leave(reply, turn));
+                }
+            },
+        }
+    }
+
+    /// Waits until this connection may have one more question outstanding.
+    async fn question(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let weight = 1 + (bytes / QUESTION_BYTES) as u32;
+        self.questions.clone().acquire_many_owned(weight).await.expect("it is never closed")
+    }
+
+    async fn relay(
+        &mut self,
+        reply: Reply,
+        source: LedgerId,
+        lane: u8,
+        proof: Option<Proof>,
+        began: u64,
+    ) {
+        let decoding = self.services.node.now() - began;
+        let (wasted, verdict) = oneshot::channel();
+        let call = RelayCall { source, lane, proof: proof.map(Box::new), reply, wasted };
+        _ = self.services.lead.relays.send(call).await;
+        if let Ok(checking) = verdict.await {
+            self.make_up_for(decoding + checking).await;
+        }
+    }
+
+    /// Slows a connection down if too much of its time goes on calls that achieve nothing.
+    async fn make_up_for(&mut self, wasted: u64) {
+        let now = self.services.node.now();
+        self.forgiven_at = self.forgiven_at.max(now) + wasted * WASTE_ONE_IN;
+        if let Some(excess) = self.forgiven_at.checked_sub(now + WASTE_BURST) {
+            sleep(Duration::from_micros(excess)).await;
+        }
+    }
+
+    /// Runs a stream until it is refused, unsubscribed, or loses its connection.
+    fn stream(&mut self, reply: &Reply, stream: impl Future<Output = Refusal> + Send + 'static) {
+        while self.streams.try_join_next().is_some() {}
+        self.by_call.retain(|_, stream| !stream.is_finished());
+        if self.by_call.contains_key(&reply.call) {
+            return reply.refuse(Refusal::invalid("a subscription already has this call's id"));
+        }
+        match streams::Seat::take(reply.clone()) {
+            Ok(seat) => {
+                let handle = self.streams.spawn(async move { seat.reply().refuse(stream.await) });
+                self.by_call.insert(reply.call, handle);
+            }
+            Err(refusal) => reply.refuse(refusal),
+        }
+    }
+}

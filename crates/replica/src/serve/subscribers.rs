@@ -1,0 +1,87 @@
+//! Who follows each topic, and sending them a block's events: one update a block, numbered in turn.
+
+use foldhash::HashMap;
+use wire::stream::Response;
+use wire::{BlockInfo, Event, Topic};
+
+use super::Reply;
+
+pub struct Subscriber {
+    pub reply: Reply,
+    /// The number of the last snapshot or update that it was sent.
+    pub sequence: u64,
+    /// It needs nothing from this block or earlier ones.
+    pub seen: u64,
+}
+
+/// A connection and a call.
+pub type FeedId = (u64, u64);
+
+pub fn id_of(reply: &Reply) -> FeedId {
+    (reply.connection.id, reply.call)
+}
+
+#[derive(Default)]
+pub struct Subscribers {
+    by_topic: HashMap<Topic, Audience>,
+}
+
+#[derive(Default)]
+struct Audience {
+    subscribers: Vec<Subscriber>,
+    /// The events of the block that is being sent.
+    events: Vec<Event>,
+}
+
+impl Subscribers {
+    pub fn count(&self, topic: &Topic) -> usize {
+        self.by_topic.get(topic).map_or(0, |audience| audience.subscribers.len())
+    }
+
+    pub fn add(&mut self, topic: Topic, subscriber: Subscriber) {
+        let subscribers = &mut self.by_topic.entry(topic).or_default().subscribers;
+        subscribers.reserve_exact(1);
+        subscribers.push(subscriber);
+    }
+
+    /// Removes and returns everyone who follows `topic`.
+    pub fn take(&mut self, topic: &Topic) -> Vec<Subscriber> {
+        self.by_topic.remove(topic).map(|audience| audience.subscribers).unwrap_or_default()
+    }
+
+    pub fn remove(&mut self, topic: &Topic, id: FeedId) {
+        let Some(audience) = self.by_topic.get_mut(topic) else { return };
+        audience.subscribers.retain(|subscriber| id_of(&subscriber.reply) != id);
+        if audience.subscribers.is_empty() {
+            self.by_topic.remove(topic);
+        }
+    }
+
+    pub fn send(&mut self, at: BlockInfo, events: &[Event]) {
+        if self.by_topic.is_empty() {
+            return;
+        }
+        let mut touched = vec![];
+        for event in events {
+            for topic in event.topics() {
+                let Some(audience) = self.by_topic.get_mut(&topic) else { continue };
+                if audience.events.is_empty() {
+                    touched.push(topic);
+                }
+                audience.events.push(event.clone());
+            }
+        }
+        for topic in touched {
+            let audience = self.by_topic.get_mut(&topic).expect("it was just touched");
+            let copies = audience.subscribers.len();
+            let copies = std::iter::repeat_n(std::mem::take(&mut audience.events), copies);
+            for (subscriber, events) in audience.subscribers.iter_mut().zip(copies) {
+                if at.number > subscriber.seen {
+                    subscriber.sequence = subscriber.sequence.wrapping_add(1);
+                    let sequence = subscriber.sequence;
+                    subscriber.reply.send(Response::Update { sequence, at, events });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Signs the checkpoints of executed blocks, and gathers three signatures into certificates.
+//!
+//! Every replica gathers for itself, so any of them can serve proofs. A key handover is signed again
+//! every `pace` until its certificate has committed, so no crash can lose it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use link::{Link, Outbox, Unsigned};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::watch;
+use wire::{Attestation, Certificate, LedgerId, ReplicaId, Signature, Stamp};
+
+use super::Note;
+use super::keys::Keys;
+use super::tally::{Name, Tally, name_of};
+use crate::execute::Executed;
+use crate::lead;
+use crate::monitor::Stage;
+use crate::node::Node;
+
+/// One signature, as it is sent to peers.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Signing {
+    destination: LedgerId,
+    hands_over: bool,
+    name: Name,
+    signature: Signature,
+}
+
+/// A link's newest final checkpoint, and the messages that it proves.
+pub struct Final {
+    pub certificate: Certificate,
+    links: Arc<[Link]>,
+}
+
+impl Final {
+    pub fn outbox(&self) -> &Outbox {
+        let destination = self.certificate.checkpoint.destination;
+        let link = self.links.iter().find(|link| link.peer() == destination);
+        link.expect("a checkpoint is of one of its ledger's links").outbox()
+    }
+}
+
+/// By destination.
+pub type Finals = BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>;
+
+pub struct Notary {
+    node: Arc<Node>,
+    keys: Keys,
+    links: BTreeMap<LedgerId, Gathering>,
+    handovers: Tally<()>,
+    handovers_signed_at: Stamp,
+    lead: UnboundedSender<lead::News>,
+}
+
+/// A checkpoint goes with the links after its block, and the time of its execution.
+type Made = (Arc<[Link]>, u64);
+
+#[derive(Default)]
+struct Gathering {
+    tally: Tally<Made>,
+    newest: watch::Sender<Option<Arc<Final>>>,
+}
+
+impl Notary {
+    pub fn new(node: Arc<Node>, lead: UnboundedSender<lead::News>) -> Self {
+        let peers = node.config.deployment.peers_of(node.config.ledger);
+        Self {
+            keys: Keys::new(&node),
+            links: peers.map(|peer| (peer, Gathering::default())).collect(),
+            handovers: Tally::default(),
+            handovers_signed_at: Stamp::default(),
+            node,
+            lead,
+        }
+    }
+
+    pub fn finals(&self) -> Finals {
+        self.links.iter().map(|(peer, link)| (*peer, link.newest.subscribe())).collect()
+    }
+
+    /// Forgets everything that came from the state so far.
+    pub fn forget(&mut self) {
+        for link in self.links.values_mut() {
+            link.tally = Tally::default();
+            link.newest.send_replace(None);
+        }
+        (self.handovers, self.handovers_signed_at) = Default::default();
+    }
+
+    pub async fn sign(&mut self, block: &Executed) {
+        let head = &block.head;
+        // Every term starts with checkpoints of its own, so a replayed log needs no signing.
+        if self.node.require_sound().is_err() || head.block.term < self.node.status.borrow().term {
+            return;
+        }
+        let mut signings = vec![];
+        for unsigned in &block.checkpoints {
+            let (checkpoint, name) = (&unsigned.checkpoint, name_of(&unsigned.checkpoint));
+            let Some(link) = self.links.get_mut(&checkpoint.destination) else { continue };
+            let made = (head.links.clone(), head.executed_at);
+            match link.tally.made(name, checkpoint.clone(), made) {
+                Some(certified) => link.publish(&self.node, certified),
+                None if link.tally.is_outdated(checkpoint.block) => {}
+                None => signings.extend(self.signing(unsigned, name).await),
+            }
+        }
+        let waiting: Vec<_> =
+            head.links.iter().flat_map(|link| link.outbox().unsigned_handovers()).collect();
+        if waiting.is_empty() {
+            self.handovers_signed_at = Stamp::default();
+        } else if head.block.stamp.since(self.handovers_signed_at) >= self.node.protocol().pace {
+            self.handovers_signed_at = head.block.stamp;
+            for unsigned in waiting {
+                let name = name_of(&unsigned.checkpoint);
+                let certified = self.handovers.made(name, unsigned.checkpoint.clone(), ());
+                self.offer(certified);
+                signings.extend(self.signing(unsigned, name).await);
+            }
+        }
+        if !signings.is_empty() {
+            Note::Signed(signings.clone()).broadcast(&self.node);
+            signings.into_iter().for_each(|signing| self.count(self.node.config.replica, signing));
+        }
+    }
+
+    pub fn count(&mut self, replica: ReplicaId, signing: Signing) {
+        let attestation = Attestation { replica, signature: signing.signature };
+        if signing.hands_over {
+            let certified = self.handovers.signed(signing.name, attestation);
+            self.offer(certified);
+        } else if let Some(link) = self.links.get_mut(&signing.destination)
+            && let Some(certified) = link.tally.signed(signing.name, attestation)
+        {
+            link.publish(&self.node, certified);
+        }
+    }
+
+    /// Offers a handover's certificate for the log, in case this replica leads.
+    fn offer(&self, certified: Option<(Certificate, ())>) {
+        if let Some((certificate, ())) = certified {
+            _ = self.lead.send(lead::News::Handover(Box::new(certificate)));
+        }
+    }
+
+    async fn signing(&mut self, unsigned: &Unsigned, name: Name) -> Option<Signing> {
+        let (checkpoint, own) = (&unsigned.checkpoint, self.node.config.replica);
+        let key = self.keys.find(&self.node, unsigned.keys.0[own.index()]).await?;
+        Some(Signing {
+            destination: checkpoint.destination,
+            hands_over: checkpoint.next_keys.is_some(),
+            name,
+            signature: link::attest(checkpoint, own, key).signature,
+        })
+    }
+}
+
+impl Gathering {
+    fn publish(&mut self, node: &Node, (certificate, (links, executed_at)): (Certificate, Made)) {
+        node.metrics.time(Stage::Signing, executed_at, node.now());
+        node.metrics.certificates.inc();
+        self.tally.close(certificate.checkpoint.block);
+        self.newest.send_replace(Some(Arc::new(Final { certificate, links })));
+    }
+}
