@@ -46,6 +46,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command, output: Output) -> Outcome {
     cluster::die_with_supervisor()?;
+    service::allow_many_connections()?;
     service::start_logging(output);
     let runtime = match command.threads() {
         1 => tokio::runtime::Builder::new_current_thread().enable_all().build()?,

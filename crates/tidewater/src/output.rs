@@ -45,3 +45,11 @@ pub fn table<const N: usize>(
 pub fn or_dash(value: Option<impl Display>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
 }
+
+/// The name that JSON gives a plain variant, such as `in_doubt`.
+pub fn word(variant: &impl Serialize) -> String {
+    serde_json::to_value(variant)
+        .ok()
+        .and_then(|it| it.as_str().map(Into::into))
+        .unwrap_or_default()
+}

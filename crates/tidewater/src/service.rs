@@ -2,6 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -19,6 +20,12 @@ pub fn start_logging(output: Output) {
         true => logs.json().flatten_event(true).init(),
         false => logs.with_ansi(io::stderr().is_terminal()).init(),
     }
+}
+
+/// Raises the limit on open files as far as this user may. The usual 1,024 is too few for a server.
+pub fn allow_many_connections() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
 /// Catches Ctrl-C and SIGTERM from now on. The future ends at the first of them.

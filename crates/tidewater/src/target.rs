@@ -1,6 +1,6 @@
 //! The options that say which deployment a command is for, and how to reach it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use client::{Client, Endpoint, Options};
@@ -31,6 +31,11 @@ pub struct Target {
 }
 
 impl DeploymentFile {
+    /// Where a local cluster would keep its keys.
+    pub fn folder(&self) -> &Path {
+        self.path.parent().unwrap_or(Path::new("."))
+    }
+
     pub fn read(&self) -> Outcome<Deployment> {
         if !self.path.exists() {
             let path = self.path.display();

@@ -2,7 +2,13 @@
 
 mod audit;
 mod completions;
+mod demo;
+mod maker;
+mod oracle;
 mod relay;
+mod status;
+mod trader;
+mod up;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -27,13 +33,38 @@ macro_rules! commands {
 
 commands! {
     // Trying it
+    Demo(demo::Demo),
+    Up(up::Up),
+    Faucet(trader::funds::Faucet),
 
     // Trading
+    Keys(trader::keys::Keys),
+    Lock(trader::liens::Lock),
+    TopUp(trader::liens::TopUp),
+    Extend(trader::liens::Extend),
+    Release(trader::liens::Release),
+    Order(trader::orders::Order),
+    Amend(trader::orders::Amend),
+    Cancel(trader::orders::Cancel),
+    DeadMansSwitch(trader::orders::DeadMansSwitch),
+    Account(trader::account::Account),
+    Collateral(trader::account::Collateral),
+    Markets(trader::markets::Markets),
+    Book(trader::markets::Book),
+    Trades(trader::markets::Trades),
+    Payout(trader::funds::Payout),
+    Transfer(trader::funds::Transfer),
+    Agent(trader::keys::Agent),
 
     // Serving
     Relay(relay::Relay),
+    Oracle(oracle::Oracle),
+    Maker(maker::Maker),
 
     // Operating
+    Status(status::Status),
+    Mint(trader::funds::Mint),
+    FundPool(trader::funds::FundPool),
 
     // Checking
     Audit(audit::Audit),

@@ -1,0 +1,201 @@
+//! `tidewater oracle`: reports prices from a simulated walk or a CSV file.
+
+mod replay;
+mod walk;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use client::Client;
+use futures::future::try_join_all;
+use host::Random;
+use serde_json::json;
+use tokio::time::{Instant, MissedTickBehavior};
+use wire::*;
+
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::service::until_stopped;
+use crate::target::{Target, unknown};
+
+/// How often prices are reported, whether or not they have moved.
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+
+/// Prices by the name of their market or asset, in capitals.
+pub type Prices = BTreeMap<String, Price>;
+
+/// Report prices to the venue, from a simulated walk or a CSV file
+#[derive(clap::Args)]
+#[command(after_help = "\
+A price counts once a majority of the venue's reporters has reported it.
+
+Example:
+  tidewater oracle --key tidewater-data/keys/reporter-*.key --price BTC=90000 --still
+  tidewater oracle --key tidewater-data/keys/reporter-*.key --replay btc.csv --market BTC --speed 60")]
+pub struct Oracle {
+    /// The secret keys of the reporters to report as
+    #[arg(long = "key", value_name = "FILE", required = true, num_args = 1..)]
+    keys: Vec<PathBuf>,
+    /// Start a market or asset at this price, not its last one. May be repeated
+    #[arg(long = "price", value_name = "NAME=PRICE", value_parser = named_price)]
+    prices: Vec<(String, Price)>,
+    /// Hold prices where they start
+    #[arg(long)]
+    still: bool,
+    /// Repeat the same walk
+    #[arg(long, value_name = "N", conflicts_with = "still")]
+    seed: Option<u64>,
+    /// Replay a file with a `time` column and one for each market or asset, then exit. Others hold still
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["still", "seed"])]
+    replay: Option<PathBuf>,
+    /// The market or asset that the file's `price` column is for
+    #[arg(long, value_name = "NAME", requires = "replay")]
+    market: Option<String>,
+    /// How many of the file's seconds pass in one
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    speed: u32,
+    /// Print the file's rows as they were read, and report nothing
+    #[arg(long, requires = "replay")]
+    check: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+fn named_price(text: &str) -> Result<(String, Price), String> {
+    let (name, price) = text.split_once('=').ok_or("write it like BTC=90000")?;
+    Ok((name.to_ascii_uppercase(), replay::parse_price(price)?))
+}
+
+/// Reports as several reporters at once.
+pub struct Reporters {
+    pub client: Client,
+    pub keys: Vec<SecretKey>,
+}
+
+impl Oracle {
+    pub async fn run(self, output: Output) -> Outcome {
+        let rows = self.replay.as_deref().map(|path| replay::read(path, self.market.as_deref()));
+        let rows = rows.transpose()?;
+        if self.check {
+            return rows.iter().flatten().try_for_each(|row| output.show(row, row));
+        }
+        let keys =
+            self.keys.iter().map(|path| cluster::keys::read(path)).collect::<Result<_, _>>()?;
+        let reporters = Reporters { client: self.target.connect()?, keys };
+        until_stopped(async {
+            let listings = reporters.listings().await?;
+            let mut prices = walk::opening_prices(&listings);
+            let replayed = rows.iter().flatten().flat_map(|row| row.prices.keys());
+            if let Some(name) = self
+                .prices
+                .iter()
+                .map(|it| &it.0)
+                .chain(replayed)
+                .find(|it| !prices.contains_key(*it))
+            {
+                return Err(unknown(
+                    "unknown_market",
+                    "market or asset",
+                    name,
+                    prices.keys().map(String::as_str),
+                ));
+            }
+            prices.extend(self.prices.iter().cloned());
+            match &rows {
+                Some(rows) => self.replay(&reporters, prices, rows, output).await,
+                None => self.walk(&reporters, prices).await,
+            }
+        })
+        .await
+    }
+
+    async fn walk(&self, reporters: &Reporters, mut prices: Prices) -> Outcome {
+        let random = self.seed.map_or_else(Random::from_system, Random::from_seed);
+        let mut ticks = tokio::time::interval(REPORT_EVERY);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            let listings = reporters.report(&mut prices).await?;
+            if !self.still {
+                walk::step(&mut prices, &listings, &random);
+            }
+        }
+    }
+
+    /// Reports every row, at its time or as soon after as the venue allows.
+    async fn replay(
+        &self,
+        reporters: &Reporters,
+        mut prices: Prices,
+        rows: &[replay::Row],
+        output: Output,
+    ) -> Outcome {
+        let began = Instant::now();
+        for (index, row) in rows.iter().enumerate() {
+            prices.extend(row.prices.clone());
+            let next = rows.get(index + 1).unwrap_or(row);
+            let until = Duration::from(next.after) / self.speed;
+            loop {
+                reporters.report(&mut prices).await?;
+                let left = until.saturating_sub(began.elapsed());
+                tokio::time::sleep(left.min(REPORT_EVERY)).await;
+                if left <= REPORT_EVERY {
+                    break;
+                }
+            }
+        }
+        output.show(&json!({ "rows": rows.len() }), format!("Replayed {} rows.", rows.len()))
+    }
+}
+
+impl Reporters {
+    /// Reports every listed price, first giving an opening one to what `prices` lacks. It waits out
+    /// an outage, and fails only if the venue will not take these reporters' word.
+    pub async fn report(&self, prices: &mut Prices) -> Outcome<Listings> {
+        let listings = self.listings().await?;
+        for (name, price) in walk::opening_prices(&listings) {
+            prices.entry(name).or_insert(price);
+        }
+        let price = |name: &str| prices[&name.to_ascii_uppercase()];
+        let markets = listings.markets.iter().map(|it| &it.market);
+        let assets = listings.assets.iter().map(|it| &it.asset);
+        let report = Action::Report {
+            markets: markets
+                .map(|it| MarketPrice { market: it.id, price: price(&it.name) })
+                .collect(),
+            assets: assets.map(|it| AssetPrice { asset: it.id, price: price(&it.name) }).collect(),
+        };
+        let venue = self.client.venue();
+        while let Err(error) =
+            try_join_all(self.keys.iter().map(|key| venue.execute(key, report.clone()))).await
+        {
+            wait_out(error).await?;
+        }
+        Ok(listings)
+    }
+
+    async fn listings(&self) -> Outcome<Listings> {
+        loop {
+            match self.client.venue().listings().await {
+                Ok(listings) => return Ok(listings.value),
+                Err(error) => wait_out(error).await?,
+            }
+        }
+    }
+}
+
+async fn wait_out(error: client::Error) -> Outcome {
+    match error {
+        client::Error::Refused(Refusal::NotAllowed) => Err(Failure::bad_input(
+            "not_allowed",
+            "a key given with --key is not one of the venue's reporters",
+        )),
+        client::Error::Refused(refusal) if !refusal.is_retryable() => Err(refusal.into()),
+        _ => {
+            tracing::warn!(code = error.code(), "{error}");
+            tokio::time::sleep(REPORT_EVERY).await;
+            Ok(())
+        }
+    }
+}

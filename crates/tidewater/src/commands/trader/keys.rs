@@ -1,0 +1,71 @@
+//! `tidewater keys` and `agent`.
+
+use serde_json::json;
+use wire::{Key, Span};
+
+use super::{KeyFile, Signer};
+use crate::failure::Outcome;
+use crate::output::Output;
+
+/// Make a key, or show its public half, which is the name of your account
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater keys new\n  tidewater keys show --key bot.key")]
+pub struct Keys {
+    verb: KeysVerb,
+    #[command(flatten)]
+    key: KeyFile,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum KeysVerb {
+    /// Draw a key and save it where only you can read it. It never overwrites a file
+    New,
+    /// Print the public key
+    Show,
+}
+
+impl Keys {
+    pub async fn run(self, output: Output) -> Outcome {
+        let key = match self.verb {
+            KeysVerb::New => cluster::keys::create(&self.key.path)?,
+            KeysVerb::Show => self.key.read()?,
+        };
+        let (public, file) = (key.public(), self.key.path.display().to_string());
+        let text = match self.verb {
+            KeysVerb::New => format!("Saved a new key in {file}. Your account is\n{public}"),
+            KeysVerb::Show => public.to_string(),
+        };
+        output.show(&json!({ "key": public, "file": file }), text)
+    }
+}
+
+/// Let another key trade for you. An agent can never move collateral
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater agent \"$(tidewater keys show --key bot.key)\" --life 7days
+  tidewater order buy BTC 0.01 --key bot.key --account \"$(tidewater keys show)\"")]
+pub struct Agent {
+    /// The agent's public key
+    agent: Key,
+    /// How long it may trade
+    #[arg(long, value_name = "DURATION", required_unless_present = "revoke")]
+    life: Option<Span>,
+    /// Stop it at once
+    #[arg(long, conflicts_with = "life")]
+    revoke: bool,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+impl Agent {
+    pub async fn run(self, output: Output) -> Outcome {
+        let Self { agent, life, .. } = self;
+        self.signer.trader()?.approve_agent(agent, life).await?;
+        let text = match life {
+            Some(life) => format!("{agent} may trade for you for {life}."),
+            None => format!("{agent} may no longer trade for you."),
+        };
+        output.show(&json!({ "agent": agent, "life": life }), text)
+    }
+}

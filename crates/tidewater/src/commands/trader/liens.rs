@@ -1,0 +1,150 @@
+//! Commands on liens: `lock`, `top-up`, `extend` and `release`.
+//!
+//! Each waits a moment for the other ledger to hear of it, so that the next command can count on it.
+
+use std::time::Duration;
+
+use client::{LienWhereabouts, Trader};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use wire::{Action, Amount, Lien, LienId, Span};
+
+use super::{Catalog, READ_WAIT, Signer, show};
+use crate::failure::Outcome;
+use crate::output::Output;
+
+const POLL: Duration = Duration::from_millis(20);
+
+/// Lock collateral on its own ledger, to be given credit for it at the venue
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater lock SALT 5000 --life 3days")]
+pub struct Lock {
+    /// The asset's name
+    asset: String,
+    /// How much of it
+    amount: Amount,
+    /// How long until whatever is left comes back to you unasked
+    #[arg(long, value_name = "DURATION", default_value = "7days")]
+    life: Span,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+impl Lock {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (trader, catalog) = self.signer.open().await?;
+        let lien = trader.lock(catalog.asset(&self.asset)?.id, self.amount, self.life).await?;
+        report(&trader, &catalog, lien, output).await
+    }
+}
+
+/// Add collateral to a lien
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater top-up 1-42 500 --life 3days")]
+pub struct TopUp {
+    /// The lien, as `tidewater collateral` lists it
+    lien: LienId,
+    /// How much to add
+    amount: Amount,
+    /// Also make it last at least this long from now
+    #[arg(long, value_name = "DURATION")]
+    life: Option<Span>,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+impl TopUp {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (trader, catalog) = self.signer.open().await?;
+        let lien = trader.top_up(self.lien, self.amount, self.life).await?;
+        report(&trader, &catalog, lien, output).await
+    }
+}
+
+/// Move a lien's expiry later
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater extend 1-42 --life 14days")]
+pub struct Extend {
+    /// The lien, as `tidewater collateral` lists it
+    lien: LienId,
+    /// How long from now it is to last
+    #[arg(long, value_name = "DURATION")]
+    life: Span,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+impl Extend {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (trader, catalog) = self.signer.open().await?;
+        let lien = trader.extend(self.lien, self.life).await?;
+        report(&trader, &catalog, lien, output).await
+    }
+}
+
+/// Get collateral back. What you owe is seized first
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tidewater release 1-42 1000 --preview\n  tidewater release 1-42"
+)]
+pub struct Release {
+    /// The lien, as `tidewater collateral` lists it
+    lien: LienId,
+    /// How much [default: all that your margin can spare]
+    amount: Option<Amount>,
+    /// Only show what it would do to your margin
+    #[arg(long)]
+    preview: bool,
+    /// Ask on the lien's own ledger. The venue then judges it when the request arrives
+    #[arg(long, conflicts_with = "preview")]
+    at_home: bool,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+impl Release {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (trader, catalog) = self.signer.open().await?;
+        let Self { lien, amount, .. } = self;
+        let action = Action::Release { lien, amount };
+        if self.preview {
+            return show::preview(&trader.preview(action).await?, &catalog, output);
+        }
+        if self.at_home {
+            trader.client().ledger(lien.ledger)?.execute(&self.signer.key.read()?, action).await?;
+            let text = "Asked. `tidewater collateral` shows what comes back.";
+            return output.show(&json!({ "lien": lien, "asked": amount }), text);
+        }
+        let amount = trader.release(lien, amount).await?;
+        let arrived = timeout(READ_WAIT, settled(&trader, lien)).await.is_ok();
+        let place = if arrived { "It is free again" } else { "It is on its way back to you" };
+        let data = json!({ "lien": lien, "released": amount, "arrived": arrived });
+        output.show(&data, format!("Released {amount} of lien {lien}. {place}."))
+    }
+}
+
+async fn report(trader: &Trader, catalog: &Catalog, lien: Lien, output: Output) -> Outcome {
+    let settled = timeout(READ_WAIT, settled(trader, lien.id)).await;
+    let claim = settled.ok().flatten().and_then(|it| it.claim);
+    let credit = match claim {
+        Some(claim) => format!("The venue gives ${} of credit for it", claim.credit),
+        None => "The venue has not heard yet; `tidewater status` shows the link".to_owned(),
+    };
+    let (id, remaining, asset) = (lien.id, lien.remaining, catalog.asset_name(lien.asset));
+    let data = json!({ "lien": lien, "claim": claim });
+    output.show(&data, format!("Lien {id} holds {remaining} {asset}. {credit}."))
+}
+
+/// Waits until nothing about a lien is in flight. It is `None` if it has been emptied.
+async fn settled(trader: &Trader, id: LienId) -> Option<LienWhereabouts> {
+    loop {
+        let all = client::whereabouts(trader.client(), trader.key(), READ_WAIT / 2).await;
+        let home_answered = all.ledgers.get(id.ledger.index()).is_some_and(|it| it.at.is_some());
+        let lien = all.liens.into_iter().find(|lien| lien.id == id);
+        if home_answered && lien.as_ref().is_none_or(|it| it.in_flight == Some(Default::default()))
+        {
+            return lien;
+        }
+        sleep(POLL).await;
+    }
+}

@@ -1,0 +1,124 @@
+//! Commands that read the markets: `markets`, `book` and `trades`.
+
+use wire::{Level, ListedAsset, ListedMarket, Price, Trade};
+
+use super::Catalog;
+use super::show::{percent, word};
+use crate::failure::Outcome;
+use crate::output::{Output, or_dash, table};
+use crate::target::Target;
+
+/// List the markets and the collateral assets, with their prices and terms
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater markets")]
+pub struct Markets {
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Markets {
+    pub async fn run(self, output: Output) -> Outcome {
+        let client = self.target.connect()?;
+        let listings = client.venue().listings().await?.value;
+        let price = |price: Option<Price>, fresh: bool| match price {
+            Some(price) if !fresh => format!("{price} (stale)"),
+            _ => or_dash(price),
+        };
+        let market = |ListedMarket { market, mark, fresh, open_interest, funding_rate }: &_| {
+            [
+                market.name.clone(),
+                price(*mark, *fresh),
+                market.tick.to_string(),
+                market.lot.to_string(),
+                format!(
+                    "{} / {}",
+                    percent(market.initial_margin),
+                    percent(market.maintenance_margin)
+                ),
+                format!("{} / {}", percent(market.taker_fee), percent(market.maker_fee)),
+                percent(*funding_rate),
+                open_interest.to_string(),
+            ]
+        };
+        let asset = |ListedAsset { asset, price: dollars, fresh }: &_| {
+            let ledger = or_dash(client.ledger(asset.ledger).ok().map(|it| it.name()));
+            [
+                asset.name.clone(),
+                price(*dollars, *fresh),
+                ledger,
+                percent(asset.haircut),
+                percent(asset.conversion_fee),
+            ]
+        };
+        let markets = table(
+            [
+                "MARKET",
+                "MARK",
+                "TICK",
+                "LOT",
+                "INITIAL / MAINT.",
+                "TAKER / MAKER",
+                "FUNDING",
+                "OPEN",
+            ],
+            listings.markets.iter().map(market),
+        );
+        let assets = table(
+            ["ASSET", "PRICE", "LEDGER", "HAIRCUT", "CONVERSION FEE"],
+            listings.assets.iter().map(asset),
+        );
+        output.show(&listings, format!("{markets}\n\n{assets}"))
+    }
+}
+
+/// Show the best prices in one market
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater book BTC --depth 3")]
+pub struct Book {
+    /// The market's name
+    market: String,
+    /// How many prices on each side
+    #[arg(long, value_name = "N", default_value_t = 10)]
+    depth: u32,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Book {
+    pub async fn run(self, output: Output) -> Outcome {
+        let client = self.target.connect()?;
+        let market = Catalog::read(&client).await.market(&self.market)?.id;
+        let book = client.venue().book(market, self.depth).await?.value;
+        let row = |side: &str, Level { price, size }: &Level| {
+            [side.into(), price.to_string(), size.to_string()]
+        };
+        let asks = book.asks.iter().rev().map(|level| row("ask", level));
+        let rows = asks.chain(book.bids.iter().map(|level| row("bid", level)));
+        output.show(&book, table(["SIDE", "PRICE", "SIZE"], rows))
+    }
+}
+
+/// Show the latest trades in one market, newest last
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater trades BTC")]
+pub struct Trades {
+    /// The market's name
+    market: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Trades {
+    pub async fn run(self, output: Output) -> Outcome {
+        let client = self.target.connect()?;
+        let market = Catalog::read(&client).await.market(&self.market)?.id;
+        let trades = client.venue().trades(market).await?.value;
+        let row = |Trade { stamp, side, price, size, kind }: &_| {
+            [super::show::time(*stamp), word(side), price.to_string(), size.to_string(), word(kind)]
+        };
+        output.show(
+            &trades,
+            table(["TIME", "TAKER", "PRICE", "SIZE", "KIND"], trades.iter().map(row)),
+        )
+    }
+}

@@ -1,0 +1,208 @@
+//! Commands on orders: `order`, `amend`, `cancel` and `dead-mans-switch`.
+
+use client::{Placed, Trader};
+use serde_json::json;
+use wire::*;
+
+use super::{Catalog, Signer, show};
+use crate::failure::Outcome;
+use crate::output::Output;
+
+/// A signer that may be another account's agent.
+#[derive(clap::Args)]
+struct Dealer {
+    /// Act as this account's agent
+    #[arg(long, value_name = "KEY", display_order = 701)]
+    account: Option<Key>,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+impl Dealer {
+    async fn open(&self) -> Outcome<(Trader, Catalog)> {
+        let (trader, catalog) = self.signer.open().await?;
+        Ok((self.account.into_iter().fold(trader, Trader::as_agent_of), catalog))
+    }
+}
+
+/// Place an order. Without --price it is a market order
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater order buy BTC 0.05 --preview
+  tidewater order sell ETH 2 --price 4100 --post-only
+  tidewater order sell BTC 0.05 --stop 95000 --reduce-only")]
+pub struct Order {
+    side: Direction,
+    /// The market's name
+    market: String,
+    /// How many contracts
+    size: Size,
+    /// The worst price to accept. What does not fill waits on the book
+    #[arg(long)]
+    price: Option<Price>,
+    /// Cancel what does not fill at once
+    #[arg(long, requires = "price")]
+    ioc: bool,
+    /// Refuse the order if it would fill at once
+    #[arg(long, requires = "price", conflicts_with = "ioc")]
+    post_only: bool,
+    /// For a market order: how much worse than the mark it may fill
+    #[arg(long, value_name = "SHARE", default_value = "0.01", conflicts_with = "price")]
+    slippage: Rate,
+    /// Never grow or flip the position
+    #[arg(long)]
+    reduce_only: bool,
+    /// Hold the order until the mark moves against you to this price
+    #[arg(long, value_name = "MARK")]
+    stop: Option<Price>,
+    /// Hold the order until the mark moves your way to this price
+    #[arg(long, value_name = "MARK", conflicts_with = "stop")]
+    take_profit: Option<Price>,
+    /// Your own name for the order: 32 hex digits
+    #[arg(long, value_name = "ID")]
+    client_id: Option<ClientOrderId>,
+    /// Only show what it would do to your margin and liquidation price
+    #[arg(long)]
+    preview: bool,
+    #[command(flatten)]
+    dealer: Dealer,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Direction {
+    Buy,
+    Sell,
+}
+
+impl Order {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (trader, catalog) = self.dealer.open().await?;
+        let order = self.in_market(catalog.market(&self.market)?.id);
+        if self.preview {
+            let action =
+                Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
+            return show::preview(&trader.preview(action).await?, &catalog, output);
+        }
+        report(trader.place(order).await?, order.size, output)
+    }
+
+    fn in_market(&self, market: MarketId) -> NewOrder {
+        let side = match self.side {
+            Direction::Buy => Side::Buy,
+            Direction::Sell => Side::Sell,
+        };
+        let kind = match self.price {
+            None => OrderKind::Market { slippage: self.slippage },
+            Some(price) if self.ioc => OrderKind::ImmediateOrCancel { price },
+            Some(price) if self.post_only => OrderKind::PostOnly { price },
+            Some(price) => OrderKind::Limit { price },
+        };
+        let stop = self.stop.map(|mark| Trigger::Stop { mark });
+        let trigger = stop.or(self.take_profit.map(|mark| Trigger::TakeProfit { mark }));
+        let Self { size, reduce_only, client_id, .. } = *self;
+        NewOrder { market, side, size, kind, reduce_only, trigger, client_id }
+    }
+}
+
+fn report(placed: Placed, asked: Size, output: Output) -> Outcome {
+    let Placed { order, filled, notional, open } = placed;
+    let parts = [
+        (filled, format!("{filled} filled for ${}", Usd(notional.0.abs()))),
+        (open, format!("{open} waiting")),
+        (asked - filled - open, format!("{} cancelled", asked - filled - open)),
+    ];
+    let parts: Vec<_> = parts.into_iter().filter(|it| it.0 > Size::ZERO).map(|it| it.1).collect();
+    let data = json!({ "order": order, "filled": filled, "notional": notional, "open": open });
+    output.show(&data, format!("Order {order}: {}.", parts.join(", ")))
+}
+
+/// Reads the venue's number for an order, or the 32 hex digits that its owner gave it.
+fn order_ref(text: &str) -> Result<OrderRef, &'static str> {
+    let own = text.parse().ok().map(OrderRef::ClientId);
+    let numbered = text.parse().ok().map(|id| OrderRef::Id(OrderId(id)));
+    own.or(numbered).ok_or("give the order's number, or its client id of 32 hex digits")
+}
+
+/// Change an open order's price and size
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater amend 17 --price 99500 --size 0.02")]
+pub struct Amend {
+    /// The order's number or client id
+    #[arg(value_parser = order_ref)]
+    order: OrderRef,
+    /// The new price. Changing it loses the order's place in the queue
+    #[arg(long)]
+    price: Price,
+    /// The size that is to be left
+    #[arg(long)]
+    size: Size,
+    #[command(flatten)]
+    dealer: Dealer,
+}
+
+impl Amend {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (trader, _) = self.dealer.open().await?;
+        report(trader.amend(self.order, self.price, self.size).await?, self.size, output)
+    }
+}
+
+/// Cancel one order, or all of them
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater cancel 17\n  tidewater cancel --all --market BTC")]
+pub struct Cancel {
+    /// The order's number or client id
+    #[arg(value_parser = order_ref, required_unless_present = "all", conflicts_with_all = ["all", "market"])]
+    order: Option<OrderRef>,
+    /// Cancel every open order
+    #[arg(long)]
+    all: bool,
+    /// With --all: only in this market
+    #[arg(long, value_name = "NAME")]
+    market: Option<String>,
+    #[command(flatten)]
+    dealer: Dealer,
+}
+
+impl Cancel {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (trader, catalog) = self.dealer.open().await?;
+        let market = self.market.map(|name| catalog.market(&name).map(|it| it.id)).transpose()?;
+        let cancelled = match self.order {
+            Some(order) => trader.cancel(order).await.map(|()| 1)?,
+            None => trader.cancel_all(market).await?,
+        };
+        let orders = if cancelled == 1 { "order" } else { "orders" };
+        output.show(&json!({ "cancelled": cancelled }), format!("Cancelled {cancelled} {orders}."))
+    }
+}
+
+/// Have all your orders cancelled unless you repeat this in time
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tidewater dead-mans-switch 30s\n  tidewater dead-mans-switch --off"
+)]
+pub struct DeadMansSwitch {
+    /// How long from now
+    #[arg(value_name = "DURATION", required_unless_present = "off")]
+    after: Option<Span>,
+    /// Disarm it
+    #[arg(long, conflicts_with = "after")]
+    off: bool,
+    #[command(flatten)]
+    dealer: Dealer,
+}
+
+impl DeadMansSwitch {
+    pub async fn run(self, output: Output) -> Outcome {
+        self.dealer.open().await?.0.dead_mans_switch(self.after).await?;
+        let text = match self.after {
+            Some(after) => {
+                format!("Your orders will be cancelled in {after}, unless you repeat this.")
+            }
+            None => "The switch is off.".to_owned(),
+        };
+        output.show(&json!({ "after": self.after }), text)
+    }
+}

@@ -1,0 +1,166 @@
+//! `tidewater up`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use cluster::{Cluster, GatewayAddresses, Plan, Process, Site};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use wire::Span;
+
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::service::until_stopped;
+
+/// The folder that the other commands look in by default.
+const DEFAULT_FOLDER: &str = "tidewater-data";
+/// How often processes that have died are started again.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// How long the first prices and quotes are waited for.
+const OPENING_WAIT: Duration = Duration::from_secs(60);
+
+/// Run a whole cluster on this machine, with relays, prices, a gateway and quotes to trade against
+#[derive(clap::Args)]
+#[command(after_help = "\
+Ctrl-C stops it, and the next start carries on from the same folder.
+
+Example:
+  tidewater up
+  tidewater up --data second --ledgers 1 --http 127.0.0.1:8080")]
+pub struct Up {
+    /// The folder for its keys, data and logs
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_FOLDER)]
+    data: PathBuf,
+    /// How many collateral ledgers to found it with [default: 3]
+    #[arg(long, value_name = "N")]
+    ledgers: Option<u16>,
+    /// How long before expiry a lien stops counting, fixed at founding [default: 30m]
+    #[arg(long, value_name = "DURATION")]
+    seizure_window: Option<Span>,
+    /// How many relays to run
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    relays: u8,
+    /// Where the dashboard and HTTP API listen [default: the same as last time, or a free port]
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<std::net::SocketAddr>,
+    /// Report no prices, so that you can run `tidewater oracle` yourself
+    #[arg(long)]
+    no_oracle: bool,
+    /// Leave the books and the insurance fund empty
+    #[arg(long)]
+    no_maker: bool,
+}
+
+impl Up {
+    pub async fn run(self, output: Output) -> Outcome {
+        let cluster = self.found_or_open()?;
+        let outcome = until_stopped(self.serve(&cluster, output)).await;
+        cluster.shut_down().await;
+        outcome
+    }
+
+    fn found_or_open(&self) -> Outcome<Cluster> {
+        if self.http.is_some_and(|address| !address.ip().is_loopback() || address.port() == 0) {
+            let why =
+                "a local cluster listens only on loopback; give --http one such as 127.0.0.1:8080";
+            return Err(Failure::bad_input("invalid", why));
+        }
+        let program = std::env::current_exe()?;
+        if !Site::is_founded(&self.data) {
+            let mut plan = Plan::default();
+            plan.collateral_ledgers = self.ledgers.unwrap_or(plan.collateral_ledgers);
+            plan.protocol.seizure_window =
+                self.seizure_window.unwrap_or(plan.protocol.seizure_window);
+            return Ok(Cluster::found(&self.data, &plan, &program)?);
+        }
+        let cluster = Cluster::open(&self.data, &program)?;
+        let founded = cluster.site().deployment();
+        let (ledgers, window) = (founded.ledgers.len() - 1, founded.protocol.seizure_window);
+        if self.ledgers.is_some_and(|it| usize::from(it) != ledgers)
+            || self.seizure_window.is_some_and(|it| it != window)
+        {
+            let why = format!(
+                "{} was founded with --ledgers {ledgers} --seizure-window '{window}'; \
+                 to change them, choose another folder with --data",
+                self.data.display()
+            );
+            return Err(Failure::bad_input("bad_config", why));
+        }
+        Ok(cluster)
+    }
+
+    async fn serve(&self, cluster: &Cluster, output: Output) -> Outcome {
+        let mut gateway = cluster.gateway(0)?;
+        if let Some(http) = self.http {
+            gateway.http = http.to_string();
+            cluster.set_gateway(0, gateway.clone())?;
+        }
+        cluster.start_core(self.relays.into())?;
+        cluster.start(Process::Gateway(0))?;
+        if !self.no_oracle {
+            cluster.start(Process::Oracle)?;
+        }
+        cluster.ready().await?;
+        if !self.no_maker {
+            cluster.start(Process::Maker)?;
+        }
+        let _ = timeout(OPENING_WAIT, self.markets_open(cluster)).await;
+        cluster.check()?;
+        self.announce(cluster, &gateway, output)?;
+        loop {
+            sleep(WATCH_EVERY).await;
+            for (process, error) in cluster.dead() {
+                tracing::warn!("{error}; starting it again");
+                cluster.start(process)?;
+            }
+        }
+    }
+
+    /// Waits for the prices and quotes that were asked for, so that a first order finds them.
+    async fn markets_open(&self, cluster: &Cluster) -> client::Result<()> {
+        let client = cluster.client();
+        let quoted = !self.no_maker && self.relays > 0;
+        for market in cluster.site().deployment().markets.iter().filter(|_| !self.no_oracle) {
+            while cluster.check().is_ok() {
+                let listings = client.venue().listings().await?.value;
+                let priced = listings.markets.iter().all(|listed| listed.fresh);
+                if priced
+                    && !(quoted && client.venue().book(market.id, 1).await?.value.asks.is_empty())
+                {
+                    break;
+                }
+                sleep(WATCH_EVERY / 20).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn announce(&self, cluster: &Cluster, gateway: &GatewayAddresses, output: Output) -> Outcome {
+        let site = cluster.site();
+        let path = std::path::absolute(site.deployment_path())?.display().to_string();
+        let names: Vec<_> = site.deployment().ledgers.iter().map(|it| it.name.as_str()).collect();
+        let url = format!("http://{}", gateway.http);
+        let export = match self.data == Path::new(DEFAULT_FOLDER) {
+            true => String::new(),
+            false => format!("  export TIDEWATER_DEPLOYMENT='{}'\n", path.replace('\'', r"'\''")),
+        };
+        let text = format!(
+            "Tidewater is up, with five replicas each of {}.\n\n\
+             Dashboard and HTTP API  {url}\n\
+             Binary stream           {}\n\
+             Deployment file         {path}\n\n\
+             Try it from another terminal in this folder:\n{export}  \
+             tidewater keys new\n  \
+             tidewater faucet SALT 10000\n  \
+             tidewater lock SALT 10000\n  \
+             tidewater order buy BTC 0.1\n\n\
+             Ctrl-C stops it.",
+            names.join(", "),
+            gateway.stream,
+        );
+        output.show(
+            &json!({ "deployment": path, "http": url, "stream": gateway.stream, "ledgers": names }),
+            text,
+        )
+    }
+}
