@@ -99,6 +99,10 @@ pub(crate) async fn write_snapshot(
     Ok(store.install_snapshot(draft.await?).await?)
 }
 
+pub(crate) fn copy_of(snapshot: store::Snapshot) -> Frozen {
+    Box::new(move |copy| io::copy(&mut snapshot.reader(), copy).map(drop))
+}
+
 pub(crate) fn ballot(store: &Store) -> io::Result<Option<Ballot>> {
     store.vote().map(|bytes| decode(&bytes)).transpose()
 }

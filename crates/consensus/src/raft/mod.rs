@@ -4,6 +4,8 @@ mod log;
 mod network;
 mod record;
 mod state;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -19,6 +19,7 @@ use crate::{Entry, Frozen, StateMachine, folder};
 pub(crate) type SharedMachine = Arc<Mutex<dyn StateMachine>>;
 
 pub(crate) enum SnapshotFile {
+    /// Installed in some store.
     Current(store::Snapshot),
     /// From the leader, complete and synced.
     Received(store::SnapshotDraft),
@@ -42,10 +43,16 @@ impl State {
         writer: Worker<()>,
     ) -> io::Result<Self> {
         let mut state = Self { machine, store, role, writer, applied: SnapshotMeta::default() };
-        if let Some(Snapshot { meta, snapshot }) = state.get_current_snapshot().await? {
-            state.install_snapshot(&meta, snapshot).await?;
+        if let Some(file) = state.store.snapshot() {
+            state.load(file).await?;
         }
         Ok(state)
+    }
+
+    async fn load(&mut self, file: store::Snapshot) -> io::Result<()> {
+        self.machine.restore(file.last().into(), Box::new(file.reader())).await?;
+        self.applied = labelled(file)?.meta;
+        Ok(())
     }
 }
 
@@ -104,12 +111,13 @@ impl RaftStateMachine<Types> for State {
         file: SnapshotFile,
     ) -> io::Result<()> {
         let file = match file {
-            SnapshotFile::Current(file) => file,
+            SnapshotFile::Current(file) => {
+                let copy = folder::copy_of(file);
+                folder::write_snapshot(&self.store, &self.writer, &meta.into(), copy).await?
+            }
             SnapshotFile::Received(draft) => self.store.install_snapshot(draft).await?,
         };
-        self.machine.restore(file.last().into(), Box::new(file.reader())).await?;
-        self.applied = meta.clone();
-        Ok(())
+        self.load(file).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
