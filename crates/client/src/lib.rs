@@ -5,7 +5,8 @@
 //! it is never called refused while a copy of it may have run: see [`Error::Unknown`].
 //!
 //! ```no_run
-//! # async fn example(deployment: wire::Deployment, key: wire::SecretKey) -> client::Result<()> {
+//! # async fn example(deployment: wire::Deployment, key: wire::SecretKey) -> tidewater_client::Result<()> {
+//! # use tidewater_client as client;
 //! use wire::{Amount, AssetId, Span, Usd};
 //!
 //! let client = client::Client::new(host::Host::real(), deployment);

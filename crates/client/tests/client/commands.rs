@@ -1,0 +1,120 @@
+//! What a caller is told about a command is never more than is known.
+
+use futures::future::try_join_all;
+use tidewater_client::{Error, Options};
+use tokio::time::sleep;
+use wire::*;
+
+use crate::scripted::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_receipt_is_recovered_by_resending_the_same_bytes() {
+    let replicas = Scripted::start().await;
+    replicas.script().moods[0] = Mood::Mute;
+    let venue = replicas.connect(Options::default());
+    let signed = venue.sign(&trader(), ACTION).await.unwrap();
+    let (receipt, ()) = tokio::join!(venue.submit(signed.clone()), async {
+        sleep(50 * MS).await;
+        replicas.kill(0);
+        replicas.elect(1);
+    });
+    assert_eq!(receipt.unwrap().block, 1, "the first copy's receipt");
+    assert_eq!(replicas.script().copies, [signed.clone(), signed]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unanswered_command_is_unknown_and_can_be_asked_about_later() {
+    let replicas = Scripted::start().await;
+    replicas.script().moods[0] = Mood::Mute;
+    let venue = replicas.connect(Options::default());
+    let Err(Error::Unknown { signed, .. }) = venue.execute(&trader(), ACTION).await else {
+        panic!()
+    };
+    replicas.script().moods[0] = Mood::Well;
+    assert_eq!(venue.submit(*signed).await.unwrap().outcome, Ok(Done::Accepted));
+    assert_eq!(replicas.script().receipts.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_is_passed_on_only_if_no_copy_can_have_run() {
+    use Refusal::*;
+    let too_big = PastLimit { what: "bytes".into(), limit: 1 };
+    for (mut refusals, code) in [
+        (vec![BadSignature], "bad_signature"),
+        (vec![Overloaded, Overloaded, too_big.clone()], "past_limit"),
+        (vec![NotLeader { leader: None }, too_big.clone()], "outcome_unknown"),
+        (vec![Refusal::unavailable("deposed"), Overloaded, too_big], "outcome_unknown"),
+        (vec![OutcomeForgotten], "outcome_unknown"),
+    ] {
+        let replicas = Scripted::start().await;
+        refusals.reverse();
+        replicas.script().refusals = refusals;
+        let error =
+            replicas.connect(Options::default()).execute(&trader(), ACTION).await.unwrap_err();
+        assert_eq!(error.code(), code);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_is_waited_out_unless_the_caller_wants_to_hear_of_it() {
+    let replicas = Scripted::start().await;
+    replicas.script().refusals = vec![Refusal::Overloaded; 5];
+    let impatient =
+        replicas.connect(Options { resend_when_overloaded: false, ..Options::default() });
+    assert_eq!(impatient.execute(&trader(), ACTION).await, Err(Refusal::Overloaded.into()));
+    assert_eq!(
+        replicas.connect(Options::default()).execute(&trader(), ACTION).await,
+        Ok(Done::Accepted)
+    );
+    assert_eq!(replicas.script().copies.len(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_is_down_is_unreachable_and_was_sent_nothing() {
+    let replicas = Scripted::start().await;
+    (0..KEYS).for_each(|seat| replicas.kill(seat));
+    let error = replicas.connect(Options::default()).execute(&trader(), ACTION).await.unwrap_err();
+    assert_eq!(error.code(), "unreachable");
+    assert!(error.to_string().contains("5 of its replicas are out of reach"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn deadlines_follow_the_ledgers_clock_even_when_it_jumps() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    venue.execute(&trader(), ACTION).await.unwrap();
+    replicas.script().clock = Span::hours(25);
+    venue.execute(&trader(), ACTION).await.unwrap();
+    let deadlines: Vec<_> =
+        replicas.script().copies.iter().map(|it| it.command.deadline.0 / 1_000_000).collect();
+    assert_eq!(deadlines, [3_620, 3_620, 90_020]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_that_waited_out_its_deadline_is_not_signed_again() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    venue.now().await.unwrap();
+    replicas.script().leader = None;
+    let key = trader();
+    let (done, ()) = tokio::join!(venue.execute(&key, ACTION), async {
+        sleep(25_000 * MS).await;
+        replicas.elect(1);
+    });
+    assert_eq!(done, Err(Refusal::DeadlinePassed.into()));
+    assert_eq!(replicas.script().receipts.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_many_calls_in_flight_gets_its_own_answer() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    let first = venue.sign(&trader(), ACTION).await.unwrap();
+    let numbered = |number: u128| {
+        let mut signed = first.clone();
+        signed.command.request = RequestId(number.to_be_bytes());
+        venue.submit(signed)
+    };
+    let receipts = try_join_all((0..20_000).map(numbered)).await.unwrap();
+    assert!(receipts.iter().eq(replicas.script().receipts.values()));
+}

@@ -1,0 +1,74 @@
+//! Finding the leader. Times are simulated, so they are exact on any machine.
+
+use tidewater_client::Options;
+use tokio::time::{Instant, sleep};
+use wire::*;
+
+use crate::scripted::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_is_in_use_within_60_ms_however_the_leader_was_lost() {
+    for mood in [None, Some(Mood::Paused), Some(Mood::CutOff)] {
+        let replicas = Scripted::start().await;
+        let (venue, key) = (replicas.connect(Options::default()), trader());
+        venue.execute(&key, ACTION).await.unwrap();
+        replicas.script().leader = None;
+        match mood {
+            Some(mood) => replicas.script().moods[0] = mood,
+            None => replicas.kill(0),
+        }
+        let (done, elected) = tokio::join!(venue.execute(&key, ACTION), async {
+            sleep(250 * MS).await;
+            replicas.elect(3);
+            Instant::now()
+        });
+        assert_eq!(done, Ok(Done::Accepted));
+        assert!(elected.elapsed() <= 60 * MS, "{:?}", elected.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_leader_is_sent_each_command_once() {
+    let replicas = Scripted::start().await;
+    replicas.world.set_delay(300 * MS..400 * MS);
+    let venue = replicas.connect(Options::default());
+    for _ in 0..10 {
+        venue.execute(&trader(), ACTION).await.unwrap();
+    }
+    assert_eq!(replicas.script().copies.len(), 10);
+    let questions = replicas.script().status_questions;
+    assert!(questions <= 15 * KEYS, "{questions}: more than one a round trip to each replica");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_were_replaced_are_found_at_their_new_addresses() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    for seat in 0..KEYS {
+        let identity = SecretKey::from_phrase(&format!("newcomer {seat}"));
+        replicas.kill(seat);
+        replicas.script().roster[seat].identity = identity.public();
+        replicas.script().roster[seat].client_address = format!("newcomer-{seat}:2");
+        replicas.serve(seat, identity).await;
+        replicas.elect(seat);
+        assert_eq!(venue.execute(&trader(), ACTION).await, Ok(Done::Accepted));
+        assert_eq!(venue.endpoints()[seat].address, format!("newcomer-{seat}:2"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn off_loopback_a_server_must_prove_the_pinned_identity() {
+    let replicas = Scripted::start().await;
+    let ReplicaInfo { identity, client_address, .. } = replicas.script().roster[0].clone();
+    let through = async |gateway: String| {
+        let options = Options { gateway: Some(gateway.parse().unwrap()), ..Options::default() };
+        replicas.connect(options).execute(&trader(), ACTION).await.map_err(|error| error.code())
+    };
+    assert_eq!(through(client_address.clone()).await, Err("unreachable"));
+    assert_eq!(
+        through(format!("{}@{client_address}", trader().public())).await,
+        Err("unreachable")
+    );
+    assert_eq!(replicas.script().copies, []);
+    assert_eq!(through(format!("{identity}@{client_address}")).await, Ok(Done::Accepted));
+}

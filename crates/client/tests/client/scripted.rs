@@ -1,0 +1,223 @@
+//! Five replicas that speak the stream protocol and do whatever a test has written in their script.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use host::simulated::World;
+use host::tls::Identity;
+use host::{Host, Stream, frame};
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_client::{Client, Ledger, Options};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
+use wire::stream::*;
+use wire::*;
+
+pub const MS: Duration = Duration::from_millis(1);
+pub const ACTION: Action = Action::ApproveAgent { agent: Key::FUND, life: None };
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Mood {
+    #[default]
+    Well,
+    /// Reads nothing and says nothing.
+    Paused,
+    /// Still says that it leads, and commits nothing.
+    CutOff,
+    /// Runs commands, and its receipts are lost.
+    Mute,
+}
+
+#[derive(Default)]
+pub struct Script {
+    pub leader: Option<usize>,
+    pub term: u64,
+    pub moods: [Mood; KEYS],
+    pub roster: Vec<ReplicaInfo>,
+    /// The ledger's clock, less the time since the world began.
+    pub clock: Span,
+    /// Refusals for the next commands, last first.
+    pub refusals: Vec<Refusal>,
+    /// Every copy of a command that a leader was sent.
+    pub copies: Vec<Signed>,
+    pub receipts: BTreeMap<RequestId, Receipt>,
+    pub status_questions: usize,
+    /// The newest block. Each has one record and one feed update, whose sequence is its number.
+    pub block: u64,
+    /// Each replica has pruned the records up to this block.
+    pub pruned: [u64; KEYS],
+    /// The next stream to reach this block leaves it out.
+    pub skip: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct Scripted {
+    pub world: World,
+    pub deployment: Deployment,
+    script: Arc<Mutex<Script>>,
+    servers: Arc<Mutex<BTreeMap<usize, AbortHandle>>>,
+}
+
+pub fn trader() -> SecretKey {
+    SecretKey::from_phrase("trader")
+}
+
+impl Scripted {
+    /// Replica 0 leads.
+    pub async fn start() -> Self {
+        let deployment = ledger::testing::deployment(1);
+        let roster = deployment.ledgers[0].replicas.clone();
+        let script =
+            Script { leader: Some(0), term: 1, roster, clock: Span::hours(1), ..Script::default() };
+        let script = Arc::new(Mutex::new(script));
+        let scripted = Self { world: World::new(1), deployment, script, servers: Arc::default() };
+        for seat in 0..KEYS {
+            scripted.serve(seat, ledger::testing::key("identity", LedgerId::VENUE, seat)).await;
+        }
+        scripted
+    }
+
+    pub fn script(&self) -> MutexGuard<'_, Script> {
+        self.script.lock()
+    }
+
+    pub fn connect(&self, options: Options) -> Ledger {
+        let host = self.world.machine("client").start();
+        Client::with_options(host, self.deployment.clone(), options).venue().clone()
+    }
+
+    pub fn elect(&self, seat: usize) {
+        let mut script = self.script();
+        (script.leader, script.term) = (Some(seat), script.term + 1);
+    }
+
+    pub fn kill(&self, seat: usize) {
+        self.servers.lock()[&seat].abort();
+    }
+
+    /// Listens where the roster says that `seat` is.
+    pub async fn serve(&self, seat: usize, identity: SecretKey) {
+        let address = self.script().roster[seat].client_address.clone();
+        let host = self.world.machine(&address).start();
+        let mut listener = host.net.listen(&address).await.unwrap();
+        let (scripted, identity) = (self.clone(), Identity::from_seed(&identity.seed()));
+        let server = tokio::spawn(async move {
+            let mut sessions = JoinSet::new();
+            while let Ok((stream, _)) = listener.accept().await {
+                sessions.spawn(scripted.clone().session(
+                    host.clone(),
+                    seat,
+                    identity.clone(),
+                    stream,
+                ));
+            }
+        });
+        self.servers.lock().insert(seat, server.abort_handle());
+    }
+
+    async fn session(self, host: Host, seat: usize, own: Identity, stream: Stream) -> Option<()> {
+        let (stream, _) = host.tls.accept(stream, &own).await.ok()?;
+        let (mut reader, mut writer) = frame::split(stream, CALL_BYTES_MAX);
+        let mut streams = BTreeMap::new();
+        loop {
+            let frame = tokio::time::timeout(MS, reader.next()).await.ok();
+            while self.script().moods[seat] == Mood::Paused {
+                sleep(MS).await;
+            }
+            if let Some(frame) = frame {
+                let Call { id, request } = decode(&frame.ok()??).unwrap();
+                if let Some(response) = self.answer(seat, id, request, &mut streams) {
+                    writer.queue(&encode(&Answer { id, response }));
+                }
+            }
+            for (&id, (is_feed, sent)) in &mut streams {
+                for response in self.news(seat, *is_feed, sent) {
+                    writer.queue(&encode(&Answer { id, response }));
+                }
+            }
+            writer.flush().await.ok()?;
+        }
+    }
+
+    fn answer(
+        &self,
+        seat: usize,
+        id: u64,
+        request: Request,
+        streams: &mut BTreeMap<u64, (bool, u64)>,
+    ) -> Option<Response> {
+        let mut script = self.script();
+        let now = Stamp(script.clock.0).after(self.world.now().into());
+        let at =
+            BlockInfo { number: script.block + script.term, stamp: now, ..BlockInfo::default() };
+        let (leads, is_cut_off) = (script.leader == Some(seat), script.moods[seat] == Mood::CutOff);
+        Some(match request {
+            Request::Hello { .. } => Response::Welcome { leader: None, now },
+            Request::Status => {
+                script.status_questions += 1;
+                Response::Status(ReplicaStatus {
+                    ledger: LedgerId::VENUE,
+                    replica: ReplicaId(seat as u8),
+                    role: if leads || is_cut_off { Role::Leader } else { Role::Follower },
+                    term: if is_cut_off { 1 } else { script.term },
+                    leader: None,
+                    executed: at,
+                    waiting_for: vec![],
+                })
+            }
+            _ if is_cut_off => return None,
+            Request::Submit(signed) if leads => {
+                Some(script.run(signed, now)).filter(|_| script.moods[seat] != Mood::Mute)?
+            }
+            Request::Query { .. } => {
+                let operators = self.deployment.ledgers[0].operators;
+                let view = LedgerView { replicas: script.roster.clone(), operators, links: vec![] };
+                Response::View { at, view: View::Ledger(Box::new(view)) }
+            }
+            Request::Subscribe { resume, .. } => {
+                streams.insert(id, (true, resume.map_or(script.block, |it| it.sequence)));
+                resume.is_none().then(|| Response::Snapshot {
+                    sequence: script.block,
+                    at,
+                    view: View::Trades(vec![]),
+                })?
+            }
+            Request::Records { after } if after < script.pruned[seat] => {
+                Response::Refused(Refusal::RecordsGone { oldest: script.pruned[seat] })
+            }
+            Request::Records { after } => streams.insert(id, (false, after)).and(None)?,
+            Request::Unsubscribe => streams.remove(&id).and(None)?,
+            _ => Response::Refused(Refusal::NotLeader { leader: None }),
+        })
+    }
+
+    fn news(&self, seat: usize, is_feed: bool, sent: &mut u64) -> Vec<Response> {
+        let mut script = self.script();
+        let newest = if script.moods[seat] == Mood::CutOff { *sent } else { script.block };
+        let blocks = std::mem::replace(sent, newest) + 1..=newest;
+        let tell = |number| match is_feed {
+            true => Response::Update { sequence: number, at: BlockInfo::default(), events: vec![] },
+            false => {
+                let effects = Effects { previous: number - 1, ..Effects::default() };
+                Response::Record(
+                    encode(&Record { number, term: 1, block: Block::default(), effects }).into(),
+                )
+            }
+        };
+        blocks.filter(|number| script.skip.take_if(|it| it == number).is_none()).map(tell).collect()
+    }
+}
+
+impl Script {
+    fn run(&mut self, signed: Signed, now: Stamp) -> Response {
+        self.copies.push(signed.clone());
+        if let Some(refusal) = self.refusals.pop() {
+            return Response::Refused(refusal);
+        }
+        let in_time = now <= signed.command.deadline;
+        let outcome = if in_time { Ok(Done::Accepted) } else { Err(Refusal::DeadlinePassed) };
+        let receipt = Receipt { block: self.copies.len() as u64, stamp: now, outcome };
+        Response::Receipt(self.receipts.entry(signed.command.request).or_insert(receipt).clone())
+    }
+}

@@ -1,0 +1,99 @@
+//! Feeds and records miss nothing, or say so.
+
+use tidewater_client::{Feed, FeedItem, Options};
+use tokio::time::sleep;
+use wire::*;
+
+use crate::scripted::*;
+
+fn describe(item: FeedItem) -> String {
+    match item {
+        FeedItem::Snapshot { sequence, .. } => format!("snapshot {sequence}"),
+        FeedItem::Update { sequence, .. } => sequence.to_string(),
+    }
+}
+
+async fn read(feed: &mut Feed, count: usize) -> Vec<String> {
+    let mut items = vec![];
+    for _ in 0..count {
+        items.push(describe(feed.next().await.unwrap()));
+    }
+    items
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_resumes_across_a_failover_and_starts_over_after_a_gap() {
+    let replicas = Scripted::start().await;
+    let mut feed = replicas.connect(Options::default()).feed(Topic::Prices);
+    assert_eq!(read(&mut feed, 1).await, ["snapshot 0"]);
+    replicas.script().moods[0] = Mood::CutOff;
+    replicas.elect(1);
+    replicas.script().block = 3;
+    assert_eq!(read(&mut feed, 3).await, ["1", "2", "3"]);
+    replicas.script().skip = Some(5);
+    replicas.script().block = 7;
+    assert_eq!(read(&mut feed, 2).await, ["4", "snapshot 7"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_holds_up_no_command_and_loses_no_update() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    let mut feed = venue.feed(Topic::Prices);
+    read(&mut feed, 1).await;
+    replicas.script().block = 3_000;
+    sleep(100 * MS).await;
+    assert_eq!(venue.execute(&trader(), ACTION).await, Ok(Done::Accepted));
+    assert_eq!(
+        read(&mut feed, 3_000).await,
+        (1..=3_000).map(|it| it.to_string()).collect::<Vec<_>>()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn feeds_on_a_follower_leave_it_when_it_is_paused() {
+    let replicas = Scripted::start().await;
+    replicas.script().moods[2..].fill(Mood::Paused);
+    let mut feeds = replicas.connect(Options::default()).follower().feeds();
+    (0..2).for_each(|tag| feeds.add(tag, Topic::Prices));
+    let mut read_both = async || {
+        let mut items = [feeds.next().await, feeds.next().await]
+            .map(|(tag, item)| (tag, describe(item.unwrap())));
+        items.sort();
+        items
+    };
+    assert_eq!(read_both().await, [(0, "snapshot 0".into()), (1, "snapshot 0".into())]);
+    replicas.script().moods = [Mood::Well, Mood::Paused, Mood::Well, Mood::Well, Mood::Well];
+    replicas.script().block = 1;
+    let began = tokio::time::Instant::now();
+    assert_eq!(read_both().await, [(0, "1".into()), (1, "1".into())]);
+    assert!(began.elapsed() < 1_000 * MS, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_come_from_whichever_replica_has_the_next_one() {
+    let replicas = Scripted::start().await;
+    let mut records = replicas.connect(Options::default()).records(0);
+    replicas.script().skip = Some(7);
+    for well in 0..KEYS {
+        replicas.script().moods = std::array::from_fn(|seat| match seat {
+            _ if seat == well => Mood::Well,
+            0 | 1 => Mood::CutOff,
+            _ => Mood::Paused,
+        });
+        replicas.script().block += 10;
+        for number in 1..=10 {
+            assert_eq!(records.next().await.unwrap().number, 10 * well as u64 + number);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_are_gone_only_when_every_replica_has_pruned_them() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    replicas.script().block = 30;
+    replicas.script().pruned = [20, 20, 20, 10, 20];
+    assert_eq!(venue.records(10).next().await.unwrap().number, 11);
+    assert_eq!(venue.records(9).next().await, Err(Refusal::RecordsGone { oldest: 10 }.into()));
+}
