@@ -1,0 +1,164 @@
+//! Two ledgers: certificates, proof streams, deliveries and key rotations.
+
+use host::simulated::World;
+use ledger::testing::{deployment, key, key_set};
+use tidewater_replica::Options;
+use wire::stream::{Consistency, Request, Response};
+use wire::*;
+
+use crate::group::{Group, next};
+use crate::notebook::{RECEIVED, add, counter, send_ordinary, send_urgent};
+use crate::{HOME, VENUE, alice, pass, until};
+
+async fn pair() -> (Group, Group) {
+    let world = World::new(3);
+    let [venue, home] = [VENUE, HOME].map(|it| Group::start(&world, it, Options::default()));
+    tokio::join!(venue, home)
+}
+
+fn start_relay(group: &Group, name: &str) {
+    let host = group.world.machine(name).start();
+    tokio::spawn(relay::run(host, relay::Config::new(deployment(1))));
+}
+
+async fn has_received(group: &Group, total: u64) {
+    let query = || group.client.query(Query::Holdings { owner: RECEIVED }, Consistency::default());
+    let arrived = async || (query().await.unwrap().value == counter(total)).then_some(());
+    until("the messages arrive", arrived).await;
+}
+
+/// The proofs of a lane's first `count` messages, from a follower.
+async fn proofs(source: &Group, destination: LedgerId, lane: u8, count: u64) -> Vec<Proof> {
+    let [_, follower, ..] = source.ranks().await;
+    let request = Request::Proofs { destination, lane, from: Cursor::default() };
+    let (mut stream, mut proofs) = (source.subscribe(follower, request).await, Vec::<Proof>::new());
+    while proofs.last().is_none_or(|proof| proof.run.end() < count) {
+        let Response::Proof(proof) = next(&mut stream).await else { panic!("not a proof") };
+        proofs.extend(Some(proof).filter(|proof| !proof.run.messages.is_empty()));
+    }
+    proofs
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_relays_put_each_message_in_the_log_once_and_few_empty_proofs() {
+    let (venue, home) = pair().await;
+    ["first", "second", "third"].into_iter().for_each(|name| start_relay(&venue, name));
+    for _ in 0..20 {
+        home.run(&alice(), send_urgent(3)).await;
+    }
+    has_received(&venue, 60).await;
+    pass(2_000).await;
+    let records = venue.records().await;
+    let proofs: Vec<_> = records.iter().flat_map(|record| &record.block.proofs).collect();
+    assert_eq!(proofs.iter().map(|proof| proof.run.messages.len()).sum::<usize>(), 60);
+    let empty = proofs.iter().filter(|proof| proof.run.messages.is_empty()).count();
+    assert!((15..30).contains(&empty), "{empty}");
+    assert!(venue.client.overview().await.unwrap().value.links[0].bound.unwrap().fresh);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forged_early_and_repeated_proofs_stay_out_of_the_log() {
+    let (venue, home) = pair().await;
+    home.run(&alice(), send_urgent(1_500)).await;
+    let [first, second] = proofs(&home, VENUE, 0, 1_500).await.try_into().unwrap();
+    let (mut altered, mut unsigned) = (first.clone(), first.clone());
+    altered.run.messages[7] = Payload(b"forged".to_vec().into());
+    unsigned.certificate.attestations[2].signature = Signature([3; 64]);
+    let refused = |fault: ProofFault| Response::Refused(fault.into());
+    let cursor = |applied| Response::Cursor(Cursor { epoch: 0, applied });
+    let connection = venue.connect(venue.leader().await).await;
+    for (proof, answer) in [
+        (&second, refused(ProofFault::Gap)),
+        (&altered, refused(ProofFault::WrongRoot)),
+        (&unsigned, refused(ProofFault::NoQuorum)),
+        (&first, cursor(1_024)),
+        (&first, cursor(1_024)),
+        (&second, cursor(1_500)),
+        (&first, cursor(1_500)),
+    ] {
+        assert_eq!(connection.call(&Request::Deliver(proof.clone())).await, Some(answer));
+    }
+    has_received(&venue, 1_500).await;
+    let logged = venue.records().await.into_iter().flat_map(|record| record.block.proofs);
+    assert_eq!(logged.collect::<Vec<_>>(), [first, second]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seizure_and_an_order_overtake_a_backlog_of_releases() {
+    let (venue, home) = pair().await;
+    venue.run(&alice(), send_ordinary(100_000)).await;
+    venue.run(&alice(), send_urgent(1)).await;
+    let backlog = proofs(&venue, HOME, ORDINARY_LANE, 100_000).await;
+    let seizure = proofs(&venue, HOME, URGENT_LANE, 1).await;
+    let leader = home.leader().await;
+    let connection = home.connect(leader).await;
+    home.seats[leader].machine.set_job_delay(Span::millis(20).into()..Span::millis(21).into());
+    let calls = backlog.into_iter().chain(seizure).map(|it| connection.call(&Request::Deliver(it)));
+    futures::future::join_all(calls).await;
+    let order = home.run(&alice(), add(alice().public(), 1)).await.block;
+    has_received(&home, 100_001).await;
+
+    let records = home.records().await;
+    let last_with = |lane| {
+        let has = |record: &&Record| record.block.proofs.iter().any(|it| it.run.lane == lane);
+        records.iter().rfind(has).unwrap().number
+    };
+    assert!(last_with(URGENT_LANE) <= order && order < last_with(ORDINARY_LANE));
+    assert!(records.iter().all(|record| record.block.proofs.len() <= 7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_keys_are_picked_up_without_a_restart_and_a_backlog_follows_two_rotations() {
+    let (venue, home) = pair().await;
+    home.run(&alice(), send_urgent(2_000)).await;
+    for name in ["second", "third"] {
+        let rotation = Operation::RotateKeys { keys: key_set(name, HOME) };
+        assert_eq!(home.operate(rotation).await, Ok(Done::Accepted));
+    }
+    home.run(&alice(), send_urgent(1)).await;
+    pass(500).await;
+    assert_eq!(home.metric(0, "missing_keys").await, 2.0);
+    for (index, seat) in home.seats.iter().enumerate() {
+        seat.ring.0.lock().unwrap().extend(["second", "third"].map(|it| key(it, HOME, index)));
+    }
+    start_relay(&venue, "relay");
+    has_received(&venue, 2_001).await;
+    assert_eq!(venue.client.overview().await.unwrap().value.links[0].peer_epoch, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rotation_becomes_final_though_every_replica_crashed_before_signing_it() {
+    let (venue, mut home) = pair().await;
+    let restart_with = async |home: &mut Group, names: &[&str]| {
+        home.seats.iter_mut().for_each(|seat| seat.kill());
+        for (index, seat) in home.seats.iter_mut().enumerate() {
+            *seat.ring.0.lock().unwrap() = names.iter().map(|it| key(it, HOME, index)).collect();
+            seat.start();
+        }
+    };
+    restart_with(&mut home, &[]).await;
+    let rotation = Operation::RotateKeys { keys: key_set("second", HOME) };
+    assert_eq!(home.operate(rotation).await, Ok(Done::Accepted));
+    home.run(&alice(), send_urgent(5)).await;
+    restart_with(&mut home, &["link", "second"]).await;
+    start_relay(&venue, "relay");
+    has_received(&venue, 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_venue_leader_holds_orders_until_its_links_are_fresh_again() {
+    let (mut venue, _home) = pair().await;
+    start_relay(&venue, "relay");
+    pass(2_000).await;
+    let leader = venue.leader().await;
+    venue.seats[leader].kill();
+    let order = venue.run(&alice(), add(alice().public(), 1)).await.block;
+    let records = venue.records().await.into_iter().filter(|record| record.number <= order);
+    let events = records.flat_map(|record| record.effects.events);
+    let mut freshness: Vec<_> = (events)
+        .filter_map(|it| if let Event::Bound { bound, .. } = it { Some(bound.fresh) } else { None })
+        .skip_while(|fresh| !fresh)
+        .collect();
+    freshness.dedup();
+    assert_eq!(freshness, [true, false, true]);
+}

@@ -1,0 +1,37 @@
+//! Whole ledgers of five replicas on a simulated clock, network and disk, used as clients use them.
+
+mod clock;
+mod commands;
+mod feeds;
+mod group;
+mod links;
+mod notebook;
+mod operations;
+mod overload;
+mod records;
+
+use std::time::Duration;
+
+use wire::{LedgerId, SecretKey};
+
+const VENUE: LedgerId = LedgerId::VENUE;
+const HOME: LedgerId = LedgerId(1);
+
+fn alice() -> SecretKey {
+    SecretKey::from_phrase("alice")
+}
+
+async fn pass(millis: u64) {
+    tokio::time::sleep(Duration::from_millis(millis)).await;
+}
+
+/// Waits for `probe` to give something, for at most a minute of simulated time.
+async fn until<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    for _ in 0..6_000 {
+        match probe().await {
+            Some(found) => return found,
+            None => pass(10).await,
+        }
+    }
+    panic!("gave up waiting until {what}");
+}

@@ -1,0 +1,101 @@
+//! Rules that are just enough to see a replica work: a counter for each key, and messages on demand.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::{Context, Rules};
+use wire::*;
+
+/// The counter of the messages that a ledger has received.
+pub const RECEIVED: Key = Key([9; 32]);
+/// The first replica in this process to add this amount gets its sum wrong.
+pub const CURSED: u64 = 666_666;
+static CURSE_SPENT: AtomicBool = AtomicBool::new(false);
+
+/// Adds `amount` to `to`'s counter.
+pub fn add(to: Key, amount: u64) -> Action {
+    Action::Transfer { asset: AssetId(0), to, amount: Amount(amount) }
+}
+
+/// Sends `count` messages on the urgent lane.
+pub fn send_urgent(count: u64) -> Action {
+    Action::FundPool { asset: AssetId(0), amount: Amount(count) }
+}
+
+/// From the venue: sends `count` messages on the ordinary lane.
+pub fn send_ordinary(count: u64) -> Action {
+    Action::Release { lien: LienId { ledger: LedgerId(1), serial: 0 }, amount: Some(Amount(count)) }
+}
+
+pub fn counted(owner: Key, total: u64) -> Event {
+    Event::Balance { owner, asset: AssetId(0), free: Amount(total) }
+}
+
+pub fn counter(total: u64) -> View {
+    let balances = vec![Balance { asset: AssetId(0), free: Amount(total) }];
+    View::Holdings(Holdings { balances, liens: vec![] })
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Notebook {
+    terms: VenueTerms,
+    counters: BTreeMap<Key, u64>,
+}
+
+impl Notebook {
+    fn add(&mut self, context: &mut Context, owner: Key, amount: u64) {
+        let slip = amount == CURSED && !CURSE_SPENT.swap(true, Ordering::Relaxed);
+        let total = self.counters.entry(owner).or_default();
+        *total += amount + u64::from(slip);
+        context.events.push(counted(owner, *total));
+    }
+}
+
+impl Rules for Notebook {
+    fn found(deployment: &Deployment, _: LedgerId) -> Self {
+        Self { terms: deployment.venue.clone(), counters: BTreeMap::new() }
+    }
+
+    fn execute(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+    ) -> Vec<Outcome> {
+        if !inbox.is_empty() {
+            self.add(context, RECEIVED, inbox.len() as u64);
+        }
+        for command in commands {
+            let (message, count) = match command.action {
+                Action::Transfer { to, amount, .. } => {
+                    self.add(context, to, amount.0);
+                    continue;
+                }
+                Action::FundPool { asset, amount } => {
+                    (Message::PoolFunded { asset, amount }, amount)
+                }
+                Action::Release { lien, amount: Some(amount) } => {
+                    (Message::Drop { lien, amount }, amount)
+                }
+                _ => continue,
+            };
+            let peer = context.peers[0].ledger;
+            context.sent.extend(std::iter::repeat_n((peer, message), count.0 as usize));
+        }
+        vec![Ok(Done::Accepted); commands.len()]
+    }
+
+    fn query(&self, _: Context, query: &Query) -> Result<View, Refusal> {
+        match query {
+            Query::Holdings { owner } | Query::Account { account: owner } => {
+                Ok(counter(self.counters.get(owner).copied().unwrap_or(0)))
+            }
+            Query::Listings => {
+                let terms = self.terms.clone();
+                Ok(View::Listings(Listings { markets: vec![], assets: vec![], terms }))
+            }
+            _ => Err(Refusal::WrongLedger),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Senders who ask too much, and readers who take too little, hold up nobody else.
+//!
+//! Times here are simulated, so they do not depend on the machine that runs the tests.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use host::simulated::World;
+use ledger::testing::key;
+use tidewater_replica::Options;
+use tidewater_replica::limits::CONNECTIONS_MAX;
+use tokio::time::Instant;
+use wire::stream::{Call, Consistency, Request, Response};
+use wire::*;
+
+use crate::commands::Raw;
+use crate::group::{Group, next};
+use crate::notebook::add;
+use crate::{VENUE, alice, pass};
+
+fn slow_down(group: &Group, seat: usize) {
+    group.seats[seat].machine.set_job_delay(Duration::from_millis(10)..Duration::from_millis(11));
+}
+
+/// A command of 40 kB.
+fn bulky() -> Action {
+    let grants = vec![Grant { to: Key([1; 32]), amount: Amount(1) }; GRANTS_MAX];
+    Action::Mint { asset: AssetId(0), grants }
+}
+
+fn block_of(answer: &Option<Response>) -> Option<u64> {
+    match answer {
+        Some(Response::Receipt(receipt)) => Some(receipt.block),
+        _ => None,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_busiest_signer_is_shed_while_a_price_and_a_trader_on_its_connection_go_first() {
+    let venue = Group::start(&World::new(4), VENUE, Options::default()).await;
+    let leader = venue.leader().await;
+    let connection = venue.connect(leader).await;
+    slow_down(&venue, leader);
+    let greedy = SecretKey::from_phrase("greedy");
+    let flood = Request::Submit(venue.sign(&greedy, bulky()).await);
+    let order = Request::Submit(venue.sign(&alice(), add(alice().public(), 1)).await);
+    let markets = vec![MarketPrice { market: MarketId(0), price: Price(1) }];
+    let report = Action::Report { markets, assets: vec![] };
+    let report = Request::Submit(venue.sign(&key("reporter", VENUE, 0), report).await);
+
+    let floods = join_all((0..400).map(|_| connection.call(&flood)).collect::<Vec<_>>());
+    let (floods, order, report) =
+        tokio::join!(floods, connection.call(&order), connection.call(&report));
+    let shed = floods.iter().filter(|it| **it == Some(Response::Refused(Refusal::Overloaded)));
+    assert_eq!(shed.count() + floods.iter().filter_map(block_of).count(), 400);
+    assert!((60..300).contains(&floods.iter().filter_map(block_of).count()));
+
+    let records = venue.records().await;
+    let last = records.iter().rfind(|record| !record.block.commands.is_empty()).unwrap().number;
+    let (order, report) = (block_of(&order).unwrap(), block_of(&report).unwrap());
+    assert!(report <= order && order < last, "{report} {order} {last}");
+    assert!(block_of(&connection.call(&flood).await).is_some(), "it recovers by itself");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_bad_signatures_waits_behind_honest_traders() {
+    let group = Group::home().await;
+    let flooder = group.connect(group.leader().await).await;
+    let good = group.sign(&alice(), add(alice().public(), 1)).await;
+    let forged = |index: u64| {
+        let mut signed = good.clone();
+        signed.command.signer.0[..8].copy_from_slice(&index.to_le_bytes());
+        flooder.call(&Request::Submit(signed))
+    };
+    assert_eq!(forged(0).await, Some(Response::Refused(Refusal::BadSignature)));
+    let flood = tokio::spawn(join_all((1..5_000).map(forged).collect::<Vec<_>>()));
+    pass(20).await;
+    let began = Instant::now();
+    for _ in 0..5 {
+        group.run(&alice(), add(alice().public(), 1)).await;
+    }
+    assert!(began.elapsed() < Duration::from_millis(200) && !flood.is_finished());
+    let refused = Some(Response::Refused(Refusal::BadSignature));
+    assert!(flood.await.unwrap().iter().all(|answer| *answer == refused));
+}
+
+#[tokio::test(start_paused = true)]
+async fn heavy_queries_take_turns_with_other_connections() {
+    let group = Group::home().await;
+    slow_down(&group, 0);
+    let heavy = Request::Query { query: Query::Listings, consistency: Consistency::Committed };
+    let flooder = group.connect(0).await;
+    let flood =
+        tokio::spawn(join_all((0..2_000).map(|_| flooder.call(&heavy)).collect::<Vec<_>>()));
+    pass(50).await;
+    let began = Instant::now();
+    group.read(0, alice().public(), Consistency::Committed).await.unwrap();
+    assert!(began.elapsed() < Duration::from_millis(100) && !flood.is_finished());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_takes_nothing_holds_up_nobody_and_is_cut_off() {
+    let group = Group::home().await;
+    let leader = group.leader().await;
+    let mut sleeper = Raw::greeted(&group, leader).await;
+    for id in 0..20 {
+        sleeper
+            .1
+            .send(&encode(&Call { id, request: Request::Records { after: 0 } }))
+            .await
+            .unwrap();
+    }
+    for _ in 0..20 {
+        let began = Instant::now();
+        group.run(&alice(), bulky()).await;
+        assert!(began.elapsed() < Duration::from_millis(50));
+    }
+    let before = group.metric(leader, "connections").await;
+    pass(31_000).await;
+    assert_eq!(group.metric(leader, "connections").await, before - 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connections_make_way_for_newcomers_and_time_out() {
+    let group = Group::home().await;
+    let [_, follower, ..] = group.ranks().await;
+    let topic = Topic::Account { account: alice().public() };
+    let mut feed = group.subscribe(follower, Request::Subscribe { topic, resume: None }).await;
+    next(&mut feed).await;
+    let mut idle = vec![];
+    for _ in 0..CONNECTIONS_MAX / 512 + 1 {
+        idle.extend(join_all((0..512).map(|_| Raw::greeted(&group, follower))).await);
+    }
+    assert_eq!(group.metric(follower, "connections").await, CONNECTIONS_MAX as f64);
+    assert!(group.read(follower, alice().public(), Consistency::Linearizable).await.is_ok());
+    pass(66_000).await;
+    assert_eq!(group.metric(follower, "connections").await, 1.0);
+    group.run(&alice(), add(alice().public(), 1)).await;
+    assert!(matches!(next(&mut feed).await, Response::Update { sequence: 1, .. }));
+}

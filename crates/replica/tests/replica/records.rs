@@ -1,0 +1,81 @@
+//! Records on disk.
+
+use std::path::Path;
+
+use host::simulated::World;
+use tidewater_replica::Options;
+use wire::stream::{Request, Response};
+use wire::{Record, Refusal, decode};
+
+use crate::group::{Group, Seat, next};
+use crate::notebook::add;
+use crate::{HOME, alice, pass};
+
+/// A ledger that takes a snapshot every few dozen commands, and has run 300.
+async fn busy_ledger(records_bytes_max: u64) -> Group {
+    let mut options = Options { records_bytes_max, ..Options::default() };
+    options.tuning.snapshot_after_bytes = 8 << 10;
+    let group = Group::start(&World::new(2), HOME, options).await;
+    for _ in 0..300 {
+        group.run(&alice(), add(alice().public(), 1)).await;
+    }
+    group
+}
+
+async fn first_after(group: &Group, seat: usize, after: u64) -> Result<Record, Refusal> {
+    match next(&mut group.subscribe(seat, Request::Records { after }).await).await {
+        Response::Record(bytes) => Ok(decode(&bytes).unwrap()),
+        Response::Refused(refusal) => Err(refusal),
+        other => panic!("{other:?} is not a record"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_outlive_compaction_and_a_power_cut_to_all_five() {
+    let mut group = busy_ledger(1 << 20).await;
+    let before = group.records().await;
+    assert!(group.metric(0, "snapshot_index").await > 100.0);
+    group.seats.iter_mut().for_each(Seat::power_off);
+    group.seats.iter_mut().for_each(Seat::start);
+    for seat in 0..5 {
+        group.serving(seat).await;
+        let mut stream = group.subscribe(seat, Request::Records { after: 0 }).await;
+        for record in &before {
+            assert_eq!(next(&mut stream).await, Response::Record(wire::encode(record).into()));
+        }
+    }
+    assert!(group.records().await.len() > before.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_records_make_way_and_a_reader_is_told_where_they_now_start() {
+    let group = busy_ledger(32 << 10).await;
+    pass(50).await;
+    let Err(Refusal::RecordsGone { oldest }) = first_after(&group, 1, 0).await else { panic!() };
+    assert!(oldest > 150);
+    assert_eq!(first_after(&group, 1, oldest + 20).await.unwrap().effects.previous, oldest + 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_record_is_never_served() {
+    let group = busy_ledger(256 << 10).await;
+    group.seats[3].machine.flip_bit(Path::new("data/records/00000000000000000000.records"), 8 * 30);
+    let Err(Refusal::RecordsGone { oldest }) = first_after(&group, 3, 0).await else { panic!() };
+    assert_eq!(first_after(&group, 3, oldest).await.unwrap().effects.previous, oldest);
+    assert_eq!(first_after(&group, 4, 0).await.unwrap().effects.previous, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_replica_serves_records_from_the_snapshot_that_it_was_sent() {
+    let mut group = busy_ledger(1 << 20).await;
+    let [_, wiped, ..] = group.ranks().await;
+    group.seats[wiped].kill();
+    group.seats[wiped].machine.restore_disk(&Default::default());
+    group.seats[wiped].start();
+    group.serving(wiped).await;
+    pass(200).await;
+    let Err(Refusal::RecordsGone { oldest }) = first_after(&group, wiped, 0).await else {
+        panic!()
+    };
+    assert_eq!(first_after(&group, wiped, oldest).await.unwrap().effects.previous, oldest);
+}
