@@ -41,6 +41,7 @@ pub enum Event {
     /// Venue: one account's side of a trade.
     Fill { account: Key, fill: Fill },
     /// Venue: each lot that is long now owes `per_lot` more, and each short lot is owed it.
+    /// `rate` is for eight hours.
     Funding { market: MarketId, rate: Rate, per_lot: Usd },
     /// Venue: cash moved, other than by a fill, and is now `cash`.
     Cash { account: Key, reason: CashReason, change: Usd, cash: Usd },
@@ -146,7 +147,7 @@ pub enum CashReason {
         asset: AssetId,
         amount: Amount,
     },
-    /// A debt that nothing could be seized for, moved to the fund.
+    /// What the fund pays a bankrupt account when a counterparty cannot bear its bankruptcy price.
     BadDebt,
 }
 

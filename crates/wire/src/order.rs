@@ -134,6 +134,7 @@ pub enum OrderChange {
     OpenInterestCap,
     DeadMansSwitch,
     Liquidation,
+    PricesStale,
 }
 
 impl Side {

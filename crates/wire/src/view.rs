@@ -177,7 +177,8 @@ pub struct Margin {
     /// Cash, unrealised result and unpaid funding. When negative, it is what the account owes.
     pub balance: Usd,
     pub credit: Usd,
-    /// Credit + balance. The account is in breach when this is below `maintenance`.
+    /// Credit + balance, less unconfirmed seizures on liens that may have expired. The account is
+    /// in breach when this is below `maintenance`.
     pub equity: Usd,
     pub maintenance: Usd,
     /// What positions and resting orders need.

@@ -1,0 +1,260 @@
+//! Claims and unconfirmed seizures, ordered by account, asset and expiry.
+//!
+//! A claim is what was proven locked, less every `Seize` and `Drop` issued. A lien is remembered
+//! for as long as it has a claim or an unconfirmed seizure.
+
+use std::ops::{Bound, RangeBounds};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Context;
+use wire::{
+    Amount, AssetId, ClaimChange, Event, Height, LedgerId, LienId, Message, Seizure, SeizureId,
+    Stage, Usd,
+};
+
+use super::holding::{Holding, Tally, retally};
+use crate::Venue;
+use crate::account::AccountId;
+use crate::collections::{Lookup, Sorted};
+use crate::listings::AssetState;
+
+/// Expiries are counted for the risk view in steps of this many heights.
+pub(crate) const EXPIRY_STEP: u64 = 128;
+
+/// Everything that is known of a lien, in the order that claims are kept in.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Place {
+    pub account: AccountId,
+    pub asset: AssetId,
+    pub expiry: Height,
+    pub ledger: LedgerId,
+    pub serial: u64,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Claimed {
+    pub amount: Amount,
+    /// The stage that its owner was last told.
+    pub told: Stage,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = index_liens)]
+pub(crate) struct Claims {
+    claimed: Sorted<Place, Claimed>,
+    seized: Sorted<(Place, SeizureId), Seizure>,
+    #[borsh(skip)]
+    places: Lookup<LienId, Place>,
+    #[borsh(skip)]
+    seized_liens: Lookup<SeizureId, LienId>,
+    #[borsh(skip)]
+    pub(super) by_expiry: Sorted<(LedgerId, Height, u64)>,
+}
+
+impl Place {
+    pub fn lien(&self) -> LienId {
+        LienId { ledger: self.ledger, serial: self.serial }
+    }
+
+    /// The places of an account's liens in one asset that expire within `expiries`.
+    fn span(
+        account: AccountId,
+        asset: AssetId,
+        expiries: impl RangeBounds<Height>,
+    ) -> (Place, Place) {
+        let place = |expiry, ledger| Place { account, asset, expiry, ledger, serial: 0 };
+        let before = |expiry: &Height| place(*expiry, LedgerId::VENUE);
+        let after = |expiry: &Height| place(*expiry, LedgerId(u16::MAX));
+        let first = match expiries.start_bound() {
+            Bound::Included(expiry) => before(expiry),
+            Bound::Excluded(expiry) => after(expiry),
+            Bound::Unbounded => before(&Height(0)),
+        };
+        let last = match expiries.end_bound() {
+            Bound::Included(expiry) => after(expiry),
+            Bound::Excluded(expiry) => before(expiry),
+            Bound::Unbounded => after(&Height(u64::MAX)),
+        };
+        (first, last)
+    }
+}
+
+impl Claims {
+    fn index_liens(&mut self) {
+        let seized = self.seized.keys().map(|(place, _)| place);
+        for place in self.claimed.keys().chain(seized) {
+            self.places.insert(place.lien(), *place);
+        }
+        let mut expiries: Vec<_> =
+            self.places.values().map(|it| (it.ledger, it.expiry, it.serial)).collect();
+        expiries.sort_unstable();
+        expiries.into_iter().for_each(|key| self.by_expiry.add(key));
+        self.seized_liens = self.seized.values().map(|it| (it.id, it.lien)).collect();
+    }
+
+    pub fn place(&self, lien: LienId) -> Option<Place> {
+        self.places.get(&lien).copied()
+    }
+
+    pub fn get(&self, place: &Place) -> Option<Claimed> {
+        self.claimed.get(place).copied()
+    }
+
+    pub fn amount(&self, place: &Place) -> Amount {
+        self.get(place).map_or(Amount::ZERO, |claimed| claimed.amount)
+    }
+
+    /// An account's claims in one asset that expire within `expiries`, earliest first.
+    pub fn of(
+        &self,
+        account: AccountId,
+        asset: AssetId,
+        expiries: impl RangeBounds<Height>,
+    ) -> impl Iterator<Item = (Place, Amount)> {
+        let (first, last) = Place::span(account, asset, expiries);
+        self.claimed.range(first..=last).map(|(place, claimed)| (*place, claimed.amount))
+    }
+
+    pub fn seizures_of(
+        &self,
+        account: AccountId,
+        asset: AssetId,
+        expiries: impl RangeBounds<Height>,
+    ) -> impl Iterator<Item = (Place, &Seizure)> {
+        self.seizures_between(Place::span(account, asset, expiries))
+    }
+
+    pub fn seizures_on(&self, place: Place) -> impl Iterator<Item = &Seizure> {
+        self.seizures_between((place, place)).map(|(_, seizure)| seizure)
+    }
+
+    fn seizures_between(
+        &self,
+        (first, last): (Place, Place),
+    ) -> impl Iterator<Item = (Place, &Seizure)> {
+        let range = (first, SeizureId(0))..=(last, SeizureId(u64::MAX));
+        self.seized.range(range).map(|((place, _), seizure)| (*place, seizure))
+    }
+
+    pub fn seizure(&self, id: SeizureId) -> Option<(Place, Seizure)> {
+        let place = self.place(*self.seized_liens.get(&id)?)?;
+        Some((place, *self.seized.get(&(place, id))?))
+    }
+
+    fn remember(&mut self, place: Place) {
+        if self.places.insert(place.lien(), place).is_none() {
+            self.by_expiry.add((place.ledger, place.expiry, place.serial));
+        }
+    }
+
+    fn forget_if_spent(&mut self, place: Place) {
+        if !self.claimed.contains_key(&place) && self.seizures_on(place).next().is_none() {
+            self.places.remove(&place.lien());
+            self.by_expiry.remove(&(place.ledger, place.expiry, place.serial));
+        }
+    }
+}
+
+impl AssetState {
+    /// Keeps the asset's totals in step with a claim that goes from `old` to `new`.
+    fn recount(&mut self, expiry: Height, old: Option<Claimed>, new: Claimed) {
+        let credited = |it: Claimed| match it.told {
+            Stage::Backing | Stage::Expiring => it.amount,
+            Stage::Pending | Stage::Lapsed => Amount::ZERO,
+        };
+        let before = old.map_or(Amount::ZERO, |old| old.amount);
+        self.claimed = self.claimed - before + new.amount;
+        self.credited = self.credited - old.map_or(Amount::ZERO, credited) + credited(new);
+        let step = expiry.0 / EXPIRY_STEP;
+        match self.expiries.get(&step).copied().unwrap_or_default() - before + new.amount {
+            Amount::ZERO => self.expiries.remove(&step),
+            total => self.expiries.insert(step, total),
+        };
+    }
+}
+
+impl Venue {
+    /// Puts `added` in, and takes `removed` out of, the tally that `place` belongs to.
+    pub(super) fn retally(
+        &self,
+        holdings: &mut Vec<Holding>,
+        place: Place,
+        added: Tally,
+        removed: Tally,
+    ) {
+        let upper = self.links.bound(place.ledger).upper;
+        retally(holdings, (place.asset, place.expiry), (upper, &self.links), added, removed);
+    }
+
+    fn retally_account(&mut self, place: Place, added: Tally, removed: Tally) {
+        self.restage(place.account);
+        let mut holdings = std::mem::take(&mut self.accounts[place.account].holdings);
+        self.retally(&mut holdings, place, added, removed);
+        self.accounts[place.account].holdings = holdings;
+    }
+
+    /// Makes the claim at `place` `amount`. The caller announces it and touches the account.
+    pub(super) fn set_claim(&mut self, place: Place, amount: Amount) {
+        let before = self.claims.get(&place);
+        let removed = Tally::claim(before.map_or(Amount::ZERO, |it| it.amount));
+        self.retally_account(place, Tally::claim(amount), removed);
+        let claimed = Claimed { amount, told: self.links.stage(place.ledger, place.expiry) };
+        self.listings[place.asset].recount(place.expiry, before, claimed);
+        let count = &mut self.accounts[place.account].claims;
+        *count = *count + u32::from(amount > Amount::ZERO) - u32::from(before.is_some());
+        if amount == Amount::ZERO {
+            self.claims.claimed.remove(&place);
+            self.claims.forget_if_spent(place);
+        } else if self.claims.claimed.insert(place, claimed).is_none() {
+            self.claims.remember(place);
+        }
+    }
+
+    pub(super) fn add_seizure(&mut self, place: Place, seizure: Seizure) {
+        self.retally_account(place, Tally::seizure(&seizure), Tally::default());
+        self.listings[place.asset].in_flight += seizure.amount;
+        self.claims.seized.insert((place, seizure.id), seizure);
+        self.claims.seized_liens.insert(seizure.id, seizure.lien);
+        self.claims.remember(place);
+    }
+
+    pub(super) fn remove_seizure(&mut self, place: Place, seizure: &Seizure) {
+        self.retally_account(place, Tally::default(), Tally::seizure(seizure));
+        self.listings[place.asset].in_flight -= seizure.amount;
+        self.claims.seized.remove(&(place, seizure.id));
+        self.claims.seized_liens.remove(&seizure.id);
+        self.claims.forget_if_spent(place);
+    }
+
+    /// Takes `amount` off a claim, and tells its owner why.
+    pub(crate) fn cut_claim(
+        &mut self,
+        context: &mut Context,
+        place: Place,
+        amount: Amount,
+        change: ClaimChange,
+    ) {
+        let left = self.claims.amount(&place) - amount;
+        self.set_claim(place, left);
+        let claim = self.claim_view(place, left);
+        context.emit(Event::Claim {
+            account: self.accounts[place.account].key,
+            claim,
+            change,
+            amount,
+        });
+        if matches!(change, ClaimChange::Released | ClaimChange::Lapsed) {
+            context.send(place.ledger, Message::Drop { lien: place.lien(), amount });
+        }
+    }
+
+    pub(crate) fn claim_view(&self, place: Place, amount: Amount) -> wire::Claim {
+        let Place { asset, expiry, .. } = place;
+        let stage = self.links.stage(place.ledger, expiry);
+        let credit = match (stage, self.listings.asset(asset)) {
+            (Stage::Backing | Stage::Expiring, Ok(listed)) => listed.credit(amount),
+            _ => Usd::ZERO,
+        };
+        wire::Claim { lien: place.lien(), asset, amount, expiry, stage, credit }
+    }
+}

@@ -1,0 +1,274 @@
+//! Markets and assets, and the operators' changes to them.
+
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Context;
+use planted::Bug;
+use wire::{
+    Amount, Asset, AssetId, Done, Event, MICRO, Market, MarketId, Operation, Outcome, Price, Rate,
+    Refusal, Side, Size, Trade, Usd, VenueTerms,
+};
+
+use crate::Venue;
+use crate::collections::Sorted;
+use crate::loss::holders::Holders;
+use crate::math::{clamp_unsigned, worth_floor};
+use crate::oracle::Feed;
+use crate::settlement::Funding;
+use crate::trading::book::Book;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Listings {
+    pub markets: Vec<MarketState>,
+    pub assets: Vec<AssetState>,
+    /// Rises whenever a price, its freshness, funding or a term changes. It starts at one.
+    pub epoch: u64,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MarketState {
+    pub terms: Market,
+    pub feed: Feed,
+    pub funding: Funding,
+    pub open_interest: Size,
+    pub book: Book,
+    pub holders: Holders,
+    /// The latest trades, oldest first.
+    pub trades: VecDeque<Trade>,
+    /// What the fund has put at risk here since the last settlement.
+    pub fund_risk: Usd,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AssetState {
+    pub terms: Asset,
+    pub feed: Feed,
+    pub claimed: Amount,
+    /// The part of `claimed` that gives credit, as last announced.
+    pub credited: Amount,
+    /// `claimed`, by coarse expiry.
+    pub expiries: Sorted<u64, Amount>,
+    /// What is proven to be in the pool, less the payouts issued.
+    pub pool: Amount,
+    /// Seizures whose result has not arrived.
+    pub in_flight: Amount,
+}
+
+impl Listings {
+    pub fn new(markets: &[Market], assets: &[Asset]) -> Self {
+        Self {
+            markets: markets.iter().map(MarketState::new).collect(),
+            assets: assets.iter().map(AssetState::new).collect(),
+            epoch: 1,
+        }
+    }
+
+    pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
+        self.markets.get(market.index()).ok_or(Refusal::UnknownMarket { market })
+    }
+
+    pub fn asset(&self, asset: AssetId) -> Result<&AssetState, Refusal> {
+        self.assets.get(asset.index()).ok_or(Refusal::UnknownAsset { asset })
+    }
+
+    pub fn feeds(&mut self) -> impl Iterator<Item = &mut Feed> {
+        let markets = self.markets.iter_mut().map(|market| &mut market.feed);
+        markets.chain(self.assets.iter_mut().map(|asset| &mut asset.feed))
+    }
+}
+
+impl MarketState {
+    fn new(terms: &Market) -> Self {
+        Self {
+            terms: terms.clone(),
+            feed: Feed::default(),
+            funding: Funding::default(),
+            open_interest: Size::ZERO,
+            book: Book::default(),
+            holders: Holders::default(),
+            trades: VecDeque::new(),
+            fund_risk: Usd::ZERO,
+        }
+    }
+
+    pub fn mark(&self) -> Price {
+        self.feed.price
+    }
+
+    /// The worst price for `side` that is within both `slippage` and the band of the mark.
+    pub fn worst_price(&self, side: Side, slippage: Rate) -> Price {
+        let room = self.mark().wide() * slippage.min(self.terms.band).wide() / MICRO;
+        self.beyond_mark(side, room)
+    }
+
+    /// The price that is `distance` worse than the mark for `side`, or better if that is negative.
+    pub fn beyond_mark(&self, side: Side, distance: i128) -> Price {
+        let price = match side {
+            Side::Buy => self.mark().wide().saturating_add(distance),
+            Side::Sell => self.mark().wide().saturating_sub(distance),
+        };
+        Price(clamp_unsigned(price)).clamp(Price(1), Price::MAX)
+    }
+
+    /// Whether `price` is worse for `side` than any fill may be.
+    pub fn is_past_band(&self, side: Side, price: Price) -> bool {
+        !is_within(side, price, self.worst_price(side, Rate::ONE))
+    }
+}
+
+/// Whether `price` is no worse for `side` than `limit`.
+pub(crate) fn is_within(side: Side, price: Price, limit: Price) -> bool {
+    match side {
+        Side::Buy => price <= limit,
+        Side::Sell => price >= limit,
+    }
+}
+
+impl AssetState {
+    fn new(terms: &Asset) -> Self {
+        Self {
+            terms: terms.clone(),
+            feed: Feed::default(),
+            claimed: Amount::ZERO,
+            credited: Amount::ZERO,
+            expiries: Sorted::default(),
+            pool: Amount::ZERO,
+            in_flight: Amount::ZERO,
+        }
+    }
+
+    pub fn haircut(&self) -> Rate {
+        if Bug::CreditWithoutHaircut.planted() { Rate::ZERO } else { self.terms.haircut }
+    }
+
+    /// The credit that `amount` gives.
+    pub fn credit(&self, amount: Amount) -> Usd {
+        worth_floor(amount, self.feed.price, self.haircut())
+    }
+
+    /// The cash that seizing `amount` raises.
+    pub fn fetch(&self, amount: Amount) -> Usd {
+        worth_floor(amount, self.feed.price, self.terms.conversion_fee)
+    }
+
+    /// What `amount` is worth in the pool.
+    pub fn worth(&self, amount: Amount) -> Usd {
+        worth_floor(amount, self.feed.price, Rate::ZERO)
+    }
+
+    /// Whether `more` can be counted. Only a ledger that lies about its supply gets near the limit.
+    pub fn has_room_for(&self, more: Amount) -> bool {
+        let total = self.claimed.wide() + self.pool.wide() + self.in_flight.wide() + more.wide();
+        total <= 8 * Amount::MAX.wide()
+    }
+}
+
+macro_rules! indexed_by {
+    ($id:ty, $list:ident, $state:ty) => {
+        impl Index<$id> for Listings {
+            type Output = $state;
+
+            #[inline]
+            fn index(&self, id: $id) -> &$state {
+                &self.$list[id.index()]
+            }
+        }
+
+        impl IndexMut<$id> for Listings {
+            #[inline]
+            fn index_mut(&mut self, id: $id) -> &mut $state {
+                &mut self.$list[id.index()]
+            }
+        }
+    };
+}
+
+indexed_by!(MarketId, markets, MarketState);
+indexed_by!(AssetId, assets, AssetState);
+
+impl Venue {
+    pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
+        let operated = Event::Operated { operation: Box::new(operation.clone()) };
+        match operation {
+            Operation::SetMarket { market } => self.set_market(market)?,
+            Operation::SetAsset { asset } => self.set_asset(asset)?,
+            Operation::SetTerms { terms } => self.set_terms(terms)?,
+            Operation::DrawFund { asset, value, to } => {
+                let payout = self.plan_draw(context, *asset, *value, *to)?;
+                context.emit(operated);
+                return Ok(self.issue_payout(context, crate::account::FUND, payout));
+            }
+            _ => return Err(Refusal::WrongLedger),
+        }
+        context.emit(operated);
+        if let Operation::SetAsset { asset } = operation {
+            self.fund_pool_late(context, asset);
+        }
+        self.listings.epoch += 1;
+        self.recheck();
+        self.review_touched(context);
+        self.reckon();
+        Ok(Done::Accepted)
+    }
+
+    fn set_market(&mut self, terms: &Market) -> Result<(), Refusal> {
+        terms.check()?;
+        let markets = &mut self.listings.markets;
+        check_place(terms.id.index(), &terms.name, markets.iter().map(|it| &it.terms.name))?;
+        let Some(market) = markets.get_mut(terms.id.index()) else {
+            markets.push(MarketState::new(terms));
+            return Ok(());
+        };
+        let unused = market.open_interest == Size::ZERO && market.book.is_empty();
+        Refusal::unless(
+            unused || terms.lot == market.terms.lot,
+            "the lot can change only while the market has no positions or orders",
+        )?;
+        if terms.maintenance_margin != market.terms.maintenance_margin {
+            self.watch.suspect_holders(&market.holders);
+        }
+        market.terms = terms.clone();
+        Ok(())
+    }
+
+    fn set_asset(&mut self, terms: &Asset) -> Result<(), Refusal> {
+        terms.check()?;
+        if !self.links.ledgers().any(|ledger| ledger == terms.ledger) {
+            return Err(Refusal::UnknownLedger { ledger: terms.ledger });
+        }
+        let assets = &mut self.listings.assets;
+        check_place(terms.id.index(), &terms.name, assets.iter().map(|it| &it.terms.name))?;
+        let Some(asset) = assets.get_mut(terms.id.index()) else {
+            assets.push(AssetState::new(terms));
+            return Ok(());
+        };
+        Refusal::unless(terms.ledger == asset.terms.ledger, "an asset cannot change its ledger")?;
+        asset.terms = terms.clone();
+        self.watch.suspect_all();
+        self.fund.survey.restart();
+        Ok(())
+    }
+
+    fn set_terms(&mut self, terms: &VenueTerms) -> Result<(), Refusal> {
+        terms.check()?;
+        if terms.reporters != self.terms.reporters {
+            self.listings.feeds().for_each(Feed::forget);
+        }
+        self.terms = terms.clone();
+        Ok(())
+    }
+}
+
+/// Refuses a listing that would leave a gap in the ids, or take another's name.
+fn check_place<'a>(
+    id: usize,
+    name: &str,
+    names: impl ExactSizeIterator<Item = &'a String>,
+) -> Result<(), Refusal> {
+    let next = names.len();
+    Refusal::unless(id <= next, format_args!("a new listing must have the id {next}"))?;
+    let taken = names.enumerate().any(|(other, it)| other != id && it.eq_ignore_ascii_case(name));
+    Refusal::unless(!taken, format_args!("the name {name} is in use"))
+}
