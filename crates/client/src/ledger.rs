@@ -145,6 +145,17 @@ impl Ledger {
         self.call(request).await.map_err(|failure| self.error(failure.refusal))
     }
 
+    /// Passes on someone else's request, and gives the response that is true for them: whenever a
+    /// command may have run, any refusal becomes `Unavailable`, which tells them to resend.
+    pub async fn forward(&self, request: &Request) -> Response {
+        self.call(request).await.unwrap_or_else(|Failure { refusal, in_doubt }| {
+            Response::Refused(match self.error(refusal) {
+                Error::Refused(refusal) if !in_doubt => refusal,
+                error => Refusal::unavailable(error),
+            })
+        })
+    }
+
     /// Where the replicas are by the latest news, in order; or the gateway alone.
     pub fn endpoints(&self) -> Vec<Endpoint> {
         match self.line().route() {

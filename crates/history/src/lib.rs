@@ -8,12 +8,14 @@
 mod entry;
 mod error;
 mod heads;
+mod proof_file;
 mod reader;
 mod statement;
 mod writer;
 
 pub use entry::{Coverage, Entry, Gap, Kind, Page, Paging, Proven};
 pub use error::Error;
+pub use proof_file::ProofFile;
 pub use reader::History;
 pub use statement::Closing;
 pub use writer::Writer;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use link::Excerpt;
 use parking_lot::{Mutex, RwLock};
 use rusqlite::{Connection, OpenFlags, OptionalExtension};
 use wire::*;
@@ -69,8 +70,8 @@ impl History {
         self.page(List { subject: Subject::Lien(lien), kind: None }, paging, Row::proven)
     }
 
-    /// What a receipt is cut from: a proof, how it was delivered, and the message's position.
-    pub fn proof(&self, receipt: u64) -> Result<Option<(Proof, Delivery, u64)>, Error> {
+    /// Cuts one receipt's message out of the proof that carried it.
+    pub fn excerpt(&self, receipt: u64) -> Result<Option<Excerpt>, Error> {
         self.read(|database| {
             let Some(Row { subject: Subject::Lien(_), body, .. }) = Row::find(database, receipt)?
             else {
@@ -80,8 +81,9 @@ impl History {
             let kept: Vec<u8> =
                 database
                     .query_row("SELECT body FROM proofs WHERE id = ?", [id], |row| row.get(0))?;
-            let (proof, delivery) = decode(&kept)?;
-            Ok(Some((proof, delivery, position)))
+            let (proof, Delivery { before, .. }) = decode(&kept)?;
+            let excerpt = Excerpt::cut(&proof, &before, position);
+            Ok(Some(excerpt.ok_or_else(|| Refusal::invalid("a proof lacks its message"))?))
         })
     }
 

@@ -81,6 +81,10 @@ impl Verified {
         &self.signed
     }
 
+    pub fn into_signed(self) -> Signed {
+        self.signed
+    }
+
     pub fn command(&self) -> &Command {
         &self.signed.command
     }

@@ -95,7 +95,7 @@ fn liquidations_list_breaches_and_forced_fills_only() {
         page.items.into_iter().map(|entry| entry.event).collect::<Vec<_>>(),
         [forced, breach]
     );
-    assert!(writer.history().proof(1).unwrap().is_none(), "an event is not a receipt");
+    assert!(writer.history().excerpt(1).unwrap().is_none(), "an event is not a receipt");
 }
 
 #[test]

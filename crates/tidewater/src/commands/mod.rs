@@ -3,6 +3,7 @@
 mod audit;
 mod completions;
 mod demo;
+mod gateway;
 mod maker;
 mod oracle;
 mod relay;
@@ -58,6 +59,7 @@ commands! {
 
     // Serving
     Relay(relay::Relay),
+    Gateway(gateway::Gateway),
     Oracle(oracle::Oracle),
     Maker(maker::Maker),
 
@@ -78,6 +80,9 @@ impl Command {
     pub fn threads(&self) -> usize {
         match self {
             Self::Audit(_) | Self::Relay(_) => 2,
+            Self::Gateway(_) => {
+                std::thread::available_parallelism().map_or(2, |it| it.get().min(8))
+            }
             _ => 1,
         }
     }

@@ -1,0 +1,85 @@
+//! Signed commands, and what a client needs to know before it signs one.
+
+use axum::Json;
+use axum::extract::State;
+use gateway::Gateway;
+use gateway::limits::JUNK_COST;
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use wire::*;
+
+use crate::extract::{Body, Path};
+use crate::problem::{Answer, Problem};
+
+pub fn routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .routes(routes!(deployment))
+        .routes(routes!(clock))
+        .routes(routes!(submit))
+        .routes(routes!(signing_bytes))
+}
+
+/// A command that ran, and the committed block that it ran in.
+#[derive(Serialize, ToSchema)]
+struct Accepted {
+    block: u64,
+    stamp: Stamp,
+    done: Done,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Clock {
+    now: Stamp,
+}
+
+#[derive(Serialize, ToSchema)]
+struct SigningBytes {
+    /// In hex.
+    bytes: String,
+}
+
+/// The deployment as it was founded
+#[utoipa::path(get, path = "/v1/deployment", responses((status = OK, body = Deployment)))]
+async fn deployment(State(gateway): State<Gateway>) -> Json<Deployment> {
+    Json(gateway.deployment().clone())
+}
+
+/// A ledger's clock, for choosing a deadline
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/clock", params(("ledger" = LedgerId, Path)), responses((status = OK, body = Clock)))]
+async fn clock(State(gateway): State<Gateway>, Path(ledger): Path<LedgerId>) -> Answer<Clock> {
+    Ok(Json(Clock { now: gateway.upstream(ledger)?.now().await? }))
+}
+
+/// Run a signed command
+///
+/// It runs at most once, and never after its deadline. The same body sent again, to any gateway,
+/// gets the first result.
+#[utoipa::path(post, path = "/v1/commands", request_body = Signed, responses(
+    (status = OK, body = Accepted),
+    (status = CONFLICT, body = Problem, description = "The ledger refused it, for good"),
+))]
+async fn submit(
+    State(gateway): State<Gateway>,
+    Body(signed, bytes): Body<Signed>,
+) -> Answer<Accepted> {
+    let upstream = gateway.upstream(signed.command.ledger)?;
+    let verified = Verified::check(signed);
+    if verified.is_err() {
+        // A connection has one request at a time, so this slows only the one that sent it.
+        gateway.metrics().junk.inc();
+        tokio::time::sleep(JUNK_COST).await;
+    }
+    let Receipt { block, stamp, outcome } = upstream.submit(verified?, bytes).await?;
+    let done = outcome.map_err(|refusal| Problem::decided(refusal, block, stamp))?;
+    Ok(Json(Accepted { block, stamp, done }))
+}
+
+/// The bytes to sign for a command
+///
+/// This is for checking your own encoder. Never sign bytes that a server gave you.
+#[utoipa::path(post, path = "/v1/commands/encode", request_body = Command, responses((status = OK, body = SigningBytes)))]
+async fn signing_bytes(Body(command, _): Body<Command>) -> Json<SigningBytes> {
+    Json(SigningBytes { bytes: hex::encode(command.signing_bytes()) })
+}

@@ -1,0 +1,147 @@
+//! The one shape of every error: a stable code, a message, and what the caller should do next.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+use wire::{Refusal, Stamp};
+
+pub type Answer<T> = Result<Json<T>, Problem>;
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Problem {
+    error: Box<Cause>,
+    retry: Retry,
+    /// The committed block that refused a command. With it, the refusal is final.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    block: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stamp: Option<Stamp>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+#[serde(untagged)]
+enum Cause {
+    Refusal(Refusal),
+    Fault { code: Fault, message: &'static str },
+}
+
+/// What is wrong with a request that no ledger was asked about.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    NoSuchRoute,
+    WrongMethod,
+    BodyTooLarge,
+    TooSlow,
+    UnknownReceipt,
+    HistoryOff,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Retry {
+    /// Wait a moment, and send the very same request.
+    Resend,
+    /// The command never ran and never will. A new one may succeed.
+    SignAgain,
+    No,
+}
+
+impl Problem {
+    /// A ledger's final refusal of a command.
+    pub fn decided(refusal: Refusal, block: u64, stamp: Stamp) -> Self {
+        let retry = if refusal.is_retryable() { Retry::SignAgain } else { Retry::No };
+        Self {
+            error: Box::new(Cause::Refusal(refusal)),
+            retry,
+            block: Some(block),
+            stamp: Some(stamp),
+        }
+    }
+
+    pub fn malformed(cause: impl ToString) -> Self {
+        malformed(cause).into()
+    }
+
+    fn status(&self) -> StatusCode {
+        match &*self.error {
+            _ if self.block.is_some() => StatusCode::CONFLICT,
+            Cause::Fault { code, .. } => code.explained().0,
+            Cause::Refusal(Refusal::UnknownLedger { .. } | Refusal::UnknownMarket { .. }) => {
+                StatusCode::NOT_FOUND
+            }
+            Cause::Refusal(Refusal::Overloaded) => StatusCode::TOO_MANY_REQUESTS,
+            Cause::Refusal(refusal) if refusal.is_retryable() => StatusCode::SERVICE_UNAVAILABLE,
+            Cause::Refusal(_) => StatusCode::BAD_REQUEST,
+        }
+    }
+}
+
+/// Parsers quote their input, which may be long.
+pub fn malformed(cause: impl ToString) -> Refusal {
+    Refusal::Malformed { cause: cause.to_string().chars().take(500).collect() }
+}
+
+impl Fault {
+    fn explained(self) -> (StatusCode, &'static str) {
+        match self {
+            Fault::NoSuchRoute => {
+                (StatusCode::NOT_FOUND, "there is no such route; see /openapi.json")
+            }
+            Fault::WrongMethod => {
+                (StatusCode::METHOD_NOT_ALLOWED, "use a method from the Allow header")
+            }
+            Fault::BodyTooLarge => {
+                (StatusCode::PAYLOAD_TOO_LARGE, "the body is over 1 MiB; split the batch")
+            }
+            Fault::TooSlow => {
+                (StatusCode::REQUEST_TIMEOUT, "the body took over 10 s to arrive; send it again")
+            }
+            Fault::UnknownReceipt => (
+                StatusCode::NOT_FOUND,
+                "this gateway has no such receipt; list the lien's receipts here first",
+            ),
+            Fault::HistoryOff => (
+                StatusCode::NOT_FOUND,
+                "this gateway keeps no history; ask one that runs with --history",
+            ),
+        }
+    }
+}
+
+impl From<Fault> for Problem {
+    fn from(code: Fault) -> Self {
+        let error = Box::new(Cause::Fault { code, message: code.explained().1 });
+        let retry = if matches!(code, Fault::TooSlow) { Retry::Resend } else { Retry::No };
+        Self { error, retry, block: None, stamp: None }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let retry = if refusal.is_retryable() { Retry::Resend } else { Retry::No };
+        Self { error: Box::new(Cause::Refusal(refusal)), retry, block: None, stamp: None }
+    }
+}
+
+impl From<history::Error> for Problem {
+    fn from(error: history::Error) -> Self {
+        match error {
+            history::Error::UnknownPage => Refusal::invalid(error),
+            history::Error::Behind { .. } => Refusal::unavailable(error),
+            _ => {
+                tracing::error!(%error, "the history could not be read");
+                Refusal::unavailable("the history could not be read")
+            }
+        }
+        .into()
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.status(), Json(self)).into_response()
+    }
+}

@@ -1,0 +1,221 @@
+//! Questions to the ledgers. Each answer names the block that it was read at.
+
+use axum::Json;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
+use client::{At, Whereabouts};
+use gateway::Gateway;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use wire::stream::Consistency;
+use wire::*;
+
+use crate::extract::{Body, Params, Path};
+use crate::problem::{Answer, Problem};
+
+const DEPTH_DEFAULT: u32 = 50;
+
+pub fn routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .routes(routes!(listings))
+        .routes(routes!(book))
+        .routes(routes!(trades))
+        .routes(routes!(account))
+        .routes(routes!(margin))
+        .routes(routes!(preview))
+        .routes(routes!(collateral))
+        .routes(routes!(risk))
+        .routes(routes!(ledger))
+        .routes(routes!(holdings))
+        .routes(routes!(supply))
+        .routes(routes!(handovers))
+        .routes(routes!(frontier))
+}
+
+/// A value, and the block that it was read at.
+#[derive(Serialize, ToSchema)]
+struct Read<T> {
+    at: BlockInfo,
+    value: T,
+}
+
+/// A [`Read`] of whichever view the ledger gave.
+#[derive(Serialize)]
+struct ReadView {
+    at: BlockInfo,
+    #[serde(flatten)]
+    view: View,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Freshness {
+    /// `linearizable` unless given.
+    #[param(inline)]
+    consistency: Option<Consistency>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Depth {
+    /// How many prices to give on each side. 50 unless given.
+    depth: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Prefix {
+    /// How many of the lane's messages the frontier covers.
+    size: u64,
+}
+
+/// Reads as freshly as the request asked.
+struct Reader(Gateway, Consistency);
+
+impl FromRequestParts<Gateway> for Reader {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
+        let Params(Freshness { consistency }) = Params::from_request_parts(parts, gateway).await?;
+        Ok(Self(gateway.clone(), consistency.unwrap_or_default()))
+    }
+}
+
+impl Reader {
+    async fn ask(self, ledger: LedgerId, query: Query) -> Answer<ReadView> {
+        let At { at, value: view } = self.0.upstream(ledger)?.query(query, self.1).await?;
+        Ok(Json(ReadView { at, view }))
+    }
+
+    async fn ask_venue(self, query: Query) -> Answer<ReadView> {
+        self.ask(LedgerId::VENUE, query).await
+    }
+}
+
+/// Markets and assets, with their prices
+#[utoipa::path(get, path = "/v1/listings", params(Freshness), responses((status = OK, body = Read<Listings>)))]
+async fn listings(reader: Reader) -> Answer<ReadView> {
+    reader.ask_venue(Query::Listings).await
+}
+
+/// A market's best prices
+#[utoipa::path(get, path = "/v1/markets/{market}/book",
+    params(("market" = MarketId, Path), Depth, Freshness),
+    responses((status = OK, body = Read<Book>)))]
+async fn book(
+    reader: Reader,
+    Path(market): Path<MarketId>,
+    Params(Depth { depth }): Params<Depth>,
+) -> Answer<ReadView> {
+    reader.ask_venue(Query::Book { market, depth: depth.unwrap_or(DEPTH_DEFAULT) }).await
+}
+
+/// A market's latest trades, newest last
+#[utoipa::path(get, path = "/v1/markets/{market}/trades",
+    params(("market" = MarketId, Path), Freshness),
+    responses((status = OK, body = Read<Vec<Trade>>)))]
+async fn trades(reader: Reader, Path(market): Path<MarketId>) -> Answer<ReadView> {
+    reader.ask_venue(Query::Trades { market }).await
+}
+
+/// An account at the venue
+#[utoipa::path(get, path = "/v1/accounts/{account}",
+    params(("account" = Key, Path), Freshness),
+    responses((status = OK, body = Read<Account>)))]
+async fn account(reader: Reader, Path(account): Path<Key>) -> Answer<ReadView> {
+    reader.ask_venue(Query::Account { account }).await
+}
+
+/// Only an account's margin
+#[utoipa::path(get, path = "/v1/accounts/{account}/margin",
+    params(("account" = Key, Path), Freshness),
+    responses((status = OK, body = Read<Margin>)))]
+async fn margin(reader: Reader, Path(account): Path<Key>) -> Answer<ReadView> {
+    reader.ask_venue(Query::Margin { account }).await
+}
+
+/// What an action would do to an account's margin and liquidation prices
+///
+/// Nothing is signed, and nothing changes.
+#[utoipa::path(post, path = "/v1/accounts/{account}/preview",
+    params(("account" = Key, Path), Freshness), request_body = Action,
+    responses((status = OK, body = Read<Preview>)))]
+async fn preview(
+    reader: Reader,
+    Path(account): Path<Key>,
+    Body(action, _): Body<Action>,
+) -> Answer<ReadView> {
+    action.check_size()?;
+    reader.ask_venue(Query::Preview { account, action }).await
+}
+
+/// Where a trader's collateral is
+///
+/// Each lien as its own ledger and the venue see it, with the time left and anything in flight.
+#[utoipa::path(get, path = "/v1/accounts/{account}/collateral",
+    params(("account" = Key, Path)),
+    responses((status = OK, body = Whereabouts)))]
+async fn collateral(
+    State(gateway): State<Gateway>,
+    Path(account): Path<Key>,
+) -> Answer<Whereabouts> {
+    Ok(Json(gateway.whereabouts(account).await?))
+}
+
+/// The insurance fund, the pool, and credit against claims
+#[utoipa::path(get, path = "/v1/risk", params(Freshness), responses((status = OK, body = Read<Risk>)))]
+async fn risk(reader: Reader) -> Answer<ReadView> {
+    reader.ask_venue(Query::Risk).await
+}
+
+/// A ledger's replicas, operators and links
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}",
+    params(("ledger" = LedgerId, Path), Freshness),
+    responses((status = OK, body = Read<LedgerView>)))]
+async fn ledger(reader: Reader, Path(ledger): Path<LedgerId>) -> Answer<ReadView> {
+    reader.ask(ledger, Query::Ledger).await
+}
+
+/// An owner's balances and live liens on a collateral ledger
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/holdings/{owner}",
+    params(("ledger" = LedgerId, Path), ("owner" = Key, Path), Freshness),
+    responses((status = OK, body = Read<Holdings>)))]
+async fn holdings(
+    reader: Reader,
+    Path((ledger, owner)): Path<(LedgerId, Key)>,
+) -> Answer<ReadView> {
+    reader.ask(ledger, Query::Holdings { owner }).await
+}
+
+/// Where each asset of a collateral ledger is
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/supply",
+    params(("ledger" = LedgerId, Path), Freshness),
+    responses((status = OK, body = Read<Vec<Supply>>)))]
+async fn supply(reader: Reader, Path(ledger): Path<LedgerId>) -> Answer<ReadView> {
+    reader.ask(ledger, Query::Supply).await
+}
+
+/// The signed checkpoints that handed a ledger's keys over, oldest first
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/links/{peer}/handovers",
+    params(("ledger" = LedgerId, Path), ("peer" = LedgerId, Path), Freshness),
+    responses((status = OK, body = Read<Vec<Certificate>>)))]
+async fn handovers(
+    reader: Reader,
+    Path((ledger, peer)): Path<(LedgerId, LedgerId)>,
+) -> Answer<ReadView> {
+    reader.ask(ledger, Query::Handovers { peer }).await
+}
+
+/// The subtree roots of the first messages of a lane, for repairing a link
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/links/{peer}/lanes/{lane}/frontier",
+    params(("ledger" = LedgerId, Path), ("peer" = LedgerId, Path), ("lane" = u8, Path), Prefix, Freshness),
+    responses((status = OK, body = Read<Frontier>)))]
+async fn frontier(
+    reader: Reader,
+    Path((ledger, peer, lane)): Path<(LedgerId, LedgerId, u8)>,
+    Params(Prefix { size }): Params<Prefix>,
+) -> Answer<ReadView> {
+    reader.ask(ledger, Query::SentFrontier { peer, lane, size }).await
+}

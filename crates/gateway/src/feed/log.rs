@@ -1,0 +1,200 @@
+//! A topic's recent updates, each encoded once for all its readers.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
+use client::At;
+use tokio::time::Instant;
+use wire::stream::Response;
+use wire::{BlockInfo, Refusal, View, decode, encode};
+
+use crate::limits::{SNAPSHOT_KEPT, UPDATE_BYTES_KEPT, UPDATES_KEPT};
+
+/// Where `sequence` is in an encoded snapshot or update: straight after the variant's tag.
+const SEQUENCE: std::ops::Range<usize> = 1..9;
+
+/// A snapshot or an update, without the number that each subscriber gives it.
+pub struct Step {
+    block: u64,
+    is_snapshot: bool,
+    arrived: Instant,
+    encoded: Box<[u8]>,
+    text: OnceLock<Box<str>>,
+}
+
+impl Step {
+    pub(super) fn new(at: BlockInfo, response: &Response) -> Arc<Self> {
+        Arc::new(Self {
+            block: at.number,
+            is_snapshot: matches!(response, Response::Snapshot { .. }),
+            arrived: Instant::now(),
+            encoded: encode(response).into(),
+            text: OnceLock::new(),
+        })
+    }
+
+    pub(super) fn snapshot(At { at, value }: At<View>) -> Arc<Self> {
+        Self::new(at, &Response::Snapshot { sequence: 0, at, view: value })
+    }
+
+    pub fn block(&self) -> u64 {
+        self.block
+    }
+
+    pub fn is_snapshot(&self) -> bool {
+        self.is_snapshot
+    }
+
+    /// This step as `render` writes it. Only the first reader pays for that.
+    pub fn text(&self, render: impl FnOnce(Response) -> String) -> &str {
+        self.text.get_or_init(|| render(decode(&self.encoded).expect("it was encoded here")).into())
+    }
+
+    /// Appends the encoded [`Response`] that has this `sequence`.
+    pub(crate) fn write(&self, sequence: u64, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(&self.encoded);
+        out[start..][SEQUENCE].copy_from_slice(&sequence.to_le_bytes());
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Log {
+    /// Every update after this block is here. `None` until the feed has started.
+    floor: Option<u64>,
+    snapshot: Option<Arc<Step>>,
+    updates: VecDeque<Arc<Step>>,
+    bytes: usize,
+    ended: Option<Box<Refusal>>,
+}
+
+/// What a reader should do.
+pub(super) enum Next {
+    Step(Arc<Step>),
+    Wait,
+    /// Get a snapshot from the ledger, of a block that the log covers.
+    Snapshot,
+}
+
+impl Log {
+    pub fn covers(&self, block: u64) -> bool {
+        self.floor.is_some_and(|floor| floor <= block)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.updates.is_empty() && self.snapshot.is_none()
+    }
+
+    /// What follows for a reader that has seen everything up to block `after`, or nothing.
+    pub fn next(&self, after: Option<u64>) -> Result<Next, Refusal> {
+        if let Some(refusal) = &self.ended {
+            return Err(Refusal::clone(refusal));
+        }
+        Ok(match after.filter(|after| self.covers(*after)) {
+            _ if self.floor.is_none() => Next::Wait,
+            Some(after) => {
+                let unseen = self.updates.partition_point(|update| update.block <= after);
+                self.updates.get(unseen).cloned().map_or(Next::Wait, Next::Step)
+            }
+            None => self.snapshot.clone().map_or(Next::Snapshot, Next::Step),
+        })
+    }
+
+    pub fn start_after(&mut self, block: u64) {
+        self.floor = Some(block);
+    }
+
+    /// Starts again from a snapshot, because what came before it is unknown or was lost.
+    pub fn restart(&mut self, snapshot: Arc<Step>) {
+        *self = Self { floor: Some(snapshot.block), snapshot: Some(snapshot), ..Self::default() };
+    }
+
+    pub fn push(&mut self, update: Arc<Step>) {
+        let now = update.arrived;
+        self.bytes += update.encoded.len();
+        self.trim(now);
+        self.updates.push_back(update);
+    }
+
+    pub fn end(&mut self, refusal: Refusal) {
+        self.ended = Some(Box::new(refusal));
+    }
+
+    /// Drops what is too old or too much. That is no news to any reader, so it returns `false`.
+    pub fn trim(&mut self, now: Instant) -> bool {
+        while let Some(oldest) = self.updates.pop_front_if(|oldest| {
+            self.bytes > UPDATE_BYTES_KEPT || now - oldest.arrived > UPDATES_KEPT
+        }) {
+            self.bytes -= oldest.encoded.len();
+            (self.floor, self.snapshot) = (Some(oldest.block), None);
+        }
+        self.snapshot.take_if(|snapshot| now - snapshot.arrived > SNAPSHOT_KEPT);
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Event, Key, Margin};
+
+    use super::*;
+
+    fn at(number: u64) -> BlockInfo {
+        BlockInfo { number, ..BlockInfo::default() }
+    }
+
+    fn update(sequence: u64, block: u64, events: usize) -> Response {
+        Response::Update {
+            sequence,
+            at: at(block),
+            events: vec![Event::Breach { account: Key::FUND }; events],
+        }
+    }
+
+    fn log_of(blocks: &[u64], events: usize) -> Log {
+        let mut log = Log::default();
+        log.restart(Step::snapshot(At { at: at(10), value: View::Margin(Margin::default()) }));
+        blocks.iter().for_each(|block| log.push(Step::new(at(*block), &update(0, *block, events))));
+        log
+    }
+
+    fn next(log: &Log, after: Option<u64>) -> String {
+        match log.next(after).unwrap() {
+            Next::Step(step) if step.is_snapshot => format!("snapshot {}", step.block),
+            Next::Step(step) => format!("update {}", step.block),
+            Next::Wait => "wait".into(),
+            Next::Snapshot => "ask".into(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_reader_gets_what_follows_its_own_block() {
+        let log = log_of(&[12, 15], 1);
+        let afters = [None, Some(9), Some(10), Some(13), Some(15), Some(u64::MAX)];
+        let expected = ["snapshot 10", "snapshot 10", "update 12", "update 15", "wait", "wait"];
+        assert_eq!(afters.map(|after| next(&log, after)), expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_whose_updates_were_dropped_needs_a_snapshot() {
+        let too_much = log_of(&[12, 15], UPDATE_BYTES_KEPT / 40);
+        assert_eq!([10, 12].map(|after| next(&too_much, Some(after))), ["ask", "update 15"]);
+
+        let mut too_old = log_of(&[12, 15], 1);
+        too_old.trim(Instant::now() + 2 * UPDATES_KEPT);
+        assert!(too_old.is_empty());
+        assert_eq!([12, 15].map(|after| next(&too_old, Some(after))), ["ask", "wait"]);
+    }
+
+    #[tokio::test]
+    async fn a_step_is_written_with_its_readers_number() {
+        let mut out = vec![7];
+        Step::new(at(3), &update(0, 3, 2)).write(41, &mut out);
+        assert_eq!(out[1..], encode(&update(41, 3, 2)));
+
+        let view = View::Margin(Margin::default());
+        out.clear();
+        Step::snapshot(At { at: at(3), value: view.clone() }).write(42, &mut out);
+        assert_eq!(out, encode(&Response::Snapshot { sequence: 42, at: at(3), view }));
+    }
+}

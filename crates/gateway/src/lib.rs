@@ -1,0 +1,106 @@
+//! A process that holds client connections and does not vote.
+//!
+//! It forwards commands to each ledger's leader on one connection, and serves queries, feeds and
+//! proofs from followers, asking once for what many clients want. It holds no key that a ledger
+//! trusts and nothing that cannot be read again, so any number may run and any may be lost.
+//!
+//! This crate serves the binary stream. The `api` crate serves JSON from the same [`Gateway`].
+
+mod accept;
+mod allowance;
+pub mod archive;
+mod feed;
+pub mod limits;
+mod metrics;
+mod proofs;
+mod sharing;
+pub mod stream;
+mod subscriptions;
+mod upstream;
+
+use std::sync::Arc;
+
+use client::{Client, Survey, Whereabouts};
+use futures::future::try_join_all;
+use host::Host;
+use tokio::sync::Semaphore;
+use wire::{Deployment, Key, LedgerId, Refusal};
+
+pub use accept::Seat;
+pub use allowance::Allowance;
+pub use feed::{Step, Subscriber};
+pub use metrics::Metrics;
+pub use subscriptions::Subscriptions;
+pub use upstream::Upstream;
+
+use crate::limits::*;
+use crate::sharing::Recent;
+
+/// What all of a gateway's connections share. Cheap to clone.
+#[derive(Clone)]
+pub struct Gateway(Arc<Inner>);
+
+struct Inner {
+    host: Host,
+    followers: Client,
+    upstreams: Vec<Arc<Upstream>>,
+    surveys: Recent<(), Arc<Survey>>,
+    seats: Arc<Semaphore>,
+    metrics: Arc<Metrics>,
+}
+
+impl Gateway {
+    /// Starts following every ledger of `deployment`. None has to be up yet.
+    pub fn new(host: Host, deployment: Deployment) -> Self {
+        let options = client::Options {
+            patience: PATIENCE,
+            resend_when_overloaded: false,
+            ..Default::default()
+        };
+        let leaders = Client::with_options(host.clone(), deployment, options);
+        let (followers, metrics) = (leaders.followers(), Arc::new(Metrics::default()));
+        let upstreams = (leaders.ledgers().iter().zip(followers.ledgers()))
+            .map(|(leader, follower)| Arc::new(Upstream::new(leader, follower, metrics.clone())))
+            .collect();
+        let (surveys, seats) =
+            (Recent::new(SURVEY_KEPT), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
+        Self(Arc::new(Inner { host, followers, upstreams, surveys, seats, metrics }))
+    }
+
+    pub fn deployment(&self) -> &Deployment {
+        self.0.followers.deployment()
+    }
+
+    pub fn upstream(&self, ledger: LedgerId) -> Result<&Arc<Upstream>, Refusal> {
+        self.0.upstreams.get(ledger.index()).ok_or(Refusal::UnknownLedger { ledger })
+    }
+
+    pub fn venue(&self) -> &Arc<Upstream> {
+        &self.0.upstreams[LedgerId::VENUE.index()]
+    }
+
+    /// Every replica and link. The replicas are asked at a bounded rate, however many ask here.
+    pub async fn survey(&self) -> Arc<Survey> {
+        let client = self.0.followers.clone();
+        self.0
+            .surveys
+            .get((), async move { Arc::new(client::survey(&client, SURVEY_TIME).await) })
+            .await
+    }
+
+    /// Succeeds if every ledger answers a linearizable read.
+    pub async fn ready(&self) -> Result<(), Refusal> {
+        try_join_all(self.0.upstreams.iter().map(|upstream| upstream.ready())).await.map(drop)
+    }
+
+    /// One trader's collateral, on every ledger that answers.
+    pub async fn whereabouts(&self, account: Key) -> Result<Whereabouts, Refusal> {
+        let _turn = self.venue().turn().await?;
+        Ok(client::whereabouts(&self.0.followers, account, SURVEY_TIME).await)
+    }
+
+    pub fn metrics(&self) -> &Metrics {
+        self.0.metrics.connections.set((CONNECTIONS_MAX - self.0.seats.available_permits()) as i64);
+        &self.0.metrics
+    }
+}

@@ -1,0 +1,49 @@
+//! Every bound on what a client can make a gateway hold or do. `docs/gateway.md` explains them.
+
+use std::time::Duration;
+
+/// Open connections of all kinds. Further ones wait to be accepted.
+pub const CONNECTIONS_MAX: usize = 100_000;
+/// How long a new connection may take over TLS and its first request.
+pub const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
+/// How long a connection may go without moving a byte that the gateway was ready for.
+pub const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
+/// With this much unsent, a connection's calls and feeds wait for it to read.
+pub const UNSENT_BYTES_PAUSE: usize = 64 << 10;
+
+/// How long a call keeps trying through a failover before the client is told to resend.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+/// Unanswered commands on one connection. Further calls wait.
+pub const CONNECTION_COMMAND_BYTES_MAX: usize = 1 << 20;
+/// Unanswered commands for one ledger. Further ones are refused as `overloaded`.
+pub const COMMAND_BYTES_MAX: usize = 128 << 20;
+/// Unanswered queries on one connection. Further calls wait.
+pub const CONNECTION_QUERIES_MAX: usize = 64;
+/// Queries that one ledger's follower has at once. Further ones wait their turn.
+pub const QUERIES_MAX: usize = 1_024;
+
+/// Subscriptions on one connection.
+pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = 4_096;
+/// Subscriptions that a gateway holds at one ledger's follower.
+pub const TOPICS_MAX: usize = 200_000;
+/// How long a topic's updates are kept for readers that are behind.
+pub const UPDATES_KEPT: Duration = Duration::from_secs(5);
+/// How much of them is kept.
+pub const UPDATE_BYTES_KEPT: usize = 1 << 20;
+/// How long a snapshot serves further subscribers.
+pub const SNAPSHOT_KEPT: Duration = Duration::from_millis(100);
+/// Connections to one ledger that are opened for a single client: for records, for proofs that
+/// are catching up, and for delivering proofs.
+pub const OWN_CONNECTIONS_MAX: usize = 256;
+
+/// What a connection waits, once its credit is spent, for each subscription that it opens.
+pub const SUBSCRIPTION_COST: Duration = Duration::from_micros(250);
+/// The same for each bad signature, bad proof or unreadable message.
+pub const JUNK_COST: Duration = Duration::from_millis(20);
+/// How much of those costs a connection may run up without waiting.
+pub const CREDIT: Duration = Duration::from_secs(1);
+
+/// How long a survey waits for a replica.
+pub const SURVEY_TIME: Duration = Duration::from_secs(2);
+/// How long it serves further callers.
+pub const SURVEY_KEPT: Duration = Duration::from_millis(500);

@@ -1,0 +1,89 @@
+//! What a gateway counts and times. `docs/gateway.md` describes each metric.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+type ByLedger = Family<[(&'static str, String); 1], Gauge>;
+
+pub struct Metrics {
+    pub(crate) connections: Gauge,
+    pub(crate) subscribers: Gauge,
+    pub(crate) topics: Gauge,
+    pub(crate) commands: Histogram,
+    pub(crate) queries: Histogram,
+    pub(crate) resnapshots: Counter,
+    pub(crate) shared_proofs: Counter,
+    pub(crate) executed: ByLedger,
+    pub(crate) history_through: ByLedger,
+    pub(crate) history_gaps: ByLedger,
+    pub(crate) history_failures: Counter,
+    /// Commands, proofs and messages that were refused without reaching a ledger's log.
+    pub junk: Counter,
+    registry: Registry,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        fn add<M: Metric + Clone>(to: &mut Registry, name: &str, help: &str, metric: M) -> M {
+            to.register(name, help, metric.clone());
+            metric
+        }
+        let mut registry = Registry::with_prefix("tidewater_gateway");
+        let to = &mut registry;
+        let seconds = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
+        Self {
+            connections: add(to, "connections", "Open connections", Gauge::default()),
+            subscribers: add(to, "subscribers", "Clients' subscriptions", Gauge::default()),
+            topics: add(to, "topics", "Subscriptions held at followers", Gauge::default()),
+            commands: add(to, "command_seconds", "From forwarding to the answer", seconds()),
+            queries: add(to, "query_seconds", "From asking to the answer", seconds()),
+            resnapshots: add(to, "resnapshots", "Readers that missed updates", Counter::default()),
+            shared_proofs: add(
+                to,
+                "shared_proofs",
+                "Deliveries made only once",
+                Counter::default(),
+            ),
+            executed: add(to, "executed_block", "The follower's newest block", Family::default()),
+            history_through: add(to, "history_block", "The last block stored", Family::default()),
+            history_gaps: add(to, "history_gaps", "Runs of blocks not stored", Family::default()),
+            history_failures: add(to, "history_failures", "Failed writes", Counter::default()),
+            junk: add(to, "junk", "Bad signatures, proofs and messages", Counter::default()),
+            registry,
+        }
+    }
+}
+
+impl Metrics {
+    /// Everything, in the OpenMetrics text format.
+    pub fn render(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry)
+            .expect("writing to memory cannot fail");
+        text
+    }
+}
+
+/// The gauge of the ledger called `name`.
+pub(crate) fn of_ledger(family: &ByLedger, name: &str) -> Gauge {
+    family.get_or_create(&[("ledger", name.to_owned())]).clone()
+}
+
+/// Counts one in a gauge for as long as it lives.
+pub(crate) struct Counted(Gauge);
+
+impl Counted {
+    pub fn new(gauge: &Gauge) -> Self {
+        gauge.inc();
+        Self(gauge.clone())
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}

@@ -1,0 +1,163 @@
+//! Relays' traffic: each lane's proofs are read once, and each proof is delivered once.
+//!
+//! Nothing that one relay says is taken on trust for another. The shared stream starts where its
+//! source says the lane ends, and only a delivery that the leader accepted stands in for a copy.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Ledger, Proofs};
+use futures::future::OptionFuture;
+use tokio::sync::{OwnedSemaphorePermit, broadcast};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use wire::stream::{Request, Response};
+use wire::*;
+
+use crate::Upstream;
+use crate::sharing::{Held, Live, Recent};
+use crate::upstream::{refusal_for, refusal_in};
+
+/// A relay further behind than this many proofs catches up on a stream of its own.
+const PROOFS_KEPT: usize = 16;
+/// How long a delivery waits for another relay's copy, and how long that copy's answer stands.
+const COPY_TIME: Duration = Duration::from_millis(50);
+/// The pause before a shared stream that was refused starts again.
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+
+type LaneId = (LedgerId, u8);
+
+/// The lanes that leave one ledger, and the proofs lately delivered to it.
+pub(crate) struct Lanes {
+    shared: Live<LaneId, Lane>,
+    deliveries: Recent<Hash, Result<Cursor, Refusal>>,
+}
+
+struct Lane {
+    proofs: broadcast::Sender<Arc<Proof>>,
+    _filling: AbortOnDropHandle<()>,
+}
+
+/// One relay's place in a lane.
+pub(crate) struct ProofReader {
+    upstream: Arc<Upstream>,
+    lane: LaneId,
+    cursor: Cursor,
+    shared: broadcast::Receiver<Arc<Proof>>,
+    catching_up: Option<(Proofs, OwnedSemaphorePermit)>,
+    _held: Arc<Held<LaneId, Lane>>,
+}
+
+/// One relay's own connection to a leader, which shares its checking time between connections.
+pub(crate) struct Courier {
+    upstream: Arc<Upstream>,
+    leader: Ledger,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Default for Lanes {
+    fn default() -> Self {
+        Self { shared: Live::default(), deliveries: Recent::new(COPY_TIME) }
+    }
+}
+
+impl Upstream {
+    pub(crate) fn proofs(
+        self: &Arc<Self>,
+        lane: LaneId,
+        cursor: Cursor,
+    ) -> Result<ProofReader, Refusal> {
+        let Ok(held) = self.lanes.shared.get(lane, || {
+            let proofs = broadcast::Sender::new(PROOFS_KEPT);
+            let filling = tokio::spawn(fill(self.follower.clone(), lane, proofs.clone()));
+            Ok::<_, Infallible>(Lane { proofs, _filling: AbortOnDropHandle::new(filling) })
+        });
+        let (upstream, shared) = (self.clone(), held.proofs.subscribe());
+        let mut reader =
+            ProofReader { upstream, lane, cursor, shared, catching_up: None, _held: held };
+        reader.catch_up()?;
+        Ok(reader)
+    }
+
+    pub(crate) fn courier(self: &Arc<Self>) -> Result<Arc<Courier>, Refusal> {
+        let (_room, leader) = (self.own_connection()?, self.leader.separate());
+        Ok(Arc::new(Courier { upstream: self.clone(), leader, _room }))
+    }
+}
+
+async fn fill(source: Ledger, (destination, lane): LaneId, proofs: broadcast::Sender<Arc<Proof>>) {
+    loop {
+        let end = source.overview().await.ok().and_then(|overview| {
+            let link = overview.value.links.iter().find(|link| link.peer == destination)?;
+            Some(Cursor {
+                epoch: link.own_epoch,
+                applied: link.outbound.get(usize::from(lane))?.sent,
+            })
+        });
+        if let Some(end) = end {
+            let mut stream = source.proofs(destination, lane, end);
+            while let Ok(proof) = stream.next().await {
+                let _ = proofs.send(Arc::new(proof));
+            }
+        }
+        sleep(RESTART_PAUSE).await;
+    }
+}
+
+impl ProofReader {
+    /// The next proof that continues from the last. Fails only if the source refuses.
+    pub async fn next(&mut self) -> Result<Arc<Proof>, Refusal> {
+        let proof = loop {
+            let own = OptionFuture::from(self.catching_up.as_mut().map(|(own, _)| own.next()));
+            tokio::select! {
+                Some(proof) = own => break Arc::new(proof.map_err(refusal_for)?),
+                shared = self.shared.recv() => match shared {
+                    Ok(proof) if self.is_continued_by(&proof) => {
+                        self.catching_up = None;
+                        break proof;
+                    }
+                    _ => self.catch_up()?,
+                },
+            }
+        };
+        self.cursor = self.cursor.past(&proof);
+        Ok(proof)
+    }
+
+    fn is_continued_by(&self, proof: &Proof) -> bool {
+        proof.certificate.checkpoint.epoch == self.cursor.epoch
+            && (proof.run.start..=proof.run.end()).contains(&self.cursor.applied)
+    }
+
+    fn catch_up(&mut self) -> Result<(), Refusal> {
+        if self.catching_up.is_none() {
+            let (room, (destination, lane)) = (self.upstream.own_connection()?, self.lane);
+            self.catching_up =
+                Some((self.upstream.follower.proofs(destination, lane, self.cursor), room));
+        }
+        Ok(())
+    }
+}
+
+impl Courier {
+    /// Asks the leader where a lane stands.
+    pub async fn cursor(self: Arc<Self>, request: Request) -> Result<Cursor, Refusal> {
+        match self.leader.forward(&request).await {
+            Response::Cursor(cursor) => Ok(cursor),
+            other => Err(refusal_in(other)),
+        }
+    }
+
+    /// Gives the leader a proof, unless another relay has just given it the very same.
+    pub async fn deliver(self: Arc<Self>, proof: Proof) -> Result<Cursor, Refusal> {
+        let (upstream, digest) = (self.upstream.clone(), Hash::of(&[&encode(&proof)]));
+        let own = self.cursor(Request::Deliver(proof));
+        let Some(copy) = upstream.lanes.deliveries.find(&digest) else {
+            return upstream.lanes.deliveries.get(digest, own).await;
+        };
+        let Ok(Ok(cursor)) = timeout(COPY_TIME, copy).await else { return own.await };
+        upstream.metrics.shared_proofs.inc();
+        Ok(cursor)
+    }
+}

@@ -1,0 +1,123 @@
+//! Two ways of asking a ledger once for what many clients want: an answer, or a stream.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::ops::Deref;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+
+/// An answer that is on its way, or has arrived.
+pub(crate) type Answer<V> = Shared<BoxFuture<'static, V>>;
+
+/// Answers that are shared while they are awaited, and for a moment afterwards.
+pub(crate) struct Recent<K, V> {
+    kept: Duration,
+    answers: Arc<Mutex<HashMap<K, Answer<V>>>>,
+}
+
+impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Recent<K, V> {
+    pub fn new(kept: Duration) -> Self {
+        Self { kept, answers: Arc::default() }
+    }
+
+    pub fn find(&self, key: &K) -> Option<Answer<V>> {
+        self.answers.lock().get(key).cloned()
+    }
+
+    /// The recent answer for `key`, or else `ask`'s. It runs in a task of its own, so a caller
+    /// that stops waiting holds up nobody.
+    pub fn get(&self, key: K, ask: impl Future<Output = V> + Send + 'static) -> Answer<V> {
+        let mut answers = self.answers.lock();
+        let answer = answers.entry(key.clone()).or_insert_with(|| {
+            let answer = ask.boxed().shared();
+            let (driven, answers, kept) = (answer.clone(), self.answers.clone(), self.kept);
+            tokio::spawn(async move {
+                driven.await;
+                tokio::time::sleep(kept).await;
+                answers.lock().remove(&key);
+            });
+            answer
+        });
+        answer.clone()
+    }
+}
+
+type Table<K, V> = Mutex<HashMap<K, Weak<Held<K, V>>>>;
+
+/// Values that live as long as somebody holds them.
+pub(crate) struct Live<K: Eq + Hash, V>(Arc<Table<K, V>>);
+
+pub(crate) struct Held<K: Eq + Hash, V> {
+    key: K,
+    value: V,
+    table: Arc<Table<K, V>>,
+}
+
+impl<K: Eq + Hash, V> Default for Live<K, V> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
+
+impl<K: Clone + Eq + Hash, V> Live<K, V> {
+    pub fn get<E>(
+        &self,
+        key: K,
+        open: impl FnOnce() -> Result<V, E>,
+    ) -> Result<Arc<Held<K, V>>, E> {
+        let mut table = self.0.lock();
+        if let Some(held) = table.get(&key).and_then(Weak::upgrade) {
+            return Ok(held);
+        }
+        let held = Arc::new(Held { key: key.clone(), value: open()?, table: self.0.clone() });
+        table.insert(key, Arc::downgrade(&held));
+        Ok(held)
+    }
+}
+
+impl<K: Eq + Hash, V> Deref for Held<K, V> {
+    type Target = V;
+
+    fn deref(&self) -> &V {
+        &self.value
+    }
+}
+
+impl<K: Eq + Hash, V> Drop for Held<K, V> {
+    fn drop(&mut self) {
+        let mut table = self.table.lock();
+        // A successor may already have taken this key.
+        if table.get(&self.key).is_some_and(|held| held.strong_count() == 0) {
+            table.remove(&self.key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_is_shared_until_it_is_old() {
+        let recent = Recent::new(Duration::from_millis(100));
+        let (first, second) = (recent.get("key", async { 1 }), recent.get("key", async { 2 }));
+        assert_eq!((first.await, second.await, recent.get("other", async { 3 }).await), (1, 1, 3));
+        tokio::time::sleep(Duration::from_millis(101)).await;
+        assert_eq!(recent.get("key", async { 4 }).await, 4);
+    }
+
+    #[test]
+    fn a_value_goes_with_its_last_holder() {
+        let live = Live::default();
+        let get = |value| live.get("key", || Ok::<_, ()>(value)).unwrap();
+        let holders = [get(1), get(2)];
+        assert_eq!((**holders[0], **holders[1]), (1, 1));
+        drop(holders);
+        assert!(live.0.lock().is_empty());
+        assert_eq!(**get(3), 3);
+    }
+}

@@ -1,0 +1,73 @@
+//! Serves the binary stream. One port serves every ledger: a connection's `Hello` names its own.
+
+mod session;
+mod streams;
+
+use std::io;
+use std::sync::Arc;
+
+use host::frame::{self, FrameReader, FrameWriter};
+use host::tls::Identity;
+use host::{Listener, Stream};
+use tokio::time::timeout;
+use wire::stream::{Answer, CALL_BYTES_MAX, Call, Request, Response, VERSION};
+use wire::{Refusal, decode, encode};
+
+use crate::limits::GREETING_TIME_MAX;
+use crate::{Gateway, Seat, Upstream};
+use session::Session;
+
+/// Serves `listener` for ever, over TLS if there is an `identity` to prove.
+pub async fn serve(gateway: Gateway, listener: Box<dyn Listener>, identity: Option<Identity>) -> ! {
+    gateway
+        .accept(listener, |stream, seat| converse(gateway.clone(), stream, identity.clone(), seat))
+        .await
+}
+
+async fn converse(
+    gateway: Gateway,
+    stream: Stream,
+    identity: Option<Identity>,
+    _seat: Seat,
+) -> io::Result<()> {
+    let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity)));
+    let (upstream, reader, writer) = greeting.await??;
+    Session::new(gateway.0.host.clone(), upstream, reader, writer).run().await
+}
+
+async fn greet(
+    gateway: &Gateway,
+    mut stream: Stream,
+    identity: Option<Identity>,
+) -> io::Result<(Arc<Upstream>, FrameReader, FrameWriter)> {
+    if let Some(identity) = &identity {
+        (stream, _) = gateway.0.host.tls.accept(stream, identity).await?;
+    }
+    let (mut reader, mut writer) = frame::split(stream, CALL_BYTES_MAX);
+    let frame = reader.next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    let welcomed = welcome(gateway, &frame).await;
+    let response = welcomed
+        .as_ref()
+        .map_or_else(|refusal| Response::Refused(refusal.clone()), |(_, welcome)| welcome.clone());
+    writer.send(&encode(&Answer { id: id_of(&frame), response })).await?;
+    Ok((welcomed.map_err(io::Error::other)?.0, reader, writer))
+}
+
+async fn welcome(gateway: &Gateway, frame: &[u8]) -> Result<(Arc<Upstream>, Response), Refusal> {
+    let Call { request: Request::Hello { version, deployment, ledger }, .. } = decode(frame)?
+    else {
+        return Err(Refusal::invalid("the first call must be Hello"));
+    };
+    Refusal::unless(version == VERSION, format_args!("this gateway speaks version {VERSION}"))?;
+    if deployment != gateway.deployment().id {
+        return Err(Refusal::WrongDeployment);
+    }
+    let upstream = gateway.upstream(ledger)?;
+    let now = upstream.now().await?;
+    Ok((upstream.clone(), Response::Welcome { leader: upstream.status().await.leader, now }))
+}
+
+/// A call's id, which can be read even when the rest cannot.
+fn id_of(frame: &[u8]) -> u64 {
+    frame.first_chunk().copied().map_or(0, u64::from_le_bytes)
+}

@@ -1,0 +1,273 @@
+//! One client's connection, served by one task.
+//!
+//! Every limit here works by not reading: a client that asks for too much, reads too slowly or
+//! sends junk is made to wait, and what it has already been promised is still answered.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use host::Host;
+use host::frame::{FrameReader, FrameWriter};
+use tokio::time::{Instant, sleep};
+use wire::stream::{Call, Request, Response};
+use wire::{ProofFault, Refusal, Signed, Verified, decode, encode};
+
+use super::id_of;
+use super::streams::{Item, Streams};
+use crate::limits::*;
+use crate::proofs::Courier;
+use crate::{Allowance, Upstream};
+
+/// The most signatures that are checked together, and the most such batches at once.
+const BATCH_MAX: usize = 128;
+const BATCHES_MAX: usize = 4;
+
+/// What an unanswered call holds of its connection's limits.
+#[derive(Clone, Copy)]
+enum Share {
+    Command {
+        bytes: usize,
+    },
+    Query,
+    /// A relay's calls go one at a time, which keeps its proofs in order.
+    Courier,
+}
+
+#[derive(Default)]
+struct Load {
+    command_bytes: usize,
+    queries: usize,
+    courier_busy: bool,
+}
+
+/// A command's call id and size.
+type Ticket = (u64, usize);
+type Checked = Vec<(Ticket, Result<Verified, Refusal>)>;
+type Answered = (u64, Share, Result<Response, Refusal>);
+
+pub(super) struct Session {
+    host: Host,
+    upstream: Arc<Upstream>,
+    reader: FrameReader,
+    writer: FrameWriter,
+    allowance: Allowance,
+    load: Load,
+    /// A connection's signatures are checked apart from all others', so its bad ones cost only it.
+    checking: FuturesOrdered<BoxFuture<'static, Checked>>,
+    calls: FuturesUnordered<BoxFuture<'static, Answered>>,
+    streams: Streams,
+    courier: Option<Arc<Courier>>,
+}
+
+impl Session {
+    pub fn new(
+        host: Host,
+        upstream: Arc<Upstream>,
+        reader: FrameReader,
+        writer: FrameWriter,
+    ) -> Self {
+        let (allowance, load, checking, calls, streams, courier) = Default::default();
+        Self { host, upstream, reader, writer, allowance, load, checking, calls, streams, courier }
+    }
+
+    pub async fn run(&mut self) -> io::Result<()> {
+        let mut idle = std::pin::pin!(sleep(IDLE_TIME_MAX));
+        let (mut active, mut unflushed) = (Instant::now(), false);
+        loop {
+            unflushed |= self.writer.queued_bytes() > 0;
+            let (may_read, may_write, unsent) =
+                (self.may_read(), self.may_write(), self.writer.queued_bytes());
+            tokio::select! {
+                flushed = self.writer.flush(), if unflushed => {
+                    flushed?;
+                    (active, unflushed) = (Instant::now(), false);
+                }
+                frame = async { self.allowance.restored().await; self.reader.next().await }, if may_read => {
+                    let Some(frame) = frame? else { return Ok(()) };
+                    active = Instant::now();
+                    self.read_ready(frame)?;
+                }
+                Some(checked) = self.checking.next() => self.submit(checked),
+                Some(answer) = self.calls.next() => self.answer_ready(answer),
+                Some(item) = self.streams.next(), if may_write => self.publish_ready(item),
+                () = &mut idle => {
+                    if self.writer.queued_bytes() < unsent {
+                        active = Instant::now();
+                    } else if active.elapsed() >= IDLE_TIME_MAX {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    idle.as_mut().reset(active + IDLE_TIME_MAX);
+                }
+            }
+        }
+    }
+
+    fn may_write(&self) -> bool {
+        self.writer.queued_bytes() < UNSENT_BYTES_PAUSE
+    }
+
+    fn may_read(&self) -> bool {
+        self.may_write()
+            && self.checking.len() < BATCHES_MAX
+            && self.load.command_bytes < CONNECTION_COMMAND_BYTES_MAX
+            && self.load.queries < CONNECTION_QUERIES_MAX
+            && !self.load.courier_busy
+    }
+
+    /// Starts every call that has arrived, as far as the limits allow.
+    fn read_ready(&mut self, first: Bytes) -> io::Result<()> {
+        let (mut commands, mut next) = (vec![], Some(first));
+        while let Some(frame) = next {
+            match decode(&frame) {
+                Ok(Call { id, request: Request::Submit(signed) }) => {
+                    self.load.command_bytes += frame.len();
+                    commands.push(((id, frame.len()), signed));
+                }
+                Ok(Call { id, request }) => {
+                    self.start(id, request).unwrap_or_else(|refusal| self.refuse(id, refusal))
+                }
+                Err(refusal) => self.refuse(id_of(&frame), refusal),
+            }
+            let more = commands.len() < BATCH_MAX && self.may_read() && !self.allowance.is_spent();
+            next = if more { self.reader.buffered()? } else { None };
+        }
+        if !commands.is_empty() {
+            let (tickets, commands): (Vec<Ticket>, Vec<Signed>) = commands.into_iter().unzip();
+            let check = move || tickets.into_iter().zip(Verified::check_all(commands)).collect();
+            self.checking.push_back(self.host.compute(check).boxed());
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, id: u64, request: Request) -> Result<(), Refusal> {
+        let upstream = self.upstream.clone();
+        match request {
+            Request::Hello { .. } | Request::Submit(_) => {
+                return Err(Refusal::invalid("Hello comes once, and first"));
+            }
+            Request::Status => {
+                self.call(
+                    id,
+                    Share::Query,
+                    async move { Ok(Response::Status(upstream.status().await)) },
+                )
+            }
+            Request::Query { query, consistency } => self.call(id, Share::Query, async move {
+                let answer = upstream.query(query, consistency).await?;
+                Ok(Response::View { at: answer.at, view: answer.value })
+            }),
+            Request::Cursor { .. } => {
+                let cursor = self.courier()?.cursor(request);
+                self.call(id, Share::Courier, async { cursor.await.map(Response::Cursor) });
+            }
+            Request::Deliver(proof) => {
+                let cursor = self.courier()?.deliver(proof);
+                self.call(id, Share::Courier, async { cursor.await.map(Response::Cursor) });
+            }
+            Request::Subscribe { topic, resume } => {
+                self.allowance.charge(SUBSCRIPTION_COST);
+                self.streams.add_feed(id, upstream.subscribe(topic, resume)?)?;
+            }
+            Request::Proofs { destination, lane, from } => {
+                self.allowance.charge(JUNK_COST);
+                self.streams.add_proofs(id, upstream.proofs((destination, lane), from)?)?;
+            }
+            Request::Records { after } => {
+                self.allowance.charge(JUNK_COST);
+                self.streams.add_records(
+                    id,
+                    upstream.follower.records(after),
+                    upstream.own_connection()?,
+                )?;
+            }
+            Request::Unsubscribe => self.streams.remove(id),
+        }
+        Ok(())
+    }
+
+    fn submit(&mut self, checked: Checked) {
+        for ((id, bytes), verified) in checked {
+            let upstream = self.upstream.clone();
+            let receipt =
+                async move { upstream.submit(verified?, bytes).await.map(Response::Receipt) };
+            self.call(id, Share::Command { bytes }, receipt);
+        }
+    }
+
+    fn courier(&mut self) -> Result<Arc<Courier>, Refusal> {
+        let courier = self.courier.take().map_or_else(|| self.upstream.courier(), Ok)?;
+        Ok(self.courier.insert(courier).clone())
+    }
+
+    fn call(
+        &mut self,
+        id: u64,
+        share: Share,
+        answer: impl Future<Output = Result<Response, Refusal>> + Send + 'static,
+    ) {
+        match share {
+            Share::Command { .. } => {} // It has counted since it was read.
+            Share::Query => self.load.queries += 1,
+            Share::Courier => self.load.courier_busy = true,
+        }
+        self.calls.push(answer.map(move |answer| (id, share, answer)).boxed());
+    }
+
+    /// Gathers every answer that is ready into one write.
+    fn answer_ready(&mut self, first: Answered) {
+        let mut next = Some(first);
+        while let Some((id, share, answer)) = next {
+            match share {
+                Share::Command { bytes } => self.load.command_bytes -= bytes,
+                Share::Query => self.load.queries -= 1,
+                Share::Courier => self.load.courier_busy = false,
+            }
+            match answer {
+                Ok(response) => self.write(id, &Item::Encoded(encode(&response))),
+                Err(refusal) => self.refuse(id, refusal),
+            }
+            next = self.calls.next().now_or_never().flatten();
+        }
+    }
+
+    fn publish_ready(&mut self, first: (u64, Result<Item, Refusal>)) {
+        let mut next = Some(first);
+        while let Some((id, item)) = next {
+            match item {
+                Ok(item) => self.write(id, &item),
+                Err(refusal) => self.refuse(id, refusal),
+            }
+            next = self.may_write().then(|| self.streams.next().now_or_never()).flatten().flatten();
+        }
+    }
+
+    fn refuse(&mut self, id: u64, refusal: Refusal) {
+        if is_junk(&refusal) {
+            self.upstream.metrics.junk.inc();
+            self.allowance.charge(JUNK_COST);
+        }
+        self.write(id, &Item::Encoded(encode(&Response::Refused(refusal))));
+    }
+
+    fn write(&mut self, id: u64, item: &Item) {
+        self.writer.queue_with(|frame| {
+            frame.extend_from_slice(&id.to_le_bytes());
+            item.write(frame);
+        });
+    }
+}
+
+/// Whether no honest client earns this refusal often. A relay meets gaps at every failover.
+fn is_junk(refusal: &Refusal) -> bool {
+    match refusal {
+        Refusal::BadProof { fault } => *fault != ProofFault::Gap,
+        _ => matches!(
+            refusal,
+            Refusal::BadSignature | Refusal::Malformed { .. } | Refusal::PastLimit { .. }
+        ),
+    }
+}

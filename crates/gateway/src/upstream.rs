@@ -1,0 +1,167 @@
+//! A gateway's few connections to one ledger, and each client's fair use of them.
+//!
+//! Only commands whose signatures are good go upstream, so no client can make the leader suspect
+//! the connection that it shares with others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{At, Ledger};
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use wire::stream::{Consistency, Request, Response};
+use wire::*;
+
+use crate::feed::Topics;
+use crate::limits::*;
+use crate::metrics::{Metrics, of_ledger};
+use crate::proofs::Lanes;
+
+/// How often the follower is asked for its status, which tells the ledger's clock.
+const PULSE: Duration = Duration::from_millis(200);
+
+/// One ledger, as a gateway reaches it.
+pub struct Upstream {
+    pub(crate) leader: Ledger,
+    pub(crate) follower: Ledger,
+    pub(crate) topics: Topics,
+    pub(crate) lanes: Lanes,
+    pub(crate) metrics: Arc<Metrics>,
+    command_bytes: Semaphore,
+    queries: Semaphore,
+    own_connections: Arc<Semaphore>,
+    pulse: watch::Receiver<Option<Pulse>>,
+    _listening: AbortOnDropHandle<()>,
+}
+
+/// What the follower last said, and when its newest block was first heard of.
+#[derive(Clone)]
+struct Pulse {
+    status: ReplicaStatus,
+    since: Instant,
+}
+
+impl Upstream {
+    pub(crate) fn new(leader: &Ledger, follower: &Ledger, metrics: Arc<Metrics>) -> Self {
+        let (pulses, pulse) = watch::channel(None);
+        let executed = of_ledger(&metrics.executed, leader.name());
+        Self {
+            leader: leader.clone(),
+            follower: follower.clone(),
+            topics: Topics::new(follower),
+            lanes: Lanes::default(),
+            command_bytes: Semaphore::new(COMMAND_BYTES_MAX),
+            queries: Semaphore::new(QUERIES_MAX),
+            own_connections: Arc::new(Semaphore::new(OWN_CONNECTIONS_MAX)),
+            _listening: AbortOnDropHandle::new(tokio::spawn(listen(
+                follower.clone(),
+                pulses,
+                executed,
+            ))),
+            pulse,
+            metrics,
+        }
+    }
+
+    /// Has the leader run a command that took `bytes` to send. `Unavailable` leaves the outcome
+    /// open, and any other refusal means that this copy never entered the log.
+    pub async fn submit(&self, command: Verified, bytes: usize) -> Result<Receipt, Refusal> {
+        let _room =
+            self.command_bytes.try_acquire_many(bytes as u32).map_err(|_| Refusal::Overloaded)?;
+        let start = Instant::now();
+        let response = self.leader.forward(&Request::Submit(command.into_signed())).await;
+        self.metrics.commands.observe(start.elapsed().as_secs_f64());
+        match response {
+            Response::Receipt(receipt) => Ok(receipt),
+            other => Err(refusal_in(other)),
+        }
+    }
+
+    /// Asks a follower, in turn with all other callers. Poll it to its end or drop it: while it is
+    /// set aside, it keeps its place.
+    pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>, Refusal> {
+        let start = Instant::now();
+        let _turn = self.turn().await?;
+        let response = self.follower.forward(&Request::Query { query, consistency }).await;
+        self.metrics.queries.observe(start.elapsed().as_secs_f64());
+        match response {
+            Response::View { at, view } => Ok(At { at, value: view }),
+            other => Err(refusal_in(other)),
+        }
+    }
+
+    pub(crate) async fn turn(&self) -> Result<SemaphorePermit<'_>, Refusal> {
+        timeout(PATIENCE, self.queries.acquire())
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or(Refusal::Overloaded)
+    }
+
+    pub(crate) async fn ready(&self) -> Result<(), Refusal> {
+        let read = timeout(SURVEY_TIME, self.query(Query::Ledger, Consistency::Linearizable)).await;
+        read.map_err(|_| self.silent())?.map(drop)
+    }
+
+    /// An estimate of the ledger's clock, for choosing deadlines.
+    pub async fn now(&self) -> Result<Stamp, Refusal> {
+        let Pulse { status, since } =
+            timeout(SURVEY_TIME, self.pulse()).await.map_err(|_| self.silent())?;
+        Ok(status.executed.stamp.after(since.elapsed().into()))
+    }
+
+    /// What the follower last said of itself. Waits until it has said something.
+    pub(crate) async fn status(&self) -> ReplicaStatus {
+        self.pulse().await.status
+    }
+
+    /// Leave to open a connection to this ledger for one client.
+    pub(crate) fn own_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        self.own_connections.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)
+    }
+
+    fn silent(&self) -> Refusal {
+        Refusal::unavailable(format_args!("{} does not answer", self.leader.name()))
+    }
+
+    async fn pulse(&self) -> Pulse {
+        let mut pulse = self.pulse.clone();
+        let heard = pulse.wait_for(Option::is_some).await.ok().and_then(|pulse| pulse.clone());
+        heard.expect("the listener lives as long as this")
+    }
+}
+
+async fn listen(follower: Ledger, pulses: watch::Sender<Option<Pulse>>, executed: Gauge) {
+    loop {
+        // A replica without a leader may have just restarted, and its last stamp may be days old.
+        if let Response::Status(status) = follower.forward(&Request::Status).await
+            && status.leader.is_some()
+        {
+            executed.set(status.executed.number as i64);
+            pulses.send_modify(|pulse| {
+                let stalled = pulse.take().filter(|last| last.status.executed == status.executed);
+                let since = stalled.map_or_else(Instant::now, |last| last.since);
+                *pulse = Some(Pulse { status, since });
+            });
+        }
+        sleep(PULSE).await;
+    }
+}
+
+/// The refusal that `response` is, or one for not being what was asked for.
+pub(crate) fn refusal_in(response: Response) -> Refusal {
+    match response {
+        Response::Refused(refusal) => refusal,
+        _ => Refusal::unavailable("a replica's answer did not fit the question"),
+    }
+}
+
+/// What a client is told when a stream from the ledger fails.
+pub(crate) fn refusal_for(error: client::Error) -> Refusal {
+    match error {
+        client::Error::Refused(refusal) => refusal,
+        other => Refusal::unavailable(other),
+    }
+}

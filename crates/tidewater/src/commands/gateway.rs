@@ -1,0 +1,117 @@
+//! `tidewater gateway`.
+
+use std::path::PathBuf;
+
+use cluster::keys;
+use host::Host;
+use host::tls::Identity;
+use wire::stream::is_loopback;
+
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::service::stop_requested;
+use crate::target::DeploymentFile;
+
+/// Serve the JSON API, feeds and the binary stream. It does not vote, and any number may run
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater gateway --http 127.0.0.1:8080 --stream 127.0.0.1:8081
+  tidewater gateway --http 0.0.0.0:443 --tls-cert chain.pem --tls-key key.pem --data data --history")]
+pub struct Gateway {
+    /// Where to serve HTTP and WebSocket. Off loopback it needs --tls-cert
+    #[arg(long, value_name = "HOST:PORT", required_unless_present = "stream")]
+    http: Option<String>,
+    /// Where to serve the binary stream. Off loopback it needs --data, and proves the key kept there
+    #[arg(long, value_name = "HOST:PORT")]
+    stream: Option<String>,
+    /// The certificate for HTTPS, followed by its chain, as PEM
+    #[arg(long, value_name = "FILE", requires_all = ["tls_key", "http"])]
+    tls_cert: Option<PathBuf>,
+    /// That certificate's private key, as PEM
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// The folder for its identity.key and its history
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Keep traders' history, for statements and receipts
+    #[arg(long, requires_all = ["data", "http"])]
+    history: bool,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+impl Gateway {
+    pub async fn run(self, _: Output) -> Outcome {
+        let (deployment, host, stop) = (self.deployment.read()?, Host::real(), stop_requested()?);
+        let (tls, identity) = (self.tls()?, self.identity()?);
+        let folder = self.data.as_deref().filter(|_| self.history);
+        let writer = folder.map(|folder| history::Writer::open(folder, &deployment)).transpose()?;
+        let files = rlimit::increase_nofile_limit(u64::MAX)?;
+        let gateway = gateway::Gateway::new(host.clone(), deployment);
+        if let Some(address) = &self.stream {
+            let listener = host.net.listen(address).await?;
+            tracing::info!(
+                address = listener.address(),
+                ?identity,
+                files,
+                "serving the binary stream"
+            );
+            tokio::spawn(gateway::stream::serve(gateway.clone(), listener, identity));
+        }
+        if let Some(address) = &self.http {
+            let listener = host.net.listen(address).await?;
+            tracing::info!(
+                address = listener.address(),
+                tls = tls.is_some(),
+                files,
+                "serving HTTP"
+            );
+            let router =
+                api::router(gateway.clone(), writer.as_ref().map(history::Writer::history));
+            tokio::spawn(api::serve(gateway.clone(), router, listener, tls));
+        }
+        match writer {
+            Some(writer) => gateway::archive::keep(gateway, writer, stop).await?,
+            None => stop.await,
+        }
+        Ok(())
+    }
+
+    fn tls(&self) -> Outcome<Option<api::Tls>> {
+        match (self.tls_cert.as_ref().zip(self.tls_key.as_ref()), &self.http) {
+            (Some((chain, key)), _) => api::Tls::read(chain, key)
+                .map(Some)
+                .map_err(|why| Failure::bad_input("bad_certificate", why)),
+            (None, Some(address)) if !is_loopback(address) => {
+                Err(needs_tls(address, "--tls-cert and --tls-key"))
+            }
+            (None, _) => Ok(None),
+        }
+    }
+
+    /// The key that the binary stream proves off loopback. It is made on first use.
+    fn identity(&self) -> Outcome<Option<Identity>> {
+        let Some(address) = self.stream.as_ref().filter(|address| !is_loopback(address)) else {
+            return Ok(None);
+        };
+        let folder =
+            self.data.clone().ok_or_else(|| needs_tls(address, "--data, where its key is kept"))?;
+        let path = keys::Folder(folder).identity_path();
+        let key = if path.exists() { keys::read(&path) } else { keys::create(&path) }?;
+        Ok(Some(Identity::from_seed(&key.seed())))
+    }
+}
+
+fn needs_tls(address: &str, options: &str) -> Failure {
+    Failure::bad_input(
+        "tls_required",
+        format!("{address} is not a loopback HOST:PORT, so it needs TLS; give {options}"),
+    )
+}
+
+impl From<history::Error> for Failure {
+    fn from(error: history::Error) -> Self {
+        Self::new("history", error)
+    }
+}
