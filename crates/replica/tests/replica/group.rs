@@ -25,11 +25,14 @@ impl KeyRing for Ring {
     }
 }
 
+/// A replica's task, and what tells it to stop.
+type Running = (JoinHandle<Result<(), Error>>, oneshot::Sender<()>);
+
 pub struct Seat {
     pub machine: Machine,
     pub config: Config,
     pub ring: Arc<Ring>,
-    pub running: Option<(JoinHandle<Result<(), Error>>, oneshot::Sender<()>)>,
+    pub running: Option<Running>,
 }
 
 pub struct Group {
