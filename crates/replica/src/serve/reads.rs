@@ -18,16 +18,18 @@ use super::Reply;
 use super::feeds::{self, FeedNews};
 use super::subscribers::Subscriber;
 use crate::execute::{Copier, StateCopy};
-use crate::fair::{self, Fifo, Line, Turns};
+use crate::fair::{Fifo, Line, Turns};
 use crate::monitor::Stage;
 use crate::node::Node;
 
 /// How long a linearizable read may wait for a leader and for execution.
 const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
-/// The weight that is answered from one copy. A query about one account weighs 1.
-const BATCH_WEIGHT: usize = 512;
-/// The weight of a query that may look at a whole book or ledger.
-const HEAVY: usize = 128;
+/// Newcomers get their turn, on a newer copy, after this many reads or microseconds.
+const BATCH_READS_MAX: usize = 256;
+const BATCH_TIME_MAX: u64 = 2_000;
+
+/// By connection.
+type Waiting = Turns<u64, Fifo<Read>>;
 
 struct Read {
     reply: Reply,
@@ -115,7 +117,7 @@ async fn answer_in_turn(
     feeds: UnboundedSender<FeedNews>,
 ) {
     let worker = node.host.worker("query", (node.clone(), feeds));
-    let (mut waiting, mut arrived) = (Turns::<u64, Fifo<Read>>::default(), vec![]);
+    let (mut waiting, mut arrived) = (Waiting::default(), vec![]);
     loop {
         if (waiting.weight() == 0 || !reads.is_empty())
             && reads.recv_many(&mut arrived, usize::MAX).await == 0
@@ -123,48 +125,42 @@ async fn answer_in_turn(
             return;
         }
         for read in arrived.drain(..) {
-            let (connection, weight) = (read.reply.connection.id, weight_of(&read.query));
-            waiting.push((connection, ()), read, weight);
+            waiting.push((read.reply.connection.id, ()), read, 1);
         }
-        let (batch, copy) = (fair::take(&mut waiting, BATCH_WEIGHT), copier().await);
-        worker.run(|(node, feeds)| answer(node, copy, batch, feeds)).await;
+        let copy = copier().await;
+        waiting = worker.run(|(node, feeds)| answer(node, copy, waiting, feeds)).await;
     }
 }
 
-fn weight_of(query: &Query) -> usize {
-    match query {
-        Query::Account { .. } | Query::Margin { .. } | Query::Holdings { .. } => 1,
-        _ => HEAVY,
-    }
-}
-
+/// Answers one batch, and returns the reads that still wait.
 fn answer(
     node: &Node,
     copy: Option<Box<dyn StateCopy>>,
-    batch: Vec<Read>,
+    mut waiting: Waiting,
     feeds: &UnboundedSender<FeedNews>,
-) {
+) -> Waiting {
     let began = node.now();
     let loaded = copy.ok_or_else(|| Refusal::unavailable("this replica has no state yet"));
-    let copy = match node.require_sound().and(loaded) {
-        Ok(copy) => copy,
-        Err(refusal) => return batch.into_iter().for_each(|it| it.refuse(refusal.clone(), feeds)),
-    };
-    let (at, mut started) = (copy.block(), vec![]);
-    for read in batch {
-        match (copy.answer(&read.query), read.feed) {
+    let (copy, mut started) = (node.require_sound().and(loaded), vec![]);
+    for (read, _) in std::iter::from_fn(|| waiting.pop()).take(BATCH_READS_MAX) {
+        let copy = copy.as_deref().map_err(Refusal::clone);
+        match (copy.and_then(|it| Ok((it.block(), it.answer(&read.query)?))), read.feed) {
             (Err(refusal), _) => read.refuse(refusal, feeds),
-            (Ok(view), None) => read.reply.send(Response::View { at, view }),
-            (Ok(view), Some((topic, sequence))) => {
+            (Ok((at, view)), None) => read.reply.send(Response::View { at, view }),
+            (Ok((at, view)), Some((topic, sequence))) => {
                 read.reply.send(Response::Snapshot { sequence, at, view });
                 started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
             }
+        }
+        if node.now() - began >= BATCH_TIME_MAX {
+            break;
         }
     }
     if !started.is_empty() {
         _ = feeds.send(FeedNews::Started(started));
     }
     node.metrics.time(Stage::Query, began, node.now());
+    waiting
 }
 
 impl Read {
