@@ -7,6 +7,7 @@ mod gateway;
 mod maker;
 mod oracle;
 mod relay;
+mod sim;
 mod status;
 mod trader;
 mod up;
@@ -69,6 +70,7 @@ commands! {
     FundPool(trader::funds::FundPool),
 
     // Checking
+    Sim(sim::Sim),
     Audit(audit::Audit),
 
     // The shell

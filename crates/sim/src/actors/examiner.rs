@@ -1,0 +1,105 @@
+//! What must be true soon after the faults heal. The run fails at whichever step it is stuck on.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::join_all;
+use host::Host;
+use ledger::testing::key;
+use wire::*;
+
+use super::Stage;
+use super::traders::mint;
+use super::user::User;
+
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+pub(crate) async fn examiner(host: Host, stage: Stage) {
+    let user = User::new(host, stage.clone());
+    let logbook = &stage.logbook;
+
+    logbook.awaiting("a new trader's lock, order and release on every collateral ledger");
+    join_all(stage.deployment.assets.iter().map(|asset| lock_trade_and_leave(&user, asset))).await;
+
+    logbook.awaiting("answers to the calls that were open");
+    until(|| async { (stage.calls_open.load(Ordering::Relaxed) == 0).then_some(()) }).await;
+
+    for ledger in stage.deployment.ledger_ids() {
+        logbook.awaiting(format_args!("ledger{ledger}'s messages to be applied and acknowledged"));
+        until(|| links_are_drained(&user, ledger)).await;
+    }
+
+    for ledger in stage.deployment.ledger_ids() {
+        logbook
+            .awaiting(format_args!("every replica of ledger{ledger} to be sound and up to date"));
+        let totals = if ledger == LedgerId::VENUE { Query::Risk } else { Query::Supply };
+        let last = until(|| user.read(user.ledger(ledger), totals.clone())).await.at.number;
+        let caught_up = |replica| {
+            logbook.status_since((ledger, ReplicaId(replica)), Duration::ZERO).is_some_and(
+                |status| {
+                    matches!(status.role, Role::Leader | Role::Follower)
+                        && status.executed.number >= last
+                },
+            )
+        };
+        until(|| async { (0..KEYS as u8).all(caught_up).then_some(()) }).await;
+        logbook.awaiting(format_args!("ledger{ledger}'s records up to block {last}"));
+        until(|| async { (logbook.head(ledger) >= last).then_some(()) }).await;
+    }
+    logbook.finish();
+}
+
+async fn until<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -> F) -> T {
+    loop {
+        if let Some(done) = attempt().await {
+            return done;
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+}
+
+async fn lock_trade_and_leave(user: &User, asset: &Asset) {
+    let (home, key) = (asset.ledger, &key("newcomer", asset.ledger, 0));
+    until(|| mint(user, asset, key.public())).await;
+    let lock =
+        Action::Lock { asset: asset.id, amount: Amount::whole(50_000), life: Span::hours(24) };
+    let Done::Lien { lien } = until(|| user.act(home, key, lock.clone())).await else {
+        return user.stage.logbook.fail("a lock did not return its lien");
+    };
+    until(|| rest_and_cancel_an_order(user, key)).await;
+    until(|| user.act(LedgerId::VENUE, key, Action::Release { lien: lien.id, amount: None })).await;
+    until(|| async {
+        let holdings =
+            user.read(user.ledger(home), Query::Holdings { owner: key.public() }).await?;
+        let View::Holdings(Holdings { liens, .. }) = holdings.value else { return None };
+        liens.iter().all(|live| live.id != lien.id).then_some(())
+    })
+    .await;
+}
+
+/// New risk, which needs fresh prices, a fresh link and the lock's proof.
+async fn rest_and_cancel_an_order(user: &User, key: &SecretKey) -> Option<()> {
+    let market = &user.stage.deployment.markets[0];
+    let order = NewOrder::new(
+        market.id,
+        Side::Buy,
+        Size::whole(20),
+        OrderKind::PostOnly { price: Price::whole(1) },
+    );
+    let instructions = vec![Instruction::Place { order }, Instruction::CancelAll { market: None }];
+    let done =
+        user.act(LedgerId::VENUE, key, Action::Trade { account: None, instructions }).await?;
+    let Done::Traded { results } = done else { return None };
+    matches!(results[0], InstructionResult::Placed { .. }).then_some(())
+}
+
+async fn links_are_drained(user: &User, ledger: LedgerId) -> Option<()> {
+    let links = user.ledger(ledger).overview().await.ok()?.value.links;
+    if let Some(link) = links.iter().find(|link| link.frozen.is_some()) {
+        user.stage
+            .logbook
+            .fail(format_args!("ledger{ledger} froze its link to ledger{}", link.peer));
+    }
+    let mut lanes = links.iter().flat_map(|link| &link.outbound);
+    lanes.all(|lane| lane.sent == lane.acknowledged).then_some(())
+}

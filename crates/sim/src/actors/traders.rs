@@ -1,0 +1,154 @@
+//! Traders who lock, trade, renew and leave at random, with far more leverage than is wise.
+
+use std::sync::Arc;
+
+use client::Ledger;
+use ledger::testing::key;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use wire::*;
+
+use super::user::User;
+use super::{Stage, dawdle};
+
+const TRADERS_PER_MACHINE: usize = 3;
+const CALLS_IN_FLIGHT_MAX: usize = 6;
+
+pub(crate) async fn traders(host: host::Host, stage: Stage, machine: usize) {
+    let user = User::new(host, stage);
+    let followers: Arc<[Ledger]> =
+        user.stage.deployment.ledger_ids().map(|ledger| user.ledger(ledger).follower()).collect();
+    for number in 0..TRADERS_PER_MACHINE {
+        let key = key("trader", LedgerId::VENUE, machine * TRADERS_PER_MACHINE + number);
+        let trader = Trader {
+            user: user.clone(),
+            key,
+            followers: followers.clone(),
+            liens: Mutex::default(),
+        };
+        tokio::spawn(Arc::new(trader).live());
+    }
+}
+
+struct Trader {
+    user: User,
+    key: SecretKey,
+    followers: Arc<[Ledger]>,
+    liens: Mutex<Vec<LienId>>,
+}
+
+impl Trader {
+    async fn live(self: Arc<Self>) {
+        for asset in self.user.stage.deployment.assets.clone() {
+            let trader = self.clone();
+            self.user.begin(async move {
+                mint(&trader.user, &asset, trader.key.public()).await;
+                trader.lock(&asset).await;
+            });
+        }
+        let in_flight = Arc::new(Semaphore::new(CALLS_IN_FLIGHT_MAX));
+        loop {
+            dawdle(&self.user.random, 500).await;
+            let (trader, permit) = (self.clone(), in_flight.clone().acquire_owned().await);
+            if !self.user.stage.is_open() {
+                return;
+            }
+            self.user.begin(async move { (trader.do_something().await, permit) });
+        }
+    }
+
+    async fn do_something(&self) {
+        let random = &self.user.random;
+        let asset = random.pick(&self.user.stage.deployment.assets);
+        let amount = Amount::whole(random.range(1..60));
+        let (ledger, action) = match (random.range(0..100), self.recent_lien()) {
+            (0..8, _) => return self.lock(asset).await,
+            (8..20, _) => return self.look().await,
+            (20..24, Some(lien)) => {
+                let life = random.one_in(2).then(|| self.life());
+                (lien.ledger, Action::TopUp { lien, amount, life })
+            }
+            (24..30, Some(lien)) => (lien.ledger, Action::Extend { lien, life: self.life() }),
+            (30..37, Some(lien)) => {
+                let amount = random.one_in(2).then_some(amount);
+                (*random.pick(&[lien.ledger, LedgerId::VENUE]), Action::Release { lien, amount })
+            }
+            (37..39, _) => (asset.ledger, Action::FundPool { asset: asset.id, amount }),
+            (39..40, _) => {
+                (asset.ledger, Action::Transfer { asset: asset.id, to: asset.issuer, amount })
+            }
+            (40..47, _) => {
+                let (value, cut_max) =
+                    (Usd::whole(random.range(1..40).into()), Rate(random.range(0..900_000) as i64));
+                (LedgerId::VENUE, Action::Payout { asset: asset.id, value, cut_max })
+            }
+            _ => {
+                let instructions = (0..random.range(1..4)).map(|_| self.instruction()).collect();
+                (LedgerId::VENUE, Action::Trade { account: None, instructions })
+            }
+        };
+        self.user.act(ledger, &self.key, action).await;
+    }
+
+    async fn lock(&self, asset: &Asset) {
+        let amount = Amount::whole(self.user.random.range(20..200));
+        let lock = Action::Lock { asset: asset.id, amount, life: self.life() };
+        if let Some(Done::Lien { lien }) = self.user.act(asset.ledger, &self.key, lock).await {
+            self.liens.lock().push(lien.id);
+        }
+    }
+
+    async fn look(&self) {
+        let (random, owner) = (&self.user.random, self.key.public());
+        let follower = random.pick(&self.followers);
+        let queries = match follower.id() {
+            LedgerId::VENUE => [Query::Account { account: owner }, Query::Risk],
+            _ => [Query::Holdings { owner }, Query::Supply],
+        };
+        let from = *random.pick(&[follower, self.user.ledger(follower.id())]);
+        self.user.read(from, random.pick(&queries).clone()).await;
+    }
+
+    fn recent_lien(&self) -> Option<LienId> {
+        let liens = self.liens.lock();
+        liens.iter().rev().nth(self.user.random.range(0..4) as usize).copied()
+    }
+
+    /// Often so short that the lien lapses and expires within the run.
+    fn life(&self) -> Span {
+        let window = self.user.stage.deployment.protocol.seizure_window.0;
+        let windows_max = *self.user.random.pick(&[3, 3, 20]);
+        Span(self.user.random.range(window * 3 / 2..window * windows_max))
+    }
+
+    fn instruction(&self) -> Instruction {
+        let random = &self.user.random;
+        let market = random.pick(&self.user.stage.deployment.markets);
+        let mark = self.user.stage.marks.lock()[market.id.index()];
+        let price =
+            Price(mark.0 * random.range(985..1_015) / 1_000 / market.tick.0 * market.tick.0);
+        let kind = match random.range(0..10) {
+            0 => return Instruction::CancelAll { market: Some(market.id) },
+            1 => OrderKind::Market { slippage: Rate(30_000) },
+            2 | 3 => OrderKind::ImmediateOrCancel { price },
+            4 => OrderKind::PostOnly { price },
+            _ => OrderKind::Limit { price },
+        };
+        let (side, size) =
+            (*random.pick(&[Side::Buy, Side::Sell]), Size::whole(random.range(1..16) as i64));
+        let trigger = random.one_in(12).then_some(Trigger::Stop { mark: price });
+        let order = NewOrder::new(market.id, side, size, kind);
+        Instruction::Place { order: NewOrder { trigger, reduce_only: random.one_in(10), ..order } }
+    }
+}
+
+/// Has the asset's issuer give `to` more than it will need.
+pub(super) async fn mint(user: &User, asset: &Asset, to: Key) -> Option<Done> {
+    let grants = vec![Grant { to, amount: Amount::whole(100_000) }];
+    user.act(
+        asset.ledger,
+        &key("issuer", asset.ledger, 0),
+        Action::Mint { asset: asset.id, grants },
+    )
+    .await
+}

@@ -1,0 +1,91 @@
+//! A client that tells the audit everything that it sends and is told.
+
+use std::sync::atomic::Ordering;
+
+use audit::{Moment, Observation, Reading};
+use client::{At, Client, Error, Ledger};
+use host::{Host, Random};
+use wire::stream::Consistency;
+use wire::{Action, Done, LedgerId, Query, SecretKey, Signed, View};
+
+use super::Stage;
+
+#[derive(Clone)]
+pub(super) struct User {
+    pub(super) stage: Stage,
+    pub(super) random: Random,
+    client: Client,
+}
+
+impl User {
+    pub(super) fn new(host: Host, stage: Stage) -> Self {
+        let random = host.random.clone();
+        Self { client: Client::new(host, stage.deployment.clone()), stage, random }
+    }
+
+    pub(super) fn ledger(&self, ledger: LedgerId) -> &Ledger {
+        &self.client.ledgers()[ledger.index()]
+    }
+
+    /// Runs `work` in the background. The run cannot end until it has.
+    pub(super) fn begin(&self, work: impl Future<Output: Send> + Send + 'static) {
+        let calls_open = self.stage.calls_open.clone();
+        calls_open.fetch_add(1, Ordering::Relaxed);
+        tokio::spawn(async move {
+            work.await;
+            calls_open.fetch_sub(1, Ordering::Relaxed);
+        });
+    }
+
+    /// What the action did, if it was accepted.
+    pub(super) async fn act(
+        &self,
+        ledger: LedgerId,
+        key: &SecretKey,
+        action: Action,
+    ) -> Option<Done> {
+        self.submit(self.ledger(ledger).sign(key, action).await.ok()?).await
+    }
+
+    pub(super) async fn submit(&self, signed: Signed) -> Option<Done> {
+        let (logbook, command) = (&self.stage.logbook, signed.command.clone());
+        let (ledger, sent) = (self.ledger(command.ledger), Moment::from(logbook.now()));
+        let receipt = match ledger.submit(signed.clone()).await {
+            Ok(receipt) => receipt,
+            Err(error) => {
+                logbook.count(&format!("unanswered {}", error.code()));
+                match error {
+                    Error::Refused(_) | Error::Unreachable { .. } => {
+                        logbook.did_not_run(command.request)
+                    }
+                    Error::Unknown { .. } => {}
+                    Error::Protocol { .. } => logbook.fail(error),
+                }
+                return None;
+            }
+        };
+        logbook.observe(Observation::acknowledged(&command, sent, &receipt));
+        if self.random.one_in(20)
+            && let Ok(again) = ledger.submit(signed).await
+        {
+            logbook.count("resends");
+            logbook.observe(Observation::acknowledged(&command, sent, &again));
+        }
+        match &receipt.outcome {
+            Ok(_) => logbook.count("commands accepted"),
+            Err(refusal) => logbook.count(&format!("refused {}", refusal.code())),
+        }
+        receipt.outcome.ok()
+    }
+
+    /// A linearizable read.
+    pub(super) async fn read(&self, from: &Ledger, query: Query) -> Option<At<View>> {
+        let (logbook, ledger) = (&self.stage.logbook, from.id());
+        let asked = Some(Moment::from(logbook.now()));
+        let answer = from.query(query.clone(), Consistency::Linearizable).await.ok()?;
+        let reading = Reading { ledger, query, asked, at: answer.at, view: answer.value.clone() };
+        logbook.observe(Observation::Read(Box::new(reading)));
+        logbook.count("reads");
+        Some(answer)
+    }
+}

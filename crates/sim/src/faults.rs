@@ -1,0 +1,298 @@
+//! Draws faults, and heals them all at the end.
+//!
+//! Each seed uses its own subset of the kinds, and its own favourite ledger, because faults that
+//! pile up in one place find more than faults spread evenly. The only restraint is the documented
+//! limit: at most two of a ledger's disks are old, empty or damaged at once.
+
+use std::time::Duration;
+
+use host::Random;
+use host::simulated::{DiskFault, DiskImage};
+use wire::{LedgerId, Role};
+
+use crate::cluster::{Cluster, Job, Node};
+use crate::logbook::variant_name;
+use crate::setup::Setup;
+
+const SPOILED_DISKS_MAX: usize = 2;
+/// Traders get this long to fund themselves before the first fault, in most seeds.
+const CALM: Duration = Duration::from_millis(1_200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Kill,
+    PowerLoss,
+    /// Killed, or without power, in the middle of some disk operation.
+    CrashInWrite,
+    DiskFull,
+    SyncFails,
+    EmptyDisk,
+    OldDisk,
+    FlippedBit,
+    SlowDisk,
+    Pause,
+    ClockStep,
+    /// Cut off from a ledger's other replicas only, so clients still reach it.
+    Partition,
+    /// Deaf or mute to some of all the machines.
+    OneWayPartition,
+    SlowNetwork,
+    RelayOutage,
+}
+
+const FAULTS: [Fault; 15] = [
+    Fault::Kill,
+    Fault::PowerLoss,
+    Fault::CrashInWrite,
+    Fault::DiskFull,
+    Fault::SyncFails,
+    Fault::EmptyDisk,
+    Fault::OldDisk,
+    Fault::FlippedBit,
+    Fault::SlowDisk,
+    Fault::Pause,
+    Fault::ClockStep,
+    Fault::Partition,
+    Fault::OneWayPartition,
+    Fault::SlowNetwork,
+    Fault::RelayOutage,
+];
+
+/// The end of a fault that does not end by a restart.
+enum Mend {
+    Disk(usize),
+    Cuts(Vec<(usize, usize)>),
+    Delay,
+}
+
+pub(crate) struct Nemesis {
+    setup: Setup,
+    random: Random,
+    kinds: Vec<Fault>,
+    favourite: LedgerId,
+    gap_millis_max: u64,
+    next_at: Duration,
+    mends: Vec<(Duration, Mend)>,
+}
+
+impl Nemesis {
+    pub(crate) fn new(setup: &Setup) -> Self {
+        let random = Random::from_seed(setup.random.u64());
+        let mut kinds = Vec::from_iter(FAULTS.into_iter().filter(|_| random.one_in(2)));
+        kinds.push(*random.pick(&FAULTS));
+        Self {
+            setup: setup.clone(),
+            kinds,
+            favourite: *random.pick(&[0, 0, 1, 2].map(LedgerId)),
+            gap_millis_max: *random.pick(&[300, 800, 800, 2_000]),
+            next_at: if random.one_in(8) { Duration::ZERO } else { CALM },
+            mends: Vec::new(),
+            random,
+        }
+    }
+
+    /// Called once a tick.
+    pub(crate) fn act(&mut self, cluster: &mut Cluster) {
+        let now = cluster.world.now();
+        let due = Vec::from_iter(self.mends.extract_if(.., |(at, _)| *at <= now));
+        due.into_iter().for_each(|(_, mend)| self.mend(cluster, mend));
+        if now < self.next_at {
+            return;
+        }
+        // Some faults follow so closely that they strike in the middle of the recovery from the last.
+        let gap_millis_max = if self.random.one_in(3) { 30 } else { self.gap_millis_max };
+        self.next_at = now + Duration::from_millis(self.random.range(1..gap_millis_max));
+
+        let ledger = match self.random.one_in(3) {
+            true => {
+                LedgerId(self.random.range(0..self.setup.deployment.ledgers.len() as u64) as u16)
+            }
+            false => self.favourite,
+        };
+        let replicas = self.replicas_of(cluster, ledger);
+        self.review_disks(cluster, &replicas);
+        let (fault, until) = (*self.random.pick(&self.kinds), now + self.length());
+        let victims = &replicas[..*self.random.pick(&[1, 1, 1, 1, 2, 2, 3, 5])];
+        let names =
+            Vec::from_iter(victims.iter().map(|&n| cluster.nodes[n].process.machine.name()));
+        tracing::info!("{fault:?} on {names:?} until {until:?}");
+        cluster.logbook.count(&variant_name("fault", &fault));
+        self.strike(cluster, fault, (victims, &replicas), until);
+    }
+
+    pub(crate) fn heal(&mut self, cluster: &mut Cluster) {
+        tracing::info!("every fault heals");
+        std::mem::take(&mut self.mends).into_iter().for_each(|(_, mend)| self.mend(cluster, mend));
+        cluster.nodes.iter_mut().for_each(|node| node.back_at = Duration::ZERO);
+    }
+
+    /// Mostly around an election's length, and sometimes past a seizure window's.
+    fn length(&self) -> Duration {
+        let millis_max = *self.random.pick(&[20, 400, 400, 1_500, 1_500, 5_000]);
+        Duration::from_millis(self.random.range(1..millis_max))
+    }
+
+    /// In random order, but half the time with the leader first.
+    fn replicas_of(&self, cluster: &Cluster, ledger: LedgerId) -> Vec<usize> {
+        let leader = cluster.logbook.leader(ledger).filter(|_| self.random.one_in(2));
+        let mut replicas =
+            nodes(cluster, |job| matches!(job, Job::Replica((of, _)) if of == ledger));
+        replicas.sort_by_cached_key(|&node| {
+            let leads =
+                leader.is_some_and(|it| cluster.nodes[node].job == Job::Replica((ledger, it)));
+            (!leads, self.random.u64())
+        });
+        replicas
+    }
+
+    /// Notes which spoiled disks have healed, and takes the backups that old disks come from.
+    fn review_disks(&self, cluster: &mut Cluster, replicas: &[usize]) {
+        for &node in replicas {
+            let node = &mut cluster.nodes[node];
+            if let (Job::Replica(seat), Some(started)) = (node.job, node.process.started())
+                && let Some(status) = cluster.logbook.status_since(seat, started)
+                && matches!(status.role, Role::Leader | Role::Follower)
+            {
+                node.disk_spoiled = false;
+            }
+            if self.kinds.contains(&Fault::OldDisk) && self.random.one_in(4) {
+                node.backups.push(node.process.machine.disk_image());
+            }
+        }
+    }
+
+    fn strike(
+        &mut self,
+        cluster: &mut Cluster,
+        fault: Fault,
+        (victims, replicas): (&[usize], &[usize]),
+        until: Duration,
+    ) {
+        match fault {
+            Fault::Partition => {
+                let (inside, outside) = replicas.split_at(victims.len().min(3));
+                let cuts = [pairs(inside, outside), pairs(outside, inside)].concat();
+                self.cut(cluster, cuts, until);
+            }
+            Fault::OneWayPartition => {
+                let others = nodes(cluster, |job| job != Job::Referee && !self.random.one_in(4));
+                let mute = self.random.one_in(2);
+                let cuts = if mute { pairs(victims, &others) } else { pairs(&others, victims) };
+                self.cut(cluster, cuts, until);
+            }
+            Fault::SlowNetwork => {
+                let delay_max = Duration::from_millis(self.random.range(10..200));
+                cluster.world.set_delay(self.setup.delay.start..delay_max);
+                self.mends.push((until, Mend::Delay));
+            }
+            Fault::RelayOutage => {
+                for relay in nodes(cluster, |job| job == Job::Relay && !self.random.one_in(4)) {
+                    let fault = *self.random.pick(&[Fault::Kill, Fault::Pause, Fault::PowerLoss]);
+                    self.strike_machine(&mut cluster.nodes[relay], relay, fault, until);
+                }
+            }
+            Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit => {
+                for &victim in victims {
+                    let spoiled =
+                        |&&node: &&usize| node != victim && cluster.nodes[node].disk_spoiled;
+                    if replicas.iter().filter(spoiled).count() < SPOILED_DISKS_MAX {
+                        self.spoil_disk(&mut cluster.nodes[victim], fault, until);
+                    }
+                }
+            }
+            _ => {
+                for &victim in victims {
+                    self.strike_machine(&mut cluster.nodes[victim], victim, fault, until);
+                }
+            }
+        }
+    }
+
+    fn strike_machine(&mut self, node: &mut Node, number: usize, fault: Fault, until: Duration) {
+        let machine = node.process.machine.clone();
+        let mut fail_disk = |disk_fault| {
+            machine.fail_disk_after(self.random.range(0..12), disk_fault);
+            self.mends.push((until, Mend::Disk(number)));
+        };
+        match fault {
+            Fault::Kill | Fault::PowerLoss => {
+                if fault == Fault::PowerLoss {
+                    machine.power_off();
+                }
+                node.process.kill();
+                node.back_at = until;
+            }
+            Fault::Pause => (node.process.paused, node.back_at) = (true, until),
+            Fault::CrashInWrite => {
+                fail_disk(*self.random.pick(&[DiskFault::Kill, DiskFault::PowerOff]))
+            }
+            Fault::DiskFull | Fault::SyncFails => {
+                fail_disk(if fault == Fault::DiskFull {
+                    DiskFault::Full
+                } else {
+                    DiskFault::SyncFails
+                });
+                node.may_stop = true;
+            }
+            Fault::SlowDisk => {
+                machine.set_job_delay(
+                    Duration::ZERO..Duration::from_millis(self.random.range(5..300)),
+                );
+                self.mends.push((until, Mend::Disk(number)));
+            }
+            Fault::ClockStep => {
+                let micros =
+                    self.random.range(0..*self.random.pick(&[100_000, 5_000_000, 3_600_000_000]));
+                machine.set_wall_error(self.random.pick(&[-1, 1]) * micros as i64);
+            }
+            _ => unreachable!("{fault:?} does not strike one machine"),
+        }
+    }
+
+    fn spoil_disk(&self, node: &mut Node, fault: Fault, until: Duration) {
+        let machine = node.process.machine.clone();
+        node.process.kill();
+        (node.back_at, node.disk_spoiled) = (until, true);
+        let files = Vec::from_iter(machine.disk_image());
+        match fault {
+            Fault::OldDisk if !node.backups.is_empty() => {
+                machine.restore_disk(self.random.pick(&node.backups))
+            }
+            Fault::FlippedBit if !files.is_empty() => {
+                let (path, bytes) = self.random.pick(&files);
+                let written = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) as u64 + 1;
+                machine.flip_bit(path, self.random.range(0..8 * written));
+            }
+            _ => machine.restore_disk(&DiskImage::new()),
+        }
+    }
+
+    fn cut(&mut self, cluster: &Cluster, cuts: Vec<(usize, usize)>, until: Duration) {
+        let machine = |node: usize| &cluster.nodes[node].process.machine;
+        cuts.iter().for_each(|&(from, to)| cluster.world.cut(machine(from), machine(to)));
+        self.mends.push((until, Mend::Cuts(cuts)));
+    }
+
+    fn mend(&self, cluster: &Cluster, mend: Mend) {
+        let machine = |node: usize| &cluster.nodes[node].process.machine;
+        match mend {
+            Mend::Disk(node) => {
+                machine(node).mend_disk();
+                machine(node).set_job_delay(host::simulated::JOB_DELAY);
+            }
+            Mend::Cuts(cuts) => {
+                cuts.into_iter()
+                    .for_each(|(from, to)| cluster.world.mend(machine(from), machine(to)));
+            }
+            Mend::Delay => cluster.world.set_delay(self.setup.delay.clone()),
+        }
+    }
+}
+
+fn nodes(cluster: &Cluster, wanted: impl Fn(Job) -> bool) -> Vec<usize> {
+    (0..cluster.nodes.len()).filter(|&node| wanted(cluster.nodes[node].job)).collect()
+}
+
+fn pairs(from: &[usize], to: &[usize]) -> Vec<(usize, usize)> {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
+}

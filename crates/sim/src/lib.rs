@@ -1,0 +1,89 @@
+//! A whole deployment on one thread: the real replicas, stores, links, ledgers, relays and clients,
+//! on simulated machines.
+//!
+//! A seed draws the deployment's timing, the traffic and the faults. The audit checks every block
+//! that any replica serves, as it is served. Then the faults heal, and the deployment has to serve
+//! a new trader from lock to release. The same seed gives the same run, byte for byte.
+
+mod actors;
+mod campaign;
+mod cluster;
+mod faults;
+mod logbook;
+mod panics;
+mod process;
+mod setup;
+mod spotlight;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use host::simulated::World;
+use serde::Serialize;
+
+pub use campaign::{Summary, run_many};
+pub use spotlight::time_and_place;
+
+use cluster::Cluster;
+use faults::Nemesis;
+use logbook::Logbook;
+use setup::Setup;
+
+/// Whether a seed repeats exactly in this build.
+///
+/// Tokio makes random choices of its own, and lets them be seeded only under
+/// `--cfg tokio_unstable`. The repository sets that flag, but `cargo install --git` does not see it.
+/// Without it every check still runs, but a failing seed may pass the next time.
+pub const REPEATABLE: bool = cfg!(tokio_unstable);
+
+/// How long a deployment may take to recover once the faults have healed.
+const RECOVERY_MAX: Duration = Duration::from_secs(30);
+
+/// What one seed did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Outcome {
+    pub seed: u64,
+    /// The first thing that went wrong.
+    pub failure: Option<String>,
+    /// A hash of every byte that crossed the network, and when.
+    pub trace: u64,
+    pub simulated_millis: u64,
+    /// How often each kind of fault and of event happened.
+    pub counts: BTreeMap<String, u64>,
+}
+
+/// Runs one seed on this thread, which must not be inside a tokio runtime.
+pub fn run(seed: u64) -> Outcome {
+    let world = World::stepped(seed);
+    let setup = Setup::draw(seed);
+    let logbook = Logbook::new(&world, &setup.deployment);
+    panics::watch(seed, &logbook, || {
+        let mut cluster = Cluster::new(&world, &setup, &logbook);
+        let mut nemesis = Nemesis::new(&setup);
+        while logbook.is_clean() && world.now() < setup.storm {
+            nemesis.act(&mut cluster);
+            cluster.tick();
+        }
+        nemesis.heal(&mut cluster);
+        cluster.examine();
+        while logbook.is_clean() && !logbook.is_finished() {
+            if world.now() > setup.storm + RECOVERY_MAX {
+                logbook.fail_to_recover(RECOVERY_MAX);
+            }
+            cluster.tick();
+        }
+    });
+    let (failure, counts) = logbook.close();
+    Outcome {
+        seed,
+        failure,
+        trace: world.trace(),
+        simulated_millis: world.now().as_millis() as u64,
+        counts,
+    }
+}
+
+/// The command that runs `seed` again.
+pub fn command_to_repeat(seed: u64) -> String {
+    format!("tidewater sim --seed {seed}")
+}

@@ -1,0 +1,171 @@
+//! Everything that was seen from outside the replicas, and the verdict on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use audit::{Auditor, Moment, Observation, Report};
+use bytes::Bytes;
+use host::simulated::World;
+use parking_lot::Mutex;
+use wire::{Deployment, LedgerId, Record, ReplicaId, ReplicaStatus, RequestId, Role};
+
+pub(crate) type Seat = (LedgerId, ReplicaId);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Logbook {
+    world: World,
+    /// Apart from the rest, because a panic may come while that is locked.
+    failure: Arc<OnceLock<String>>,
+    pages: Arc<Mutex<Pages>>,
+}
+
+#[derive(Default)]
+struct Pages {
+    auditor: Option<Auditor>,
+    /// The newest block that any replica of each ledger has served.
+    heads: BTreeMap<LedgerId, u64>,
+    /// What each replica last said of itself, and when it was asked.
+    statuses: BTreeMap<Seat, (Duration, ReplicaStatus)>,
+    ran: BTreeSet<RequestId>,
+    said_not_to_have_run: BTreeSet<RequestId>,
+    counts: BTreeMap<String, u64>,
+    /// What the examiner is waiting for.
+    awaiting: String,
+    finished: bool,
+}
+
+impl Logbook {
+    pub(crate) fn new(world: &World, deployment: &Deployment) -> Self {
+        let pages = Pages { auditor: Some(Auditor::new(deployment)), ..Pages::default() };
+        Self { world: world.clone(), failure: Arc::default(), pages: Arc::new(Mutex::new(pages)) }
+    }
+
+    /// The true time, which no simulated clock has to agree with.
+    pub(crate) fn now(&self) -> Duration {
+        self.world.now()
+    }
+
+    pub(crate) fn count(&self, what: &str) {
+        *self.pages.lock().counts.entry(what.to_owned()).or_default() += 1;
+    }
+
+    /// Only the first failure is kept.
+    pub(crate) fn fail(&self, why: impl Display) {
+        self.failure.get_or_init(|| format!("at {:?}: {why}", self.now()));
+    }
+
+    pub(crate) fn is_clean(&self) -> bool {
+        self.failure.get().is_none()
+    }
+
+    pub(crate) fn observe(&self, observation: Observation) {
+        if let Some(auditor) = &mut self.pages.lock().auditor {
+            auditor.observe(observation);
+            self.judge(auditor.report());
+        }
+    }
+
+    fn judge(&self, report: &Report) {
+        if let Some(violation) = report.violations.first() {
+            self.fail(violation);
+        }
+    }
+
+    /// A replica served this record.
+    pub(crate) fn record(&self, ledger: LedgerId, record: &Record, encoded: Bytes) {
+        self.observe(Observation::Record { ledger, at: Moment::from(self.now()), encoded });
+        if record.number <= self.head(ledger) {
+            return;
+        }
+        self.count("blocks");
+        record
+            .effects
+            .sent
+            .iter()
+            .for_each(|sent| self.count(&variant_name("message", &sent.message)));
+        let mut pages = self.pages.lock();
+        pages.heads.insert(ledger, record.number);
+        let decided = record.block.commands.iter().zip(&record.effects.receipts);
+        let accepted = decided.filter(|(_, receipt)| receipt.outcome.is_ok());
+        pages.ran.extend(accepted.map(|(signed, _)| signed.command.request));
+    }
+
+    pub(crate) fn head(&self, ledger: LedgerId) -> u64 {
+        self.pages.lock().heads.get(&ledger).copied().unwrap_or_default()
+    }
+
+    /// A client was told that this command changed nothing.
+    pub(crate) fn did_not_run(&self, request: RequestId) {
+        self.pages.lock().said_not_to_have_run.insert(request);
+    }
+
+    pub(crate) fn status(&self, asked: Duration, status: ReplicaStatus) {
+        if status.role == Role::Diverged {
+            self.fail(format_args!("a replica has diverged: {status:?}"));
+        }
+        self.pages.lock().statuses.insert((status.ledger, status.replica), (asked, status));
+    }
+
+    /// What a replica has said of itself, if it was asked at `since` or later.
+    pub(crate) fn status_since(&self, seat: Seat, since: Duration) -> Option<ReplicaStatus> {
+        let pages = self.pages.lock();
+        pages.statuses.get(&seat).filter(|(asked, _)| *asked >= since).map(|(_, said)| said.clone())
+    }
+
+    /// Whoever last claimed to lead in the highest term.
+    pub(crate) fn leader(&self, ledger: LedgerId) -> Option<ReplicaId> {
+        let pages = self.pages.lock();
+        let statuses = pages.statuses.values().map(|(_, status)| status);
+        let leaders = statuses.filter(|it| it.ledger == ledger && it.role == Role::Leader);
+        leaders.max_by_key(|status| status.term).map(|status| status.replica)
+    }
+
+    pub(crate) fn awaiting(&self, what: impl Display) {
+        tracing::info!("awaiting {what}");
+        self.pages.lock().awaiting = what.to_string();
+    }
+
+    pub(crate) fn fail_to_recover(&self, within: Duration) {
+        let pages = self.pages.lock();
+        let mut why =
+            format!("{within:?} after the faults healed, still awaiting {}", pages.awaiting);
+        for ((ledger, replica), (asked, status)) in &pages.statuses {
+            let ReplicaStatus { role, term, executed, .. } = status;
+            let block = executed.number;
+            why += &format!(
+                "\n  ledger{ledger}-{replica} at {asked:?}: {role:?}, term {term}, block {block}"
+            );
+        }
+        self.fail(why);
+    }
+
+    /// Ends a run whose records have been read past its last acknowledgement.
+    pub(crate) fn finish(&self) {
+        let mut pages = self.pages.lock();
+        let report = pages.auditor.take().expect("a run finishes once").finish();
+        self.judge(&report);
+        if let Some(request) = pages.ran.intersection(&pages.said_not_to_have_run).next() {
+            self.fail(format_args!(
+                "request {request} ran, but its sender was told that it did not"
+            ));
+        }
+        pages.finished = true;
+    }
+
+    pub(crate) fn is_finished(&self) -> bool {
+        self.pages.lock().finished
+    }
+
+    pub(crate) fn close(&self) -> (Option<String>, BTreeMap<String, u64>) {
+        (self.failure.get().cloned(), self.pages.lock().counts.clone())
+    }
+}
+
+/// Such as `message Seize`, for counting.
+pub(crate) fn variant_name(kind: &str, value: &impl std::fmt::Debug) -> String {
+    let written = format!("{value:?}");
+    format!("{kind} {}", written.split([' ', '(']).next().unwrap_or_default())
+}

@@ -1,0 +1,59 @@
+//! What a seed fixes before the run begins.
+//!
+//! Windows and intervals are seconds long, where a real deployment's are minutes or hours, so that
+//! a short run reaches stale links, lapses, expiries, settlements and snapshots.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use host::Random;
+use ledger::testing::key;
+use wire::{Deployment, LedgerId, Market, MarketId, Protocol, SecretKey, Span};
+
+const COLLATERAL_LEDGERS: u16 = 3;
+
+#[derive(Clone)]
+pub(crate) struct Setup {
+    pub(crate) random: Random,
+    pub(crate) deployment: Arc<Deployment>,
+    /// How long faults are drawn for.
+    pub(crate) storm: Duration,
+    /// The one-way delay of a healthy network.
+    pub(crate) delay: Range<Duration>,
+    pub(crate) snapshot_after_bytes: u64,
+}
+
+impl Setup {
+    pub(crate) fn draw(seed: u64) -> Self {
+        // The world draws from `seed` itself.
+        let random = Random::from_seed(!seed);
+        let mut deployment = ledger::testing::deployment(COLLATERAL_LEDGERS);
+        let pace = *random.pick(&[100, 200, 250, 250]);
+        let stale_after = pace * random.range(4..9);
+        deployment.protocol = Protocol {
+            pace: Span::millis(pace),
+            stale_after: Span::millis(stale_after),
+            seizure_window: Span::millis(stale_after + random.range(0..2_000)),
+            backlog_max: *random.pick(&[8, 1_000, 1_000]),
+        };
+        deployment.venue.reporters = vec![reporter().public()];
+        deployment.venue.price_age_max = Span::millis(random.range(1_000..4_000));
+        deployment.venue.settlement_interval = Span::millis(random.range(1_000..8_000));
+        deployment.markets.push(Market::standard(MarketId(1), "ETH"));
+        Self {
+            deployment: Arc::new(deployment),
+            storm: Duration::from_millis(random.range(6_000..14_000)),
+            delay: Duration::from_micros(100)..Duration::from_millis(*random.pick(&[1, 3, 3, 15])),
+            snapshot_after_bytes: *random.pick(&[2 << 10, 8 << 10, 32 << 10, 32 << 20]),
+            random,
+        }
+    }
+}
+
+pub(crate) fn reporter() -> SecretKey {
+    key("reporter", LedgerId::VENUE, 0)
+}
+
+/// The names, for [`key`], of the sets of link keys that a ledger rotates through.
+pub(crate) const LINK_KEY_SETS: [&str; 3] = ["link", "second link", "third link"];
