@@ -12,6 +12,7 @@ mod openapi;
 mod operations;
 mod problem;
 mod queries;
+mod remote;
 mod server;
 
 use axum::Router;
@@ -20,7 +21,8 @@ use gateway::Gateway;
 use history::History;
 use utoipa_axum::router::OpenApiRouter;
 
-pub use lists::GAPS_HEADER;
+pub use extract::parse;
+pub use remote::{Remote, RemoteError};
 pub use server::{Tls, serve};
 
 use crate::problem::{Fault, Problem};

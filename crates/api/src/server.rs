@@ -35,15 +35,16 @@ impl Tls {
         let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
         let certificates = certificates.map_err(|why| unusable(chain, &why))?;
         let secret = PrivateKeyDer::from_pem_file(key).map_err(|why| unusable(key, &why))?;
-        #[allow(deprecated)] // For lacking post-quantum key exchange.
-        let config =
-            ServerConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()))
-                .with_safe_default_protocol_versions()
-                .and_then(|config| {
-                    config.with_no_client_auth().with_single_cert(certificates, secret)
-                });
+        let config = ServerConfig::builder_with_provider(Arc::new(cryptography()))
+            .with_safe_default_protocol_versions()
+            .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
         Ok(Self(Arc::new(config.map_err(|why| unusable(chain, &why))?).into()))
     }
+}
+
+#[allow(deprecated)] // For lacking post-quantum key exchange.
+pub(crate) fn cryptography() -> crypto::CryptoProvider {
+    crypto::ring::default_provider()
 }
 
 /// Serves `router` on `listener` for ever. Its connections count toward `gateway`'s limit.

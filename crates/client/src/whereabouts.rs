@@ -3,7 +3,7 @@
 //! The ledgers are read at about the same moment, and share no clock. So what is in flight is
 //! exact whenever nothing about the lien changed during the reads.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
@@ -90,20 +90,32 @@ struct Sides<'a> {
     account: Option<&'a Account>,
 }
 
+/// What they said of one lien.
+#[derive(Clone, Copy, Default)]
+struct Parts {
+    lien: Option<Lien>,
+    claim: Option<Claim>,
+    seizing: Amount,
+}
+
 impl Sides<'_> {
     fn liens(&self) -> Vec<LienWhereabouts> {
-        let liens = self.holdings.map_or(&[][..], |holdings| &holdings.liens);
-        let claims = self.account.map_or(&[][..], |account| &account.claims);
-        let ids = liens.iter().map(|lien| lien.id).chain(claims.iter().map(|claim| claim.lien));
-        let ids: BTreeSet<_> = ids.filter(|id| id.ledger == self.ledger).collect();
-        let join = |id| {
-            let lien = liens.iter().find(|lien| lien.id == id).copied();
-            self.join(lien, claims.iter().find(|claim| claim.lien == id).copied())
-        };
-        ids.into_iter().filter_map(join).collect()
+        let mut liens = BTreeMap::<LienId, Parts>::new();
+        for lien in self.holdings.iter().flat_map(|holdings| &holdings.liens) {
+            liens.entry(lien.id).or_default().lien = Some(*lien);
+        }
+        let claims = self.account.iter().flat_map(|account| &account.claims);
+        for claim in claims.filter(|claim| claim.lien.ledger == self.ledger) {
+            liens.entry(claim.lien).or_default().claim = Some(*claim);
+        }
+        for seizure in self.account.iter().flat_map(|account| &account.seizures) {
+            liens.entry(seizure.lien).and_modify(|parts| parts.seizing += seizure.amount);
+        }
+        liens.into_values().filter_map(|parts| self.join(parts)).collect()
     }
 
-    fn join(&self, lien: Option<Lien>, claim: Option<Claim>) -> Option<LienWhereabouts> {
+    fn join(&self, parts: Parts) -> Option<LienWhereabouts> {
+        let Parts { lien, claim, .. } = parts;
         let claimed = claim.map(|claim| (claim.lien, claim.asset, claim.expiry));
         let (id, asset, expiry) =
             lien.map(|lien| (lien.id, lien.asset, lien.expiry)).or(claimed)?;
@@ -118,10 +130,7 @@ impl Sides<'_> {
             link_fresh: self.bound.map(|bound| bound.fresh),
             time_left: self.height.or(upper).map(|now| self.seconds_between(now, expiry)),
             renew_within: upper.or(self.height).map(|now| self.seconds_between(now, backing_ends)),
-            in_flight: self
-                .holdings
-                .and(self.account)
-                .map(|account| in_flight(id, lien, claim, account)),
+            in_flight: self.holdings.and(self.account).map(|_| in_flight(parts)),
         })
     }
 
@@ -131,9 +140,7 @@ impl Sides<'_> {
 }
 
 /// What remains of a lien is its claim plus the locks, seizures and drops not yet applied.
-fn in_flight(id: LienId, lien: Option<Lien>, claim: Option<Claim>, account: &Account) -> InFlight {
-    let seizures = account.seizures.iter().filter(|seizure| seizure.lien == id);
-    let seizing: Amount = seizures.map(|seizure| seizure.amount).sum();
+fn in_flight(Parts { lien, claim, seizing }: Parts) -> InFlight {
     let explained = claim.map_or(seizing, |claim| claim.amount + seizing);
     InFlight {
         seizing,

@@ -26,7 +26,7 @@ pub enum Kind {
 }
 
 /// One event, and the block that it happened in.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Entry {
     pub id: u64,
     pub ledger: LedgerId,
@@ -37,7 +37,7 @@ pub struct Entry {
 }
 
 /// A lock, drop or seizure whose proof `ledger` accepted in `block`. Its `id` names the receipt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Proven {
     pub id: u64,
     pub ledger: LedgerId,
@@ -58,7 +58,7 @@ pub struct Paging {
 }
 
 /// Part of a list, newest first.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Page<T> {
     pub items: Vec<T>,
     /// The `before` of the following page, if there is one.
@@ -67,7 +67,7 @@ pub struct Page<T> {
 }
 
 /// Which of a ledger's blocks the history holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Coverage {
     pub ledger: LedgerId,
     /// The last block stored.
@@ -76,7 +76,7 @@ pub struct Coverage {
 }
 
 /// Blocks that the replicas had discarded before this history could read them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Gap {
     pub after: u64,
     pub through: u64,

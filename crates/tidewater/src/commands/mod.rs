@@ -57,6 +57,8 @@ commands! {
     Payout(trader::funds::Payout),
     Transfer(trader::funds::Transfer),
     Agent(trader::keys::Agent),
+    Statement(trader::history::Statement),
+    Proof(trader::history::Proof),
 
     // Serving
     Relay(relay::Relay),

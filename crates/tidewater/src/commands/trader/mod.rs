@@ -2,6 +2,7 @@
 
 pub mod account;
 pub mod funds;
+pub mod history;
 pub mod keys;
 pub mod liens;
 pub mod markets;

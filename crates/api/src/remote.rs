@@ -1,0 +1,122 @@
+//! Reads from a gateway's API, for the commands that need its history. Its calls block.
+
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use ureq::http::Response;
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
+use ureq::{Agent, Body};
+use wire::Key;
+
+use crate::lists::GAPS_HEADER;
+
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
+/// A statement is written whole before any of it is sent.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(300);
+
+/// One gateway, at a URL such as `https://gateway.example.com`.
+pub struct Remote {
+    agent: Agent,
+    url: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RemoteError {
+    #[error("{message}")]
+    Refused { code: String, message: String },
+    #[error("{url} could not be read: {cause}")]
+    Unreachable { url: String, cause: String },
+    #[error("{0}")]
+    BadOption(String),
+}
+
+#[derive(Deserialize)]
+struct Problem {
+    error: Cause,
+}
+
+#[derive(Deserialize)]
+struct Cause {
+    code: String,
+    message: String,
+}
+
+impl Remote {
+    /// Trusts the certificates in `authority`, or else the usual public authorities.
+    pub fn new(url: &str, authority: Option<&Path>) -> Result<Self, RemoteError> {
+        let url = url.trim_end_matches('/');
+        if !url.starts_with("https://")
+            && !url.strip_prefix("http://").is_some_and(wire::stream::is_loopback)
+        {
+            return Err(RemoteError::BadOption(format!(
+                "{url} must be https://…, or http:// with a loopback address and a port"
+            )));
+        }
+        let roots = authority.map_or(Ok(RootCerts::WebPki), read_roots)?;
+        let tls = TlsConfig::builder()
+            .root_certs(roots)
+            .unversioned_rustls_crypto_provider(Arc::new(crate::server::cryptography()));
+        let config = Agent::config_builder()
+            .tls_config(tls.build())
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_connect(Some(CONNECT_TIME_MAX))
+            .timeout_recv_response(Some(ANSWER_TIME_MAX));
+        Ok(Self { agent: config.build().into(), url: url.to_owned() })
+    }
+
+    pub fn json<T: DeserializeOwned>(&self, route: &str) -> Result<T, RemoteError> {
+        self.parse(self.get(route)?)
+    }
+
+    /// An account's statement, and how many gaps the history has.
+    pub fn statement(&self, account: Key) -> Result<(impl Read + use<>, usize), RemoteError> {
+        let response = self.get(&format!("/v1/accounts/{account}/statement"))?;
+        let gaps =
+            response.headers().get(GAPS_HEADER).and_then(|gaps| gaps.to_str().ok()?.parse().ok());
+        let gaps = gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?;
+        Ok((response.into_body().into_reader(), gaps))
+    }
+
+    fn get(&self, route: &str) -> Result<Response<Body>, RemoteError> {
+        let response = self
+            .agent
+            .get(format!("{}{route}", self.url))
+            .call()
+            .map_err(|why| self.unreachable(why))?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        let Problem { error: Cause { code, message } } = self.parse(response)?;
+        Err(RemoteError::Refused { code, message })
+    }
+
+    fn parse<T: DeserializeOwned>(&self, response: Response<Body>) -> Result<T, RemoteError> {
+        let bytes = response.into_body().read_to_vec().map_err(|why| self.unreachable(why))?;
+        serde_json::from_slice(&bytes).map_err(|why| {
+            self.unreachable(format_args!("it does not answer as a gateway does ({why})"))
+        })
+    }
+
+    fn unreachable(&self, cause: impl ToString) -> RemoteError {
+        RemoteError::Unreachable { url: self.url.clone(), cause: cause.to_string() }
+    }
+}
+
+fn read_roots(path: &Path) -> Result<RootCerts, RemoteError> {
+    let unusable =
+        |why: &dyn std::fmt::Display| RemoteError::BadOption(format!("{}: {why}", path.display()));
+    let pem = std::fs::read(path).map_err(|why| unusable(&why))?;
+    let mut roots = vec![];
+    for item in parse_pem(&pem) {
+        if let PemItem::Certificate(certificate) = item.map_err(|why| unusable(&why))? {
+            roots.push(certificate);
+        }
+    }
+    if roots.is_empty() { Err(unusable(&"it holds no certificate")) } else { Ok(roots.into()) }
+}

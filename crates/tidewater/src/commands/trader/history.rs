@@ -1,0 +1,218 @@
+//! Commands that read a gateway's history: `statement` and `proof`.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use api::{Remote, RemoteError};
+use cluster::Site;
+use history::{Page, ProofFile, Proven};
+use serde_json::json;
+use wire::{KEYS, Key, KeySet, LienId, Message, Refusal};
+
+use super::KeyFile;
+use crate::failure::{Failure, Outcome};
+use crate::output::{Output, print, table};
+use crate::target::DeploymentFile;
+
+/// A proof file is a few kilobytes, and one more for each change of keys.
+const PROOF_BYTES_MAX: u64 = 8 << 20;
+
+/// Which gateway to ask.
+#[derive(clap::Args)]
+struct Api {
+    /// A gateway that keeps history [default: the local cluster's]
+    #[arg(long, env = "TIDEWATER_API", value_name = "URL")]
+    api: Option<String>,
+    /// Trust this PEM certificate for it, instead of the public authorities
+    #[arg(long, value_name = "FILE")]
+    api_ca: Option<PathBuf>,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+/// Print fills, fees, funding, seizures and payouts as CSV that adds up to the balance
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater statement > statement.csv")]
+pub struct Statement {
+    /// Whose statement [default: your own]
+    account: Option<Key>,
+    #[command(flatten)]
+    key: KeyFile,
+    #[command(flatten)]
+    api: Api,
+}
+
+/// Export the proof of a lock, drop or seizure, or check one offline
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater proof list 1-42
+  tidewater proof export 1041 > lock.json
+  tidewater proof verify lock.json")]
+pub struct Proof {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// List a lien's receipts, newest first
+    #[command(after_help = "Example:\n  tidewater proof list 1-42")]
+    List {
+        /// The lien, such as 1-42
+        lien: LienId,
+        #[command(flatten)]
+        api: Api,
+    },
+    /// Print one receipt as a proof file
+    #[command(after_help = "Example:\n  tidewater proof export 1041 > lock.json")]
+    Export {
+        /// Its number in the list
+        receipt: u64,
+        #[command(flatten)]
+        api: Api,
+    },
+    /// Check a proof file against a ledger's public keys, without the network
+    #[command(
+        after_help = "Example:\n  tidewater proof verify lock.json --deployment deployment.toml"
+    )]
+    Verify(Verify),
+}
+
+#[derive(clap::Args)]
+struct Verify {
+    /// The proof file
+    file: PathBuf,
+    /// Trust these five keys instead of the founding ones, as is needed after a link's repair
+    #[arg(long, value_name = "KEY", num_args = KEYS, action = clap::ArgAction::Set, requires = "epoch")]
+    link_keys: Option<Vec<Key>>,
+    /// The epoch of those keys
+    #[arg(long, value_name = "N", requires = "link_keys")]
+    epoch: Option<u32>,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+impl Api {
+    fn connect(&self) -> Outcome<Remote> {
+        let local = || {
+            let site = Site::open(self.deployment.path.parent()?).ok()?;
+            Some(format!("http://{}", site.gateway().ok()?.http))
+        };
+        let why = "there is no local cluster here; name a gateway with --api URL";
+        let url =
+            self.api.clone().or_else(local).ok_or_else(|| Failure::bad_input("no_gateway", why))?;
+        Ok(Remote::new(&url, self.api_ca.as_deref())?)
+    }
+}
+
+impl Statement {
+    pub async fn run(self, output: Output) -> Outcome {
+        let account = self.key.account_or_own(self.account)?;
+        let (mut csv, gaps) = self.api.connect()?.statement(account)?;
+        warn_of(gaps, "what they changed is on the not_recorded lines");
+        if output.json {
+            let mut lines = csv::Reader::from_reader(csv);
+            return lines.deserialize().try_for_each(|line| {
+                let line: BTreeMap<String, Option<String>> = line.map_err(io::Error::from)?;
+                output.show(&line, "")
+            });
+        }
+        match io::copy(&mut csv, &mut io::stdout()) {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Proof {
+    pub async fn run(self, output: Output) -> Outcome {
+        match self.step {
+            Step::List { lien, api } => {
+                let receipts = list(&api.connect()?, lien)?;
+                let row = |it: &Proven| [it.id.to_string(), describe(&it.message)];
+                output.show(&receipts, table(["RECEIPT", "WHAT"], receipts.iter().map(row)))
+            }
+            Step::Export { receipt, api } => {
+                let file: ProofFile = api.connect()?.json(&format!("/v1/receipts/{receipt}"))?;
+                print(format_args!("{:#}", json!(file)))
+            }
+            Step::Verify(verify) => verify.run(output),
+        }
+    }
+}
+
+impl Verify {
+    fn run(self, output: Output) -> Outcome {
+        let (deployment, file) = (self.deployment.read()?, read_proof(&self.file)?);
+        let keys = self.link_keys.map(|keys| KeySet(std::array::from_fn(|seat| keys[seat])));
+        keys.iter().try_for_each(KeySet::check)?;
+        file.verify(&deployment, self.epoch.zip(keys))?;
+        let (checkpoint, what) = (file.checkpoint(), describe(&file.message));
+        let (source, block) = (&deployment.ledger(checkpoint.source)?.name, checkpoint.block);
+        let data = json!({ "message": file.message, "source": source, "block": block });
+        output.show(
+            &data,
+            format_args!("Proven: {what}.\nA quorum of {source} signed for it at block {block}."),
+        )
+    }
+}
+
+fn list(remote: &Remote, lien: LienId) -> Outcome<Vec<Proven>> {
+    let (mut receipts, mut before) = (vec![], String::new());
+    loop {
+        let page: Page<Proven> = remote.json(&format!("/v1/liens/{lien}/receipts{before}"))?;
+        receipts.extend(page.items);
+        let Some(next) = page.next else {
+            warn_of(page.coverage.iter().map(|it| it.gaps.len()).sum(), "receipts may be missing");
+            return Ok(receipts);
+        };
+        before = format!("?before={next}");
+    }
+}
+
+fn warn_of(gaps: usize, effect: &str) {
+    if gaps > 0 {
+        eprintln!("warning: this gateway's history lacks {gaps} run(s) of blocks; {effect}");
+    }
+}
+
+fn read_proof(path: &Path) -> Outcome<ProofFile> {
+    let unusable = |why: &dyn std::fmt::Display| {
+        Failure::bad_input("bad_proof_file", format!("{}: {why}", path.display()))
+    };
+    let mut text = vec![];
+    File::open(path)
+        .and_then(|file| file.take(PROOF_BYTES_MAX + 1).read_to_end(&mut text))
+        .map_err(|why| unusable(&why))?;
+    Refusal::unless_within("bytes", text.len(), PROOF_BYTES_MAX as usize)
+        .and_then(|()| api::parse(&text))
+        .map_err(|why| unusable(&why))
+}
+
+fn describe(message: &Message) -> String {
+    match message {
+        Message::Locked { lien, owner, asset, added, expiry } => {
+            format!(
+                "{added} of asset {asset} locked by {owner} on lien {lien}, until height {expiry}"
+            )
+        }
+        Message::Seize { seizure, lien, amount } => {
+            format!("seizure {seizure}, of {amount} from lien {lien}")
+        }
+        Message::Drop { lien, amount } => format!("the claim on {amount} of lien {lien} dropped"),
+        other => json!(other).to_string(),
+    }
+}
+
+impl From<RemoteError> for Failure {
+    fn from(error: RemoteError) -> Self {
+        match &error {
+            RemoteError::Refused { code, .. } => Self::new(code.clone().leak(), error),
+            RemoteError::Unreachable { .. } => Self::new("unreachable", error),
+            RemoteError::BadOption(_) => Self::bad_input("invalid", error),
+        }
+    }
+}
