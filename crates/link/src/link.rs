@@ -199,10 +199,13 @@ impl Link {
                 && repair.outbound.len() == self.outbox.lanes.len(),
             "the repair must name every lane once",
         )?;
-        let inbound = repair.inbound.iter().map(agreed_tree).collect::<Result<_, _>>()?;
+        let inbound = (self.inbox.lanes.iter().zip(&repair.inbound))
+            .map(|(tree, to)| to.as_ref().map_or_else(|| Ok(tree.clone()), agreed_tree))
+            .collect::<Result<_, _>>()?;
         let outbound = self.outbox.lanes.iter().zip(&repair.outbound);
-        self.outbox.lanes =
-            outbound.map(|(lane, to)| rewind(lane, to)).collect::<Result<_, _>>()?;
+        self.outbox.lanes = outbound
+            .map(|(lane, to)| to.as_ref().map_or_else(|| Ok(lane.clone()), |to| rewind(lane, to)))
+            .collect::<Result<_, _>>()?;
         (self.outbox.epoch, self.outbox.keys) = (repair.epoch, repair.own_keys);
         (self.inbox.epoch, self.inbox.keys) = (repair.epoch, repair.peer_keys);
         (self.inbox.lanes, self.inbox.newest) = (inbound, None);

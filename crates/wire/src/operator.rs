@@ -37,10 +37,12 @@ pub struct Repair {
     pub epoch: u32,
     pub own_keys: KeySet,
     pub peer_keys: KeySet,
-    /// For each lane from the peer: the last point that both sides agree on.
-    pub inbound: Vec<Frontier>,
-    /// For each lane to the peer.
-    pub outbound: Vec<LaneRepair>,
+    /// For each lane from the peer that holds false messages: the last point that both sides agree
+    /// on. A sound lane has `None`, since it may move on while the repair is being signed, and
+    /// setting it back would apply messages twice.
+    pub inbound: Vec<Option<Frontier>>,
+    /// For each lane to the peer whose pruned messages the peer needs again, or else `None`.
+    pub outbound: Vec<Option<LaneRepair>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -145,6 +145,16 @@ fn repair(
     inbound: Vec<Frontier>,
     outbound: Vec<LaneRepair>,
 ) -> Outcome {
+    let (inbound, outbound) = (inbound.into_iter().map(Some), outbound.into_iter().map(Some));
+    repair_some(solo, peer, inbound.collect(), outbound.collect())
+}
+
+fn repair_some(
+    solo: &mut Solo<Puppet>,
+    peer: LedgerId,
+    inbound: Vec<Option<Frontier>>,
+    outbound: Vec<Option<LaneRepair>>,
+) -> Outcome {
     let (own_keys, peer_keys) = (hold(solo, "repaired"), key_set("repaired", peer));
     let repair = Box::new(Repair { peer, epoch: 5, own_keys, peer_keys, inbound, outbound });
     solo.operate(Operation::RepairLink { repair })
@@ -198,5 +208,20 @@ fn a_repair_puts_back_the_pruned_messages_that_a_restored_ledger_lost() {
     repair(&mut restored, VENUE, vec![nothing(), nothing()], vec![from(&[], &[])]).unwrap();
     round_trip(&mut venue, &mut restored);
     assert_eq!(restored.received(), notes(0..3));
+    assert!(bound(&venue).fresh);
+}
+
+#[test]
+fn a_lane_that_moves_while_its_repair_is_signed_applies_nothing_twice() {
+    let (mut venue, mut home) = pair();
+    home.say(VENUE, notes(0..2));
+    round_trip(&mut venue, &mut home);
+    // The repair is drawn up here, and more is delivered before it runs.
+    home.say(VENUE, notes(2..4));
+    home.relay_to(&mut venue);
+    repair_some(&mut venue, HOME, vec![None], vec![None, None]).unwrap();
+    repair_some(&mut home, VENUE, vec![None, None], vec![None]).unwrap();
+    round_trip(&mut venue, &mut home);
+    assert_eq!(venue.received(), notes(0..4));
     assert!(bound(&venue).fresh);
 }
