@@ -10,7 +10,7 @@ use store::Store;
 
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, Layout, Record, SnapshotLabel, decode, encode};
-use crate::{Config, Frozen, Member, Position, StartError};
+use crate::{Config, Frozen, Member, Position, StartError, Thawing};
 
 /// The file whose presence is an operator's override.
 const OVERRIDE: &str = "override";
@@ -52,13 +52,39 @@ pub fn override_doubt(host: &Host, folder: &Path) -> io::Result<()> {
 
 pub(crate) async fn is_overridden(node: &Node) -> io::Result<bool> {
     let (disk, folder) = (node.host.disk.clone(), node.config.folder.clone());
-    node.transfers.run(move |()| Ok(disk.folder(&folder)?.read(OVERRIDE)?.is_some())).await
+    // Listed rather than read, since it may belong to another user.
+    let names = node.transfers.run(move |()| disk.folder(&folder)?.list()).await?;
+    Ok(names.iter().any(|name| name == OVERRIDE))
+}
+
+/// What a folder holds, for looking into a backup.
+pub struct Contents {
+    pub state: Thawing,
+    /// The entries after that state. The last few may never have committed.
+    pub entries: Vec<crate::Entry>,
+    /// What was wrong, if the folder had to be cut back to an earlier point.
+    pub damage: Option<String>,
+}
+
+/// Reads a folder that no replica is using, or gives `None` if it holds no state.
+pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, StartError> {
+    let Opened { store, damage, .. } = open(host, path).await?;
+    let mut contents = None;
+    if let Some(snapshot) = store.snapshot() {
+        let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?.into_iter();
+        let entries = stored.map(|it| Entry::try_from(Record::from(it)).map(crate::Entry::from));
+        let entries = entries.collect::<io::Result<_>>()?;
+        contents = Some(Contents { state: Box::new(snapshot.reader()), entries, damage });
+    }
+    store.close().await?;
+    Ok(contents)
 }
 
 /// An open folder, and what it held.
 pub(crate) struct Opened {
     pub store: Store,
     pub standing: store::Standing,
+    damage: Option<String>,
     /// The latest holders of the seats in its snapshot and log.
     pub holders: BTreeMap<u64, Member>,
 }
@@ -81,7 +107,12 @@ pub(crate) async fn open(host: &Host, path: &Path) -> Result<Opened, store::Erro
         drop(store.truncate(0));
         store.purge(last).await?;
     }
-    Ok(Opened { holders: holders(&store).await?, standing: recovery.standing, store })
+    Ok(Opened {
+        holders: holders(&store).await?,
+        standing: recovery.standing,
+        damage: recovery.damage,
+        store,
+    })
 }
 
 pub(crate) async fn write_snapshot(

@@ -143,16 +143,21 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Floor> {
     }
 }
 
-/// Makes `floor` binding, before Raft starts. A vote for itself in the floor's term makes this
-/// replica refuse lower terms, and cast no new vote in that one.
+/// Makes a new `floor` binding, before Raft starts. A vote for itself in the floor's term makes this
+/// replica refuse lower terms, and cast no new vote in that one. It also displaces a vote for a
+/// candidate in that term, which a disk restored from another replica's backup may hold.
 pub(crate) async fn adopt(service: &Service, floor: Floor) -> io::Result<()> {
     let store = &service.store;
-    if folder::ballot(store)?.is_none_or(|ballot| ballot.term < floor.term) {
+    if folder::ballot(store)?.is_none_or(|it| (it.term, it.elected) <= (floor.term, false)) {
         let seat = service.node.config.seat.into();
         store.save_vote(encode(&Ballot { term: floor.term, seat, elected: false })).await?;
     }
+    witness(service, floor).await
+}
+
+async fn witness(service: &Service, floor: Floor) -> io::Result<()> {
     let last = floor.last.map(Position::stored);
-    store.vouch(Some(store::Floor { term: floor.term, log_id: last })).await?;
+    service.store.vouch(Some(store::Floor { term: floor.term, log_id: last })).await?;
     service.set_floor(floor.last);
     Ok(())
 }
@@ -194,7 +199,7 @@ async fn keep_lowering(service: &Service, mut floor: Floor) -> io::Result<()> {
         waiting_for = match from_reports_or_override(node).await? {
             Ok(Floor { last, .. }) if last < floor.last => {
                 floor.last = last;
-                adopt(service, floor).await?;
+                witness(service, floor).await?;
                 Vec::new()
             }
             outcome => outcome.err().unwrap_or_default(),

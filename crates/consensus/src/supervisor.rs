@@ -57,7 +57,7 @@ impl Supervisor {
     pub async fn run(mut self, mut listener: Box<dyn Listener>, mut opened: Opened) {
         let node = self.node.clone();
         let reason = loop {
-            let Opened { store, standing, holders } = opened;
+            let Opened { store, standing, holders, .. } = opened;
             let service = Arc::new(Service::new(node.clone(), store.clone(), holders));
             let stop = self.stop.clone();
             let end = tokio::select! {
@@ -137,20 +137,21 @@ impl Supervisor {
 
 /// The floor that this start is bound by, made binding.
 async fn settle_floor(service: &Service, disk: store::Standing) -> io::Result<Option<Floor>> {
-    let floor = match disk {
+    match disk {
         store::Standing::Sound { floor } => {
-            floor.map(|floor| Floor { term: floor.term, last: floor.log_id.map(Position::from) })
+            let floor =
+                floor.map(|it| Floor { term: it.term, last: it.log_id.map(Position::from) });
+            service.set_floor(floor.and_then(|floor| floor.last));
+            Ok(floor)
         }
-        store::Standing::InDoubt(_) if Bug::NoRejoinRule.planted() => None,
+        store::Standing::InDoubt(_) if Bug::NoRejoinRule.planted() => Ok(None),
         store::Standing::InDoubt(doubt) => {
             tracing::info!(%doubt, "in doubt");
-            Some(rejoin::find_floor(service).await?)
+            let floor = rejoin::find_floor(service).await?;
+            rejoin::adopt(service, floor).await?;
+            Ok(Some(floor))
         }
-    };
-    if let Some(floor) = floor {
-        rejoin::adopt(service, floor).await?;
     }
-    Ok(floor)
 }
 
 async fn upkeep(service: Arc<Service>, floor: Option<Floor>) -> io::Result<End> {

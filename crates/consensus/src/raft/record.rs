@@ -92,6 +92,16 @@ impl TryFrom<Record> for Entry {
     }
 }
 
+impl From<Entry> for crate::Entry {
+    fn from(entry: Entry) -> Self {
+        let block = match entry.payload {
+            EntryPayload::Normal(block) => Some(block.bytes()),
+            EntryPayload::Blank | EntryPayload::Membership(_) => None,
+        };
+        Self { position: entry.log_id.into(), block }
+    }
+}
+
 /// The voting seats and their holders.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Layout {

@@ -75,17 +75,12 @@ impl RaftStateMachine<Types> for State {
     {
         let mut entries = Vec::new();
         while let Some((entry, responder)) = committed.try_next().await? {
-            let block = match entry.payload {
-                EntryPayload::Blank => None,
-                EntryPayload::Normal(block) => Some(block.bytes()),
-                EntryPayload::Membership(members) => {
-                    self.applied.last_membership =
-                        StoredMembership::new(Some(entry.log_id), members);
-                    None
-                }
-            };
+            if let EntryPayload::Membership(members) = &entry.payload {
+                self.applied.last_membership =
+                    StoredMembership::new(Some(entry.log_id), members.clone());
+            }
             self.applied.last_log_id = Some(entry.log_id);
-            entries.push(Entry { position: entry.log_id.into(), block });
+            entries.push(Entry::from(entry));
             if let Some(responder) = responder {
                 responder.send(());
             }
