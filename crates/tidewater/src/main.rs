@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Command;
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
 #[global_allocator]
@@ -36,7 +36,13 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, json } = Cli::parse();
+    let Cli { command, json } = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            return Failure::bad_input("usage", error).report(Output { json: true });
+        }
+        Err(error) => error.exit(),
+    };
     let output = Output { json };
     match run(command, output) {
         Ok(()) => ExitCode::SUCCESS,

@@ -7,6 +7,7 @@ mod gateway;
 mod maker;
 mod oracle;
 mod relay;
+mod replica;
 mod sim;
 mod status;
 mod trader;
@@ -61,6 +62,7 @@ commands! {
     Proof(trader::history::Proof),
 
     // Serving
+    Replica(replica::Replica),
     Relay(relay::Relay),
     Gateway(gateway::Gateway),
     Oracle(oracle::Oracle),
@@ -83,7 +85,7 @@ impl Command {
     /// How many threads its async runtime gets.
     pub fn threads(&self) -> usize {
         match self {
-            Self::Audit(_) | Self::Relay(_) => 2,
+            Self::Audit(_) | Self::Replica(_) => 2,
             Self::Gateway(_) => {
                 std::thread::available_parallelism().map_or(2, |it| it.get().min(8))
             }
