@@ -76,13 +76,7 @@ impl Auditor {
             (Some(ledger), Observation::Record { at, encoded, .. }) => {
                 if let Some(record) = ledger.chain.receive(block, &encoded, at, &mut self.findings)
                 {
-                    if ledger.chain.joined_after() == record.effects.previous
-                        && record.effects.previous > 0
-                    {
-                        self.money = None;
-                        self.findings.report.partial.push(self.findings.name(id));
-                    }
-                    ledger.queue.push_back((record, at));
+                    self.enqueue(id, record, at);
                     self.advance();
                 }
             }
@@ -97,11 +91,6 @@ impl Auditor {
     /// What has been found so far.
     pub fn report(&self) -> &Report {
         &self.findings.report
-    }
-
-    /// The newest block of `ledger` that has been checked in full.
-    pub fn checked_through(&self, ledger: LedgerId) -> u64 {
-        self.ledgers.get(ledger.index()).map_or(0, |ledger| ledger.executed)
     }
 
     /// Ends the audit. Each ledger's records must have been given up to a block that was read
@@ -131,6 +120,16 @@ impl Auditor {
             money.check_across_links(out);
         }
         self.findings.report
+    }
+
+    fn enqueue(&mut self, id: LedgerId, record: Record, seen: Moment) {
+        let ledger = &mut self.ledgers[id.index()];
+        if ledger.executed == 0 && ledger.queue.is_empty() && record.effects.previous > 0 {
+            ledger.executed = record.effects.previous;
+            self.findings.report.partial.push(self.findings.name(id));
+            self.money = None;
+        }
+        ledger.queue.push_back((record, seen));
     }
 
     /// Executes records until each ledger's next one is missing, or waits for a missing one.

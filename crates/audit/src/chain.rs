@@ -37,7 +37,6 @@ pub struct Chain {
     ledger: LedgerId,
     pace: Span,
     blocks: VecDeque<Summary>,
-    joined_after: u64,
     forgotten_through: u64,
     /// The stamp of the block that last raised the height.
     raised: Option<Stamp>,
@@ -48,15 +47,7 @@ pub struct Chain {
 impl Chain {
     pub fn new(ledger: LedgerId, pace: Span) -> Self {
         let blocks = VecDeque::new();
-        Self {
-            ledger,
-            pace,
-            blocks,
-            joined_after: 0,
-            forgotten_through: 0,
-            raised: None,
-            broken: false,
-        }
+        Self { ledger, pace, blocks, forgotten_through: 0, raised: None, broken: false }
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -66,11 +57,6 @@ impl Chain {
     /// The number of the newest block received.
     fn head(&self) -> u64 {
         self.blocks.back().map_or(0, |block| block.info.number)
-    }
-
-    /// The block before the first that was received, or 0 if none is missing.
-    pub fn joined_after(&self) -> u64 {
-        self.joined_after
     }
 
     pub fn is_broken(&self) -> bool {
@@ -150,7 +136,6 @@ impl Chain {
         let info = BlockInfo { number: record.number, term: record.term, stamp, height };
         let last = self.blocks.back().map(|last| (last.info, last.seen));
         if last.is_none() {
-            self.joined_after = record.effects.previous;
             self.forgotten_through = record.effects.previous;
         }
         let (last, last_seen) = last.unwrap_or((info, at));

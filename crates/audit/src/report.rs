@@ -97,6 +97,8 @@ checks! {
     SeizedTooMuch = P4 "seized_too_much",
     /// An account that was not in breach was liquidated.
     FalseBreach = P4 "false_breach",
+    /// An account is in breach and owes, and what it owes is not being seized.
+    MissedSeizure = P4 "missed_seizure",
     /// Collateral behind a stale link backed new risk, a release or a payout.
     StaleLink = P5 "stale_link",
     /// Something was decided on prices that were too old, or not their reporters'.

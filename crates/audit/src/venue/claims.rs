@@ -10,7 +10,7 @@ use super::margin::{Counting, World};
 use super::{Venue, take_first};
 use crate::Check;
 use crate::report::{Findings, require};
-use crate::wide::{Wide, ZERO, wide};
+use crate::wide::{ZERO, wide};
 
 /// Work per block is bounded, so a lapse may be announced late. The earliest that is overdue may
 /// stay so for this many blocks.
@@ -227,6 +227,7 @@ impl Venue {
         self.check_amount_seized(account, &seizure, out);
         self.check_lien_seized(account, &claim, out);
         self.note_cause(account, &seizure);
+        self.patrol.note_seizure();
         if let Some((_, Seizure { id, .. })) = self.block.seizing.replace((account, seizure)) {
             out.violate(Check::WrongClaim, format_args!("seizure {id} cut no claim"));
         }
@@ -256,22 +257,22 @@ impl Venue {
         );
     }
 
-    /// Heights of different ledgers cannot be compared, so "earliest" is checked within one.
+    /// Requires a claim that is not proven expired, and has the fewest heights left by the bounds.
     fn check_lien_seized(&self, account: Key, claim: &Held, out: &mut Findings) {
         let Held { lien, expiry, .. } = *claim;
         let bound = self.world.scene.bound(lien.ledger);
-        let seizable = bound.upper.is_some() && bound.proven < expiry;
+        let allowed = bound.upper.is_some() && bound.proven < expiry;
         require!(
             out,
-            seizable,
+            allowed,
             SeizedTooMuch,
             "{lien}, with expiry {expiry}, was seized under {bound:?}"
         );
-        let comes_first = |other: &&Held| {
-            other.lien.ledger == lien.ledger
-                && (bound.proven.plus(1)..expiry).contains(&other.expiry)
-                && self.world.fetches(other.asset, other.amount) > Wide(2)
+        let left = |claim: &Held| {
+            let upper = self.world.scene.bound(claim.lien.ledger).upper.unwrap_or_default();
+            upper.until(claim.expiry)
         };
+        let comes_first = |other: &&Held| left(other) < left(claim) && self.is_seizable(other);
         if let Some(Held { lien: earlier, .. }) = self.book(account).claims.iter().find(comes_first)
         {
             out.violate(

@@ -6,6 +6,7 @@ mod cash;
 mod causes;
 mod claims;
 mod margin;
+mod patrol;
 mod prices;
 mod trading;
 mod views;
@@ -19,6 +20,7 @@ use self::causes::Past;
 pub use self::causes::SeizureCause;
 use self::claims::Watch;
 use self::margin::World;
+use self::patrol::Patrol;
 use self::prices::Reports;
 use self::trading::Resting;
 use crate::money::Executed;
@@ -39,6 +41,7 @@ pub struct Venue {
     /// What is proven to be in the pool, less the payouts issued.
     pool: BTreeMap<AssetId, Wide>,
     watch: Watch,
+    patrol: Patrol,
     block: Open,
 }
 
@@ -82,6 +85,7 @@ impl Venue {
             newest_seizure: None,
             pool: BTreeMap::new(),
             watch: Watch::default(),
+            patrol: Patrol::default(),
             block: Open::default(),
         }
     }
@@ -97,6 +101,7 @@ impl Venue {
             self.apply(event, out);
         }
         self.watch_lapses(out);
+        self.patrol(out);
         self.close(out)
     }
 

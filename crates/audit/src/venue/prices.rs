@@ -66,7 +66,7 @@ impl Reports {
         quotes.filter(counts).map(range)
     }
 
-    fn is_fresh(&self, priced: Priced, terms: &VenueTerms) -> bool {
+    pub fn is_fresh(&self, priced: Priced, terms: &VenueTerms) -> bool {
         self.recent(priced, terms).count() > terms.reporters.len() / 2
     }
 

@@ -1,0 +1,415 @@
+//! The story, with one lie in it at a time. Each check has at least one.
+
+use tidewater_audit::{Check, Moment, Observation, Reading, Violation};
+use wire::*;
+
+use crate::story::story;
+use crate::tape::Tape;
+use crate::world::*;
+
+/// The first violation of `check` once `doctor` has changed the story.
+#[track_caller]
+fn caught(check: Check, doctor: impl FnOnce(&mut Tape)) -> Violation {
+    let mut tape = story();
+    doctor(&mut tape);
+    let report = tape.audit();
+    let found = report.violations.iter().find(|violation| violation.check == check);
+    found.unwrap_or_else(|| panic!("no {check:?} in:\n{report}")).clone()
+}
+
+/// Changes the first of a ledger's events that matches a pattern.
+macro_rules! change {
+    ($tape:expr, $ledger:expr, $pattern:pat $(if $guard:expr)? => $change:expr) => {
+        $tape.events($ledger).find_map(|event| match event {
+            $pattern $(if $guard)? => { $change; Some(()) }
+            _ => None,
+        }).expect("such an event")
+    };
+}
+
+fn first_lock(tape: &mut Tape) -> &mut Record {
+    tape.record_with(FIRST, |event| matches!(event, Event::Lien { .. }))
+}
+
+fn first_delivery(tape: &mut Tape, ledger: LedgerId) -> &mut Record {
+    tape.of(ledger).find(|record| !record.effects.deliveries.is_empty()).unwrap()
+}
+
+fn reading(tape: &mut Tape, query: Query) -> &mut Reading {
+    let mut readings = tape.told.iter_mut().filter_map(|told| match told {
+        Observation::Read(reading) => Some(&mut **reading),
+        _ => None,
+    });
+    readings.find(|reading| reading.query == query).unwrap()
+}
+
+fn is_trade(event: &Event) -> bool {
+    matches!(event, Event::Trade { .. })
+}
+
+#[test]
+fn a_missing_block() {
+    let found = caught(Check::Gap, |tape| {
+        tape.records.retain(|(id, _, it)| (*id, it.number) != (FIRST, 5))
+    });
+    assert_eq!(found.to_string(), "P1 gap on ledger1 at block 6: it follows block 5, not 4");
+}
+
+#[test]
+fn a_command_without_a_receipt() {
+    caught(Check::MalformedRecord, |tape| first_lock(tape).effects.receipts.clear());
+}
+
+#[test]
+fn a_replica_with_another_history() {
+    let found = caught(Check::ReplicasDisagree, |tape| {
+        let mut other = first_lock(tape).clone();
+        other.term += 1;
+        tape.records.push((FIRST, Moment(0), other));
+    });
+    assert_eq!(found.block, 5);
+}
+
+#[test]
+fn an_acknowledged_command_that_is_in_no_block() {
+    for block in [5, 1_000_000] {
+        caught(Check::AcknowledgementLost, |tape| {
+            let record = first_lock(tape).clone();
+            let lost =
+                Command { request: RequestId([9; 16]), ..record.block.commands[0].command.clone() };
+            let receipt = Receipt { block, ..record.effects.receipts[0].clone() };
+            tape.told.push(Observation::acknowledged(&lost, Moment(0), &receipt));
+        });
+    }
+}
+
+#[test]
+fn an_acknowledgement_with_another_outcome() {
+    caught(Check::AcknowledgementLost, |tape| {
+        first_lock(tape).effects.receipts[0].outcome = Err(Refusal::Backlogged)
+    });
+}
+
+#[test]
+fn a_resend_that_runs_again() {
+    caught(Check::RanTwice, |tape| {
+        let resend = tape.of(SECOND).rfind(|record| !record.block.commands.is_empty()).unwrap();
+        resend.effects.receipts[0].block = resend.number;
+    });
+}
+
+#[test]
+fn a_command_that_runs_after_its_deadline() {
+    let found = caught(Check::RanLate, |tape| {
+        let block = &mut first_lock(tape).block;
+        block.commands[0].command.deadline = Stamp(block.stamp.0 - 1_000);
+    });
+    assert!(found.detail.ends_with("ran 1ms too late"), "{found}");
+}
+
+#[test]
+fn a_forged_command_a_false_issuer_and_two_operators() {
+    caught(Check::Unauthorised, |tape| first_lock(tape).block.commands[0].signature.0[0] ^= 1);
+    caught(Check::Unauthorised, |tape| tape.deployment.assets[0].issuer = trader("other").public());
+    caught(Check::Unauthorised, |tape| {
+        _ = tape.of(VENUE).next_back().unwrap().block.commands[0].cosignatures.pop()
+    });
+}
+
+#[test]
+fn a_checkpoint_that_is_unsigned_or_not_of_a_committed_block() {
+    let changes: [fn(&mut Certificate); 5] = [
+        |it| it.attestations[2] = it.attestations[1],
+        |it| it.checkpoint.term += 1,
+        |it| it.checkpoint.lanes[0].size += 1,
+        |it| it.checkpoint.echo.as_mut().unwrap().stamp.0 += 1,
+        |it| it.checkpoint.block += 10,
+    ];
+    for change in changes {
+        caught(Check::FalseCheckpoint, |tape| {
+            change(&mut first_delivery(tape, VENUE).block.proofs[0].certificate)
+        });
+    }
+}
+
+#[test]
+fn a_signature_on_a_block_that_was_replaced() {
+    caught(Check::FalseCheckpoint, |tape| {
+        let mut checkpoint =
+            first_delivery(tape, VENUE).block.proofs[0].certificate.checkpoint.clone();
+        checkpoint.stamp.0 += 1;
+        tape.told.push(Observation::Signed(checkpoint.into()));
+    });
+}
+
+#[test]
+fn a_read_from_the_past() {
+    caught(Check::StaleRead, |tape| {
+        let Record { number, term, block: Block { stamp, height, .. }, .. } = *first_lock(tape);
+        let at = BlockInfo { number, term, stamp, height };
+        let stale = Reading { at, ..reading(tape, Query::Supply).clone() };
+        tape.told_last.push(Observation::Read(stale.into()));
+    });
+}
+
+#[test]
+fn a_stamp_that_falls() {
+    caught(Check::ClockFell, |tape| first_lock(tape).block.stamp.0 -= 1);
+}
+
+#[test]
+fn a_height_that_skips_or_comes_early() {
+    caught(Check::HeightUnpaced, |tape| first_lock(tape).block.height.0 += 2);
+    let found = caught(Check::HeightUnpaced, |tape| first_lock(tape).block.height.0 += 1);
+    assert_eq!(found.detail, "height 4 came only 0s later");
+}
+
+#[test]
+fn an_upper_bound_that_is_one_too_low() {
+    caught(
+        Check::BoundUnproven,
+        |tape| change!(tape, VENUE, Event::Bound { bound: Bound { upper: Some(upper), .. }, .. } => upper.0 -= 1),
+    );
+}
+
+#[test]
+fn credit_from_the_last_height_seen_while_relays_are_silent() {
+    let found = caught(Check::BoundBelowRealHeight, |tape| {
+        for event in tape.events(VENUE) {
+            if let Event::Bound { bound, .. } = event {
+                bound.upper = bound.upper.map(|_| bound.proven);
+            }
+        }
+    });
+    assert_eq!(
+        found.detail,
+        "credit was judged as if ledger1 were at most at height 13, and 14 was already final"
+    );
+}
+
+#[test]
+fn a_stale_link_that_counts_as_fresh() {
+    caught(
+        Check::StaleLink,
+        |tape| change!(tape, VENUE, Event::Bound { bound: Bound { upper: Some(_), fresh: fresh @ false, .. }, .. } => *fresh = true),
+    );
+}
+
+#[test]
+fn new_risk_on_a_stale_link() {
+    let found = caught(Check::StaleLink, |tape| {
+        let bound = Bound { proven: Height(5), upper: Some(Height(20)), fresh: false };
+        tape.record_with(VENUE, is_trade)
+            .effects
+            .events
+            .insert(0, Event::Bound { ledger: FIRST, bound });
+    });
+    assert!(found.detail.ends_with("needing $1000, with $-4.5 on fresh links"), "{found}");
+}
+
+#[test]
+fn a_claim_that_was_never_locked_or_never_credited() {
+    caught(
+        Check::WrongClaim,
+        |tape| change!(tape, VENUE, Event::Claim { claim, .. } => claim.amount.0 += 1),
+    );
+    caught(Check::WrongClaim, |tape| {
+        first_delivery(tape, VENUE).effects.events.retain(|it| !matches!(it, Event::Claim { .. }))
+    });
+}
+
+#[test]
+fn a_lapsed_claim_that_still_counts() {
+    caught(
+        Check::WrongStage,
+        |tape| change!(tape, VENUE, Event::Claim { claim, .. } if claim.stage == Stage::Lapsed => claim.stage = Stage::Expiring),
+    );
+}
+
+#[test]
+fn credit_without_the_haircut() {
+    let found = caught(
+        Check::WrongCredit,
+        |tape| change!(tape, VENUE, Event::Claim { claim, .. } => claim.credit = Usd::whole(1_100)),
+    );
+    assert!(
+        found.detail.ends_with("gives $1100 of credit, and after the haircut it is worth $1078"),
+        "{found}"
+    );
+}
+
+#[test]
+fn new_risk_beyond_the_credit() {
+    let found =
+        caught(Check::UncoveredRisk, |tape| tape.deployment.assets[0].haircut = Rate(100_000));
+    assert!(found.detail.ends_with("needing $1000, with $985.5"), "{found}");
+}
+
+#[test]
+fn a_release_without_its_proof_and_an_early_expiry() {
+    let found = caught(Check::ReleasedWithoutProof, |tape| {
+        first_delivery(tape, SECOND).effects.deliveries.clear()
+    });
+    assert!(found.detail.ends_with("has released 100, and drops of 0 are proven"), "{found}");
+    caught(Check::ReleasedWithoutProof, |tape| {
+        let events = &mut first_lock(tape).effects.events;
+        let Some(&Event::Lien { lien, amount, .. }) =
+            events.iter().find(|it| matches!(it, Event::Lien { .. }))
+        else {
+            unreachable!()
+        };
+        let expiry = Event::Lien { lien, change: LienChange::Expired, amount };
+        tape.of(FIRST).next_back().unwrap().effects.events.push(expiry);
+    });
+}
+
+#[test]
+fn a_lock_too_short_to_be_seized() {
+    let found =
+        caught(Check::WrongLien, |tape| tape.deployment.protocol.seizure_window = Span::seconds(6));
+    assert!(found.detail.contains("has 80 heights left, outside 90..="), "{found}");
+}
+
+#[test]
+fn a_release_that_nobody_asked_for_and_a_drop_before_the_lapse() {
+    caught(
+        Check::UncoveredRelease,
+        |tape| change!(tape, VENUE, Event::Claim { change: change @ ClaimChange::Lapsed, .. } => *change = ClaimChange::Released),
+    );
+    caught(
+        Check::UncoveredRelease,
+        |tape| change!(tape, VENUE, Event::Claim { change: change @ ClaimChange::Released, .. } => *change = ClaimChange::Lapsed),
+    );
+}
+
+#[test]
+fn a_message_that_was_never_sent_or_is_applied_twice() {
+    caught(Check::FalseMessage, |tape| {
+        let forged = Message::PoolFunded { asset: DOLLARS, amount: Amount::MAX };
+        first_delivery(tape, VENUE).block.proofs[0].run.messages[0] = Payload::of(&forged);
+    });
+    caught(Check::FalseMessage, |tape| {
+        let deliveries = &mut first_delivery(tape, FIRST).effects.deliveries;
+        deliveries.push(deliveries[0].clone());
+    });
+}
+
+#[test]
+fn a_seizure_that_is_not_sent() {
+    caught(Check::WrongMessages, |tape| {
+        tape.record_with(VENUE, |it| matches!(it, Event::Seizure { .. })).effects.sent.clear()
+    });
+}
+
+#[test]
+fn a_seizure_that_runs_twice_or_whose_result_is_misread() {
+    let found = caught(
+        Check::SeizureMisapplied,
+        |tape| change!(tape, FIRST, Event::Lien { lien, change: LienChange::Seized, amount } => lien.seized += *amount),
+    );
+    assert!(
+        found.detail.ends_with("has had 1609 seized, and seizures of 804.5 are proven"),
+        "{found}"
+    );
+    caught(
+        Check::SeizureMisapplied,
+        |tape| change!(tape, VENUE, Event::SeizureSettled { executed, .. } => *executed = false),
+    );
+}
+
+#[test]
+fn a_seizure_of_a_cent_more_than_is_owed() {
+    let found = caught(
+        Check::SeizedTooMuch,
+        |tape| change!(tape, VENUE, Event::Seizure { seizure, .. } => seizure.amount.0 += 10_000),
+    );
+    assert!(found.detail.ends_with("owes $804.5"), "{found}");
+}
+
+#[test]
+fn a_debtor_in_breach_that_is_left_alone() {
+    let mut world = World::found(Span::hours(1));
+    let [debtor, other] = ["debtor", "other"].map(trader);
+    world.lock(&debtor, DOLLARS, 1_100, Span::hours(1));
+    world.lock(&other, DOLLARS, 5_000, Span::hours(1));
+    world.pass(2);
+    world.trade(&debtor, &other, 100);
+    world.marks[0] = Price::whole(96);
+    world.pass(150);
+    assert_eq!(world.tape.audit().violations, []);
+
+    world.tape.deployment.markets[0].maintenance_margin = Rate(80_000);
+    let found = world.tape.audit().violations;
+    assert_eq!(found.iter().map(|it| it.check).collect::<Vec<_>>(), [Check::MissedSeizure]);
+    assert!(found[0].detail.contains("owes $404.5"), "{}", found[0]);
+}
+
+#[test]
+fn a_solvent_account_that_is_liquidated() {
+    caught(Check::FalseBreach, |tape| tape.deployment.markets[0].maintenance_margin = Rate(10_000));
+}
+
+#[test]
+fn a_price_that_nobody_reported_and_a_trade_on_an_old_one() {
+    caught(
+        Check::BadPrice,
+        |tape| change!(tape, VENUE, Event::Prices { markets, .. } => markets[0].price.0 += 1),
+    );
+    let found = caught(Check::BadPrice, |tape| {
+        tape.record_with(VENUE, is_trade).block.stamp.0 += Span::seconds(3).0
+    });
+    assert_eq!(found.detail, "a trade went ahead while the price of market 0 was too old");
+}
+
+#[test]
+fn a_payout_from_an_unconfirmed_seizure() {
+    let found = caught(Check::UnbackedPayout, |tape| {
+        let is_result = |event: &Event| matches!(event, Event::SeizureSettled { .. });
+        tape.record_with(VENUE, is_result).effects.events.retain(|event| !is_result(event));
+    });
+    assert!(found.detail.ends_with("takes 300 of asset 0, and the proven pool is 0"), "{found}");
+}
+
+#[test]
+fn a_micro_dollar_from_nowhere() {
+    let doctors: [fn(&mut Tape); 6] = [
+        |tape| change!(tape, FIRST, Event::Balance { free, .. } => free.0 += 1),
+        |tape| change!(tape, FIRST, Event::Pool { amount, .. } => amount.0 += 1),
+        |tape| change!(tape, VENUE, Event::Fill { fill, .. } => fill.cash.0 += 1),
+        |tape| change!(tape, VENUE, Event::Fill { fill, .. } => fill.notional.0 -= 1),
+        |tape| change!(tape, VENUE, Event::Fill { fill, .. } => fill.position.0 += 1),
+        |tape| change!(tape, VENUE, Event::Cash { change, cash, .. } => (change.0, cash.0) = (change.0 + 1, cash.0 + 1)),
+    ];
+    for doctor in doctors {
+        caught(Check::NotConserved, doctor);
+    }
+}
+
+#[test]
+fn a_lien_that_holds_less_than_the_venue_claims() {
+    let found = caught(Check::NotConserved, |tape| {
+        let released =
+            |event: &Event| matches!(event, Event::Claim { change: ClaimChange::Released, .. });
+        tape.record_with(VENUE, released).effects.events.retain(|event| !released(event));
+    });
+    assert!(
+        found.detail.ends_with("holds 900, against a claim of 1000 and 0 in flight"),
+        "{found}"
+    );
+}
+
+#[test]
+fn a_view_that_differs_from_the_records() {
+    let account = trader("winner").public();
+    for query in
+        [Query::Supply, Query::Holdings { owner: account }, Query::Account { account }, Query::Risk]
+    {
+        caught(Check::WrongView, |tape| match &mut reading(tape, query).view {
+            View::Supply(supplies) => supplies[0].minted.0 += 1,
+            View::Holdings(holdings) => holdings.balances.clear(),
+            View::Account(account) => account.margin.cash.0 += 1,
+            View::Risk(risk) => risk.assets[0].pool.0 += 1,
+            _ => unreachable!(),
+        });
+    }
+}

@@ -1,0 +1,9 @@
+//! The audit against the real ledgers: honest histories are clean, and each doctored one is caught.
+
+mod doctored;
+mod honest;
+mod random;
+mod saved;
+mod story;
+mod tape;
+mod world;

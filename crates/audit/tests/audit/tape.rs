@@ -1,0 +1,57 @@
+//! Everything that was observed of a history, in a form that tests can tamper with.
+
+use tidewater_audit::{Auditor, Moment, Observation, Report};
+use wire::*;
+
+#[derive(Clone)]
+pub struct Tape {
+    pub deployment: Deployment,
+    /// In the order in which they committed.
+    pub records: Vec<(LedgerId, Moment, Record)>,
+    /// Observed before any record.
+    pub told: Vec<Observation>,
+    /// Observed after them all.
+    pub told_last: Vec<Observation>,
+}
+
+impl Tape {
+    pub fn observations(&self) -> Vec<Observation> {
+        let records =
+            self.records.iter().map(|(id, at, record)| Observation::record(*id, *at, record));
+        self.told.iter().cloned().chain(records).chain(self.told_last.clone()).collect()
+    }
+
+    pub fn audit(&self) -> Report {
+        audit(&self.deployment, self.observations())
+    }
+
+    pub fn of(&mut self, ledger: LedgerId) -> impl DoubleEndedIterator<Item = &mut Record> {
+        self.records.iter_mut().filter(move |(id, ..)| *id == ledger).map(|(.., record)| record)
+    }
+
+    /// The first record of `ledger` with such an event.
+    pub fn record_with(
+        &mut self,
+        ledger: LedgerId,
+        wanted: impl Fn(&Event) -> bool,
+    ) -> &mut Record {
+        self.of(ledger)
+            .find(|record| record.effects.events.iter().any(&wanted))
+            .expect("such an event")
+    }
+
+    pub fn events(&mut self, ledger: LedgerId) -> impl DoubleEndedIterator<Item = &mut Event> {
+        self.of(ledger).flat_map(|record| &mut record.effects.events)
+    }
+}
+
+pub fn audit(
+    deployment: &Deployment,
+    observations: impl IntoIterator<Item = Observation>,
+) -> Report {
+    let mut auditor = Auditor::new(deployment);
+    for observation in observations {
+        auditor.observe(observation);
+    }
+    auditor.finish()
+}

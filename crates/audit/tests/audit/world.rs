@@ -1,0 +1,203 @@
+//! The real venue and two real collateral ledgers, stepped a pace at a time and taped.
+
+use collateral::Collateral;
+use ledger::Rules;
+use ledger::testing::{Solo, deployment, key};
+use tidewater_audit::{Moment, Observation, Reading};
+use venue::Venue;
+use wire::*;
+
+use crate::tape::Tape;
+
+pub const VENUE: LedgerId = LedgerId::VENUE;
+/// Holds `DOLLARS`, with a haircut of 2%.
+pub const FIRST: LedgerId = LedgerId(1);
+/// Holds `COINS`, with a haircut of 20%.
+pub const SECOND: LedgerId = LedgerId(2);
+pub const DOLLARS: AssetId = AssetId(0);
+pub const COINS: AssetId = AssetId(1);
+pub const MARKET: MarketId = MarketId(0);
+
+pub struct World {
+    pub tape: Tape,
+    pub venue: Solo<Venue>,
+    pub collateral: [Solo<Collateral>; 2],
+    /// For each collateral ledger, whether relays carry proofs to it and from it.
+    pub relayed: [(bool, bool); 2],
+    pub reporting: bool,
+    pub marks: [Price; 2],
+    pub coin_price: Price,
+    moment: Moment,
+}
+
+pub fn trader(name: &str) -> SecretKey {
+    SecretKey::from_phrase(name)
+}
+
+pub fn home(asset: AssetId) -> LedgerId {
+    LedgerId(asset.0 + 1)
+}
+
+impl World {
+    /// The seizure window is 4 s, or 40 heights, and debts are settled every `settlement`.
+    pub fn found(settlement: Span) -> Self {
+        let mut deployment = deployment(2);
+        deployment.protocol.seizure_window = Span::seconds(4);
+        deployment.venue.price_age_max = Span::seconds(2);
+        deployment.venue.settlement_interval = settlement;
+        deployment.venue.reporters.truncate(3);
+        deployment.markets.push(Market::standard(MarketId(1), "ETH"));
+        let mut world = Self {
+            venue: Solo::found(&deployment, VENUE),
+            collateral: [FIRST, SECOND].map(|id| Solo::found(&deployment, id)),
+            tape: Tape { deployment, records: vec![], told: vec![], told_last: vec![] },
+            relayed: [(true, true); 2],
+            reporting: true,
+            marks: [Price::whole(100); 2],
+            coin_price: Price::whole(10),
+            moment: Moment(0),
+        };
+        // No two clocks agree, and nothing may depend on that.
+        world.collateral[0].now.stamp.0 -= Span::hours(30).0;
+        world.collateral[1].now.stamp.0 += Span::hours(7).0;
+        world.pass(3);
+        world
+    }
+
+    /// Lets `paces` pass, with a block on each ledger in each.
+    pub fn pass(&mut self, paces: usize) {
+        let pace = self.tape.deployment.protocol.pace;
+        for _ in 0..paces {
+            self.moment.0 += pace.0;
+            self.venue.now.stamp = self.venue.now.stamp.after(pace);
+            let mut to_venue = vec![];
+            for (solo, (to, from)) in self.collateral.iter_mut().zip(self.relayed) {
+                solo.wait(pace);
+                let lanes = [URGENT_LANE, ORDINARY_LANE].into_iter().filter(|_| to);
+                let proofs = lanes.flat_map(|lane| self.venue.proofs_for(solo, lane)).collect();
+                commit(solo, proofs, vec![], &mut self.moment, &mut self.tape);
+                to_venue
+                    .extend(solo.proofs_for(&self.venue, URGENT_LANE).into_iter().filter(|_| from));
+            }
+            let reporters = 0..if self.reporting { 3 } else { 0 };
+            let report = self.report();
+            let reports = reporters
+                .map(|it| self.venue.sign(&key("reporter", VENUE, it), report.clone()))
+                .collect();
+            commit(&mut self.venue, to_venue, reports, &mut self.moment, &mut self.tape);
+        }
+    }
+
+    fn report(&self) -> Action {
+        let markets =
+            (0..).zip(self.marks).map(|(id, price)| MarketPrice { market: MarketId(id), price });
+        let assets = [(DOLLARS, Price::whole(1)), (COINS, self.coin_price)];
+        Action::Report {
+            markets: markets.collect(),
+            assets: assets.map(|(asset, price)| AssetPrice { asset, price }).into(),
+        }
+    }
+
+    pub fn sign(&mut self, ledger: LedgerId, signer: &SecretKey, action: Action) -> Signed {
+        match ledger {
+            VENUE => self.venue.sign(signer, action),
+            _ => self.collateral[ledger.index() - 1].sign(signer, action),
+        }
+    }
+
+    /// Commits commands of one ledger in a block of their own, and gives the last one's outcome.
+    pub fn submit(&mut self, commands: Vec<Signed>) -> Outcome {
+        let (moment, tape) = (&mut self.moment, &mut self.tape);
+        match commands[0].command.ledger {
+            VENUE => commit(&mut self.venue, vec![], commands, moment, tape),
+            ledger => {
+                commit(&mut self.collateral[ledger.index() - 1], vec![], commands, moment, tape)
+            }
+        }
+        self.tape.records.last().unwrap().2.effects.receipts.last().unwrap().outcome.clone()
+    }
+
+    pub fn run(&mut self, ledger: LedgerId, signer: &SecretKey, action: Action) -> Outcome {
+        let signed = self.sign(ledger, signer, action);
+        self.submit(vec![signed])
+    }
+
+    pub fn mint(&mut self, asset: AssetId, to: &SecretKey, units: u64) {
+        let grants = vec![Grant { to: to.public(), amount: Amount::whole(units) }];
+        self.run(home(asset), &key("issuer", home(asset), 0), Action::Mint { asset, grants })
+            .unwrap();
+    }
+
+    /// Mints and locks.
+    pub fn lock(&mut self, owner: &SecretKey, asset: AssetId, units: u64, life: Span) -> LienId {
+        self.mint(asset, owner, units);
+        match self.run(
+            home(asset),
+            owner,
+            Action::Lock { asset, amount: Amount::whole(units), life },
+        ) {
+            Ok(Done::Lien { lien }) => lien.id,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn place(&mut self, owner: &SecretKey, order: NewOrder) -> Outcome {
+        self.run(
+            VENUE,
+            owner,
+            Action::Trade { account: None, instructions: vec![Instruction::Place { order }] },
+        )
+    }
+
+    /// `seller` rests an order at the mark, and `buyer` takes it.
+    pub fn trade(&mut self, buyer: &SecretKey, seller: &SecretKey, contracts: i64) {
+        let kind = OrderKind::Limit { price: self.marks[0] };
+        for (owner, side) in [(seller, Side::Sell), (buyer, Side::Buy)] {
+            match self.place(owner, NewOrder::new(MARKET, side, Size::whole(contracts), kind)) {
+                Ok(Done::Traded { results })
+                    if matches!(results[0], InstructionResult::Placed { .. }) => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    /// Reads these traders' accounts and holdings, and each ledger's totals.
+    pub fn read_all(&mut self, traders: &[Key]) {
+        let accounts =
+            traders.iter().chain([&Key::FUND]).map(|&account| Query::Account { account });
+        for query in accounts.chain([Query::Risk]) {
+            read(&self.venue, query, self.moment, &mut self.tape);
+        }
+        for solo in &self.collateral {
+            for query in
+                traders.iter().map(|&owner| Query::Holdings { owner }).chain([Query::Supply])
+            {
+                read(solo, query, self.moment, &mut self.tape);
+            }
+        }
+    }
+}
+
+fn commit<R: Rules>(
+    solo: &mut Solo<R>,
+    proofs: Vec<Proof>,
+    commands: Vec<Signed>,
+    moment: &mut Moment,
+    tape: &mut Tape,
+) {
+    let effects = solo.commit(proofs.clone(), commands.clone());
+    let BlockInfo { number, term, stamp, height } = solo.now;
+    for (signed, receipt) in commands.iter().zip(&effects.receipts) {
+        tape.told.push(Observation::acknowledged(&signed.command, Moment(moment.0 + 1), receipt));
+    }
+    moment.0 += 2;
+    let block = Block { stamp, height, handovers: vec![], proofs, commands };
+    tape.records.push((solo.id(), *moment, Record { number, term, block, effects }));
+}
+
+fn read<R: Rules>(solo: &Solo<R>, query: Query, moment: Moment, tape: &mut Tape) {
+    let view = solo.ledger.query(&query).unwrap();
+    let reading =
+        Reading { ledger: solo.id(), query, asked: Some(Moment(moment.0 + 1)), at: solo.now, view };
+    tape.told.push(Observation::Read(reading.into()));
+}
