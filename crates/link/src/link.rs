@@ -153,6 +153,12 @@ impl Link {
 
     /// Ends the block `now`, and returns its checkpoint if it gets one.
     pub fn finish_block(&mut self, now: &BlockInfo) -> Option<Unsigned> {
+        // A handover is made in the middle of its block, but like any checkpoint describes the end.
+        for waiting in 0..self.outbox.unsigned_handovers.len() {
+            if self.outbox.unsigned_handovers[waiting].checkpoint.block == now.number {
+                self.outbox.unsigned_handovers[waiting].checkpoint.lanes = self.outbox.heads();
+            }
+        }
         let occasion = Occasion {
             sent: self.outbox.lanes.iter().map(Lane::size).sum(),
             epoch: self.outbox.epoch,
