@@ -1,6 +1,7 @@
 //! One ledger: signing commands for it, and getting calls answered through whatever goes wrong.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -22,6 +23,13 @@ struct Inner {
     name: String,
     line: Line,
     options: Options,
+    /// Whether a deadline was refused since the ledger's clock was last read.
+    clock_doubted: AtomicBool,
+    clock_reading: tokio::sync::Mutex<()>,
+}
+
+fn is_out_of_time(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. })
 }
 
 /// Why a call ended without an answer.
@@ -48,7 +56,12 @@ impl Ledger {
                 Wanted::Leader,
             ),
         };
-        Self(Arc::new(Inner { name: info.name.clone(), line: Line::new(dialer, route), options }))
+        Self::on(Line::new(dialer, route), info.name.clone(), options)
+    }
+
+    fn on(line: Line, name: String, options: Options) -> Self {
+        let (clock_doubted, clock_reading) = Default::default();
+        Self(Arc::new(Inner { name, line, options, clock_doubted, clock_reading }))
     }
 
     pub fn id(&self) -> LedgerId {
@@ -75,7 +88,7 @@ impl Ledger {
 
     fn by_route(&self, route: Route) -> Self {
         let line = Line::new(self.line().dialer().clone(), route);
-        Self(Arc::new(Inner { name: self.0.name.clone(), line, options: self.0.options.clone() }))
+        Self::on(line, self.0.name.clone(), self.0.options.clone())
     }
 
     /// The connection to the leader or gateway, however long it takes to have one. It is closed
@@ -84,8 +97,16 @@ impl Ledger {
         self.line().connection().await
     }
 
-    /// An estimate of the ledger's clock. Only the first call waits for a connection.
+    /// An estimate of the ledger's clock. The first call waits for a connection, and one that
+    /// follows a refused deadline reads the clock afresh.
     pub async fn now(&self) -> Result<Stamp> {
+        if self.0.clock_doubted.load(Ordering::Relaxed) {
+            let _one_at_a_time = self.0.clock_reading.lock().await;
+            if self.0.clock_doubted.load(Ordering::Relaxed) {
+                self.line().set_clock(self.overview().await?.at.stamp);
+                self.0.clock_doubted.store(false, Ordering::Relaxed);
+            }
+        }
         if self.line().now().is_none() {
             let _ = timeout(self.0.options.patience, self.connection()).await;
         }
@@ -110,7 +131,14 @@ impl Ledger {
     /// An error other than [`Error::Unknown`] means that no copy sent by this call ran.
     pub async fn submit(&self, signed: Signed) -> Result<Receipt> {
         let request = Request::Submit(signed);
-        let cause = match self.call(&request).await {
+        let answer = self.call(&request).await;
+        if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
+        | Err(Failure { refusal: Some(refusal), .. }) = &answer
+            && is_out_of_time(refusal)
+        {
+            self.0.clock_doubted.store(true, Ordering::Relaxed);
+        }
+        let cause = match answer {
             Ok(Response::Receipt(Receipt { outcome: Err(Refusal::OutcomeForgotten), .. }))
             | Err(Failure { refusal: Some(Refusal::OutcomeForgotten), .. }) => {
                 Refusal::OutcomeForgotten.to_string()
@@ -130,10 +158,10 @@ impl Ledger {
         let run = async |action| Ok(self.submit(self.sign(key, action).await?).await?.outcome?);
         let began = Instant::now();
         match run(action.clone()).await {
-            Err(Error::Refused(Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. }))
-                if Span::from(began.elapsed()) < self.0.options.deadline =>
+            Err(Error::Refused(refusal))
+                if is_out_of_time(&refusal)
+                    && Span::from(began.elapsed()) < self.0.options.deadline =>
             {
-                self.line().set_clock(self.overview().await?.at.stamp);
                 run(action).await
             }
             result => result,
