@@ -8,6 +8,8 @@ mod config;
 mod election;
 mod error;
 mod folder;
+#[doc(hidden)]
+pub mod fuzzing;
 mod handle;
 mod leader;
 mod machine;

@@ -1,0 +1,96 @@
+//! What clients, relays and servers send. Whatever is accepted must mean exactly one thing.
+
+use std::fmt::Debug;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::executor::block_on;
+use host::frame::{FrameReader, FrameWriter};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use wire::stream::{Answer, Call, Consistency, Request, Response};
+use wire::*;
+
+use crate::ledgers::{home_actions, honest_proofs, queries, venue_actions};
+use crate::pair::{LONG, Pair, signer, trade};
+
+pub(crate) fn frames(bytes: &[u8]) {
+    let (mut reader, mut frames) = (FrameReader::new(bytes, 1_000), Vec::new());
+    while let Ok(Some(frame)) = block_on(reader.next()) {
+        assert!(frame.len() <= 1_000);
+        frames.push(frame.to_vec());
+    }
+    assert!(bytes.starts_with(&framed(&frames)));
+}
+
+fn framed(frames: &[Vec<u8>]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut writer = FrameWriter::new(&mut bytes);
+    frames.iter().for_each(|frame| writer.queue(frame));
+    block_on(writer.flush()).expect("writing to memory cannot fail");
+    bytes
+}
+
+pub(crate) fn frame_examples() -> Vec<Vec<u8>> {
+    vec![framed(&[vec![], vec![1; 3], vec![2; 1_000], vec![3]])]
+}
+
+pub(crate) fn stream(bytes: &[u8]) {
+    fn check<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) {
+        assert!(decode::<T>(bytes).ok().is_none_or(|value| encode(&value) == bytes));
+    }
+    check::<Call>(bytes);
+    check::<Answer>(bytes);
+    check::<Record>(bytes);
+    check::<Block>(bytes);
+}
+
+fn commands() -> Vec<Signed> {
+    let mut venue = Pair::trading().venue;
+    let actions = venue_actions().into_iter().chain(home_actions());
+    actions.map(|action| venue.sign(signer(LONG), action)).collect()
+}
+
+pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
+    let mut venue = Pair::trading().venue;
+    let requests = (commands().into_iter().map(Request::Submit))
+        .chain(honest_proofs().iter().cloned().map(Request::Deliver))
+        .chain(
+            queries()
+                .into_iter()
+                .map(|query| Request::Query { query, consistency: Consistency::Committed }),
+        );
+    let mut examples = Vec::from_iter(requests.map(|request| encode(&Call { id: 1, request })));
+
+    let commands = vec![venue.sign(signer(LONG), trade(Side::Buy, 1))];
+    let (effects, at) = (venue.commit(vec![], commands.clone()), venue.now);
+    let views = queries().into_iter().filter_map(|query| venue.ledger.query(&query).ok());
+    let responses = views.map(|view| Response::View { at, view }).chain([
+        Response::Receipt(effects.receipts[0].clone()),
+        Response::Update { sequence: 1, at, events: effects.events.clone() },
+    ]);
+    examples.extend(responses.map(|response| encode(&Answer { id: 1, response })));
+
+    let block =
+        Block { stamp: at.stamp, height: at.height, handovers: vec![], proofs: vec![], commands };
+    examples.push(encode(&block));
+    examples.push(encode(&Record { number: at.number, term: at.term, block, effects }));
+    examples
+}
+
+pub(crate) fn json(bytes: &[u8]) {
+    fn check<T: DeserializeOwned + Serialize + PartialEq + Debug>(bytes: &[u8]) {
+        if let Ok(value) = serde_json::from_slice::<T>(bytes) {
+            assert_eq!(serde_json::from_slice::<T>(&written(&value)).ok(), Some(value));
+        }
+    }
+    check::<Signed>(bytes);
+    check::<Certificate>(bytes);
+}
+
+fn written(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("every field has a JSON form")
+}
+
+pub(crate) fn json_examples() -> Vec<Vec<u8>> {
+    commands().iter().map(written).chain([written(&honest_proofs()[0].certificate)]).collect()
+}

@@ -1,0 +1,111 @@
+//! A venue and a collateral ledger in the middle of trading, for inputs to act on.
+
+use std::sync::LazyLock;
+
+use collateral::Collateral;
+use ledger::Rules;
+use ledger::testing::{Solo, deployment, key};
+use venue::Venue;
+use wire::*;
+
+pub(crate) const HOME: LedgerId = LedgerId(1);
+pub(crate) const ASSET: AssetId = AssetId(0);
+pub(crate) const MARKET: MarketId = MarketId(0);
+pub(crate) const LIEN: LienId = LienId { ledger: HOME, serial: 1 };
+
+/// Signers, by their numbers in an input.
+pub(crate) const ISSUER: u8 = 0;
+pub(crate) const REPORTER: u8 = 1;
+pub(crate) const LONG: u8 = 2;
+pub(crate) const SHORT: u8 = 3;
+
+static SIGNERS: LazyLock<[SecretKey; 4]> = LazyLock::new(|| {
+    [
+        key("issuer", HOME, 0),
+        key("reporter", LedgerId::VENUE, 0),
+        key("long", HOME, 0),
+        key("short", HOME, 0),
+    ]
+});
+
+pub(crate) static DEPLOYMENT: LazyLock<Deployment> = LazyLock::new(|| {
+    let mut deployment = deployment(1);
+    deployment.venue.reporters = vec![signer(REPORTER).public()];
+    deployment
+});
+
+pub(crate) fn signer(number: u8) -> &'static SecretKey {
+    &SIGNERS[usize::from(number) % SIGNERS.len()]
+}
+
+#[derive(Clone)]
+pub(crate) struct Pair {
+    pub(crate) venue: Solo<Venue>,
+    pub(crate) home: Solo<Collateral>,
+}
+
+impl Pair {
+    /// Two traders with a lien each, opposite positions and a resting order.
+    pub(crate) fn trading() -> Self {
+        static PAIR: LazyLock<Pair> = LazyLock::new(Pair::start_trading);
+        PAIR.clone()
+    }
+
+    fn start_trading() -> Self {
+        let mut pair = Self {
+            venue: Solo::found(&DEPLOYMENT, LedgerId::VENUE),
+            home: Solo::found(&DEPLOYMENT, HOME),
+        };
+        for trader in [LONG, SHORT] {
+            let grants =
+                vec![Grant { to: signer(trader).public(), amount: Amount::whole(1_000_000) }];
+            accept(&mut pair.home, ISSUER, Action::Mint { asset: ASSET, grants });
+            let lock =
+                Action::Lock { asset: ASSET, amount: Amount::whole(1_000), life: Span::hours(2) };
+            accept(&mut pair.home, trader, lock);
+        }
+        pair.relay();
+        accept(&mut pair.venue, REPORTER, report(100));
+        pair.relay();
+        accept(&mut pair.venue, LONG, trade(Side::Buy, 80));
+        accept(&mut pair.venue, SHORT, trade(Side::Sell, 60));
+        let risk = pair.venue.ledger.query(&Query::Risk);
+        assert!(matches!(risk, Ok(View::Risk(risk)) if risk.positions == 2));
+        pair
+    }
+
+    /// Lets a pace pass, and carries proofs both ways.
+    pub(crate) fn relay(&mut self) {
+        self.wait(DEPLOYMENT.protocol.pace);
+        self.venue.commit(vec![], vec![]);
+        self.venue.relay_to(&mut self.home);
+        self.home.relay_to(&mut self.venue);
+    }
+
+    pub(crate) fn wait(&mut self, span: Span) {
+        self.venue.wait(span);
+        self.home.wait(span);
+    }
+}
+
+fn accept<R: Rules>(ledger: &mut Solo<R>, by: u8, action: Action) {
+    ledger.run(signer(by), action).expect("the opening moves are sound");
+}
+
+pub(crate) fn report(dollars: u64) -> Action {
+    Action::Report {
+        markets: vec![MarketPrice { market: MARKET, price: Price::whole(dollars) }],
+        assets: vec![AssetPrice { asset: ASSET, price: Price::whole(1) }],
+    }
+}
+
+pub(crate) fn order(side: Side, size: i64) -> NewOrder {
+    NewOrder::new(MARKET, side, Size::whole(size), OrderKind::Limit { price: Price::whole(100) })
+}
+
+pub(crate) fn trade(side: Side, size: i64) -> Action {
+    Action::Trade {
+        account: None,
+        instructions: vec![Instruction::Place { order: order(side, size) }],
+    }
+}
