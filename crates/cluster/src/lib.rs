@@ -13,7 +13,7 @@ mod supervisor;
 
 pub use child::die_with_supervisor;
 pub use error::{Error, Result};
-pub use plan::Plan;
+pub use plan::{Plan, ledger_name};
 pub use ports::GatewayAddresses;
 pub use site::{Site, read_deployment};
 pub use supervisor::{Cluster, Process};

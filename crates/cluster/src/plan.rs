@@ -90,6 +90,11 @@ impl Plan {
     }
 }
 
+/// What a local deployment calls a ledger.
+pub fn ledger_name(ledger: LedgerId) -> String {
+    names(ledger.0).0
+}
+
 /// A ledger's name, and its asset's.
 fn names(id: u16) -> (String, Option<String>) {
     match usize::from(id).checked_sub(1).map(|index| NAMES.get(index)) {

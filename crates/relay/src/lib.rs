@@ -50,7 +50,8 @@ impl Config {
         Self { deployment, gateway: None, ledgers, passage: Arc::new(|_, proofs| proofs) }
     }
 
-    fn routes(&self) -> impl Iterator<Item = Route> {
+    /// Every lane that this relay serves.
+    pub fn routes(&self) -> impl Iterator<Item = Route> {
         let links =
             self.ledgers.iter().flat_map(|it| [(*it, LedgerId::VENUE), (LedgerId::VENUE, *it)]);
         links.flat_map(|(source, destination)| {

@@ -3,6 +3,7 @@
 mod commands;
 mod failure;
 mod output;
+mod rehearsal;
 mod service;
 mod target;
 

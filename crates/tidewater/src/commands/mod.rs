@@ -3,7 +3,9 @@
 mod audit;
 mod completions;
 mod demo;
+mod drill;
 mod gateway;
+mod load;
 mod maker;
 mod oracle;
 mod relay;
@@ -75,6 +77,8 @@ commands! {
 
     // Checking
     Sim(sim::Sim),
+    Drill(drill::Drill),
+    Load(load::Load),
     Audit(audit::Audit),
 
     // The shell
@@ -86,6 +90,7 @@ impl Command {
     pub fn threads(&self) -> usize {
         match self {
             Self::Audit(_) | Self::Replica(_) => 2,
+            Self::Drill(_) | Self::Load(_) => 3,
             Self::Gateway(_) => {
                 std::thread::available_parallelism().map_or(2, |it| it.get().min(8))
             }

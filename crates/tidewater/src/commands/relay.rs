@@ -5,6 +5,7 @@ use wire::LedgerId;
 
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use crate::rehearsal::DrillLine;
 use crate::service::until_stopped;
 use crate::target::{Target, ledger_named};
 
@@ -19,6 +20,8 @@ pub struct Relay {
     ledgers: Vec<String>,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    drill: DrillLine,
 }
 
 impl Relay {
@@ -34,6 +37,12 @@ impl Relay {
         }
         config.ledgers.retain(|ledger| chosen.is_empty() || chosen.contains(ledger));
         tracing::info!(links = config.ledgers.len(), "relaying");
-        until_stopped(async { Ok(relay::run(Host::real(), config).await?) }).await
+        until_stopped(async {
+            match self.drill.hooks(&config.deployment).await? {
+                Some(hooks) => Ok(hooks.run_relay(Host::real(), config).await?),
+                None => Ok(relay::run(Host::real(), config).await?),
+            }
+        })
+        .await
     }
 }

@@ -10,6 +10,7 @@ use wire::{KEYS, LedgerId, ReplicaId, Span};
 
 use crate::failure::Outcome;
 use crate::output::Output;
+use crate::rehearsal::DrillLine;
 use crate::service::stop_requested;
 use crate::target::{DeploymentFile, ledger_named};
 
@@ -46,12 +47,15 @@ pub struct Replica {
     records_mib: u32,
     #[command(flatten)]
     deployment: DeploymentFile,
+    #[command(flatten)]
+    drill: DrillLine,
 }
 
 impl Replica {
     pub async fn run(self, _: Output) -> Outcome {
         let config = self.config()?;
-        let host = Host::real();
+        let hooks = self.drill.hooks(&config.deployment).await?;
+        let host = hooks.map_or_else(Host::real, |hooks| hooks.decorate(Host::real()));
         match config.ledger {
             LedgerId::VENUE => serve::<venue::Venue>(host, config, self.found).await,
             _ => serve::<collateral::Collateral>(host, config, self.found).await,

@@ -1,0 +1,188 @@
+//! Reads every ledger's records from its founding on, for the figures and for the audit.
+//!
+//! Records are timed as they arrive and audited on a thread of their own, so an audit that falls
+//! behind costs memory and never changes a figure.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use audit::{Auditor, Moment, Observation, Reading};
+use client::{At, Client, Ledger};
+use futures::future::try_join_all;
+use host::{Host, Worker};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+use wire::stream::Consistency;
+use wire::{Key, LedgerId, Query, Refusal};
+
+use crate::measure::Watch;
+use crate::{Error, Result};
+
+/// How long a reader may make no progress toward a block that is known to exist.
+const READER_QUIET: Duration = Duration::from_secs(60);
+/// How long a drill that was cut short waits for its last records.
+const HASTY: Duration = Duration::from_secs(10);
+
+pub struct Observer {
+    host: Host,
+    pub watch: Arc<Mutex<Watch>>,
+    pub auditing: Auditing,
+    /// For each ledger: the last block read, or why no more will be.
+    read: Vec<watch::Receiver<Result<u64, String>>>,
+    _readers: JoinSet<()>,
+}
+
+/// The audit's thread.
+#[derive(Clone)]
+pub struct Auditing(Worker<Desk>);
+
+struct Desk {
+    auditor: Option<Auditor>,
+    watch: Arc<Mutex<Watch>>,
+    /// While the last questions are asked: the records that wait for their answers.
+    held: Option<Vec<Observation>>,
+}
+
+impl Auditing {
+    pub fn observe(&self, observations: Vec<Observation>) {
+        self.0.submit(move |desk| observations.into_iter().for_each(|it| desk.observe(it)));
+    }
+}
+
+impl Desk {
+    fn observe(&mut self, observation: Observation) {
+        match (&mut self.held, &mut self.auditor) {
+            (Some(held), _) if matches!(observation, Observation::Record { .. }) => {
+                held.push(observation)
+            }
+            (_, Some(auditor)) => {
+                let causes = auditor.observe(observation);
+                if !causes.is_empty() {
+                    let mut watch = self.watch.lock();
+                    causes.iter().for_each(|cause| watch.caused(cause.seizure, cause.block));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn finish(&mut self) -> audit::Report {
+        self.held.take().into_iter().flatten().for_each(|record| self.observe(record));
+        self.auditor.take().map(Auditor::finish).unwrap_or_default()
+    }
+}
+
+impl Observer {
+    pub fn start(host: &Host, client: &Client) -> Self {
+        let watch = Arc::<Mutex<Watch>>::default();
+        let desk = Desk {
+            auditor: Some(Auditor::new(client.deployment())),
+            watch: watch.clone(),
+            held: None,
+        };
+        let auditing = Auditing(host.worker("audit", desk));
+        let (mut read, mut readers) = (vec![], JoinSet::new());
+        for ledger in client.ledgers() {
+            let (progress, reached) = watch::channel(Ok(0));
+            read.push(reached);
+            readers.spawn(follow(
+                host.clone(),
+                ledger.clone(),
+                watch.clone(),
+                auditing.clone(),
+                progress,
+            ));
+        }
+        Self { host: host.clone(), watch, auditing, read, _readers: readers }
+    }
+
+    /// Waits until every block that has been committed by now has been read.
+    pub async fn reach_now(&self, client: &Client) -> Result<()> {
+        let reach =
+            async |ledger: &Ledger| self.reach(ledger, ledger.overview().await?.at.number).await;
+        try_join_all(client.ledgers().iter().map(reach)).await.map(drop)
+    }
+
+    /// The same, and until they have been audited.
+    pub async fn catch_up(&self, client: &Client) -> Result<()> {
+        self.reach_now(client).await?;
+        self.auditing.0.run(|_| ()).await;
+        Ok(())
+    }
+
+    /// Compares each ledger's totals with the model's and ends the audit. The second value says
+    /// why, if the records could not be read to their end.
+    pub async fn finish(&self, client: &Client, patient: bool) -> (audit::Report, Option<String>) {
+        self.auditing.0.run(|desk| desk.held = Some(vec![])).await;
+        let last = async {
+            try_join_all(client.ledgers().iter().map(|ledger| self.question(ledger))).await?;
+            self.reach_now(client).await
+        };
+        let silent = |_| Err(Error::Stopped("a ledger does not answer".into()));
+        let read =
+            if patient { last.await } else { timeout(HASTY, last).await.unwrap_or_else(silent) };
+        if let Err(why) = read {
+            // Receipts whose records were never read are not known to be lost.
+            let so_far = |desk: &mut Desk| desk.auditor.take().map(|it| it.report().clone());
+            return (self.auditing.0.run(so_far).await.unwrap_or_default(), Some(why.to_string()));
+        }
+        (self.auditing.0.run(Desk::finish).await, None)
+    }
+
+    async fn question(&self, ledger: &Ledger) -> Result<()> {
+        let queries = match ledger.id() {
+            LedgerId::VENUE => vec![Query::Risk, Query::Account { account: Key::FUND }],
+            _ => vec![Query::Supply],
+        };
+        for query in queries {
+            let asked = Some(Moment(self.host.clock.boot_micros()));
+            let At { at, value: view } =
+                ledger.query(query.clone(), Consistency::Linearizable).await?;
+            let reading = Reading { ledger: ledger.id(), query, asked, at, view };
+            self.auditing.observe(vec![Observation::Read(Box::new(reading))]);
+        }
+        Ok(())
+    }
+
+    async fn reach(&self, ledger: &Ledger, block: u64) -> Result<()> {
+        let unread = |why: &str| {
+            Error::Stopped(format!("{}'s records cannot be read: {why}", ledger.name()))
+        };
+        let mut read = self.read[ledger.id().index()].clone();
+        while read.borrow_and_update().clone().map_err(|why| unread(&why))? < block {
+            let _ =
+                timeout(READER_QUIET, read.changed()).await.map_err(|_| unread("none comes"))?;
+        }
+        Ok(())
+    }
+}
+
+async fn follow(
+    host: Host,
+    ledger: Ledger,
+    watch: Arc<Mutex<Watch>>,
+    auditing: Auditing,
+    progress: watch::Sender<Result<u64, String>>,
+) {
+    let mut records = ledger.records(0);
+    let failure = loop {
+        match records.next_with_bytes().await {
+            Ok((record, encoded)) => {
+                let (arrived, at) = (Instant::now(), Moment(host.clock.boot_micros()));
+                watch.lock().record(ledger.id(), arrived, &record);
+                auditing.observe(vec![Observation::Record { ledger: ledger.id(), at, encoded }]);
+                progress.send_modify(|read| *read = Ok(record.number));
+            }
+            // A cluster that has run for long is audited from its oldest record, as far as that goes.
+            Err(client::Error::Refused(Refusal::RecordsGone { oldest }))
+                if *progress.borrow() == Ok(0) =>
+            {
+                records = ledger.records(oldest);
+            }
+            Err(error) => break error.to_string(),
+        }
+    };
+    progress.send_modify(|read| *read = Err(failure));
+}

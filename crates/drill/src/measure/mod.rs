@@ -1,0 +1,13 @@
+//! What a drill measures: what traders saw, and what the ledgers' records show.
+
+mod lanes;
+mod latencies;
+mod tally;
+mod usage;
+mod watch;
+
+pub use lanes::{Hindrances, Link};
+pub use latencies::{Latencies, NEVER};
+pub use tally::{Count, SLOT, Tally, Wait, slot_of};
+pub use usage::{Usage, UsageMeter};
+pub use watch::{Seen, Watch};

@@ -1,0 +1,123 @@
+//! One sender's traders, and all that they know.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use wire::{Balance, Event, Height, Holdings, LedgerId, Refusal, View};
+
+use super::orders::Orders;
+use super::pace::Popularity;
+use super::trader::{Funds, Quotes, Standing, Trader};
+use crate::measure::{NEVER, Tally, Wait};
+
+/// How many traders are drawn by their busyness, and then evenly, for one who can do something.
+const DRAWS: [usize; 2] = [8, 24];
+
+pub struct Crowd {
+    pub traders: Vec<Trader>,
+    pub busyness: Popularity,
+    pub markets: Popularity,
+    pub quotes: Quotes,
+    /// Each ledger's height, as last seen.
+    pub heights: Vec<Height>,
+    pub random: SmallRng,
+    /// The time since measuring started.
+    pub now: Duration,
+    pub tally: Tally,
+}
+
+impl Crowd {
+    pub fn standing(&self, trader: usize) -> Standing {
+        self.traders[trader].standing(&self.quotes)
+    }
+
+    /// Draws traders until `attempt` works for one.
+    pub fn find<T>(&mut self, mut attempt: impl FnMut(&mut Self, usize) -> Option<T>) -> Option<T> {
+        (0..DRAWS[0] + DRAWS[1]).find_map(|draw| {
+            let trader = match draw < DRAWS[0] {
+                true => self.busyness.draw(&mut self.random),
+                false => self.random.random_range(0..self.traders.len()),
+            };
+            attempt(self, trader)
+        })
+    }
+
+    /// How many locks, top-ups and releases are accepted and have not yet been seen through.
+    pub fn waiting(&self) -> usize {
+        self.traders.iter().flat_map(|it| &it.stakes).map(|it| it.waiting()).sum()
+    }
+
+    /// Takes in the snapshot that starts one of a trader's feeds, or that replaces lost updates.
+    pub fn snapshot(&mut self, orders: &mut Orders, trader: usize, ledger: LedgerId, view: &View) {
+        match view {
+            View::Listings(listings) => self.quotes = Quotes::new(listings),
+            View::Holdings(holdings) => self.holdings(trader, ledger, holdings),
+            View::Account(account) => {
+                orders.reset(self, trader, &account.orders);
+                let own = &mut self.traders[trader];
+                own.reset(account);
+                for claim in &account.claims {
+                    own.stake(claim.lien, claim.asset);
+                }
+                for stake in &mut own.stakes {
+                    let claim = account.claims.iter().find(|claim| claim.lien == stake.id);
+                    stake.claimed(claim, self.now, &mut self.tally);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn holdings(&mut self, trader: usize, ledger: LedgerId, holdings: &Holdings) {
+        let own = &mut self.traders[trader];
+        own.funds.retain(|funds| funds.ledger != ledger);
+        let funds = |&Balance { asset, free }| Funds { ledger, asset, free };
+        own.funds.extend(holdings.balances.iter().map(funds));
+        for stake in own.stakes.iter_mut().filter(|stake| stake.id.ledger == ledger) {
+            if !holdings.liens.iter().any(|lien| lien.id == stake.id) {
+                stake.vanished(self.now, &mut self.tally);
+            }
+        }
+        for lien in &holdings.liens {
+            own.stake(lien.id, lien.asset).shown(*lien, self.now, &mut self.tally);
+        }
+    }
+
+    /// Takes in one event of a trader's feeds, or of the price feed.
+    pub fn event(&mut self, orders: &mut Orders, trader: usize, event: &Event) {
+        let (own, now, tally) = (&mut self.traders[trader], self.now, &mut self.tally);
+        match event {
+            Event::Prices { markets, assets } => self.quotes.update(markets, assets),
+            Event::Order { order, .. } => {
+                if let Some(id) = &order.order.client_id {
+                    orders.shrink(self, id, order.order.size);
+                }
+            }
+            Event::Fill { fill, .. } => own.filled(fill),
+            Event::Cash { cash, .. } => own.set_cash(*cash),
+            Event::Claim { claim, .. } => {
+                own.stake(claim.lien, claim.asset).claimed(Some(claim), now, tally);
+                own.stakes.retain(|stake| !stake.is_over());
+            }
+            Event::Balance { asset, free, .. } => {
+                own.funds.iter_mut().filter(|it| it.asset == *asset).for_each(|it| it.free = *free);
+            }
+            Event::Lien { lien, .. } => {
+                own.stake(lien.id, lien.asset).shown(*lien, now, tally);
+                own.stakes.retain(|stake| !stake.is_over());
+            }
+            Event::ReleaseRefused { lien, refusal, .. } => self.refused(trader, *lien, refusal),
+            _ => {}
+        }
+    }
+
+    /// A release that is refused on its merits is no sample. One that is put off never finished.
+    fn refused(&mut self, trader: usize, lien: wire::LienId, refusal: &Refusal) {
+        self.tally.refused(refusal.code(), 1);
+        let due = self.traders[trader].known_stake(lien).and_then(|it| it.forget_release(None));
+        if let Some(due) = due.filter(|_| refusal.is_retryable()) {
+            self.tally.waited(Wait::Release, due, NEVER, 1);
+        }
+    }
+}

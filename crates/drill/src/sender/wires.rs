@@ -1,0 +1,140 @@
+//! One sender's connections. Every answer and feed item comes back through one queue.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Client, FeedItem, Feeds, Ledger, Options};
+use tokio::sync::{Semaphore, mpsc};
+use wire::{Action, Key, LedgerId, Outcome, SecretKey, Span, Topic};
+
+use crate::caller::Caller;
+
+/// Collateral is worth waiting for, so it gets nearly the longest deadline there is.
+const LIEN_DEADLINE: Span = Span::seconds(45);
+const LIEN_PATIENCE: Duration = Duration::from_secs(60);
+/// How many traders' own connections are being opened at once.
+const OPENING_MAX: usize = 64;
+
+pub enum Input {
+    Answer {
+        trader: usize,
+        due: Duration,
+        action: Action,
+        result: client::Result<Outcome>,
+    },
+    Feed {
+        trader: usize,
+        ledger: LedgerId,
+        item: client::Result<FeedItem>,
+    },
+    /// An operation of a backlog has been accepted, or given up.
+    Backlog {
+        accepted: bool,
+    },
+}
+
+pub struct Wires {
+    pub caller: Caller,
+    pub inputs: mpsc::UnboundedReceiver<Input>,
+    /// Calls that have no answer yet.
+    pub in_flight: usize,
+    queue: mpsc::UnboundedSender<Input>,
+    /// By ledger. Traffic takes being shed for an answer, so that it is counted.
+    ledgers: Vec<Ledger>,
+    /// For backlogs, which must not hold up traffic.
+    bulk: Client,
+    /// Each trader's own connection to the venue, if they have them.
+    own: Option<Vec<Ledger>>,
+}
+
+impl Wires {
+    pub fn new(client: impl Fn(Options) -> Client, connection_each: bool, caller: &Caller) -> Self {
+        let orders = Options { resend_when_overloaded: false, ..Options::default() };
+        let liens = Options { deadline: LIEN_DEADLINE, patience: LIEN_PATIENCE, ..orders.clone() };
+        let mut ledgers = client(liens).ledgers().to_vec();
+        ledgers[LedgerId::VENUE.index()] = client(orders).venue().clone();
+        let (queue, inputs) = mpsc::unbounded_channel();
+        let (bulk, own) = (client(Options::default()), connection_each.then(Vec::new));
+        Self { caller: caller.clone(), inputs, in_flight: 0, queue, ledgers, bulk, own }
+    }
+
+    pub fn ledgers(&self) -> usize {
+        self.ledgers.len()
+    }
+
+    /// Subscribes to prices, and to each trader's account at the venue and on the ledgers given
+    /// for it. Returns how many snapshots will come.
+    pub async fn follow(&mut self, traders: &[(Key, Vec<LedgerId>)]) -> client::Result<usize> {
+        let mut feeds: Vec<_> = self.ledgers.iter().map(|it| it.follower().feeds()).collect();
+        feeds[LedgerId::VENUE.index()].add(u64::MAX, Topic::Prices);
+        let opening = Arc::new(Semaphore::new(OPENING_MAX));
+        for (trader, (account, homes)) in traders.iter().enumerate() {
+            let topic = Topic::Account { account: *account };
+            homes.iter().for_each(|home| feeds[home.index()].add(trader as u64, topic));
+            match &mut self.own {
+                None => feeds[LedgerId::VENUE.index()].add(trader as u64, topic),
+                Some(own) => {
+                    own.push(self.ledgers[LedgerId::VENUE.index()].separate());
+                    let feed = own[trader].feed(topic);
+                    tokio::spawn(forward_one(trader, feed, opening.clone(), self.queue.clone()));
+                }
+            }
+        }
+        for (ledger, feeds) in self.ledgers.iter().zip(feeds) {
+            tokio::spawn(forward_all(ledger.id(), feeds, self.queue.clone()));
+            ledger.now().await?;
+        }
+        Ok(1 + traders.iter().map(|(_, homes)| 1 + homes.len()).sum::<usize>())
+    }
+
+    /// Signs and sends a trader's command without waiting for anything.
+    pub fn send(
+        &mut self,
+        trader: usize,
+        key: &SecretKey,
+        ledger: LedgerId,
+        action: Action,
+        due: Duration,
+    ) {
+        let own = self.own.as_ref().filter(|_| ledger == LedgerId::VENUE);
+        let ledger = own.map_or(&self.ledgers[ledger.index()], |own| &own[trader]).clone();
+        let (caller, key, queue) = (self.caller.clone(), key.clone(), self.queue.clone());
+        self.in_flight += 1;
+        tokio::spawn(async move {
+            let result = caller.call(&ledger, &key, action.clone()).await;
+            let _ = queue.send(Input::Answer { trader, due, action, result });
+        });
+    }
+
+    pub fn send_backlog(&mut self, key: &SecretKey, ledger: LedgerId, action: Action) {
+        let ledger = self.bulk.ledgers()[ledger.index()].clone();
+        let (caller, key, queue) = (self.caller.clone(), key.clone(), self.queue.clone());
+        self.in_flight += 1;
+        tokio::spawn(async move {
+            let accepted = caller.insist(&ledger, &key, action).await.is_ok();
+            let _ = queue.send(Input::Backlog { accepted });
+        });
+    }
+}
+
+async fn forward_all(ledger: LedgerId, mut feeds: Feeds, queue: mpsc::UnboundedSender<Input>) {
+    loop {
+        let (tag, item) = feeds.next().await;
+        let trader = if tag == u64::MAX { 0 } else { tag as usize };
+        let _ = queue.send(Input::Feed { trader, ledger, item });
+    }
+}
+
+async fn forward_one(
+    trader: usize,
+    mut feed: client::Feed,
+    opening: Arc<Semaphore>,
+    queue: mpsc::UnboundedSender<Input>,
+) {
+    let mut turn = opening.acquire().await.ok();
+    loop {
+        let item = feed.next().await;
+        turn.take();
+        let _ = queue.send(Input::Feed { trader, ledger: LedgerId::VENUE, item });
+    }
+}
