@@ -47,14 +47,12 @@ impl Gateway {
         let (tls, identity) = (self.tls()?, self.identity()?);
         let folder = self.data.as_deref().filter(|_| self.history);
         let writer = folder.map(|folder| history::Writer::open(folder, &deployment)).transpose()?;
-        let files = rlimit::increase_nofile_limit(u64::MAX)?;
         let gateway = gateway::Gateway::new(host.clone(), deployment);
         if let Some(address) = &self.stream {
             let listener = host.net.listen(address).await?;
             tracing::info!(
                 address = listener.address(),
                 ?identity,
-                files,
                 "serving the binary stream"
             );
             tokio::spawn(gateway::stream::serve(gateway.clone(), listener, identity));
@@ -64,7 +62,6 @@ impl Gateway {
             tracing::info!(
                 address = listener.address(),
                 tls = tls.is_some(),
-                files,
                 "serving HTTP"
             );
             let router =
