@@ -12,17 +12,17 @@ use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{ZERO, wide};
 
-/// Work per block is bounded, so a lapse may be announced late. The earliest that is overdue may
-/// stay so for this many blocks.
-const LAPSE_BLOCKS_MAX: u64 = 200;
+/// Work per block is bounded, so a lapse may be announced late, but not after this many blocks in
+/// which no claim changed its stage.
+const IDLE_BLOCKS_MAX: u64 = 20;
 
 /// What the passing of time must and must not do to claims.
 #[derive(Default)]
 pub struct Watch {
     /// For each ledger, the claims that were last announced as giving credit.
     credited: BTreeMap<LedgerId, BTreeSet<(Height, LienId)>>,
-    /// The earliest claim whose lapse is unannounced, and for how many blocks it has been.
-    overdue: Option<(LienId, u64)>,
+    /// For how many blocks a lapse has been overdue, with no stage announced.
+    idle_blocks: u64,
     grace_left: Option<Span>,
 }
 
@@ -42,7 +42,10 @@ impl Watch {
         self.grace_left.is_some()
     }
 
-    fn announce(&mut self, before: Option<Held>, claim: &Claim) {
+    fn announce(&mut self, before: Option<Held>, claim: &Claim, change: ClaimChange) {
+        if matches!(change, ClaimChange::Stage | ClaimChange::WrittenOff) {
+            self.idle_blocks = 0;
+        }
         let credited = self.credited.entry(claim.lien.ledger).or_default();
         if let Some(before) = before {
             credited.remove(&(before.expiry, before.lien));
@@ -77,7 +80,7 @@ impl Venue {
             "after {change:?} {amount}, {account} has {claim:?}, and the proofs give {model:?}"
         );
         self.check_stage_and_credit(claim, out);
-        self.watch.announce(before, claim);
+        self.watch.announce(before, claim, change);
         let book = self.accounts.entry(account).or_default();
         book.set_claim(claim.into());
         if change != ClaimChange::Stage {
@@ -154,16 +157,18 @@ impl Venue {
         let mut earliest = self.watch.credited.values().filter_map(BTreeSet::first);
         let lapsed =
             earliest.find(|(expiry, lien)| self.world.now().stage(*lien, *expiry) == Stage::Lapsed);
-        self.watch.overdue = lapsed.map(|&(expiry, lien)| {
-            let blocks = self.watch.overdue.filter(|(last, _)| *last == lien).map_or(0, |(_, blocks)| blocks + 1);
-            require!(
-                out,
-                blocks != LAPSE_BLOCKS_MAX,
-                WrongStage,
-                "the claim on {lien}, with expiry {expiry}, lapsed {blocks} blocks ago and still counts"
-            );
-            (lien, blocks)
-        });
+        let Some(&(expiry, lien)) = lapsed else {
+            self.watch.idle_blocks = 0;
+            return;
+        };
+        self.watch.idle_blocks += 1;
+        require!(
+            out,
+            self.watch.idle_blocks != IDLE_BLOCKS_MAX,
+            WrongStage,
+            "{lien} expires at {expiry} and its ledger may be at {}, yet its claim gives credit",
+            self.world.scene.bound(lien.ledger).upper.unwrap_or_default()
+        );
     }
 
     fn release(&mut self, account: Key, lien: LienId, amount: Amount, out: &mut Findings) {

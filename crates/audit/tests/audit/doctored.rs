@@ -227,6 +227,20 @@ fn a_lapsed_claim_that_still_counts() {
 }
 
 #[test]
+fn a_lapse_that_never_comes() {
+    let found = caught(Check::WrongStage, |tape| {
+        let is_lapse = |event: &Event| matches!(event, Event::Claim { claim, .. } if claim.stage == Stage::Lapsed);
+        tape.of(VENUE).for_each(|record| record.effects.events.retain(|event| !is_lapse(event)));
+    });
+    assert!(
+        found
+            .detail
+            .ends_with("expires at 83 and its ledger may be at 62, yet its claim gives credit"),
+        "{found}"
+    );
+}
+
+#[test]
 fn credit_without_the_haircut() {
     let found = caught(
         Check::WrongCredit,
