@@ -46,8 +46,16 @@ pub async fn found(host: &Host, config: &Config, genesis: Frozen) -> Result<(), 
 /// any two that answer. A write that only the absent ones hold is then lost. Blocks.
 ///
 /// It lapses when the replica becomes sound or restarts, so it cannot be left on by accident.
-pub fn override_doubt(host: &Host, folder: &Path) -> io::Result<()> {
-    host.disk.folder(folder)?.replace(OVERRIDE, b"")
+/// Tells whether a replica is running there to be overridden.
+pub fn override_doubt(host: &Host, folder: &Path) -> io::Result<bool> {
+    let folder = host.disk.folder(folder)?;
+    match folder.lock() {
+        Ok(_) => Ok(false),
+        Err(held) if held.kind() == io::ErrorKind::WouldBlock => {
+            folder.replace(OVERRIDE, b"").map(|()| true)
+        }
+        Err(error) => Err(error),
+    }
 }
 
 pub(crate) async fn is_overridden(node: &Node) -> io::Result<bool> {

@@ -1,6 +1,7 @@
 //! What the parts of one replica share for as long as its process lives.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use host::{Host, Worker};
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ pub(crate) struct Node {
     pub transfers: Worker<()>,
     /// Has a clone for each snapshot that is being sent.
     pub sending: Arc<()>,
+    /// The index of the snapshot that a peer last announced.
+    pub peer_snapshot: AtomicU64,
     /// Reads the counters of the Raft that is running, if one is.
     pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
     pub rebuild: Notify,
@@ -47,6 +50,7 @@ impl Node {
             snapshots: host.worker("snapshot", ()),
             transfers: host.worker("transfer", ()),
             sending: Arc::default(),
+            peer_snapshot: AtomicU64::default(),
             progress: Mutex::default(),
             rebuild: Notify::new(),
             config,

@@ -66,7 +66,7 @@ impl Service {
     pub async fn answer(&self, caller: Caller, request: Request) -> Response {
         let response = match (request, self.raft.get()) {
             (Request::Report, _) => self.report(caller).await.ok().map(Response::Report),
-            (Request::Note(_), _) | (_, None) => None,
+            (Request::Note(_) | Request::Snapshotting(_), _) | (_, None) => None,
             (Request::Append(append), Some(raft)) => self.append(raft, caller, append).await,
             (Request::PreVote(candidacy), Some(raft)) => self.pre_vote(raft, candidacy).await,
             (Request::Vote(candidacy), Some(raft)) => self.vote(raft, candidacy).await,

@@ -53,6 +53,8 @@ pub(crate) enum Request {
     ReadIndex,
     /// Gets no answer.
     Note(Bytes),
+    /// The sender is taking a snapshot at this index. Gets no answer.
+    Snapshotting(u64),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -92,31 +93,32 @@ impl Connection {
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                biased;
-                Some(answer) = answering.next() => {
-                    let mut next = Some(answer);
-                    while let Some((id, response)) = next {
-                        self.writer.queue(&encode(&ServerFrame::Answer(id, response)));
-                        next = answering.next().now_or_never().flatten();
-                    }
-                }
-                _ = keepalive.tick() => {
-                    self.writer.queue(&encode(&ServerFrame::Hello(Box::new(roster.hello()))));
-                }
-                frame = self.reader.next() => {
-                    let Some(frame) = frame? else { return Ok(()) };
-                    roster.confirm(caller.seat, self.key)?;
-                    match decode::<(u64, Request)>(&frame)? {
-                        (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
-                        // The first poll hands a request to Raft. If it could be made to yield,
-                        // a later append might overtake it.
-                        (id, request) => answering.push(coop::unconstrained(
-                            service.answer(caller, request).map(move |response| (id, response)),
-                        )),
-                    }
-                    continue;
-                }
-            }
+                            biased;
+                            Some(answer) = answering.next() => {
+                                let mut next = Some(answer);
+                                while let Some((id, response)) = next {
+                                    self.writer.queue(&encode(&ServerFrame::Answer(id, response)));
+                                    next = answering.next().now_or_never().flatten();
+                                }
+                            }
+                            _ = keepalive.tick() => {
+                                self.writer.queue(&encode(&ServerFrame::Hello(Box::new(roster.hello()))));
+                            }
+                            frame = self.reader.next() => {
+                                let Some(frame) = frame? else { return Ok(()) };
+                                roster.confirm(caller.seat, self.key)?;
+                                match decode::<(u64, Request)>(&frame)? {
+                                    (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
+            (_, Request::Snapshotting(index)) => service.node.peer_snapshot.store(index, Relaxed),
+                                    // The first poll hands a request to Raft. If it could be made to yield,
+                                    // a later append might overtake it.
+                                    (id, request) => answering.push(coop::unconstrained(
+                                        service.answer(caller, request).map(move |response| (id, response)),
+                                    )),
+                                }
+                                continue;
+                            }
+                        }
             self.writer.flush().await?;
         }
     }

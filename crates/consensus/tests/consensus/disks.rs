@@ -93,11 +93,15 @@ async fn an_override_lets_three_go_on_but_does_not_outlive_a_restart() {
     ALL.into_iter().for_each(|seat| group.power_off(seat));
     let mut hosts = Vec::new();
     for seat in [0, 1, 2] {
-        override_doubt(&group.machine(seat).start(), FOLDER.as_ref()).unwrap();
+        assert!(!override_doubt(&group.machine(seat).start(), FOLDER.as_ref()).unwrap());
         hosts.push(group.start(seat).await);
     }
+    assert!(override_doubt(&hosts[0], FOLDER.as_ref()).unwrap());
+    group.kill(0);
+    hosts[0] = group.start(0).await;
     group.assert_leaderless(&[0, 1, 2]).await;
-    hosts.iter().for_each(|host| override_doubt(host, FOLDER.as_ref()).unwrap());
+    assert_eq!(group.standing(0), Standing::InDoubt { waiting_for: vec![3, 4] });
+    hosts.iter().for_each(|host| assert!(override_doubt(host, FOLDER.as_ref()).unwrap()));
     group.commit("second").await;
     group.settle(&["first", "second"]).await;
 }
