@@ -1,0 +1,105 @@
+//! The commands that a new user meets: the demo, the help, and a trader's.
+
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use wire::*;
+
+use crate::harness::*;
+use crate::shell::Shell;
+
+#[tokio::test]
+async fn the_demo_tells_the_whole_story() {
+    let _turn = turn().await;
+    let told = Shell::new().text("demo --json").await;
+    let lines: Vec<Value> = told.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!(lines.iter().filter(|line| line["chapter"].is_string()).count(), 8);
+    assert!(lines.contains(&json!({ "checked": "her free SALT", "value": "24907.75" })));
+    assert_eq!(lines.last().unwrap()["passed"], true);
+}
+
+#[tokio::test]
+async fn every_command_has_an_example_a_completion_and_a_place_in_the_manual() {
+    let shell = Shell::new();
+    let (help, completions) = (shell.text("--help").await, shell.text("completions bash").await);
+    let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1);
+    let names =
+        listed.map_while(|line| line.split_whitespace().next()).filter(|name| *name != "help");
+    let (manual, names) = (include_str!("../../../../docs/cli.md"), names.collect::<Vec<_>>());
+    assert!(names.len() > 25);
+    for name in names {
+        let help = shell.text(&format!("{name} --help")).await;
+        let example = help.split_once("Example").map_or("", |(_, example)| example);
+        assert!(example.contains(&format!("tidewater {name}")), "{name} has no example");
+        assert!(completions.contains(&format!("tidewater,{name})")), "{name} has no completion");
+        assert!(manual.contains(&format!("| `{name}")), "{name} is not in docs/cli.md");
+    }
+}
+
+#[tokio::test]
+async fn orders_take_every_option_and_a_preview_sends_nothing() {
+    let rig = Rig::start().await;
+    let shell = &rig.shell;
+    let (maker, _) = rig.margined("maker", 100_000).await;
+    persist(|| maker.place(limit(Side::Sell, 30, 100))).await.unwrap();
+    let own = shell.json("keys new").await["key"].as_str().unwrap().to_owned();
+    shell.text("faucet salt 1000").await;
+    shell.text("lock SALT 1000 --life 2h").await;
+    let account = async || shell.json("account").await["account"].take();
+    becomes(json!("980"), async || account().await["margin"]["free"].take()).await;
+
+    let preview = shell.json("order buy btc 20 --preview").await;
+    assert_eq!(preview["after"]["margin"]["initial"], "200");
+    assert_eq!(preview["before"], account().await);
+    shell.fails("order buy BTC 200 --price 99 --preview", 1, "margin_short").await;
+    shell.fails("order buy BTC 1 --price 100 --post-only", 1, "would_cross").await;
+    assert_eq!(shell.text("order buy BTC 20").await, "Order 2: 20 filled for $2000.");
+    assert_eq!(preview["after"]["positions"], account().await["positions"]);
+    assert_eq!(
+        shell.text("order buy BTC 15 --price 100 --ioc").await,
+        "Order 3: 10 filled for $1000, 5 cancelled."
+    );
+
+    let name = "00000000000000000000000000000007";
+    shell.text(&format!("order buy BTC 2 --price 98 --client-id {name}")).await;
+    assert_eq!(
+        shell.text(&format!("amend {name} --price 97 --size 1")).await,
+        "Order 4: 1 waiting."
+    );
+    shell.text("order sell BTC 30 --stop 90 --reduce-only --slippage 0.02").await;
+    shell.text("order sell BTC 30 --take-profit 110 --price 109 --reduce-only").await;
+    let shown = shell.text("account").await;
+    assert!(shown.contains("market within 2%, stop at 90, reduce-only"), "{shown}");
+    assert_eq!(shell.text("cancel 4").await, "Cancelled 1 order.");
+
+    let agent = shell.json("keys new --key bot.key").await["key"].as_str().unwrap().to_owned();
+    let as_agent = format!("cancel --all --market BTC --key bot.key --account {own}");
+    shell.fails(&as_agent, 1, "not_allowed").await;
+    shell.text(&format!("agent {agent} --life 1h")).await;
+    assert_eq!(shell.text(&as_agent).await, "Cancelled 2 orders.");
+    shell.text(&format!("agent {agent} --revoke")).await;
+    shell.fails(&as_agent, 1, "not_allowed").await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_followed_account_is_kept_up_to_date_across_a_failover() {
+    let rig = Rig::start().await;
+    let (alice, lien) = rig.margined("alice", 1_000).await;
+    let mut command = rig.shell.command(&format!("account {} --follow --json", alice.key()));
+    let mut follower = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut wait_for = async |credit: &str| loop {
+        let line =
+            tokio::time::timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+        if serde_json::from_str::<Value>(&line).unwrap()["account"]["margin"]["credit"] == credit {
+            break;
+        }
+    };
+    wait_for("980").await;
+    rig.cluster.pause(rig.leader_first(VENUE).await[0]);
+    persist(|| alice.release(lien, Some(Amount::whole(500)))).await.unwrap();
+    wait_for("490").await;
+    rig.finish().await;
+}

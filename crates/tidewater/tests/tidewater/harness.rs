@@ -1,0 +1,252 @@
+//! A cluster of real processes for one test, with prices that the test sets and a live audit.
+//!
+//! By default it has the venue, saltmarsh and one relay. SALT is worth $1 with a 2% haircut, every
+//! market opens at 100, takers pay 0.045% and makers 0.015%.
+
+use std::fmt::Debug;
+use std::path::Path;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use audit::{Auditor, Report};
+use client::{Client, Trader};
+use cluster::{Cluster, Plan, Process, Site};
+use futures::future::join_all;
+use host::Host;
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+use wire::*;
+
+use crate::shell::{PROGRAM, Shell};
+
+pub const VENUE: LedgerId = LedgerId::VENUE;
+pub const SALTMARSH: LedgerId = LedgerId(1);
+pub const SALT: AssetId = AssetId(0);
+pub const BTC: MarketId = MarketId(0);
+pub const RELAY: Process = Process::Relay(0);
+pub const DAY: Span = Span::hours(24);
+/// How long anything may take. It is only ever reached by a test that fails.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+const POLL: Duration = Duration::from_millis(20);
+
+/// Waits until the machine has room for another cluster: one for every eight cores.
+pub async fn turn() -> SemaphorePermit<'static> {
+    static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
+        Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(8))
+    });
+    TURNS.acquire().await.unwrap()
+}
+
+pub struct Rig {
+    pub cluster: Cluster,
+    pub client: Client,
+    /// Its commands go to this cluster.
+    pub shell: Shell,
+    mark: watch::Sender<Option<Price>>,
+    audit: (oneshot::Sender<()>, JoinHandle<Report>),
+    _folder: KeptOnFailure,
+    _turn: SemaphorePermit<'static>,
+}
+
+impl Rig {
+    pub async fn start() -> Self {
+        Self::with(|_| {}).await
+    }
+
+    /// The same, after `adjust` has changed the plan.
+    pub async fn with(adjust: impl FnOnce(&mut Plan)) -> Self {
+        let _turn = turn().await;
+        let mut plan = Plan { collateral_ledgers: 1, reporters: 1, ..Plan::default() };
+        adjust(&mut plan);
+        let folder = KeptOnFailure::new();
+        let cluster = Cluster::found(folder.path(), &plan, PROGRAM.as_ref()).unwrap();
+        cluster.start_core(1).unwrap();
+        cluster.ready().await.unwrap();
+        let (mark, marks) = watch::channel(None);
+        tokio::spawn(report_prices(cluster.client(), cluster.site().reporters().unwrap(), marks));
+        let (stop, stopped) = oneshot::channel();
+        let audit = (stop, tokio::spawn(audit(cluster.client(), stopped)));
+        let shell = Shell::for_site(cluster.site());
+        let rig =
+            Self { client: cluster.client(), cluster, shell, mark, audit, _folder: folder, _turn };
+        rig.move_price(Price::whole(100)).await;
+        rig
+    }
+
+    pub fn site(&self) -> &Site {
+        self.cluster.site()
+    }
+
+    pub fn ledger(&self, ledger: LedgerId) -> &client::Ledger {
+        self.client.ledger(ledger).unwrap()
+    }
+
+    /// The trader whose key is `name`'s, given `salt` more.
+    pub async fn funded(&self, name: &str, salt: u64) -> Trader {
+        let trader = self.client.trader(SecretKey::from_phrase(name));
+        let issuer = self.client.trader(self.site().issuer("SALT").unwrap());
+        issuer.mint(SALT, trader.key(), Amount::whole(salt)).await.unwrap();
+        trader
+    }
+
+    /// A new trader whose `salt` is all locked for a day, and known to the venue.
+    pub async fn margined(&self, name: &str, salt: u64) -> (Trader, LienId) {
+        let trader = self.funded(name, salt).await;
+        let lien = trader.lock(SALT, Amount::whole(salt), DAY).await.unwrap();
+        becomes(Amount::whole(salt), || claimed(&trader)).await;
+        (trader, lien.id)
+    }
+
+    /// Marks every market at `price`, and waits until the venue does.
+    pub async fn move_price(&self, price: Price) {
+        self.mark.send_replace(Some(price));
+        let marks = async || self.client.venue().listings().await.unwrap().value.markets;
+        becomes(true, async || marks().await.iter().all(|it| it.fresh && it.mark == Some(price)))
+            .await;
+    }
+
+    pub fn stop_prices(&self) {
+        self.mark.send_replace(None);
+    }
+
+    /// The leader of `ledger`, then its followers.
+    pub async fn leader_first(&self, ledger: LedgerId) -> Vec<Process> {
+        let leader = self.cluster.leader(ledger).await.unwrap().0;
+        let seat = |after| Process::Replica(ledger, ReplicaId((leader + after) % KEYS as u8));
+        (0..KEYS as u8).map(seat).collect()
+    }
+
+    /// The venue's view of its link with saltmarsh.
+    pub async fn link(&self) -> LinkView {
+        self.client.venue().overview().await.unwrap().value.links.remove(0)
+    }
+
+    pub async fn link_becomes_fresh(&self, fresh: bool) {
+        becomes(fresh, async || self.link().await.bound.is_some_and(|bound| bound.fresh)).await;
+    }
+
+    /// Runs `operation` with three of the operators' signatures.
+    pub async fn operate(&self, ledger: LedgerId, operation: Operation) -> Outcome {
+        let keys = self.site().operators(ledger).unwrap();
+        let action = Action::Operate { operation: Box::new(operation) };
+        let signed = self.ledger(ledger).sign(&keys[0], action).await.unwrap();
+        self.ledger(ledger).submit(signed.cosign(&keys[1]).cosign(&keys[2])).await.unwrap().outcome
+    }
+
+    /// Ends the test: no process may have died by itself, and the audit of every block since the
+    /// founding must be clean. Every ledger needs a majority for this.
+    pub async fn finish(self) -> audit::Coverage {
+        let (stop, report) = self.audit;
+        drop(stop);
+        let report = tokio::time::timeout(PATIENCE, report).await.expect("the audit ends").unwrap();
+        self.cluster.check().unwrap();
+        assert!(report.is_clean() && report.partial.is_empty(), "{report:#?}");
+        report.coverage
+    }
+}
+
+/// Waits until `read` gives `expected`.
+#[track_caller]
+pub fn becomes<T: PartialEq + Debug>(
+    expected: T,
+    read: impl AsyncFn() -> T,
+) -> impl Future<Output = ()> {
+    let (caller, deadline) = (std::panic::Location::caller(), Instant::now() + PATIENCE);
+    async move {
+        loop {
+            let found = read().await;
+            if found == expected {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{caller}: still {found:?}, and not {expected:?}");
+            sleep(POLL).await;
+        }
+    }
+}
+
+/// Repeats a command while the ledger says "try again", as it may on a starved machine.
+pub async fn persist<T>(command: impl AsyncFn() -> client::Result<T>) -> client::Result<T> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match command().await {
+            Err(client::Error::Refused(why)) if why.is_retryable() && Instant::now() < deadline => {
+                sleep(POLL).await
+            }
+            result => return result,
+        }
+    }
+}
+
+pub fn limit(side: Side, size: i64, price: u64) -> NewOrder {
+    NewOrder::new(BTC, side, Size::whole(size), OrderKind::Limit { price: Price::whole(price) })
+}
+
+/// `maker` offers the other side of `order`, and `taker` takes all of it.
+pub async fn trade(taker: &Trader, maker: &Trader, order: NewOrder) {
+    persist(|| maker.place(NewOrder { side: order.side.opposite(), ..order })).await.unwrap();
+    assert_eq!(persist(|| taker.place(order)).await.unwrap().filled, order.size);
+}
+
+/// What the venue claims of the trader's liens.
+pub async fn claimed(trader: &Trader) -> Amount {
+    trader.account().await.unwrap().claims.iter().map(|claim| claim.amount).sum()
+}
+
+pub async fn free(trader: &Trader) -> Amount {
+    trader.free(SALT).await.unwrap()
+}
+
+/// A temporary folder that a failing test leaves behind, for its logs.
+pub struct KeptOnFailure(TempDir);
+
+impl KeptOnFailure {
+    pub fn new() -> Self {
+        Self(TempDir::with_prefix("tidewater-test-").unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for KeptOnFailure {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("kept {}", self.path().display());
+        }
+    }
+}
+
+async fn report_prices(client: Client, keys: Vec<SecretKey>, mark: watch::Receiver<Option<Price>>) {
+    let Deployment { markets, assets, .. } = &**client.deployment();
+    loop {
+        let mark = *mark.borrow();
+        if let Some(price) = mark {
+            let report = Action::Report {
+                markets: markets.iter().map(|it| MarketPrice { market: it.id, price }).collect(),
+                assets: assets
+                    .iter()
+                    .map(|it| AssetPrice { asset: it.id, price: Price::whole(1) })
+                    .collect(),
+            };
+            join_all(keys.iter().map(|key| client.venue().execute(key, report.clone()))).await;
+        }
+        sleep(5 * POLL).await;
+    }
+}
+
+async fn audit(client: Client, stopped: oneshot::Receiver<()>) -> Report {
+    let mut auditor = Auditor::new(client.deployment());
+    let (sink, mut observations) = mpsc::channel(1_024);
+    let check = async {
+        while let Some(observation) = observations.recv().await {
+            auditor.observe(observation);
+        }
+    };
+    let (host, stop) = (Host::real(), async { _ = stopped.await });
+    tokio::join!(audit::follow(&host, &client, sink, stop), check).0.unwrap();
+    auditor.finish()
+}

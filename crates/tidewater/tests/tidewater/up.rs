@@ -1,0 +1,139 @@
+//! `tidewater up`, and the tutorial that is followed on it.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Child;
+
+use crate::harness::*;
+use crate::shell::Shell;
+
+/// A running `up`, and what it announced.
+struct Up(Child, Value);
+
+impl Up {
+    async fn start(shell: &Shell, options: &str) -> Self {
+        let mut child =
+            shell.command(&format!("up --json {options}")).stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap();
+        Self(child, serde_json::from_str(&line.expect("it says where to connect")).unwrap())
+    }
+
+    /// The ids of the processes that it has started.
+    fn children(&self) -> Vec<i32> {
+        let threads =
+            fs::read_dir(format!("/proc/{}/task", self.0.id().unwrap())).unwrap().flatten();
+        let lists: String =
+            threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
+        lists.split_whitespace().map(|id| id.parse().unwrap()).collect()
+    }
+
+    /// Signals it, and waits until it and all its children have gone.
+    async fn end(mut self, signal: Signal) -> Option<i32> {
+        let children = self.children();
+        assert!(children.len() > 10, "{children:?}");
+        send(self.0.id().unwrap() as i32, signal);
+        let status = self.0.wait().await.unwrap();
+        becomes(0, async || children.iter().filter(|id| is_running(**id)).count()).await;
+        status.code()
+    }
+}
+
+fn send(id: i32, signal: Signal) {
+    kill_process(Pid::from_raw(id).unwrap(), signal).unwrap();
+}
+
+fn is_running(id: i32) -> bool {
+    fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|line| !line.is_empty())
+}
+
+#[tokio::test]
+async fn every_command_of_the_tutorial_runs() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let tutorial = include_str!("../../../../docs/tutorial.md");
+    let mut blocks =
+        tutorial.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    assert_eq!(blocks.next(), Some("tidewater up\n"));
+    let up = Up::start(&shell, "").await;
+    let script: String = blocks.collect();
+    let output =
+        shell.program("bash").args(["-euxo", "pipefail", "-c", &script]).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let account = shell.json("account").await["account"].take();
+    assert_eq!(
+        (&account["positions"], &account["claims"]),
+        (&json!([]), &json!([])),
+        "the trader has left"
+    );
+    assert_eq!(up.end(Signal::INT).await, Some(0));
+}
+
+#[tokio::test]
+async fn a_folder_is_reused_and_no_process_outlives_up_however_it_ends() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let first = Up::start(&shell, "--ledgers 1").await;
+    shell.fails("up", 1, "folder_in_use").await;
+    for line in ["keys new", "faucet SALT 10000", "lock SALT 9000", "order buy BTC 0.1"] {
+        shell.text(line).await;
+    }
+    let state = async || {
+        let (account, held) = (shell.json("account").await, shell.json("collateral").await);
+        let position = &account["account"]["positions"][0];
+        json!([position["size"], position["cost"], held["free"], held["liens"][0]["lien"]])
+    };
+    let (before, announced) = (state().await, first.1.clone());
+    assert_eq!(before[0], "0.1");
+    send(first.children()[0], Signal::STOP);
+    assert_eq!(first.end(Signal::KILL).await, None);
+    shell.fails("up --ledgers 2", 2, "bad_config").await;
+
+    let second = Up::start(&shell, "").await;
+    assert_eq!((state().await, &second.1["deployment"]), (before, &announced["deployment"]));
+    let (children, victim) = (second.children().len(), second.children()[0]);
+    send(victim, Signal::KILL);
+    becomes((children, false), async || {
+        (second.children().len(), second.children().contains(&victim))
+    })
+    .await;
+    assert_eq!(second.end(Signal::TERM).await, Some(0));
+}
+
+#[tokio::test]
+async fn two_clusters_run_side_by_side() {
+    let (_turn, shells) = (turn().await, [Shell::new(), Shell::new()]);
+    let options = "--ledgers 1 --relays 1 --no-maker";
+    let (one, other) = tokio::join!(Up::start(&shells[0], options), Up::start(&shells[1], options));
+    let account = shells[0].json("keys new").await["key"].as_str().unwrap().to_owned();
+    shells[0].text("faucet SALT 5").await;
+    assert_eq!(shells[0].json("collateral").await["free"], json!([{ "asset": 0, "free": "5" }]));
+    assert_eq!(shells[1].json(&format!("collateral {account}")).await["free"], json!([]));
+    assert_eq!((one.end(Signal::INT).await, other.end(Signal::INT).await), (Some(0), Some(0)));
+}
+
+#[tokio::test]
+async fn up_refuses_a_taken_port_a_bad_file_and_a_folder_that_is_not_its_own() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    shell.fails("up --ledgers 0", 2, "bad_config").await;
+    shell.fails("up --seizure-window 1ms", 2, "bad_config").await;
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    shell
+        .fails(&format!("up --ledgers 1 --http {}", taken.local_addr().unwrap()), 1, "port_in_use")
+        .await;
+
+    let file = shell.path().join("tidewater-data/deployment.toml");
+    let address =
+        cluster::read_deployment(&file).unwrap().ledgers[1].replicas[3].peer_address.clone();
+    let _taken = TcpListener::bind(&address).unwrap();
+    assert!(shell.fails("up", 1, "port_in_use").await.contains(&address));
+    fs::write(&file, "id = 7").unwrap();
+    shell.fails("up", 2, "bad_config").await;
+
+    fs::remove_file(&file).unwrap();
+    shell.fails("up", 1, "folder_not_empty").await;
+    assert!(Path::exists(&shell.path().join("tidewater-data/keys/issuer-SALT.key")));
+}
