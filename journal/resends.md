@@ -4,15 +4,26 @@
 
 A client that hears nothing must be able to send again without running twice. At 80,000 orders a second
 the table of results holds about a million entries, is written on the execution thread, and must be frozen
-for a snapshot without a pause. None of the options below but the last was built, so the costs given for
-them are estimates.
+for a snapshot without a pause. Only the last two options below were built, so the costs given for
+the others are estimates.
 
 | Option | Why not |
 | --- | --- |
 | A counter for each signer | Concurrent senders collide, and requests must be allowed in any order. |
 | Hash maps bucketed by deadline, dropped whole | One lookup and no eviction work. But the deadline becomes part of a request's identity, so a client that signs the same request id again with a later deadline runs twice. |
 | One map in copy-on-write shards | The first block after a snapshot touches every shard and copies the whole table: tens of milliseconds. |
-| A persistent hash trie keyed by (signer, request id) | Chosen. A freeze is O(1), nothing ever rehashes, and a reused id is refused. |
+| A persistent hash trie keyed by (signer, request id) | Built first (`a2af6dc`). A freeze is O(1) and nothing ever rehashes, but every step down the trie misses the cache, and after a freeze each write copies a wide node. |
+| Pages of bytes that never change, with a plain hash index outside the state | Chosen. A snapshot shares the pages and never sees the index, which is rebuilt after a load. |
+
+Measured with empty rules, so that nothing but the frame is timed: blocks of 160 commands every 2 ms of ledger
+time, 20 s deadlines, two million results held. Three runs each, on a shared 32-core Xeon that was fully busy.
+
+| | Trie | Pages |
+| --- | --- | --- |
+| A command | 3.6 to 4.2 µs | 1.9 to 2.1 µs |
+| A command, in the 100 blocks after a freeze | 14 to 19 µs | 3.2 to 3.9 µs |
+| Writing the table out | 1.9 to 3.6 s | 0.09 to 0.10 s |
+| Reading it back, with its index | 3.3 to 4.1 s | 1.4 to 1.5 s |
 
 ## Details that turned out to matter
 

@@ -1,7 +1,6 @@
 //! Executing a block.
 
 use std::io;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
@@ -13,7 +12,7 @@ use wire::{
 
 use crate::checked::CheckedBlock;
 use crate::gate::Gate;
-use crate::receipts::{Receipts, Slot};
+use crate::receipts::{Found, Receipts, Seen};
 use crate::rules::{Context, Peer, Rules};
 
 /// The version of the state's encoding, which is its first two bytes.
@@ -46,11 +45,11 @@ enum Verdict {
     /// It is refused, and not remembered.
     Refused(Refusal),
     /// It ran before, in this block or an earlier one.
-    Resent(Arc<Slot>),
+    Resent(Seen),
     /// It is an operation on the frame itself, and has run.
-    Operated(Arc<Slot>, Outcome),
+    Operated(Outcome),
     /// It is for the rules.
-    New(Arc<Slot>),
+    New,
 }
 
 impl<R: Rules> Ledger<R> {
@@ -127,13 +126,13 @@ impl<R: Rules> Ledger<R> {
 
         let inbox = self.receive(block, &mut effects);
         self.receipts.advance(now.stamp, block.commands.len());
-        let verdicts: Vec<_> = (block.commands.iter())
-            .map(|command| {
-                self.judge(command, &mut effects.events).unwrap_or_else(Verdict::Refused)
+        let verdicts: Vec<_> = (block.commands.iter().enumerate())
+            .map(|(place, command)| {
+                self.judge(command, place, &mut effects.events).unwrap_or_else(Verdict::Refused)
             })
             .collect();
         let new: Vec<_> = (block.commands.iter().zip(&verdicts))
-            .filter(|(_, verdict)| matches!(verdict, Verdict::New(_)))
+            .filter(|(_, verdict)| matches!(verdict, Verdict::New))
             .flat_map(|(command, _)| command.as_ref().map(Verified::command))
             .collect();
 
@@ -148,6 +147,7 @@ impl<R: Rules> Ledger<R> {
         let outcomes = self.rules.execute(&mut context, &inbox, &new);
 
         effects.receipts = receipts_of(verdicts, outcomes, &now);
+        self.receipts.finish(&now, &effects.receipts);
         effects.events = context.events;
         effects.sent =
             context.sent.into_iter().map(|(to, message)| self.send(to, message)).collect();
@@ -218,24 +218,26 @@ impl<R: Rules> Ledger<R> {
     fn judge(
         &mut self,
         command: &Result<Verified, Refusal>,
+        place: usize,
         events: &mut Vec<Event>,
     ) -> Result<Verdict, Refusal> {
         let command = command.as_ref().map_err(Refusal::clone)?;
         self.gate.check(command.signed(), self.last.stamp)?;
-        if let Some(slot) = self.receipts.find(command, self.last.stamp)? {
-            return Ok(Verdict::Resent(slot));
-        }
+        let request = match self.receipts.find(command, &self.last)? {
+            Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
+            Found::Unseen(request) => request,
+        };
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
-        let slot = self.receipts.reserve(command);
+        self.receipts.reserve(request, command, place, &self.last);
         let Action::Operate { operation } = &command.command().action else {
-            return Ok(Verdict::New(slot));
+            return Ok(Verdict::New);
         };
-        let Some(result) = self.operate(operation) else { return Ok(Verdict::New(slot)) };
+        let Some(result) = self.operate(operation) else { return Ok(Verdict::New) };
         if result.is_ok() {
             events.push(Event::Operated { operation: operation.clone() });
         }
-        Ok(Verdict::Operated(slot, result.map(|()| Done::Accepted)))
+        Ok(Verdict::Operated(result.map(|()| Done::Accepted)))
     }
 
     /// Runs an operation on the frame itself, or returns `None` for one that is for the rules.
@@ -281,23 +283,19 @@ impl<R: Rules> Ledger<R> {
     }
 }
 
-/// Pairs the rules' outcomes with the commands that were new, and remembers them.
+/// Pairs the rules' outcomes with the commands that were new.
 fn receipts_of(verdicts: Vec<Verdict>, outcomes: Vec<Outcome>, now: &BlockInfo) -> Vec<Receipt> {
     let mut outcomes = outcomes.into_iter();
     let receipt = |outcome| Receipt { block: now.number, stamp: now.stamp, outcome };
-    let remembered = |slot: Arc<Slot>, outcome| {
-        let receipt = receipt(outcome);
-        slot.fill(&receipt);
-        receipt
-    };
-    (verdicts.into_iter())
-        .map(|verdict| match verdict {
+    let mut receipts: Vec<Receipt> = Vec::with_capacity(verdicts.len());
+    for verdict in verdicts {
+        receipts.push(match verdict {
             Verdict::Refused(refusal) => receipt(Err(refusal)),
-            Verdict::Resent(slot) => slot.receipt(),
-            Verdict::Operated(slot, outcome) => remembered(slot, outcome),
-            Verdict::New(slot) => {
-                remembered(slot, outcomes.next().expect("an outcome for each command"))
-            }
-        })
-        .collect()
+            Verdict::Resent(Seen::Earlier(first)) => *first,
+            Verdict::Resent(Seen::InThisBlock(first)) => receipts[first].clone(),
+            Verdict::Operated(outcome) => receipt(outcome),
+            Verdict::New => receipt(outcomes.next().expect("an outcome for each command")),
+        });
+    }
+    receipts
 }

@@ -3,14 +3,19 @@
 //! A request is named by its signer and request id, so requests may arrive in any order. A result
 //! is kept for a while after its deadline, counted only while blocks flow. So a client that waited
 //! out a stall can still learn whether its command ran.
+//!
+//! Results are kept in pages of bytes that never change, so a snapshot shares and copies them
+//! whole. The index that finds a request's page is no part of the state.
 
 use std::collections::VecDeque;
-use std::io;
-use std::sync::{Arc, OnceLock};
+use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use imbl::shared_ptr::DefaultSharedPtr;
-use wire::{Hash, Receipt, Refusal, Span, Stamp, Verified};
+use foldhash::HashMap;
+use wire::{BlockInfo, Hash, Receipt, Refusal, Span, Stamp, Verified};
+
+use crate::stored::{read_map, write_map};
 
 /// Deadlines are grouped, and running time is counted, in steps of this length.
 const STEP: Span = Span::seconds(1);
@@ -18,82 +23,59 @@ const STEP: Span = Span::seconds(1);
 const STEPS_KEPT: usize = 5;
 /// How many more results a block may forget than it has commands, so that none pauses for long.
 const FORGET_PER_BLOCK: usize = 256;
+/// The index is in this many parts, so that growing it never pauses a block.
+const SHARDS: usize = 256;
 
 /// Half of a SHA-256 hash.
 type Digest = [u8; 16];
-type Entries = imbl::GenericHashMap<Digest, Entry, foldhash::fast::RandomState, DefaultSharedPtr>;
 
-#[derive(Clone, Default)]
+/// The step in which a page may be forgotten, and the block that wrote it.
+type PageId = (u64, u64);
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipts {
-    entries: Entries,
-    /// Requests by the step in which they may be forgotten. This is also the stored order.
-    by_step: imbl::OrdMap<u64, imbl::Vector<Digest>>,
     /// The stamps at which the latest steps began. Deadlines before the first may be forgotten.
     steps: VecDeque<Stamp>,
+    /// Each holds entries end to end: a request, its command, and its receipt with a length.
+    #[borsh(serialize_with = "write_map", deserialize_with = "read_map")]
+    pages: imbl::OrdMap<PageId, Arc<[u8]>>,
+    #[borsh(skip)]
+    index: Index,
+    /// What the block that is being executed will add.
+    #[borsh(skip)]
+    fresh: Vec<Fresh>,
+}
+
+/// Where the receipt of a command that has been seen comes from.
+#[derive(Clone)]
+pub(crate) enum Seen {
+    Earlier(Box<Receipt>),
+    /// It is the receipt of the command at this place in the same block.
+    InThisBlock(usize),
+}
+
+/// A request that has not been seen, and may run.
+pub(crate) struct Unseen(Digest);
+
+pub(crate) enum Found {
+    Seen(Seen),
+    Unseen(Unseen),
 }
 
 #[derive(Clone)]
-struct Entry {
+struct Fresh {
     step: u64,
-    slot: Arc<Slot>,
-}
-
-/// The place for one request's receipt, which is empty until its block has been executed.
-pub(crate) struct Slot {
+    request: Digest,
     command: Digest,
-    receipt: OnceLock<Box<[u8]>>,
-}
-
-impl Slot {
-    pub fn fill(&self, receipt: &Receipt) {
-        self.receipt.get_or_init(|| wire::encode(receipt).as_slice().into());
-    }
-
-    pub fn receipt(&self) -> Receipt {
-        wire::decode(self.bytes()).expect("a receipt decodes as it was encoded")
-    }
-
-    fn bytes(&self) -> &[u8] {
-        self.receipt.get().expect("a slot is filled by the end of its block")
-    }
+    receipt: Seen,
 }
 
 impl Receipts {
-    /// The slot of the same command, if it has been seen. `None` means that it may run now.
-    pub fn find(&mut self, command: &Verified, now: Stamp) -> Result<Option<Arc<Slot>>, Refusal> {
-        let (request, deadline) = (request_of(command), command.command().deadline);
-        match self.entries.get(&request) {
-            Some(entry) if entry.slot.command == half(command.digest()) => {
-                Ok(Some(entry.slot.clone()))
-            }
-            _ if self.steps.front().is_some_and(|oldest| deadline < *oldest) => {
-                Err(Refusal::OutcomeForgotten)
-            }
-            Some(entry) => {
-                // The id stays taken until this command's deadline too, or a replay could run it.
-                if entry.step < step_of(deadline) {
-                    self.insert(
-                        request,
-                        Entry { step: step_of(deadline), slot: entry.slot.clone() },
-                    );
-                }
-                Err(Refusal::RequestReused)
-            }
-            None if deadline < now => Err(Refusal::DeadlinePassed),
-            None => Ok(None),
-        }
-    }
-
-    /// Remembers a command that is about to run.
-    pub fn reserve(&mut self, command: &Verified) -> Arc<Slot> {
-        let slot = Arc::new(Slot { command: half(command.digest()), receipt: OnceLock::new() });
-        let step = step_of(command.command().deadline);
-        self.insert(request_of(command), Entry { step, slot: slot.clone() });
-        slot
-    }
-
     /// Moves on to a block of `commands` commands, and forgets some of what is old enough.
     pub fn advance(&mut self, now: Stamp, commands: usize) {
+        if self.index.shards.is_empty() {
+            self.index = Index::of(&self.pages);
+        }
         if self.steps.is_empty() {
             self.steps.push_back(Stamp(0));
         }
@@ -103,26 +85,129 @@ impl Receipts {
         if self.steps.len() > STEPS_KEPT + 1 {
             self.steps.pop_front();
         }
-        let oldest = step_of(self.steps[0]);
-        let Some(step) = self.by_step.get_min().map(|(step, _)| *step).filter(|it| *it < oldest)
-        else {
-            return;
-        };
-        let requests = self.by_step.get_mut(&step).expect("the step was just found");
-        for request in std::iter::from_fn(|| requests.pop_front()).take(commands + FORGET_PER_BLOCK)
+        let (oldest, mut forgotten) = (step_of(self.steps[0]), 0);
+        while forgotten < commands + FORGET_PER_BLOCK
+            && let Some(id) = self.pages.get_min().map(|(id, _)| *id).filter(|id| id.0 < oldest)
         {
-            if let Some(kept) = self.entries.remove(&request).filter(|entry| entry.step != step) {
-                self.entries.insert(request, kept);
-            }
-        }
-        if requests.is_empty() {
-            self.by_step.remove(&step);
+            let page = self.pages.remove(&id).expect("the page was just found");
+            forgotten += entries(&page).map(|entry| self.index.remove(entry.request, id)).count();
         }
     }
 
-    fn insert(&mut self, request: Digest, entry: Entry) {
-        self.by_step.entry(entry.step).or_default().push_back(request);
-        self.entries.insert(request, entry);
+    /// Says whether the same command has been seen, or refuses it.
+    pub fn find(&mut self, command: &Verified, now: &BlockInfo) -> Result<Found, Refusal> {
+        let (request, deadline) = (request_of(command), command.command().deadline);
+        match self.look_up(request, now.number) {
+            Some(known) if known.command == half(command.digest()) => {
+                Ok(Found::Seen(known.receipt))
+            }
+            _ if self.steps.front().is_some_and(|oldest| deadline < *oldest) => {
+                Err(Refusal::OutcomeForgotten)
+            }
+            Some(known) => {
+                // The id stays taken until this command's deadline too, or a replay could run it.
+                if known.step < step_of(deadline) {
+                    self.add(Fresh { step: step_of(deadline), ..known }, now.number);
+                }
+                Err(Refusal::RequestReused)
+            }
+            None if deadline < now.stamp => Err(Refusal::DeadlinePassed),
+            None => Ok(Found::Unseen(Unseen(request))),
+        }
+    }
+
+    /// Remembers the command at `place` in the block `now`, which is about to run.
+    pub fn reserve(&mut self, request: Unseen, command: &Verified, place: usize, now: &BlockInfo) {
+        let (step, receipt) = (step_of(command.command().deadline), Seen::InThisBlock(place));
+        let command = half(command.digest());
+        self.add(Fresh { step, request: request.0, command, receipt }, now.number);
+    }
+
+    /// Ends the block `now`, whose commands got these `receipts`.
+    pub fn finish(&mut self, now: &BlockInfo, receipts: &[Receipt]) {
+        self.fresh.sort_by_key(|fresh| fresh.step);
+        let (mut page, mut encoded) = (vec![], vec![]);
+        for entries in self.fresh.chunk_by(|first, second| first.step == second.step) {
+            for entry in entries {
+                let receipt = match &entry.receipt {
+                    Seen::Earlier(receipt) => receipt,
+                    Seen::InThisBlock(place) => &receipts[*place],
+                };
+                encoded.clear();
+                (receipt.serialize(&mut encoded))
+                    .and_then(|()| (entry.request, entry.command, &encoded).serialize(&mut page))
+                    .expect("writing to memory cannot fail");
+            }
+            self.pages.insert((entries[0].step, now.number), page.as_slice().into());
+            page.clear();
+        }
+        self.fresh.clear();
+    }
+
+    fn add(&mut self, fresh: Fresh, block: u64) {
+        self.index.shard(&fresh.request).insert(fresh.request, (fresh.step, block));
+        self.fresh.push(fresh);
+    }
+
+    fn look_up(&mut self, request: Digest, current_block: u64) -> Option<Fresh> {
+        let id @ (step, block) = *self.index.shard(&request).get(&request)?;
+        if block == current_block {
+            return self.fresh.iter().rfind(|fresh| fresh.request == request).cloned();
+        }
+        let entry = entries(&self.pages[&id]).find(|entry| entry.request == request)?;
+        let receipt = wire::decode(entry.receipt).expect("a receipt decodes as it was encoded");
+        Some(Fresh { step, request, command: entry.command, receipt: Seen::Earlier(receipt) })
+    }
+}
+
+struct Entry<'a> {
+    request: Digest,
+    command: Digest,
+    receipt: &'a [u8],
+}
+
+fn entries(mut page: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || {
+        let (request, command, length) = <(Digest, Digest, u32)>::deserialize(&mut page).ok()?;
+        Some(Entry { request, command, receipt: page.split_off(..length as usize)? })
+    })
+}
+
+/// The last page that holds each request. A clone is empty, and is rebuilt if it ever executes.
+#[derive(Default)]
+struct Index {
+    shards: Vec<HashMap<Digest, PageId>>,
+    picker: foldhash::fast::RandomState,
+}
+
+impl Clone for Index {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl Index {
+    fn of(pages: &imbl::OrdMap<PageId, Arc<[u8]>>) -> Self {
+        let shards = (0..SHARDS).map(|_| HashMap::default()).collect();
+        let mut index = Self { shards, ..Self::default() };
+        for (id, page) in pages {
+            for entry in entries(page) {
+                index.shard(&entry.request).insert(entry.request, *id);
+            }
+        }
+        index
+    }
+
+    fn shard(&mut self, request: &Digest) -> &mut HashMap<Digest, PageId> {
+        &mut self.shards[self.picker.hash_one(request) as usize % SHARDS]
+    }
+
+    /// Forgets `request`, unless a later page than `id` keeps it taken.
+    fn remove(&mut self, request: Digest, id: PageId) {
+        let shard = self.shard(&request);
+        if let Some(later) = shard.remove(&request).filter(|last| *last != id) {
+            shard.insert(request, later);
+        }
     }
 }
 
@@ -136,42 +221,4 @@ fn half(hash: Hash) -> Digest {
 
 fn step_of(stamp: Stamp) -> u64 {
     stamp.0 / STEP.0
-}
-
-/// A request as stored. One whose id was kept taken for longer has no result in its earlier step.
-type StoredRequest<Bytes> = (Digest, Option<(Digest, Bytes)>);
-
-impl BorshSerialize for Receipts {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (&self.steps, self.by_step.len() as u32).serialize(writer)?;
-        for (step, requests) in &self.by_step {
-            (step, requests.len() as u32).serialize(writer)?;
-            for request in requests {
-                let entry = self.entries.get(request).filter(|entry| entry.step == *step);
-                let stored: StoredRequest<&[u8]> =
-                    (*request, entry.map(|it| (it.slot.command, it.slot.bytes())));
-                stored.serialize(writer)?;
-            }
-        }
-        Ok(())
-    }
-}
-
-impl BorshDeserialize for Receipts {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (steps, count) = <(VecDeque<Stamp>, u32)>::deserialize_reader(reader)?;
-        let mut receipts = Self { steps, ..Self::default() };
-        for _ in 0..count {
-            let (step, requests) =
-                <(u64, Vec<StoredRequest<Box<[u8]>>>)>::deserialize_reader(reader)?;
-            receipts.by_step.insert(step, requests.iter().map(|(request, _)| *request).collect());
-            for (request, result) in requests {
-                if let Some((command, receipt)) = result {
-                    let slot = Arc::new(Slot { command, receipt: receipt.into() });
-                    receipts.entries.insert(request, Entry { step, slot });
-                }
-            }
-        }
-        Ok(receipts)
-    }
 }
