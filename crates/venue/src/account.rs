@@ -86,6 +86,11 @@ impl Account {
         !self.positions.is_empty() || self.open_orders > 0
     }
 
+    /// Whether it has claims or positions.
+    pub fn follows_prices(&self) -> bool {
+        self.claims > 0 || !self.positions.is_empty()
+    }
+
     pub fn position(&self, market: MarketId) -> Position {
         let found = self.positions.binary_search_by_key(&market, |it| it.market);
         found.map_or(Position { market, ..Position::default() }, |index| self.positions[index])

@@ -66,6 +66,11 @@ impl Settlement {
         Self { settled: now, sampled: now, round: None }
     }
 
+    /// Leaves out of the interval a time when the venue was down and nobody could trade.
+    pub fn skip(&mut self, downtime: Span) {
+        self.settled = self.settled.after(downtime);
+    }
+
     pub fn is_collecting(&self) -> bool {
         self.round.is_some()
     }

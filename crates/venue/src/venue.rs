@@ -158,6 +158,7 @@ impl Venue {
         self.links.advance(&context.peers, elapsed);
         if self.links.is_jump(elapsed) {
             self.listings.feeds().for_each(Feed::forget);
+            self.settlement.skip(elapsed);
         }
         elapsed
     }

@@ -99,9 +99,10 @@ impl Venue {
         if side == Side::Buy && mark.0 > 2 * price.0 {
             return Size::ZERO;
         }
-        self.reckon();
+        // Losses in this block lower the cap. The fees of its seizures do not raise it.
+        let value = self.fund.reckoning.value.min(self.reckoning().value);
         let market = &mut self.listings[closing.market];
-        let cap = share_floor(self.fund.reckoning.value, self.terms.fund_risk_cap);
+        let cap = share_floor(value, self.terms.fund_risk_cap);
         let room = (cap - market.fund_risk).max(Usd::ZERO);
         let affordable = mul_div_floor(room.0, MICRO, price.wide()).min(size.wide());
         let size = lots_floor(Size(affordable as i64), market.terms.lot);

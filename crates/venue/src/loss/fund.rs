@@ -187,6 +187,10 @@ impl Venue {
     pub(crate) fn reckon(&mut self) {
         self.aim_survey();
         self.accounts[FUND].exposure(&self.listings);
+        self.fund.reckoning = self.reckoning();
+    }
+
+    pub(super) fn reckoning(&self) -> Reckoning {
         let (mut held, mut stale) = (Usd::ZERO, Usd::ZERO);
         for asset in &self.listings.assets {
             let fresh = self.links.bound(asset.terms.ledger).fresh;
@@ -200,6 +204,6 @@ impl Venue {
             _ => survey.last_round.map(|drift| bad_debt.doubtful + drift),
         };
         let cautious = doubtful.map(|doubtful| value - stale - doubtful);
-        self.fund.reckoning = Reckoning { value, cautious, held };
+        Reckoning { value, cautious, held }
     }
 }

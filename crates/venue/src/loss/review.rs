@@ -90,7 +90,7 @@ impl Venue {
         self.trouble.rechecked = self.now;
         for id in self.watch.suspects(self.accounts.len()) {
             let account = &self.accounts[id];
-            if id == FUND || account.claims == 0 && !account.is_engaged() {
+            if id == FUND || !account.follows_prices() {
                 self.watch.dismiss(id);
                 continue;
             }
@@ -137,7 +137,7 @@ impl Venue {
             self.counts.breaches += 1;
             context.emit(Event::Breach { account: account.key });
         }
-        let waiting = breached && (account.claims > 0 || account.is_engaged());
+        let waiting = breached && account.follows_prices();
         self.trouble.in_breach += u64::from(waiting);
         self.trouble.in_breach -= u64::from(account.waiting);
         if bankrupt != account.bankrupt {

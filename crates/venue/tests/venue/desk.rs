@@ -1,0 +1,423 @@
+//! A venue on a fake clock, with fake links. Every block is checked by the [`Shadow`].
+//!
+//! Markets need 5% initial and 3% maintenance margin and charge no fees. Each of four ledgers holds
+//! one asset. Traders are named by a letter.
+
+use ledger::{Context, Peer, Rules};
+use tidewater_venue::Venue;
+use wire::*;
+
+use crate::shadow::Shadow;
+
+pub const USD: AssetId = AssetId(0);
+/// Costs 2,000, with a 20% haircut.
+pub const ETH: AssetId = AssetId(1);
+/// Costs 1, with a 35% haircut.
+pub const ALT: AssetId = AssetId(2);
+/// A second dollar, on another ledger.
+pub const USD2: AssetId = AssetId(3);
+/// Both start at 100.
+pub const BTC: MarketId = MarketId(0);
+pub const SOL: MarketId = MarketId(1);
+
+pub const PACE: Span = Span::millis(100);
+pub const DAY: Span = Span::hours(24);
+const START: Stamp = Stamp(1_800_000_000_000_000);
+
+/// A decimal of whichever type is wanted.
+pub fn n<T: std::str::FromStr<Err = ParseError>>(text: &str) -> T {
+    text.parse().unwrap()
+}
+
+pub fn minutes(minutes: u64) -> Span {
+    Span::seconds(60 * minutes)
+}
+
+pub fn key(name: char) -> Key {
+    Key(Hash::of(&[name.to_string().as_bytes()]).0)
+}
+
+pub fn ledger_of(asset: AssetId) -> LedgerId {
+    LedgerId(asset.0 + 1)
+}
+
+pub fn limit(side: Side, size: &str, price: &str) -> NewOrder {
+    NewOrder::new(BTC, side, n(size), OrderKind::Limit { price: n(price) })
+}
+
+pub fn market_order(side: Side, size: &str) -> NewOrder {
+    NewOrder::new(BTC, side, n(size), OrderKind::Market { slippage: n("0.05") })
+}
+
+pub fn trade(instructions: impl IntoIterator<Item = Instruction>) -> Action {
+    Action::Trade { account: None, instructions: instructions.into_iter().collect() }
+}
+
+pub fn place(order: NewOrder) -> Action {
+    trade([Instruction::Place { order }])
+}
+
+/// An order's id, what filled at once, and what is open.
+pub type Placed = (OrderId, Size, Size);
+
+#[derive(Clone)]
+pub struct Desk {
+    pub venue: Venue,
+    pub deployment: Deployment,
+    pub now: Stamp,
+    /// Whether each ledger's echoes are arriving.
+    pub fresh: Vec<bool>,
+    pub backlogged: bool,
+    /// How long the collateral ledgers turn out to have been stopped for.
+    pub stalled: Span,
+    pub peers: Vec<Peer>,
+    /// What three reporters say in every block, while `reporting`.
+    pub marks: Vec<Price>,
+    pub prices: Vec<Price>,
+    pub reporting: bool,
+    /// Arrives with the next block.
+    pub inbox: Vec<(LedgerId, Message)>,
+    /// Of the last block.
+    pub events: Vec<Event>,
+    /// Of every block.
+    pub sent: Vec<Message>,
+    pub shadow: Option<Shadow>,
+    liens: u64,
+}
+
+impl Desk {
+    pub fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    pub fn with(change: impl FnOnce(&mut Deployment)) -> Self {
+        let mut deployment = ledger::testing::deployment(4);
+        deployment.assets[ALT.index()].haircut = n("0.35");
+        let second = &mut deployment.assets[USD2.index()];
+        *second = Asset::stable(USD2, "USD2", second.ledger, second.issuer);
+        let market = |(id, name)| Market {
+            initial_margin: n("0.05"),
+            maintenance_margin: n("0.03"),
+            taker_fee: Rate::ZERO,
+            maker_fee: Rate::ZERO,
+            ..Market::standard(id, name)
+        };
+        deployment.markets = [(BTC, "BTC"), (SOL, "SOL")].map(market).to_vec();
+        change(&mut deployment);
+        let peer = |ledger| Peer { ledger, ..Peer::default() };
+        let mut desk = Self {
+            venue: Venue::found(&deployment, LedgerId::VENUE),
+            now: START,
+            fresh: vec![true; 4],
+            backlogged: false,
+            stalled: Span(0),
+            peers: deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
+            marks: vec![n("100"); deployment.markets.len()],
+            prices: ["1", "2000", "1", "1"].map(n).to_vec(),
+            reporting: true,
+            inbox: vec![],
+            events: vec![],
+            sent: vec![],
+            shadow: Some(Shadow::default()),
+            liens: 0,
+            deployment,
+        };
+        desk.tick();
+        desk
+    }
+
+    /// The real height of every collateral ledger, `life` from now.
+    pub fn height_in(&self, life: Span) -> Height {
+        Height(self.now.after(life).since(START.after(self.stalled)).0 / PACE.0)
+    }
+
+    fn context(&self) -> Context {
+        let block = BlockInfo { stamp: self.now, ..BlockInfo::default() };
+        Context { block, peers: self.peers.clone(), ..Context::default() }
+    }
+
+    pub fn report(&self) -> Action {
+        let market =
+            |(id, price): (u16, &Price)| MarketPrice { market: MarketId(id), price: *price };
+        let asset = |(id, price): (u16, &Price)| AssetPrice { asset: AssetId(id), price: *price };
+        Action::Report {
+            markets: (0..).zip(&self.marks).map(market).collect(),
+            assets: (0..).zip(&self.prices).map(asset).collect(),
+        }
+    }
+
+    /// Executes one block, `after` the last. The reports come last in it.
+    pub fn block_after(&mut self, after: Span, mut actions: Vec<(Key, Action)>) -> Vec<Outcome> {
+        self.now = self.now.after(after);
+        let height = self.height_in(Span(0));
+        for (peer, fresh) in self.peers.iter_mut().zip(&self.fresh) {
+            let Bound { proven, upper, .. } = peer.bound;
+            let upper = (*fresh || upper.is_some()).then_some(height.plus(2));
+            peer.bound =
+                Bound { proven: if *fresh { height } else { proven }, upper, fresh: *fresh };
+            peer.backlogged = self.backlogged;
+        }
+        let asked = actions.len();
+        let reporters = self.deployment.venue.reporters.iter().take(3).filter(|_| self.reporting);
+        actions.extend(reporters.map(|reporter| (*reporter, self.report())));
+        let command = |(signer, action)| Command {
+            deployment: self.deployment.id,
+            ledger: LedgerId::VENUE,
+            signer,
+            request: RequestId([0; 16]),
+            deadline: self.now,
+            action,
+        };
+        let commands: Vec<_> = actions.into_iter().map(command).collect();
+        let (mut context, inbox) = (self.context(), std::mem::take(&mut self.inbox));
+        let mut outcomes = self.venue.execute(&mut context, &inbox, &Vec::from_iter(&commands));
+        outcomes.truncate(asked);
+        self.events = context.events;
+        self.sent.extend(context.sent.into_iter().map(|(_, message)| message));
+        if let Some(mut shadow) = self.shadow.take() {
+            shadow.follow(self);
+            self.shadow = Some(shadow);
+        }
+        outcomes
+    }
+
+    pub fn tick(&mut self) {
+        self.block_after(PACE, vec![]);
+    }
+
+    /// Lets time pass, with a block every two seconds.
+    pub fn wait(&mut self, span: Span) {
+        let end = self.now.after(span);
+        while self.now < end {
+            self.block_after(end.since(self.now).min(Span::seconds(2)), vec![]);
+        }
+    }
+
+    /// Runs blocks a millisecond apart until the venue has no work, and returns how many it took.
+    pub fn finish_work(&mut self) -> usize {
+        let mut blocks = 0;
+        while self.venue.has_work() {
+            self.block_after(Span::millis(1), vec![]);
+            blocks += 1;
+            assert!(blocks < 10_000, "the work never ends");
+        }
+        blocks
+    }
+
+    pub fn run_as(&mut self, signer: Key, action: Action) -> Outcome {
+        self.block_after(PACE, vec![(signer, action)]).remove(0)
+    }
+
+    pub fn run(&mut self, name: char, action: Action) -> Outcome {
+        self.run_as(key(name), action)
+    }
+
+    pub fn operate(&mut self, operation: Operation) -> Outcome {
+        self.run('o', Action::Operate { operation: Box::new(operation) })
+    }
+
+    pub fn mark(&mut self, price: &str) {
+        self.marks[BTC.index()] = n(price);
+        self.tick();
+    }
+
+    pub fn price(&mut self, asset: AssetId, price: &str) {
+        self.prices[asset.index()] = n(price);
+        self.tick();
+    }
+
+    pub fn set_link(&mut self, asset: AssetId, fresh: bool) {
+        self.fresh[asset.index()] = fresh;
+    }
+
+    /// Queues a new lien's proof for the next block.
+    pub fn queue_lock(&mut self, owner: Key, asset: AssetId, added: Amount, life: Span) -> LienId {
+        self.liens += 1;
+        let (lien, expiry) =
+            (LienId { ledger: ledger_of(asset), serial: self.liens }, self.height_in(life));
+        self.inbox.push((lien.ledger, Message::Locked { lien, owner, asset, added, expiry }));
+        lien
+    }
+
+    pub fn lock_for(&mut self, name: char, asset: AssetId, amount: &str, life: Span) -> LienId {
+        let lien = self.queue_lock(key(name), asset, n(amount), life);
+        self.tick();
+        lien
+    }
+
+    pub fn lock(&mut self, name: char, asset: AssetId, amount: &str) -> LienId {
+        self.lock_for(name, asset, amount, DAY)
+    }
+
+    /// Queues a top-up or an extension for the next block.
+    pub fn queue_top_up(&mut self, name: char, lien: LienId, amount: &str, life: Span) {
+        let (owner, asset, expiry) = (key(name), AssetId(lien.ledger.0 - 1), self.height_in(life));
+        self.inbox
+            .push((lien.ledger, Message::Locked { lien, owner, asset, added: n(amount), expiry }));
+    }
+
+    pub fn fund_pool(&mut self, asset: AssetId, amount: &str) {
+        self.inbox.push((ledger_of(asset), Message::PoolFunded { asset, amount: n(amount) }));
+        self.tick();
+    }
+
+    /// Answers every unconfirmed seizure of an account.
+    pub fn confirm(&mut self, name: char, executed: bool) {
+        for seizure in self.account(name).seizures {
+            let result = Message::SeizureResult { seizure: seizure.id, executed };
+            self.inbox.push((seizure.lien.ledger, result));
+        }
+        self.tick();
+    }
+
+    pub fn instruct(&mut self, name: char, instruction: Instruction) -> Result<Placed, Refusal> {
+        placed(self.run(name, trade([instruction])))
+    }
+
+    pub fn place(&mut self, name: char, order: NewOrder) -> Result<Placed, Refusal> {
+        self.instruct(name, Instruction::Place { order })
+    }
+
+    /// `buyer` takes `size` from `seller` at the mark.
+    pub fn cross_in(&mut self, market: MarketId, buyer: char, seller: char, size: &str) {
+        let kind = OrderKind::Limit { price: self.marks[market.index()] };
+        self.place(seller, NewOrder::new(market, Side::Sell, n(size), kind)).unwrap();
+        let (_, filled, _) =
+            self.place(buyer, NewOrder::new(market, Side::Buy, n(size), kind)).unwrap();
+        assert_eq!(filled, n(size));
+    }
+
+    pub fn cross(&mut self, buyer: char, seller: char, size: &str) {
+        self.cross_in(BTC, buyer, seller, size);
+    }
+
+    pub fn release(
+        &mut self,
+        name: char,
+        lien: LienId,
+        amount: Option<&str>,
+    ) -> Result<Amount, Refusal> {
+        match self.run(name, Action::Release { lien, amount: amount.map(n) })? {
+            Done::Dropped { amount, .. } => Ok(amount),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn payout(
+        &mut self,
+        name: char,
+        asset: AssetId,
+        value: &str,
+        cut_max: &str,
+    ) -> Result<Payout, Refusal> {
+        match self.run(name, Action::Payout { asset, value: n(value), cut_max: n(cut_max) })? {
+            Done::Payout { payout } => Ok(payout),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn query(&self, query: Query) -> Result<View, Refusal> {
+        self.venue.query(self.context(), &query)
+    }
+
+    pub fn account_of(&self, account: Key) -> Account {
+        let Ok(View::Account(account)) = self.query(Query::Account { account }) else { panic!() };
+        *account
+    }
+
+    pub fn account(&self, name: char) -> Account {
+        self.account_of(key(name))
+    }
+
+    pub fn margin(&self, name: char) -> Margin {
+        self.account(name).margin
+    }
+
+    /// The size of a trader's position in `BTC`.
+    pub fn position(&self, name: char) -> Size {
+        self.account(name).positions.iter().filter(|it| it.market == BTC).map(|it| it.size).sum()
+    }
+
+    pub fn claimed(&self, name: char) -> Amount {
+        self.account(name).claims.iter().map(|claim| claim.amount).sum()
+    }
+
+    pub fn risk(&self) -> Risk {
+        let Ok(View::Risk(risk)) = self.query(Query::Risk) else { panic!() };
+        *risk
+    }
+
+    pub fn listings(&self) -> Listings {
+        let Ok(View::Listings(listings)) = self.query(Query::Listings) else { panic!() };
+        listings
+    }
+
+    pub fn book(&self, market: MarketId) -> Book {
+        let Ok(View::Book(book)) = self.query(Query::Book { market, depth: u32::MAX }) else {
+            panic!()
+        };
+        book
+    }
+
+    /// The last block's trades.
+    pub fn trades(&self) -> Vec<(FillKind, Size, Price)> {
+        let trade = |event: &Event| match *event {
+            Event::Trade { kind, size, price, .. } => Some((kind, size, price)),
+            _ => None,
+        };
+        self.events.iter().filter_map(trade).collect()
+    }
+
+    /// What the last block did to a trader's orders.
+    pub fn order_changes(&self, name: char) -> Vec<OrderChange> {
+        let change = |event: &Event| match *event {
+            Event::Order { account, change, .. } if account == key(name) => Some(change),
+            _ => None,
+        };
+        self.events.iter().filter_map(change).collect()
+    }
+
+    /// The total of the `Drop`s ever sent for `lien`.
+    pub fn dropped(&self, of: LienId) -> Amount {
+        let amount = |message: &Message| match *message {
+            Message::Drop { lien, amount } if lien == of => Some(amount),
+            _ => None,
+        };
+        self.sent.iter().filter_map(amount).sum()
+    }
+
+    /// `A` locks `amount` of `asset` and is long `size` at 100 against `B`, who is rich.
+    pub fn long(asset: AssetId, amount: &str, size: &str) -> Self {
+        Self::new().with_long(asset, amount, size, DAY)
+    }
+
+    pub fn with_long(mut self, asset: AssetId, amount: &str, size: &str, life: Span) -> Self {
+        self.lock_for('A', asset, amount, life);
+        self.lock('B', USD, "10000000");
+        self.cross('A', 'B', size);
+        self
+    }
+
+    /// `name` loses `loss` dollars to `B`, and is left with no position.
+    pub fn lose(&mut self, name: char, loss: i64) {
+        self.lock('B', USD, "10000000");
+        let size = (loss / 4).to_string();
+        self.cross(name, 'B', &size);
+        self.place('B', limit(Side::Buy, &size, "96")).unwrap();
+        self.place(name, market_order(Side::Sell, &size)).unwrap();
+    }
+}
+
+pub fn placed(outcome: Outcome) -> Result<Placed, Refusal> {
+    let Done::Traded { mut results } = outcome? else { panic!() };
+    match results.remove(0) {
+        InstructionResult::Placed { order, filled, open, .. } => Ok((order, filled, open)),
+        InstructionResult::Cancelled { .. } => Ok(Default::default()),
+        InstructionResult::Refused { refusal } => Err(refusal),
+    }
+}
+
+/// The code of a refusal, or "ok".
+pub fn code<T>(result: Result<T, Refusal>) -> &'static str {
+    result.err().map_or("ok", |refusal| refusal.code())
+}

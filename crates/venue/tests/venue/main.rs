@@ -1,0 +1,12 @@
+//! The venue, driven block by block through its public interface.
+
+mod desk;
+mod examples;
+mod faults;
+mod histories;
+mod liens;
+mod losses;
+mod matcher;
+mod operators;
+mod orders;
+mod shadow;

@@ -1,0 +1,238 @@
+//! Rebuilds every account and book from events alone, and after each block checks that the venue's
+//! views agree, that money is conserved, and that no breach went unannounced.
+
+use std::collections::BTreeMap;
+
+use ledger::Rules;
+use wire::*;
+
+use crate::desk::Desk;
+
+#[derive(Clone, Default)]
+pub struct Shadow {
+    accounts: BTreeMap<Key, Rebuilt>,
+    levels: BTreeMap<(MarketId, Side, Price), Size>,
+    /// Pool funding + seizures confirmed or in flight − payouts.
+    booked: Usd,
+    /// The pool and the seizures in flight.
+    held: BTreeMap<AssetId, i128>,
+}
+
+#[derive(Clone, Default)]
+struct Rebuilt {
+    cash: Usd,
+    /// Size, cost and accrued funding.
+    positions: BTreeMap<MarketId, (Size, Usd, Usd)>,
+    claims: BTreeMap<LienId, (Amount, Height)>,
+    seizures: BTreeMap<SeizureId, Seizure>,
+    orders: BTreeMap<OrderId, NewOrder>,
+    announced: bool,
+}
+
+impl Shadow {
+    pub fn follow(&mut self, desk: &Desk) {
+        let listings = desk.listings();
+        self.of(Key::FUND);
+        desk.events.iter().for_each(|event| self.apply(event, &listings));
+        let mut bad_debt = Usd::ZERO;
+        let mut fund_balance = Usd::ZERO;
+        for (key, rebuilt) in &mut self.accounts {
+            let account = desk.account_of(*key);
+            rebuilt.check(&account, &listings);
+            if *key == Key::FUND {
+                fund_balance = account.margin.balance;
+                continue;
+            }
+            let in_breach = account.margin.equity < account.margin.maintenance;
+            assert!(
+                !in_breach || rebuilt.announced || desk.venue.has_work(),
+                "a breach was missed"
+            );
+            rebuilt.announced &= in_breach;
+            let fetch = worth(&account, &listings, |it| it.conversion_fee, Stage::Lapsed);
+            bad_debt += (-account.margin.balance - fetch).max(Usd::ZERO);
+        }
+        self.check_conservation(desk, &listings);
+        let held = (self.held.iter())
+            .map(|(asset, amount)| Usd(amount * price_of(&listings, *asset) / MICRO))
+            .sum::<Usd>();
+        if !desk.venue.has_work() {
+            assert_eq!(desk.risk().fund_value, fund_balance + held - self.booked - bad_debt);
+        }
+        listings.markets.iter().for_each(|listed| self.check_book(desk, listed.market.id));
+    }
+
+    fn of(&mut self, key: Key) -> &mut Rebuilt {
+        self.accounts.entry(key).or_default()
+    }
+
+    fn apply(&mut self, event: &Event, listings: &Listings) {
+        match *event {
+            Event::Claim { account, claim, change, amount } => {
+                let claims = &mut self.of(account).claims;
+                let before = claims.remove(&claim.lien).map_or(Amount::ZERO, |it| it.0);
+                let after =
+                    if change == ClaimChange::Locked { before + amount } else { before - amount };
+                assert_eq!(claim.amount, after);
+                claims
+                    .extend((after > Amount::ZERO).then_some((claim.lien, (after, claim.expiry))));
+            }
+            Event::Order { account, order, .. } => {
+                let orders = &mut self.of(account).orders;
+                orders.remove(&order.id);
+                orders.extend((order.order.size > Size::ZERO).then_some((order.id, order.order)));
+            }
+            Event::Level { market, side, price, size } => {
+                self.levels.remove(&(market, side, price));
+                self.levels.extend((size > Size::ZERO).then_some(((market, side, price), size)));
+            }
+            Event::Fill { account, fill } => {
+                self.of(Key::FUND).cash += fill.fee;
+                self.of(account).fill(&fill);
+            }
+            Event::Funding { market, per_lot, .. } => {
+                let lot = listings.markets[market.index()].market.lot;
+                for it in self.accounts.values_mut().filter_map(|it| it.positions.get_mut(&market))
+                {
+                    it.2 -= Usd(per_lot.0 * it.0.wide() / lot.wide());
+                }
+            }
+            Event::Cash { account, reason, change, cash } => {
+                self.cash(account, reason, change, cash)
+            }
+            Event::Breach { account } => self.of(account).announced = true,
+            Event::Seizure { account, seizure } => {
+                self.of(account).seizures.insert(seizure.id, seizure);
+                self.book(seizure.asset, seizure.amount.wide(), seizure.value);
+            }
+            Event::SeizureSettled { account, seizure, executed } => {
+                assert_eq!(self.of(account).seizures.remove(&seizure.id), Some(seizure));
+                if !executed {
+                    self.book(seizure.asset, -seizure.amount.wide(), -seizure.value);
+                }
+            }
+            Event::Payout { payout, .. } => {
+                self.book(payout.asset, -payout.amount.wide(), -payout.value)
+            }
+            _ => {}
+        }
+    }
+
+    fn book(&mut self, asset: AssetId, amount: i128, value: Usd) {
+        *self.held.entry(asset).or_default() += amount;
+        self.booked += value;
+    }
+
+    fn cash(&mut self, account: Key, reason: CashReason, change: Usd, cash: Usd) {
+        match reason {
+            CashReason::PoolFunded { asset, amount } => self.book(asset, amount.wide(), change),
+            CashReason::Funding { market } => {
+                self.of(account).positions.get_mut(&market).unwrap().2 -= change
+            }
+            _ => {}
+        }
+        self.of(account).cash += change;
+        assert_eq!(self.of(account).cash, cash);
+    }
+
+    fn check_conservation(&self, desk: &Desk, listings: &Listings) {
+        let positions = || self.accounts.values().flat_map(|it| &it.positions);
+        let cash: Usd = self.accounts.values().map(|it| it.cash).sum();
+        let open: Usd = positions().map(|(_, (_, cost, funding))| *funding - *cost).sum();
+        assert_eq!(cash + open, self.booked, "balances must sum to what was booked");
+        for listed in &listings.markets {
+            let sizes = || positions().filter(|it| *it.0 == listed.market.id).map(|it| it.1.0);
+            assert_eq!(sizes().sum::<Size>(), Size::ZERO);
+            assert_eq!(
+                sizes().filter(|size| *size > Size::ZERO).sum::<Size>(),
+                listed.open_interest
+            );
+        }
+        let risk = desk.risk();
+        assert_eq!(risk.positions, positions().count() as u64);
+        for it in risk.assets {
+            let held = self.held.get(&it.asset).copied().unwrap_or(0);
+            assert_eq!((it.pool + it.seizures_in_flight).wide(), held);
+        }
+    }
+
+    fn check_book(&self, desk: &Desk, market: MarketId) {
+        let mut summed = BTreeMap::new();
+        let orders = self.accounts.values().flat_map(|it| it.orders.values());
+        for order in orders.filter(|it| it.market == market && it.trigger.is_none()) {
+            let (OrderKind::Limit { price } | OrderKind::PostOnly { price }) = order.kind else {
+                panic!()
+            };
+            *summed.entry((market, order.side, price)).or_default() += order.size;
+        }
+        let book = desk.book(market);
+        let sides = [(Side::Buy, &book.bids), (Side::Sell, &book.asks)].into_iter();
+        let viewed = sides
+            .flat_map(|(side, all)| all.iter().map(move |it| ((market, side, it.price), it.size)));
+        assert_eq!(BTreeMap::from_iter(viewed), summed);
+        assert!(self.levels.iter().filter(|(key, _)| key.0 == market).eq(&summed));
+        assert!(
+            book.bids.first().zip(book.asks.first()).is_none_or(|(bid, ask)| bid.price < ask.price)
+        );
+    }
+}
+
+impl Rebuilt {
+    fn fill(&mut self, fill: &Fill) {
+        self.cash += fill.realised - fill.fee;
+        let (size, cost, funding) = self.positions.remove(&fill.market).unwrap_or_default();
+        let (size, cost) = (size + fill.size, cost + fill.notional + fill.realised);
+        assert_eq!((size, self.cash, funding), (fill.position, fill.cash, Usd::ZERO));
+        assert!(size != Size::ZERO || cost == Usd::ZERO);
+        self.positions.extend((size != Size::ZERO).then_some((fill.market, (size, cost, funding))));
+    }
+
+    fn check(&self, account: &Account, listings: &Listings) {
+        let positions =
+            account.positions.iter().map(|it| (it.market, (it.size, it.cost, it.funding)));
+        let claims = account.claims.iter().map(|it| (it.lien, (it.amount, it.expiry)));
+        assert_eq!(BTreeMap::from_iter(positions), self.positions);
+        assert_eq!(BTreeMap::from_iter(claims), self.claims);
+        assert_eq!(
+            BTreeMap::from_iter(account.seizures.iter().map(|it| (it.id, *it))),
+            self.seizures
+        );
+        assert_eq!(
+            BTreeMap::from_iter(account.orders.iter().map(|it| (it.id, it.order))),
+            self.orders
+        );
+
+        let (mut balance, mut maintenance) = (self.cash, Usd::ZERO);
+        let ceil = |product: i128| -(-product).div_euclid(MICRO);
+        for (market, (size, cost, funding)) in &self.positions {
+            let listed = &listings.markets[market.index()];
+            let value = size.wide() * listed.mark.unwrap().wide();
+            balance += Usd(value.div_euclid(MICRO)) - *cost + *funding;
+            maintenance += Usd(ceil(ceil(value.abs()) * listed.market.maintenance_margin.wide()));
+        }
+        let credit = worth(account, listings, |it| it.haircut, Stage::Expiring);
+        let margin = account.margin;
+        assert_eq!(
+            (margin.cash, margin.balance, margin.maintenance, margin.credit),
+            (self.cash, balance, maintenance, credit)
+        );
+    }
+}
+
+fn price_of(listings: &Listings, asset: AssetId) -> i128 {
+    listings.assets[asset.index()].price.map_or(0, Price::wide)
+}
+
+/// What the claims from `Backing` to `last` are worth, after each asset's `discount`.
+fn worth(account: &Account, listings: &Listings, discount: fn(&Asset) -> Rate, last: Stage) -> Usd {
+    let of_asset = |listed: &ListedAsset| {
+        let counted = |it: &&Claim| {
+            it.asset == listed.asset.id && (Stage::Backing..=last).contains(&it.stage)
+        };
+        let amount: i128 = account.claims.iter().filter(counted).map(|it| it.amount.wide()).sum();
+        let (value, kept) =
+            (amount * price_of(listings, listed.asset.id), MICRO - discount(&listed.asset).wide());
+        Usd((value / MICRO * kept + value % MICRO * kept / MICRO) / MICRO)
+    };
+    listings.assets.iter().map(of_asset).sum()
+}
