@@ -5,6 +5,7 @@
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use host::Random;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use crate::{Error, Result};
 const PORTS: Range<u64> = 10_000..30_000;
 /// How many ports are tried before giving up.
 const TRIES_MAX: usize = 100;
+const DYING_MAX: Duration = Duration::from_secs(2);
 
 /// Where a cluster's gateway listens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +73,16 @@ impl ReplicaAddresses {
     }
 }
 
-pub(crate) fn require_free(address: &str) -> Result<()> {
+/// Allows for the processes of a supervisor that was killed a moment ago, which are still dying.
+pub(crate) fn await_free(address: &str) -> Result<()> {
+    let deadline = Instant::now() + DYING_MAX;
+    while require_free(address).is_err() && Instant::now() < deadline {
+        std::thread::sleep(DYING_MAX / 100);
+    }
+    require_free(address)
+}
+
+fn require_free(address: &str) -> Result<()> {
     let bound = TcpListener::bind(address).map(drop);
     bound.map_err(|source| Error::PortInUse { address: address.to_owned(), source })
 }

@@ -124,7 +124,7 @@ impl Cluster {
         let replicas = self.site.deployment().ledgers.iter().flat_map(|ledger| &ledger.replicas);
         replicas
             .flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address])
-            .try_for_each(|address| ports::require_free(address))?;
+            .try_for_each(|address| ports::await_free(address))?;
         self.site
             .replicas()
             .chain((0..relays).map(Process::Relay))

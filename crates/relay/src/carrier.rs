@@ -13,7 +13,7 @@ use wire::stream::{Request, Response};
 use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
 
 use crate::merge::{checkpoint_size, merged};
-use crate::recent::Recent;
+use crate::recent::{Recent, implied};
 use crate::{Passage, ProofStream, Route};
 
 /// The most proofs sent and not yet answered.
@@ -112,7 +112,7 @@ impl Carrier {
             let request = tokio::select! {
                 proof = supply.next(), if has_room => {
                     let Some(proof) = proof else { return Setback::Useless };
-                    expected = expected.past(&proof);
+                    expected = implied(expected, &proof);
                     let Some(proof) = without_applied(proof, known) else { continue };
                     Request::Deliver(proof)
                 }

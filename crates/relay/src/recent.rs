@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 
 use wire::{Cursor, Proof};
 
+use crate::merge::checkpoint_size;
+
 /// How much is kept, in messages. It is more than can be in flight.
 const WEIGHT_MAX: usize = 160_000;
 /// What a certificate counts for, in messages.
@@ -27,7 +29,7 @@ impl Recent {
     }
 
     pub fn push(&mut self, proof: &Proof) {
-        self.head = self.head.past(proof);
+        self.head = implied(self.head, proof);
         if !proof.run.messages.is_empty() {
             self.weight += weight(proof);
             self.proofs.push_back(proof.clone());
@@ -53,6 +55,16 @@ impl Recent {
         }
         (reached.epoch == self.head.epoch && reached.applied >= self.head.applied).then_some(runs)
     }
+}
+
+/// Where a receiver should stand after `proof`. An empty run says that all its checkpoint's
+/// messages came before it, which is how a run that was lost shows without another after it.
+pub(crate) fn implied(cursor: Cursor, proof: &Proof) -> Cursor {
+    let past = cursor.past(proof);
+    let is_complete =
+        proof.run.messages.is_empty() && proof.certificate.checkpoint.next_keys.is_none();
+    let size = checkpoint_size(proof).filter(|_| is_complete);
+    Cursor { applied: past.applied.max(size.unwrap_or_default()), ..past }
 }
 
 fn weight(proof: &Proof) -> usize {

@@ -50,20 +50,12 @@ impl Gateway {
         let gateway = gateway::Gateway::new(host.clone(), deployment);
         if let Some(address) = &self.stream {
             let listener = host.net.listen(address).await?;
-            tracing::info!(
-                address = listener.address(),
-                ?identity,
-                "serving the binary stream"
-            );
+            tracing::info!(address = listener.address(), ?identity, "serving the binary stream");
             tokio::spawn(gateway::stream::serve(gateway.clone(), listener, identity));
         }
         if let Some(address) = &self.http {
             let listener = host.net.listen(address).await?;
-            tracing::info!(
-                address = listener.address(),
-                tls = tls.is_some(),
-                "serving HTTP"
-            );
+            tracing::info!(address = listener.address(), tls = tls.is_some(), "serving HTTP");
             let router =
                 api::router(gateway.clone(), writer.as_ref().map(history::Writer::history));
             tokio::spawn(api::serve(gateway.clone(), router, listener, tls));

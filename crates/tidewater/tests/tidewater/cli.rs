@@ -54,24 +54,24 @@ async fn orders_take_every_option_and_a_preview_sends_nothing() {
     assert_eq!(preview["before"], account().await);
     shell.fails("order buy BTC 200 --price 99 --preview", 1, "margin_short").await;
     shell.fails("order buy BTC 1 --price 100 --post-only", 1, "would_cross").await;
-    assert_eq!(shell.text("order buy BTC 20").await, "Order 2: 20 filled for $2000.");
+    assert_eq!(shell.text("order buy BTC 20").await, "Order 3: 20 filled for $2000.");
     assert_eq!(preview["after"]["positions"], account().await["positions"]);
     assert_eq!(
         shell.text("order buy BTC 15 --price 100 --ioc").await,
-        "Order 3: 10 filled for $1000, 5 cancelled."
+        "Order 4: 10 filled for $1000, 5 cancelled."
     );
 
     let name = "00000000000000000000000000000007";
     shell.text(&format!("order buy BTC 2 --price 98 --client-id {name}")).await;
     assert_eq!(
         shell.text(&format!("amend {name} --price 97 --size 1")).await,
-        "Order 4: 1 waiting."
+        "Order 5: 1 waiting."
     );
     shell.text("order sell BTC 30 --stop 90 --reduce-only --slippage 0.02").await;
     shell.text("order sell BTC 30 --take-profit 110 --price 109 --reduce-only").await;
     let shown = shell.text("account").await;
     assert!(shown.contains("market within 2%, stop at 90, reduce-only"), "{shown}");
-    assert_eq!(shell.text("cancel 4").await, "Cancelled 1 order.");
+    assert_eq!(shell.text("cancel 5").await, "Cancelled 1 order.");
 
     let agent = shell.json("keys new --key bot.key").await["key"].as_str().unwrap().to_owned();
     let as_agent = format!("cancel --all --market BTC --key bot.key --account {own}");

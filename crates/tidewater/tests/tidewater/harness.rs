@@ -220,7 +220,12 @@ impl Drop for KeptOnFailure {
     }
 }
 
-async fn report_prices(client: Client, keys: Vec<SecretKey>, mark: watch::Receiver<Option<Price>>) {
+/// Marks every market at `mark` and every asset at a dollar, whenever there is a mark.
+pub async fn report_prices(
+    client: Client,
+    keys: Vec<SecretKey>,
+    mark: watch::Receiver<Option<Price>>,
+) {
     let Deployment { markets, assets, .. } = &**client.deployment();
     loop {
         let mark = *mark.borrow();

@@ -3,6 +3,7 @@
 mod bad_input;
 mod cli;
 mod harness;
+mod overnight;
 mod promises;
 mod relays;
 mod shell;

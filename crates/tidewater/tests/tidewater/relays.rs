@@ -85,22 +85,19 @@ async fn a_release_that_overtakes_a_seizure_never_frees_what_is_owed() {
 #[tokio::test]
 async fn a_late_seizure_in_a_run_is_answered_and_the_next_one_runs() {
     let rig = Rig::with(|plan| plan.protocol.seizure_window = Span::seconds(2)).await;
-    let (in_time, lasting) = debtor(&rig, "in time", DAY).await;
+    let ((in_time, _), (maker, _)) =
+        (rig.margined("in time", 1_000).await, rig.margined("maker", 100_000).await);
+    trade(&in_time, &maker, limit(Side::Buy, 50, 100)).await;
     let (late, _) = debtor(&rig, "late", Span::seconds(12)).await;
     rig.cluster.kill(RELAY);
     becomes(Amount::whole(1_000), || free(&late)).await;
     assert_eq!(late.account().await.unwrap().seizures.len(), 1, "issued at the lapse");
-    rig.ledger(SALTMARSH)
-        .execute(
-            &SecretKey::from_phrase("in time"),
-            Action::Release { lien: lasting, amount: None },
-        )
-        .await
-        .unwrap();
+    rig.move_price(Price::whole(84)).await;
+    becomes(1, async || in_time.account().await.unwrap().seizures.len()).await;
 
     rig.cluster.start(RELAY).unwrap();
-    becomes(DEBT, async || rig.ledger(SALTMARSH).supply().await.unwrap().value[0].pool).await;
-    becomes(Amount::whole(1_000) - DEBT, || free(&in_time)).await;
+    let pool = async || rig.ledger(SALTMARSH).supply().await.unwrap().value[0].pool;
+    becomes(Amount(802_250_000), pool).await;
     becomes(0, async || late.account().await.unwrap().seizures.len()).await;
     assert_eq!(free(&late).await, Amount::whole(1_000));
     assert_eq!(rig.finish().await.late_seizures, 1);

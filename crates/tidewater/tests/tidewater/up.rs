@@ -14,10 +14,10 @@ use crate::harness::*;
 use crate::shell::Shell;
 
 /// A running `up`, and what it announced.
-struct Up(Child, Value);
+pub struct Up(Child, Value);
 
 impl Up {
-    async fn start(shell: &Shell, options: &str) -> Self {
+    pub async fn start(shell: &Shell, options: &str) -> Self {
         let mut child =
             shell.command(&format!("up --json {options}")).stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap();
@@ -34,7 +34,7 @@ impl Up {
     }
 
     /// Signals it, and waits until it and all its children have gone.
-    async fn end(mut self, signal: Signal) -> Option<i32> {
+    pub async fn end(mut self, signal: Signal) -> Option<i32> {
         let children = self.children();
         assert!(children.len() > 10, "{children:?}");
         send(self.0.id().unwrap() as i32, signal);

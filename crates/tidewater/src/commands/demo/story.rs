@@ -13,6 +13,7 @@ use crate::output::word;
 const SALTMARSH: LedgerId = LedgerId(1);
 const BTC: MarketId = MarketId(0);
 const ETH: MarketId = MarketId(1);
+const SOL: MarketId = MarketId(2);
 const DAY: Span = Span::hours(24);
 
 pub async fn tell(stage: &Stage) -> Outcome {
@@ -114,10 +115,10 @@ async fn a_leader_is_killed(stage: &Stage, carol: &Trader) -> Outcome {
     stage.chapter("5. A leader is killed, and nothing acknowledged is lost")?;
     stage.step("Carol places 50 orders. Tidewater's leader is killed, and she places 50 more.")?;
     let leader = Process::Replica(LedgerId::VENUE, stage.cluster.leader(LedgerId::VENUE).await?);
-    let bid = |step: u64| persist(move || carol.place(limit(ETH, Side::Buy, 1, 3_500 - step)));
-    let mut acknowledged = try_join_all((0..50).map(bid)).await?;
+    let bid = |size| persist(move || carol.place(limit(SOL, Side::Buy, size, 199)));
+    let mut acknowledged = try_join_all((1..=50).map(bid)).await?;
     stage.cluster.kill(leader);
-    acknowledged.extend(try_join_all((50..100).map(bid)).await?);
+    acknowledged.extend(try_join_all((51..=100).map(bid)).await?);
     let open = carol.account().await?.orders;
     let kept = acknowledged.iter().filter(|it| open.iter().any(|open| open.id == it.order));
     stage.check("acknowledged orders on the book", 100, kept.count())?;

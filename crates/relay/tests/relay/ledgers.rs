@@ -1,0 +1,103 @@
+//! Ten real replicas in one simulated world.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::Client;
+use host::simulated::{Machine, World};
+use ledger::testing::{deployment, key};
+use tidewater_relay::{Config, Passage};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep};
+use wire::*;
+
+use crate::counting::{Counting, Flow};
+
+pub struct Ledgers {
+    pub world: World,
+    client: Client,
+    replicas: Vec<(Machine, AbortHandle)>,
+    relays: RefCell<Vec<Machine>>,
+}
+
+impl Ledgers {
+    pub async fn start() -> Self {
+        let (world, deployment) = (World::new(1), Arc::new(deployment(1)));
+        let mut replicas = vec![];
+        for (ledger, seat) in
+            deployment.ledger_ids().flat_map(|id| (0..KEYS).map(move |seat| (id, seat)))
+        {
+            let machine = world.machine(&format!("ledger{ledger}-{seat}"));
+            let config = replica::Config {
+                deployment: deployment.clone(),
+                ledger,
+                replica: ReplicaId(seat as u8),
+                identity: key("identity", ledger, seat),
+                link_keys: Arc::new(vec![key("link", ledger, seat)]),
+                folder: "data".into(),
+                options: replica::Options { monitoring: false, ..Default::default() },
+            };
+            let host = machine.start();
+            replica::found::<Counting>(&host, &config).await.unwrap();
+            let task = tokio::spawn(replica::run::<Counting>(host, config, std::future::pending()));
+            replicas.push((machine, task.abort_handle()));
+        }
+        let client = Client::new(world.machine("client").start(), deployment);
+        Self { world, client, replicas, relays: RefCell::default() }
+    }
+
+    pub fn relay(&self, passage: Passage) -> AbortHandle {
+        let machine = self.world.machine("relay");
+        let config = Config { passage, ..Config::new(self.client.deployment().clone()) };
+        let task = tokio::spawn(tidewater_relay::run(machine.start(), config));
+        self.relays.borrow_mut().push(machine);
+        task.abort_handle()
+    }
+
+    pub fn cut_off_relays(&self) {
+        for (relay, (replica, _)) in self
+            .relays
+            .borrow()
+            .iter()
+            .flat_map(|it| self.replicas.iter().map(move |replica| (it, replica)))
+        {
+            self.world.cut(relay, replica);
+            self.world.cut(replica, relay);
+        }
+    }
+
+    pub async fn kill_leader(&self, ledger: LedgerId) {
+        let statuses =
+            self.client.ledger(ledger).unwrap().statuses(Duration::from_millis(50)).await;
+        let leader = statuses.into_iter().flatten().find(|it| it.role == Role::Leader).unwrap();
+        let (machine, task) = &self.replicas[ledger.index() * KEYS + leader.replica.index()];
+        machine.kill();
+        task.abort();
+    }
+
+    pub async fn send(&self, flow: Flow, count: u64) {
+        let source = self.client.ledger(flow.ends().0).unwrap();
+        for sent in (0..count).step_by(10_000) {
+            let action = flow.send((count - sent).min(10_000));
+            source.execute(&SecretKey::from_phrase("anyone"), action).await.unwrap();
+        }
+    }
+
+    pub async fn received(&self, flow: Flow) -> u64 {
+        let destination = self.client.ledger(flow.ends().1).unwrap();
+        destination.holdings(Key::FUND).await.unwrap().value.balances[flow as usize].free.0
+    }
+
+    pub async fn wait_for(&self, flow: Flow, count: u64) {
+        let began = Instant::now();
+        while self.received(flow).await < count {
+            assert!(began.elapsed().as_secs() < 60, "{} of {count}", self.received(flow).await);
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub async fn is_fresh(&self) -> bool {
+        self.client.venue().overview().await.unwrap().value.links[0].bound.unwrap().fresh
+    }
+}

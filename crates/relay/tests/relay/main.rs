@@ -1,0 +1,131 @@
+//! Relays between two real ledgers of five replicas, on a simulated network and clock.
+
+mod counting;
+mod ledgers;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::{StreamExt, future};
+use tidewater_relay::Passage;
+use tokio::time::{Instant, sleep};
+use wire::*;
+
+use crate::counting::Flow;
+use crate::ledgers::Ledgers;
+
+const MS: Duration = Duration::from_millis(1);
+
+/// Takes `each` for every proof, and counts the messages that pass.
+fn slow(each: Duration, carried: &Arc<AtomicUsize>) -> Passage {
+    let carried = carried.clone();
+    Arc::new(move |_, proofs| {
+        let carried = carried.clone();
+        let count = move |proof: &Proof| _ = carried.fetch_add(proof.run.messages.len(), Relaxed);
+        proofs
+            .then(move |proof| async move {
+                sleep(each).await;
+                proof
+            })
+            .inspect(count)
+            .boxed()
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_killed_midway_through_half_a_million_is_succeeded_from_the_cursor() {
+    let ledgers = Ledgers::start().await;
+    ledgers.send(Flow::ToVenue, 500_000).await;
+    let first = ledgers.relay(slow(5 * MS, &Arc::default()));
+    ledgers.wait_for(Flow::ToVenue, 200_000).await;
+    first.abort();
+    sleep(1_000 * MS).await;
+    let left = 500_000 - ledgers.received(Flow::ToVenue).await;
+    assert!(left > 0);
+
+    let carried = Arc::default();
+    ledgers.relay(slow(Duration::ZERO, &carried));
+    ledgers.wait_for(Flow::ToVenue, 500_000).await;
+    assert_eq!(carried.load(Relaxed) as u64, left);
+}
+
+#[tokio::test(start_paused = true)]
+async fn seizures_overtake_a_backlog_of_releases() {
+    let ledgers = Ledgers::start().await;
+    ledgers.send(Flow::Drops, 200_000).await;
+    ledgers.relay(slow(20 * MS, &Arc::default()));
+    ledgers.wait_for(Flow::Drops, 1).await;
+    ledgers.send(Flow::Seizures, 6_000).await;
+    ledgers.wait_for(Flow::Seizures, 6_000).await;
+    assert!(ledgers.received(Flow::Drops).await < 100_000);
+    ledgers.wait_for(Flow::Drops, 200_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rival_relays_and_dying_replicas_cost_under_a_second_and_no_message() {
+    let ledgers = Ledgers::start().await;
+    (0..3).for_each(|_| _ = ledgers.relay(Arc::new(|_, proofs| proofs)));
+    for (round, ledger) in (1..).zip([0, 1, 1, 0].map(LedgerId)) {
+        future::join_all(Flow::ALL.map(|flow| ledgers.send(flow, 3_000))).await;
+        ledgers.kill_leader(ledger).await;
+        let killed = Instant::now();
+        future::join_all(Flow::ALL.map(|flow| ledgers.wait_for(flow, 3_000 * round))).await;
+        assert!(killed.elapsed() < 1_000 * MS, "{:?}", killed.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_path_keeps_up_because_waiting_runs_are_merged() {
+    let ledgers = Ledgers::start().await;
+    ledgers.relay(slow(300 * MS, &Arc::default()));
+    for _ in 0..200 {
+        ledgers.send(Flow::ToVenue, 3).await;
+    }
+    let sent = Instant::now();
+    ledgers.wait_for(Flow::ToVenue, 600).await;
+    assert!(
+        sent.elapsed() < 1_000 * MS,
+        "{:?}, where 200 proofs would take a minute",
+        sent.elapsed()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn proofs_that_are_lost_or_damaged_on_the_way_are_fetched_again() {
+    let ledgers = Ledgers::start().await;
+    let runs = Arc::new(AtomicUsize::new(0));
+    ledgers.relay(Arc::new(move |_, proofs| {
+        let runs = runs.clone();
+        let harm = move |mut proof: Proof| {
+            let Some(message) = proof.run.messages.first_mut() else { return Some(proof) };
+            match runs.fetch_add(1, Relaxed) % 5 {
+                1 => return None,
+                3 => message.0 = vec![0].into(),
+                _ => {}
+            }
+            Some(proof)
+        };
+        proofs.filter_map(move |proof| future::ready(harm(proof))).boxed()
+    }));
+    for round in 1..=10 {
+        ledgers.send(Flow::ToVenue, 10).await;
+        ledgers.wait_for(Flow::ToVenue, 10 * round).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_link_stays_fresh_and_comes_back_by_itself_after_a_long_cut() {
+    let ledgers = Ledgers::start().await;
+    ledgers.relay(Arc::new(|_, proofs| proofs));
+    for _ in 0..10 {
+        sleep(1_000 * MS).await;
+        assert!(ledgers.is_fresh().await);
+    }
+    ledgers.cut_off_relays();
+    sleep(60_000 * MS).await;
+    assert!(!ledgers.is_fresh().await);
+    ledgers.world.heal();
+    sleep(1_000 * MS).await;
+    assert!(ledgers.is_fresh().await);
+}
