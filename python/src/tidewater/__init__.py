@@ -1,0 +1,22 @@
+"""A typed client for Tidewater: `Client` blocks, and `AsyncClient` is the same for asyncio."""
+
+from . import models, orders
+from .blocking import Client
+from .client import AsyncClient
+from .errors import OutcomeUnknown, Refused, TidewaterError, Unreachable
+from .feeds import Snapshot, Update
+from .keys import SecretKey
+
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "OutcomeUnknown",
+    "Refused",
+    "SecretKey",
+    "Snapshot",
+    "TidewaterError",
+    "Unreachable",
+    "Update",
+    "models",
+    "orders",
+]

@@ -1,0 +1,113 @@
+"""The blocking client, which runs an `AsyncClient` on a thread of its own.
+
+So there is one implementation, feeds stay alive between calls, and threads may share a client.
+"""
+
+import asyncio
+import functools
+import threading
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from .client import AsyncClient
+from .keys import SecretKey
+
+Arguments = ParamSpec("Arguments")
+Value = TypeVar("Value")
+
+
+def _call(
+    method: Callable[Concatenate[AsyncClient, Arguments], Coroutine[Any, Any, Value]],
+) -> Callable[Concatenate["Client", Arguments], Value]:
+    @functools.wraps(method)
+    def call(self: "Client", /, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Value:
+        return self._run(method(self._client, *args, **kwargs))
+
+    return call
+
+
+def _iterate(
+    method: Callable[Concatenate[AsyncClient, Arguments], AsyncGenerator[Value, None]],
+) -> Callable[Concatenate["Client", Arguments], Generator[Value, None, None]]:
+    @functools.wraps(method)
+    def iterate(
+        self: "Client", /, *args: Arguments.args, **kwargs: Arguments.kwargs
+    ) -> Generator[Value, None, None]:
+        # The event loop closes the source once nothing refers to it.
+        source = method(self._client, *args, **kwargs)
+
+        async def advance() -> Value | None:
+            return await anext(source, None)
+
+        while (item := self._run(advance())) is not None:
+            yield item
+
+    return iterate
+
+
+class Client:
+    """`AsyncClient` with every method blocking. Use it in a `with` block, or call `close`."""
+
+    def __init__(
+        self, gateways: str | Sequence[str], key: SecretKey | None = None, **options: Any
+    ) -> None:
+        self._client = AsyncClient(gateways, key, **options)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+
+    lock = _call(AsyncClient.lock)
+    top_up = _call(AsyncClient.top_up)
+    extend = _call(AsyncClient.extend)
+    release = _call(AsyncClient.release)
+    transfer = _call(AsyncClient.transfer)
+    payout = _call(AsyncClient.payout)
+    wait_for_credit = _call(AsyncClient.wait_for_credit)
+    trade = _call(AsyncClient.trade)
+    order = _call(AsyncClient.order)
+    dead_mans_switch = _call(AsyncClient.dead_mans_switch)
+    approve_agent = _call(AsyncClient.approve_agent)
+    preview = _call(AsyncClient.preview)
+    preview_release = _call(AsyncClient.preview_release)
+    listings = _call(AsyncClient.listings)
+    market = _call(AsyncClient.market)
+    asset = _call(AsyncClient.asset)
+    book = _call(AsyncClient.book)
+    trades = _call(AsyncClient.trades)
+    account = _call(AsyncClient.account)
+    margin = _call(AsyncClient.margin)
+    collateral = _call(AsyncClient.collateral)
+    statement = _call(AsyncClient.statement)
+    history = _iterate(AsyncClient.history)
+    feed = _iterate(AsyncClient.feed)
+    sign = _call(AsyncClient.sign)
+    resend = _call(AsyncClient.resend)
+    execute = _call(AsyncClient.execute)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if not self._loop.is_closed():
+            self._run(self._wind_down())
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._loop.close()
+
+    async def _wind_down(self) -> None:
+        others = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in others:
+            task.cancel()
+        await asyncio.gather(*others, return_exceptions=True)
+        await self._loop.shutdown_asyncgens()
+        await self._client.close()
+
+    def _run(self, work: Coroutine[Any, Any, Value]) -> Value:
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # So that Ctrl-C stops the retries too.

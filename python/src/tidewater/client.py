@@ -1,0 +1,296 @@
+"""The asyncio client."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import AsyncGenerator, Callable, Sequence
+from decimal import Decimal
+from ssl import SSLContext
+from typing import Any, Literal, Self, TypeVar
+from urllib.parse import quote, urlencode
+
+from . import feeds, models
+from .encoding import lien_parts
+from .errors import OutcomeUnknown, Refused, Unreachable
+from .keys import SecretKey
+from .transport import Transport, pauses
+from .values import Duration, Json, Number, decimal_text, duration_text, microseconds
+
+VENUE = 0
+CLOCK_KEPT_SECONDS = 5.0
+
+Listed = TypeVar("Listed", models.Market, models.Asset)
+Value = TypeVar("Value")
+
+
+def _optional(spell: Callable[[Value], str], value: Value | None) -> str | None:
+    return None if value is None else spell(value)
+
+
+class AsyncClient:
+    """One trader's connection to Tidewater, through the first of `gateways` that answers.
+
+    `key` signs commands. An agent passes its own key and the `account` that it acts for, and a
+    reader needs no key. With `deployment`, the client signs for no other. A command must run within
+    `deadline`, and a call keeps trying for `patience` seconds.
+    """
+
+    def __init__(
+        self,
+        gateways: str | Sequence[str],
+        key: SecretKey | None = None,
+        *,
+        account: str | None = None,
+        deployment: str | None = None,
+        deadline: Duration = "10s",
+        patience: float = 30.0,
+        tls: SSLContext | None = None,
+    ) -> None:
+        urls = [gateways] if isinstance(gateways, str) else gateways
+        self._transport = Transport(urls, patience, tls)
+        self._key, self._acts_for, self._deployment = key, account, deployment
+        self._deadline = microseconds(deadline)
+        self._clocks: dict[int, tuple[int, float]] = {}
+        self._listings = models.Listings(markets=[], assets=[])
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    # Collateral
+
+    async def lock(self, asset: str | int, amount: Number, life: Duration) -> models.Lien:
+        """Puts free funds under a new lien. `wait_for_credit` tells when they are margin."""
+        done = await self._move(asset, "lock", amount, life=duration_text(life))
+        return models.Lien.model_validate(done["lien"])
+
+    async def top_up(self, lien: str, amount: Number, life: Duration | None = None) -> models.Lien:
+        """Adds to a lien, and with `life` makes it last at least that much longer."""
+        fields = {"amount": decimal_text(amount), "life": _optional(duration_text, life)}
+        return await self._change(lien, {"type": "top_up", **fields})
+
+    async def extend(self, lien: str, life: Duration) -> models.Lien:
+        """Moves a lien's expiry to `life` from now."""
+        return await self._change(lien, {"type": "extend", "life": duration_text(life)})
+
+    async def release(self, lien: str, amount: Number | None = None) -> Decimal:
+        """Frees `amount` of a lien, or all that can be spared, and returns how much."""
+        return Decimal((await self.execute(VENUE, _release(lien, amount)))["amount"])
+
+    async def transfer(self, asset: str | int, to: str, amount: Number) -> None:
+        await self._move(asset, "transfer", amount, to=to)
+
+    async def payout(self, asset: str | int, dollars: Number, cut_max: Number = 0) -> models.Payout:
+        """Takes cash out as `asset`, accepting a cut of at most the fraction `cut_max`."""
+        terms = {"value": decimal_text(dollars), "cut_max": decimal_text(cut_max)}
+        action = {"type": "payout", "asset": (await self.asset(asset)).id, **terms}
+        return models.Payout.model_validate((await self.execute(VENUE, action))["payout"])
+
+    async def wait_for_credit(self, lien: models.Lien) -> models.Claim:
+        """Waits until the venue has proof of the lien as `lock`, `top_up` or `extend` left it."""
+        give_up, waits = time.monotonic() + self._transport.patience, pauses()
+        while time.monotonic() < give_up:
+            for it in (await self.collateral(lien.owner)).liens:
+                if (
+                    it.id == lien.id
+                    and it.claim
+                    and it.claim.stage != "pending"
+                    and it.in_flight
+                    and not (it.in_flight.other or it.in_flight.extension)
+                ):
+                    return it.claim
+            await asyncio.sleep(next(waits))
+        raise Unreachable(f"lien {lien.id} is locked, but the venue has no proof of it yet")
+
+    # Trading
+
+    async def trade(self, *instructions: Json) -> list[models.Result]:
+        """Runs instructions from `orders`, and returns a result for each, refused or not."""
+        action = {"type": "trade", "account": self._acts_for, "instructions": instructions}
+        done = await self.execute(VENUE, action)
+        return [models.Result.model_validate(result) for result in done["results"]]
+
+    async def order(self, instruction: Json) -> models.Result:
+        """Runs one instruction, and raises `Refused` if it is."""
+        [result] = await self.trade(instruction)
+        if result.refusal:
+            raise Refused(result.refusal.model_dump())
+        return result
+
+    async def dead_mans_switch(self, after: Duration | None) -> None:
+        """Cancels every order unless this is called again within `after`. `None` disarms it."""
+        fields = {"account": self._acts_for, "after": _optional(duration_text, after)}
+        await self.execute(VENUE, {"type": "dead_mans_switch", **fields})
+
+    async def approve_agent(self, agent: str, life: Duration | None) -> None:
+        """Lets another key trade, but not move collateral, for `life`. `None` stops it."""
+        fields = {"agent": agent, "life": _optional(duration_text, life)}
+        await self.execute(VENUE, {"type": "approve_agent", **fields})
+
+    async def preview(self, *instructions: Json) -> models.Preview:
+        """What `trade` would do to margin and liquidation prices."""
+        return await self._preview({"type": "trade", "instructions": instructions})
+
+    async def preview_release(self, lien: str, amount: Number | None = None) -> models.Preview:
+        return await self._preview(_release(lien, amount))
+
+    # Reading
+
+    async def listings(self) -> models.Listings:
+        self._listings = models.Listings.model_validate(await self._read("/v1/listings"))
+        return self._listings
+
+    async def market(self, name: str | int) -> models.Market:
+        """A market's terms, by name or id, as of the last call of `listings`."""
+        return await self._find("market", name, lambda it: [m.market for m in it.markets])
+
+    async def asset(self, name: str | int) -> models.Asset:
+        """An asset's terms, by name or id, as of the last call of `listings`."""
+        return await self._find("asset", name, lambda it: [a.asset for a in it.assets])
+
+    async def book(self, market: str | int, depth: int = 50) -> models.Book:
+        path = f"/v1/markets/{(await self.market(market)).id}/book?depth={depth}"
+        return models.Book.model_validate(await self._read(path))
+
+    async def trades(self, market: str | int) -> list[models.Trade]:
+        path = f"/v1/markets/{(await self.market(market)).id}/trades"
+        return [models.Trade.model_validate(trade) for trade in await self._read(path)]
+
+    async def account(self, account: str | None = None) -> models.Account:
+        return models.Account.model_validate(await self._read(self._path(account)))
+
+    async def margin(self, account: str | None = None) -> models.Margin:
+        return models.Margin.model_validate(await self._read(self._path(account) + "/margin"))
+
+    async def collateral(self, account: str | None = None) -> models.Collateral:
+        """Where the collateral is: free, locked, claimed or in flight."""
+        answer = await self._transport.json(self._path(account) + "/collateral")
+        return models.Collateral.model_validate(answer)
+
+    async def statement(self, account: str | None = None) -> str:
+        """CSV whose `change` column adds up to the balance."""
+        return await self._transport.text(self._path(account) + "/statement")
+
+    async def history(
+        self, kind: str | None = None, account: str | None = None
+    ) -> AsyncGenerator[models.HistoryItem, None]:
+        """Fills, funding, seizures and the rest, newest first, fetched a page at a time."""
+        query: Json = {"limit": 1_000} | ({"kind": kind} if kind else {})
+        while True:
+            page = await self._transport.json(f"{self._path(account)}/history?{urlencode(query)}")
+            for item in page["items"]:
+                yield models.HistoryItem.model_validate(item)
+            if page["next"] is None:
+                return
+            query["before"] = page["next"]
+
+    async def feed(
+        self,
+        topic: Literal["account", "collateral", "margin", "book", "trades", "prices"],
+        market: str | int | None = None,
+        *,
+        ledger: int = VENUE,
+    ) -> AsyncGenerator[feeds.Snapshot | feeds.Update, None]:
+        """A snapshot and then every update, in order, reconnecting as needed."""
+        subject: Json = {}
+        if market is not None:
+            subject = {"market": (await self.market(market)).id}
+        elif topic in ("book", "trades"):
+            raise ValueError(f"the {topic} feed needs a market")
+        elif topic != "prices":
+            subject = {"account": self._account()}
+        items = feeds.follow(self._transport, ledger, {"type": topic, **subject})
+        try:
+            async for item in items:
+                yield item
+        finally:
+            await items.aclose()
+
+    # Any command
+
+    async def sign(self, ledger: int, action: Json) -> Json:
+        """Makes a new command. Save the result first to be able to `resend` it after a crash."""
+        if self._key is None:
+            raise ValueError("this client has no key, so it can only read")
+        if self._deployment is None:
+            self._deployment = (await self._transport.json("/v1/deployment"))["id"]
+        command = {
+            "deployment": self._deployment,
+            "ledger": ledger,
+            "signer": self._key.public,
+            "request": secrets.token_hex(16),
+            "deadline": await self._now(ledger) + self._deadline,
+            "action": action,
+        }
+        return self._key.sign(command)
+
+    async def resend(self, signed: Json) -> Json:
+        """Sends a signed command until it has a result. However often, it runs at most once."""
+        try:
+            done: Json = (await self._transport.json("/v1/commands", signed))["done"]
+            return done
+        except Unreachable as error:
+            raise OutcomeUnknown(signed, error) from error
+        except Refused as refusal:
+            if refusal.code == "outcome_forgotten":
+                raise OutcomeUnknown(signed, refusal) from refusal
+            if refusal.code.startswith("deadline"):
+                self._clocks.clear()
+            raise
+
+    async def execute(self, ledger: int, action: Json) -> Json:
+        """Signs and sends any action in its JSON form, and returns what was done."""
+        return await self.resend(await self.sign(ledger, action))
+
+    async def _now(self, ledger: int) -> int:
+        """The ledger's clock, which need not agree with this machine's."""
+        clock = self._clocks.get(ledger)
+        if clock is None or time.monotonic() - clock[1] > CLOCK_KEPT_SECONDS:
+            now = (await self._transport.json(f"/v1/ledgers/{ledger}/clock"))["now"]
+            clock = self._clocks[ledger] = (now, time.monotonic())
+        return clock[0] + int((time.monotonic() - clock[1]) * 1e6)
+
+    async def _move(self, asset: str | int, kind: str, amount: Number, **fields: str) -> Json:
+        found = await self.asset(asset)
+        action = {"type": kind, "asset": found.id, "amount": decimal_text(amount), **fields}
+        return await self.execute(found.ledger, action)
+
+    async def _change(self, lien: str, action: Json) -> models.Lien:
+        done = await self.execute(lien_parts(lien)[0], {**action, "lien": lien})
+        return models.Lien.model_validate(done["lien"])
+
+    async def _preview(self, action: Json) -> models.Preview:
+        return models.Preview.model_validate(await self._read(self._path() + "/preview", action))
+
+    async def _read(self, path: str, body: Json | None = None) -> Any:
+        return (await self._transport.json(path, body))["value"]
+
+    async def _find(
+        self, what: str, name: str | int, among: Callable[[models.Listings], list[Listed]]
+    ) -> Listed:
+        def search(listings: models.Listings) -> Listed | None:
+            wanted = name.lower() if isinstance(name, str) else name
+            return next((it for it in among(listings) if wanted in (it.id, it.name.lower())), None)
+
+        if found := search(self._listings) or search(await self.listings()):
+            return found
+        known = ", ".join(it.name for it in among(self._listings))
+        message = f"there is no {what} {name!r}; there are {known}"
+        raise Refused({"code": f"unknown_{what}", "message": message})
+
+    def _account(self) -> str:
+        if account := self._acts_for or (self._key and self._key.public):
+            return account
+        raise ValueError("give the client a key, or name an account")
+
+    def _path(self, account: str | None = None) -> str:
+        return f"/v1/accounts/{quote(account or self._account(), safe='')}"
+
+
+def _release(lien: str, amount: Number | None) -> Json:
+    return {"type": "release", "lien": lien, "amount": _optional(decimal_text, amount)}

@@ -1,0 +1,119 @@
+"""The bytes that a command is signed as, computed from its JSON form."""
+
+from collections.abc import Callable
+from typing import Any
+
+from .values import Json, microseconds, millionths
+
+Encoder = Callable[[Any], bytes]
+
+
+def _integer(size: int, read: Callable[[Any], int] = int, signed: bool = False) -> Encoder:
+    def encode(value: Any) -> bytes:
+        try:
+            return read(value).to_bytes(size, "little", signed=signed)
+        except OverflowError:
+            raise ValueError(f"{value!r} is out of range") from None
+
+    return encode
+
+
+def _hex(size: int) -> Encoder:
+    def encode(text: str) -> bytes:
+        if len(text) != 2 * size or len(raw := bytes.fromhex(text)) != size:
+            raise ValueError(f"{text!r} is not {2 * size} hex digits")
+        return raw
+
+    return encode
+
+
+def _optional(item: Encoder) -> Encoder:
+    return lambda value: b"\0" if value is None else b"\1" + item(value)
+
+
+def _list(item: Encoder) -> Encoder:
+    return lambda values: _integer(4)(len(values)) + b"".join(map(item, values))
+
+
+def _record(**fields: Encoder) -> Encoder:
+    return lambda value: b"".join(encode(value.get(name)) for name, encode in fields.items())
+
+
+def _choice(**variants: Encoder) -> Encoder:
+    tags = {name: bytes([tag]) for tag, name in enumerate(variants)}
+    return lambda value: tags[value["type"]] + variants[value["type"]](value)
+
+
+_u16, _u64, _key, _id = _integer(2), _integer(8), _hex(32), _hex(16)
+_amount = _price = _integer(8, millionths)
+_size = _rate = _integer(8, millionths, signed=True)
+_span = _integer(8, microseconds)
+
+
+def lien_parts(lien: str) -> tuple[int, int]:
+    """A lien's ledger and serial."""
+    ledger, _, serial = lien.partition("-")
+    if not (ledger.isdecimal() and serial.isdecimal()):
+        raise ValueError(f"{lien!r} is not a lien id such as 1-42")
+    return int(ledger), int(serial)
+
+
+def _lien(lien: str) -> bytes:
+    ledger, serial = lien_parts(lien)
+    return _u16(ledger) + _u64(serial)
+
+
+def _side(side: str) -> bytes:
+    if side not in ("buy", "sell"):
+        raise ValueError(f"the side must be 'buy' or 'sell', not {side!r}")
+    return bytes([side == "sell"])
+
+
+def _order_ref(ref: Json) -> bytes:
+    return b"\0" + _u64(ref["id"]) if "id" in ref else b"\1" + _id(ref["client_id"])
+
+
+_order = _record(
+    market=_u16,
+    side=_side,
+    size=_size,
+    kind=_choice(
+        limit=_record(price=_price),
+        immediate_or_cancel=_record(price=_price),
+        post_only=_record(price=_price),
+        market=_record(slippage=_rate),
+    ),
+    reduce_only=_integer(1, bool),
+    trigger=_optional(_choice(stop=_record(mark=_price), take_profit=_record(mark=_price))),
+    client_id=_optional(_id),
+)
+_instruction = _choice(
+    place=_record(order=_order),
+    amend=_record(order=_order_ref, price=_price, size=_size),
+    cancel=_record(order=_order_ref),
+    cancel_all=_record(market=_optional(_u16)),
+)
+_action = _choice(
+    mint=_record(asset=_u16, grants=_list(_record(to=_key, amount=_amount))),
+    transfer=_record(asset=_u16, to=_key, amount=_amount),
+    lock=_record(asset=_u16, amount=_amount, life=_span),
+    top_up=_record(lien=_lien, amount=_amount, life=_optional(_span)),
+    extend=_record(lien=_lien, life=_span),
+    release=_record(lien=_lien, amount=_optional(_amount)),
+    fund_pool=_record(asset=_u16, amount=_amount),
+    trade=_record(account=_optional(_key), instructions=_list(_instruction)),
+    payout=_record(asset=_u16, value=_integer(16, millionths, signed=True), cut_max=_rate),
+    dead_mans_switch=_record(account=_optional(_key), after=_optional(_span)),
+    approve_agent=_record(agent=_key, life=_optional(_span)),
+    report=_record(
+        markets=_list(_record(market=_u16, price=_price)),
+        assets=_list(_record(asset=_u16, price=_price)),
+    ),
+)
+_command = _record(
+    deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action
+)
+
+
+def signing_bytes(command: Json) -> bytes:
+    return b"tidewater/command/1\0" + _command(command)

@@ -1,0 +1,226 @@
+"""What the API answers. Quantities are `Decimal`s, and fields added by a newer server are kept."""
+
+from datetime import timedelta
+from decimal import Decimal
+from typing import Annotated, Literal
+
+from pydantic import BaseModel, BeforeValidator, ConfigDict
+
+from .values import Json, microseconds
+
+Side = Literal["buy", "sell"]
+Span = Annotated[timedelta, BeforeValidator(lambda it: timedelta(microseconds=microseconds(it)))]
+
+
+class Model(BaseModel):
+    model_config = ConfigDict(frozen=True, extra="allow")
+
+
+class BlockInfo(Model):
+    number: int
+    term: int
+    stamp: int
+    height: int
+
+
+class Market(Model):
+    id: int
+    name: str
+    tick: Decimal
+    lot: Decimal
+    initial_margin: Decimal
+    maintenance_margin: Decimal
+    band: Decimal
+    taker_fee: Decimal
+    maker_fee: Decimal
+
+
+class Asset(Model):
+    id: int
+    name: str
+    ledger: int
+    haircut: Decimal
+    conversion_fee: Decimal
+
+
+class ListedMarket(Model):
+    market: Market
+    mark: Decimal | None
+    fresh: bool
+    open_interest: Decimal
+    funding_rate: Decimal
+
+
+class ListedAsset(Model):
+    asset: Asset
+    price: Decimal | None
+    fresh: bool
+
+
+class Listings(Model):
+    markets: list[ListedMarket]
+    assets: list[ListedAsset]
+
+
+class Level(Model):
+    price: Decimal
+    size: Decimal
+
+
+class Book(Model):
+    bids: list[Level]
+    asks: list[Level]
+
+
+class Trade(Model):
+    stamp: int
+    side: Side
+    price: Decimal
+    size: Decimal
+    kind: str
+
+
+class Lien(Model):
+    id: str
+    owner: str
+    asset: int
+    expiry: int
+    locked: Decimal
+    remaining: Decimal
+    seized: Decimal
+    dropped: Decimal
+
+
+class Balance(Model):
+    asset: int
+    free: Decimal
+
+
+class Claim(Model):
+    lien: str
+    asset: int
+    amount: Decimal
+    expiry: int
+    stage: Literal["pending", "backing", "expiring", "lapsed"]
+    credit: Decimal
+
+
+class Margin(Model):
+    cash: Decimal
+    balance: Decimal
+    credit: Decimal
+    equity: Decimal
+    maintenance: Decimal
+    initial: Decimal
+    free: Decimal
+
+
+class Position(Model):
+    market: int
+    size: Decimal
+    cost: Decimal
+    unrealised: Decimal
+    funding: Decimal
+    liquidation_price: Decimal | None
+
+
+class OrderKind(Model):
+    type: str
+    price: Decimal | None = None
+    slippage: Decimal | None = None
+
+
+class Order(Model):
+    market: int
+    side: Side
+    size: Decimal
+    kind: OrderKind
+    reduce_only: bool
+    client_id: str | None
+
+
+class OpenOrder(Model):
+    id: int
+    order: Order
+
+
+class Account(Model):
+    margin: Margin
+    positions: list[Position]
+    claims: list[Claim]
+    orders: list[OpenOrder]
+    cancel_at: int | None
+
+
+class Refusal(Model):
+    code: str
+    message: str = ""
+
+
+class Result(Model):
+    """What one instruction did."""
+
+    type: Literal["placed", "cancelled", "refused"]
+    order: int | None = None
+    filled: Decimal = Decimal(0)
+    notional: Decimal = Decimal(0)
+    open: Decimal = Decimal(0)
+    orders: int = 0
+    """How many were cancelled."""
+    refusal: Refusal | None = None
+
+
+class Payout(Model):
+    id: int
+    asset: int
+    amount: Decimal
+    value: Decimal
+    cut: Decimal
+
+
+class Preview(Model):
+    before: Account
+    after: Account
+    done: Json | None
+    refusal: Refusal | None
+
+
+class InFlight(Model):
+    seizing: Decimal
+    other: Decimal
+    extension: bool
+
+
+class LienWhereabouts(Model):
+    """One lien as both ledgers see it. What a ledger has not said is `None`."""
+
+    id: str
+    asset: int
+    lien: Lien | None
+    claim: Claim | None
+    link_fresh: bool | None
+    time_left: Span | None
+    renew_within: Span | None
+    in_flight: InFlight | None
+
+
+class LedgerRead(Model):
+    ledger: int
+    name: str
+    at: BlockInfo | None
+
+
+class Collateral(Model):
+    margin: Margin | None
+    ledgers: list[LedgerRead]
+    free: list[Balance]
+    liens: list[LienWhereabouts]
+
+
+class HistoryItem(Model):
+    id: int
+    ledger: int
+    block: int
+    stamp: int
+    kind: str
+    event: Json

@@ -1,0 +1,66 @@
+"""Instructions for `trade`, which takes up to 100 at once."""
+
+from typing import Literal
+
+from .models import Market, Side
+from .values import Json, Number, decimal_text
+
+
+def place(
+    market: Market | int,
+    side: Side,
+    size: Number,
+    price: Number | None = None,
+    *,
+    kind: Literal["limit", "immediate_or_cancel", "post_only"] = "limit",
+    slippage: Number = "0.01",
+    reduce_only: bool = False,
+    stop: Number | None = None,
+    take_profit: Number | None = None,
+    client_id: int | None = None,
+) -> Json:
+    """An order at `price`, or without one a market order at most `slippage` from the mark."""
+    if price is None and kind == "post_only":
+        raise ValueError("a post-only order needs a price")
+    marks = {"stop": stop, "take_profit": take_profit}
+    triggers = [{"type": k, "mark": decimal_text(v)} for k, v in marks.items() if v is not None]
+    if len(triggers) > 1:
+        raise ValueError("an order has a stop or a take-profit, not both; place two")
+    order = {
+        "market": _market_id(market),
+        "side": side,
+        "size": decimal_text(size),
+        "kind": {"type": "market", "slippage": decimal_text(slippage)}
+        if price is None
+        else {"type": kind, "price": decimal_text(price)},
+        "reduce_only": reduce_only,
+        "trigger": triggers[0] if triggers else None,
+        "client_id": None if client_id is None else f"{client_id:032x}",
+    }
+    return {"type": "place", "order": order}
+
+
+def amend(
+    order: int | None = None, *, price: Number, size: Number, client_id: int | None = None
+) -> Json:
+    """Sets an order's price and the size left. Name it by `order` or by `client_id`."""
+    change = {"price": decimal_text(price), "size": decimal_text(size)}
+    return {"type": "amend", "order": _reference(order, client_id), **change}
+
+
+def cancel(order: int | None = None, *, client_id: int | None = None) -> Json:
+    return {"type": "cancel", "order": _reference(order, client_id)}
+
+
+def cancel_all(market: Market | int | None = None) -> Json:
+    return {"type": "cancel_all", "market": None if market is None else _market_id(market)}
+
+
+def _market_id(market: Market | int) -> int:
+    return market.id if isinstance(market, Market) else market
+
+
+def _reference(order: int | None, client_id: int | None) -> Json:
+    if (order is None) == (client_id is None):
+        raise ValueError("name the order by its id or by its client id")
+    return {"id": order} if client_id is None else {"client_id": f"{client_id:032x}"}

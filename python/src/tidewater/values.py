@@ -1,0 +1,60 @@
+"""Numbers and durations as the API spells them. Nothing is ever rounded."""
+
+import re
+from datetime import timedelta
+from decimal import Decimal
+from typing import Any
+
+Json = dict[str, Any]
+
+Number = Decimal | int | str
+"""An exact number. Floats are refused, because 0.1 is not one."""
+
+Duration = timedelta | str
+"""A `timedelta`, or text such as "2h 30m"."""
+
+_MICROSECONDS = {
+    "us": 1,
+    "ms": 10**3,
+    "s": 10**6,
+    "m": 60 * 10**6,
+    "h": 3_600 * 10**6,
+    "d": 86_400 * 10**6,
+    "day": 86_400 * 10**6,
+    "month": 2_630_016 * 10**6,
+    "year": 31_557_600 * 10**6,
+}
+_DURATION_PART = re.compile(
+    r"([0-9]+) *(us|ms|(?:day|month|year)(?=s?\b)|[smhd])(?:(?<=[yhr])s)? *"
+)
+_DECIMAL = re.compile(r"(-?[0-9]+)(?:\.([0-9]{1,6})0*)?")
+
+
+def millionths(number: Number) -> int:
+    if isinstance(number, bool) or not isinstance(number, Decimal | int | str):
+        raise TypeError(f"{number!r} is not exact; pass a Decimal, an int or a str")
+    parts = _DECIMAL.fullmatch(format(number, "f") if isinstance(number, Decimal) else str(number))
+    if parts is None:
+        raise ValueError(f"{number!r} is not a plain number with at most six decimals")
+    return int(parts[1] + (parts[2] or "").ljust(6, "0"))
+
+
+def decimal_text(number: Number) -> str:
+    value = millionths(number)
+    whole, fraction = divmod(abs(value), 10**6)
+    return f"{'-' * (value < 0)}{whole}.{fraction:06}".rstrip("0").rstrip(".")
+
+
+def microseconds(duration: Duration) -> int:
+    if isinstance(duration, timedelta):
+        if duration < timedelta(0):
+            raise ValueError(f"{duration!r} is negative")
+        return duration // timedelta(microseconds=1)
+    parts = _DURATION_PART.findall(duration)
+    if not parts or _DURATION_PART.sub("", duration).strip():
+        raise ValueError(f"{duration!r} is not a duration such as 250ms, 40s or 2h 30m")
+    return sum(int(count) * _MICROSECONDS[unit] for count, unit in parts)
+
+
+def duration_text(duration: Duration) -> str:
+    return f"{microseconds(duration)}us"

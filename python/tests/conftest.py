@@ -1,0 +1,115 @@
+"""A real cluster for the whole test run, whose prices the tests set."""
+
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from tidewater import Client, SecretKey, TidewaterError
+
+ROOT = Path(__file__).parents[2]
+PROGRAM = os.environ.get("TIDEWATER_PROGRAM", ROOT / "target/debug/tidewater")
+
+
+def eventually(probe, seconds=120):
+    give_up = time.monotonic() + seconds
+    while not (found := probe()):
+        assert time.monotonic() < give_up, "it never happened"
+        time.sleep(0.05)
+    return found
+
+
+class Cluster:
+    def __init__(self, folder):
+        self.folder, self.clients = folder, []
+        self.marks = {}
+        arguments = [
+            "up",
+            "--json",
+            "--data",
+            folder,
+            "--no-oracle",
+            "--no-maker",
+            "--ledgers",
+            "2",
+        ]
+        self.up = subprocess.Popen([PROGRAM, *arguments], stdout=subprocess.PIPE, text=True)
+        self.url = json.loads(self.up.stdout.readline())["http"]
+        self.stopping = threading.Event()
+        self.oracle = threading.Thread(target=self.report)
+
+    def client(self, key=None, **options):
+        self.clients.append(Client(self.url, key, **{"patience": 120, **options}))
+        return self.clients[-1]
+
+    def key(self, name):
+        return SecretKey.read(self.folder / "keys" / f"{name}.key")
+
+    def report(self):
+        reporters = [self.client(self.key(f"reporter-{n}")) for n in range(3)]
+        listings = reporters[0].listings()
+        assets = [{"asset": it.asset.id, "price": "1"} for it in listings.assets]
+        while not self.stopping.wait(0.2):
+            markets = [
+                {"market": it.market.id, "price": self.marks.get(it.market.name, "100")}
+                for it in listings.markets
+            ]
+            for reporter in reporters:
+                with suppress(TidewaterError):
+                    reporter.execute(0, {"type": "report", "markets": markets, "assets": assets})
+
+    def trader(self, free=0, locked=0, life="24h"):
+        """A new key and its client, with that many dollars free and locked."""
+        key = SecretKey.generate()
+        client = self.client(key)
+        salt = client.asset("SALT")
+        grants = [{"to": key.public, "amount": str(free + locked)}]
+        mint = {"type": "mint", "asset": salt.id, "grants": grants}
+        self.client(self.key("issuer-SALT")).execute(salt.ledger, mint)
+        if locked:
+            client.wait_for_credit(client.lock("SALT", locked, life))
+            eventually(lambda: client.margin().free > 0)
+        return key, client
+
+    def processes(self, *words):
+        """The ids of `up`'s own children whose command lines have all of `words`."""
+        files = Path(f"/proc/{self.up.pid}/task").glob("*/children")
+        children = [int(pid) for file in files for pid in file.read_text().split()]
+        lines = {pid: Path(f"/proc/{pid}/cmdline").read_text() for pid in children}
+        found = [pid for pid, line in lines.items() if all(word in line for word in words)]
+        assert found
+        return found
+
+    @contextmanager
+    def paused(self, *words):
+        pids = self.processes(*words)
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("cluster") / "data")
+    cluster.oracle.start()
+    try:
+        reader = cluster.client()
+        eventually(lambda: all(it.fresh for it in reader.listings().markets))
+        yield cluster
+    finally:
+        cluster.stopping.set()
+        cluster.oracle.join()
+        for client in cluster.clients:
+            client.close()
+        cluster.up.terminate()
+        cluster.up.communicate()

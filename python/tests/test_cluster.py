@@ -1,0 +1,171 @@
+"""The client and the examples, against real processes."""
+
+import asyncio
+import csv
+import os
+import signal
+import subprocess
+import sys
+import threading
+import urllib.request
+from datetime import timedelta
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from conftest import ROOT, eventually
+from tidewater import AsyncClient, Client, OutcomeUnknown, Refused, SecretKey, Snapshot, orders
+
+
+@pytest.fixture
+def lossy(cluster):
+    """A proxy that passes commands on, and hangs up instead of answering while `losses` lasts."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+            headers = {"Content-Type": "application/json"}
+            request = urllib.request.Request(cluster.url + self.path, body, headers)
+            answer = urllib.request.urlopen(request).read()
+            if body and server.losses:
+                server.losses -= 1
+                return
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(answer)
+
+        do_GET = do_POST
+
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
+    server.url = f"http://127.0.0.1:{server.server_port}"
+    threading.Thread(target=server.serve_forever).start()
+    yield server
+    server.shutdown()
+
+
+def run_example(cluster, tmp_path, key, name, *arguments):
+    path = tmp_path / "trader.key"
+    path.unlink(missing_ok=True)
+    key.write(path)
+    command = [sys.executable, ROOT / "python/examples" / name, cluster.url, path, *arguments]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_lock_trade_and_leave(cluster):
+    (_, alice), (_, bob) = cluster.trader(locked=1_000), cluster.trader(locked=1_000)
+    btc = alice.market("btc")
+    assert alice.margin().credit == 980
+
+    resting = bob.order(orders.place(btc, "sell", 3, 101, client_id=7))
+    bob.order(orders.amend(client_id=7, price=100, size=2))
+    preview = alice.preview(orders.place(btc, "buy", 2))
+    assert (preview.after.margin.initial, alice.account().positions) == (20, [])
+    bought = alice.order(orders.place(btc, "buy", 2))
+    assert (resting.open, bought.filled, bought.notional) == (3, 2, 200)
+    assert alice.trades("BTC")[-1].price == 100
+
+    bob.order(orders.place(btc, "buy", 2, 100, reduce_only=True))
+    alice.order(orders.place(btc, "sell", 2, reduce_only=True))
+    fees = Decimal("0.18")
+    assert alice.margin().cash == -fees
+    assert alice.release(alice.account().claims[0].lien) == 1_000 - fees
+    eventually(lambda: [it.free for it in alice.collateral().free] == [1_000 - fees])
+    eventually(lambda: len(list(alice.history("fill"))) == 2 and list(alice.history("seizure")))
+    assert (
+        sum(Decimal(row["change"] or 0) for row in csv.DictReader(alice.statement().splitlines()))
+        == 0
+    )
+
+
+def test_refusals_have_codes_and_a_batch_has_a_result_for_each_item(cluster):
+    _, client = cluster.trader(free=5, locked=100)
+    with pytest.raises(Refused) as refused:
+        client.lock("SALT", 6, "2h")
+    assert (refused.value.code, refused.value.details["available"]) == ("funds_short", "5")
+    with pytest.raises(Refused, match="unknown_market: there is no market 'DOGE'; there are BTC"):
+        client.book("DOGE")
+
+    too_big, fine = orders.place(0, "buy", 50, 99), orders.place(0, "buy", 1, 99)
+    results = client.trade(too_big, fine, orders.cancel_all())
+    assert [it.refusal.code if it.refusal else it.type for it in results] == [
+        "margin_short",
+        "placed",
+        "cancelled",
+    ]
+
+
+def test_an_agent_trades_for_the_account_but_cannot_release(cluster):
+    (key, owner), agent_key = cluster.trader(locked=100), SecretKey.generate()
+    owner.approve_agent(agent_key.public, "1h")
+    agent = cluster.client(agent_key, account=key.public)
+    agent.order(orders.place(0, "buy", 1, 96))
+    assert agent.order(orders.cancel(owner.account().orders[0].id)).orders == 1
+    with pytest.raises(Refused):
+        agent.release(owner.account().claims[0].lien)
+
+
+def test_lost_answers_never_make_a_command_run_twice(cluster, lossy):
+    key, direct = cluster.trader(free=100)
+    with Client(lossy.url, key, patience=120) as client:
+        lossy.losses = 3
+        client.lock("SALT", 10, "2h")
+        assert lossy.losses == 0
+    with Client(lossy.url, key, patience=0) as client:
+        lossy.losses = 1
+        with pytest.raises(OutcomeUnknown) as unknown:
+            client.lock("SALT", 20, "2h")
+    assert direct.resend(unknown.value.signed)["lien"]["locked"] == "20"
+    assert [it.free for it in direct.collateral().free] == [70]
+
+
+def test_a_feed_and_concurrent_commands_carry_on_when_the_gateway_is_killed(cluster):
+    key, _ = cluster.trader(free=100)
+
+    async def story():
+        async with AsyncClient(cluster.url, key, patience=120, deadline="60s") as client:
+            feed = client.feed("collateral")
+            items = [await anext(feed)]
+            await asyncio.gather(*(client.lock("SALT", 1, "2h") for _ in range(10)))
+            os.kill(*cluster.processes("\0gateway\0"), signal.SIGKILL)
+            await asyncio.gather(*(client.lock("SALT", 1, "2h") for _ in range(10)))
+            liens = []
+            while len(liens) < 20:
+                items.append(await anext(feed))
+                liens += [event["claim"]["lien"] for event in items[-1].events]
+            await feed.aclose()
+            return items, liens
+
+    items, liens = asyncio.run(story())
+    assert isinstance(items[0], Snapshot)
+    assert [it.sequence - items[0].sequence for it in items] == list(range(len(items)))
+    assert len(set(liens)) == 20
+
+
+def test_the_market_maker_quotes_both_sides_and_cleans_up(cluster, tmp_path):
+    key, client = cluster.trader(locked=10_000)
+    feed = client.feed("account")
+    next(feed)
+    printed = run_example(cluster, tmp_path, key, "market_maker.py", "ETH", "--rounds", "1")
+    assert printed == "mark 100, position 0, refused []\n"
+    quotes = [it["order"]["order"] for it in next(feed).events]
+    assert [(it["side"], it["size"], it["kind"]["price"]) for it in quotes] == [
+        ("buy", "10", "99.9"),
+        ("sell", "10", "100.11"),
+    ]
+    assert client.account().orders == []
+
+
+def test_the_keeper_renews_a_lien_and_tops_up_margin_once(cluster, tmp_path):
+    key, client = cluster.trader(free=1_000, locked=120, life="2h")
+    _, other = cluster.trader(locked=1_000)
+    other.order(orders.place(0, "sell", 10, 100))
+    client.order(orders.place(0, "buy", 10))
+    for _ in range(2):
+        run_example(cluster, tmp_path, key, "keeper.py", "--once")
+
+    # Equity was 117.60 less a fee of 0.45, and the keeper wants three times the 50 of maintenance.
+    eventually(lambda: client.margin().equity >= 150)
+    [lien] = client.collateral().liens
+    assert lien.lien.locked == Decimal("153.520409")
+    assert lien.time_left > timedelta(hours=23)
