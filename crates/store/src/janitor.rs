@@ -15,6 +15,9 @@ pub(crate) const BLANK_PREFIX: &str = "blank-";
 const BLANKS_MAX: usize = 8;
 /// Zeros are synced this often, so that a sync of the log never queues behind many.
 const FILL_BYTES: u64 = 2 << 20;
+/// Linux caches a file in units as large as the writes that first filled it, and every later sync
+/// walks the whole of each unit that it touches.
+const FILL_WRITE_BYTES: u64 = 32 << 10;
 
 pub(crate) struct Janitor {
     folder: Arc<dyn Folder>,
@@ -56,10 +59,13 @@ impl Janitor {
     fn fill(&self, number: u64, bytes: u64) -> Result<String> {
         let blank = blank_name(number);
         let file = self.folder.create(&blank)?;
-        let zeros = vec![0; bytes.min(FILL_BYTES) as usize];
-        for offset in (0..bytes).step_by(FILL_BYTES as usize) {
-            file.write_at(offset, &zeros[..(bytes - offset).min(FILL_BYTES) as usize])?;
-            file.sync()?;
+        let zeros = vec![0; bytes.min(FILL_WRITE_BYTES) as usize];
+        for offset in (0..bytes).step_by(FILL_WRITE_BYTES as usize) {
+            let end = bytes.min(offset + FILL_WRITE_BYTES);
+            file.write_at(offset, &zeros[..(end - offset) as usize])?;
+            if end == bytes || end % FILL_BYTES == 0 {
+                file.sync()?;
+            }
         }
         Ok(blank)
     }

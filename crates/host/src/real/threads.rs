@@ -1,7 +1,14 @@
-//! Operating-system threads behind channels, which spin briefly before they sleep.
+//! Operating-system threads behind queues.
+//!
+//! An idle thread sleeps at once, because spinning takes time from the other processes on a busy
+//! machine. The last to fall asleep is the first to be woken, so a few threads with warm caches do
+//! the work however many cores there are.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
-use std::thread;
+use std::thread::{self, Thread};
+
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Executor, Job, Threads};
 
@@ -25,24 +32,59 @@ impl Threads for SystemThreads {
     }
 }
 
-struct Queue(crossbeam_channel::Sender<Job>);
+struct Queue(Arc<Mutex<Backlog>>);
+
+#[derive(Default)]
+struct Backlog {
+    jobs: VecDeque<Job>,
+    asleep: Vec<Thread>,
+    closed: bool,
+}
 
 impl Queue {
     fn served_by(threads: usize, name: &str) -> Self {
-        let (sender, receiver) = crossbeam_channel::unbounded::<Job>();
+        let backlog = Arc::<Mutex<Backlog>>::default();
         for _ in 0..threads {
-            let jobs = receiver.clone();
+            let backlog = backlog.clone();
             thread::Builder::new()
                 .name(name.to_owned())
-                .spawn(move || jobs.into_iter().for_each(|job| job()))
+                .spawn(move || serve(&backlog))
                 .expect("the system lets this process start a thread");
         }
-        Self(sender)
+        Self(backlog)
+    }
+}
+
+fn serve(backlog: &Mutex<Backlog>) {
+    let (own, mut backlog) = (thread::current(), backlog.lock());
+    loop {
+        if let Some(job) = backlog.jobs.pop_front() {
+            MutexGuard::unlocked(&mut backlog, job);
+        } else if backlog.closed {
+            return;
+        } else {
+            backlog.asleep.push(own.clone());
+            MutexGuard::unlocked(&mut backlog, thread::park);
+            // A thread may also wake for no reason.
+            backlog.asleep.retain(|thread| thread.id() != own.id());
+        }
     }
 }
 
 impl Executor for Queue {
     fn execute(&self, job: Job) {
-        self.0.send(job).expect("a worker thread panicked");
+        let mut backlog = self.0.lock();
+        backlog.jobs.push_back(job);
+        let sleeper = backlog.asleep.pop();
+        drop(backlog);
+        sleeper.iter().for_each(Thread::unpark);
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        let mut backlog = self.0.lock();
+        backlog.closed = true;
+        backlog.asleep.iter().for_each(Thread::unpark);
     }
 }
