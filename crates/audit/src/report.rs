@@ -97,6 +97,8 @@ checks! {
     SeizedTooMuch = P4 "seized_too_much",
     /// An account that was not in breach was liquidated.
     FalseBreach = P4 "false_breach",
+    /// A fee was above its rate, or a solvent account was closed at a price worse than the mark.
+    Overcharged = P4 "overcharged",
     /// An account is in breach and owes, and what it owes is not being seized.
     MissedSeizure = P4 "missed_seizure",
     /// Collateral behind a stale link backed new risk, a release or a payout.

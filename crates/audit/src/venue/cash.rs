@@ -120,6 +120,13 @@ impl Venue {
         self.expect_cash(Key::FUND, cut);
         self.require_fresh(Priced::Asset(asset), "a payout", out);
         if account != Key::FUND {
+            let left = self.book(account).cash + self.cash_due(account);
+            require!(
+                out,
+                left >= ZERO,
+                UnbackedPayout,
+                "payout {id} left {account} with ${left} of cash"
+            );
             self.require_withdrawable(account, "a payout", Check::UnbackedPayout, out);
         }
         let home = self.world.home(asset).unwrap_or(LedgerId::VENUE);

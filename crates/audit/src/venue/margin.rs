@@ -98,6 +98,10 @@ impl World {
         self.markets.get(market.index())?.as_ref()
     }
 
+    pub fn market(&self, market: MarketId) -> Option<&Market> {
+        self.listed(market).map(|listed| &listed.terms)
+    }
+
     pub fn add_funding(&mut self, market: MarketId, per_lot: Usd) {
         if let Some(Some(listed)) = self.markets.get_mut(market.index()) {
             listed.funding_index += wide(per_lot);
@@ -141,6 +145,10 @@ impl World {
 impl Scene {
     pub fn bound(&self, ledger: LedgerId) -> Bound {
         self.bounds.get(ledger.index()).copied().unwrap_or_default()
+    }
+
+    pub fn mark(&self, market: MarketId) -> Price {
+        self.marks.get(market.index()).copied().unwrap_or_default()
     }
 
     /// An amount of an asset at its full price.
@@ -195,8 +203,7 @@ impl Valuer<'_> {
         let [mut maintenance, mut initial, mut with_orders] = [ZERO; 3];
         for holding in &book.holdings {
             let Some(Listed { terms, .. }) = self.world.listed(holding.market) else { continue };
-            let mark =
-                wide(self.scene.marks.get(holding.market.index()).copied().unwrap_or_default());
+            let mark = wide(self.scene.mark(holding.market));
             let worth = wide(holding.size) * mark;
             value += worth;
             notional += worth.abs();

@@ -89,6 +89,10 @@ impl Venue {
         if forced && self.block.closing.replace(account) != Some(account) {
             self.check_forced_close(account, fill.kind, out);
         }
+        self.check_fee(account, fill, is_taker, out);
+        if forced && matches!(fill.kind, FillKind::Takeover | FillKind::Deleverage) {
+            self.check_off_book_price(account, fill, out);
+        }
         let before = self.book_fill(account, fill, out);
         let after = wide(fill.position);
         if after.abs() > before.abs() || after * before < ZERO {
@@ -129,6 +133,36 @@ impl Venue {
         leg.is_taker
     }
 
+    fn check_fee(&self, account: Key, fill: &Fill, is_taker: bool, out: &mut Findings) {
+        let market = self.world.market(fill.market);
+        let rate = match (fill.kind, is_taker) {
+            (FillKind::Order, true) => market.map(|market| market.taker_fee),
+            (FillKind::Lapse, true) => None,
+            (_, true) => Some(self.world.terms.liquidation_fee),
+            (_, false) => market.map(|market| market.maker_fee),
+        };
+        let (fee, most) =
+            (fill.fee, rate.map_or(ZERO, |rate| wide(fill.notional).abs().times(rate) + Wide(1)));
+        require!(
+            out,
+            (ZERO..=most).contains(&wide(fee)),
+            Overcharged,
+            "{account} paid a fee of ${fee}, and the most is ${most}"
+        );
+    }
+
+    /// Off the book, a position is closed at the mark. Only a bankrupt account gets a better price.
+    fn check_off_book_price(&self, account: Key, fill: &Fill, out: &mut Findings) {
+        let (price, mark) = (fill.price, self.world.scene.mark(fill.market));
+        let overpaid = wide(fill.notional) - wide(fill.size).times(mark);
+        require!(
+            out,
+            overpaid <= Wide(1),
+            Overcharged,
+            "{account} was closed at {price}, and the mark is {mark}"
+        );
+    }
+
     /// Moves the position, its cost, the result and the fee. Returns the position before.
     fn book_fill(&mut self, account: Key, fill: &Fill, out: &mut Findings) -> Wide {
         let Fill { market, position, .. } = *fill;
@@ -160,7 +194,6 @@ impl Venue {
             NotConserved,
             "{account} realised ${realised}, and should have ${result}"
         );
-        require!(out, fee >= ZERO, NotConserved, "{account} was paid a fee of ${fee}");
         book.cash += realised - fee;
         self.compare_cash(account, fill.cash, out);
         before

@@ -359,6 +359,16 @@ fn a_debtor_in_breach_that_is_left_alone() {
 }
 
 #[test]
+fn a_fee_above_its_rate_and_a_close_below_the_mark() {
+    let found = caught(Check::Overcharged, |tape| tape.deployment.markets[0].taker_fee = Rate(400));
+    assert!(found.detail.ends_with("paid a fee of $4.5, and the most is $4.000001"), "{found}");
+    caught(
+        Check::Overcharged,
+        |tape| change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Deleverage => fill.notional.0 += 2),
+    );
+}
+
+#[test]
 fn a_solvent_account_that_is_liquidated() {
     caught(Check::FalseBreach, |tape| tape.deployment.markets[0].maintenance_margin = Rate(10_000));
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use audit::{Auditor, Report};
+use audit::{Auditor, Observation, Report};
 use client::{Client, Trader};
 use cluster::{Cluster, Plan, Process, Site};
 use futures::future::join_all;
@@ -45,7 +45,7 @@ pub struct Rig {
     /// Its commands go to this cluster.
     pub shell: Shell,
     mark: watch::Sender<Option<Price>>,
-    audit: (oneshot::Sender<()>, JoinHandle<Report>),
+    audit: Option<LiveAudit>,
     _folder: KeptOnFailure,
     _turn: SemaphorePermit<'static>,
 }
@@ -66,8 +66,7 @@ impl Rig {
         cluster.ready().await.unwrap();
         let (mark, marks) = watch::channel(None);
         tokio::spawn(report_prices(cluster.client(), cluster.site().reporters().unwrap(), marks));
-        let (stop, stopped) = oneshot::channel();
-        let audit = (stop, tokio::spawn(audit(cluster.client(), stopped)));
+        let audit = Some(LiveAudit::start(cluster.client()));
         let shell = Shell::for_site(cluster.site());
         let rig =
             Self { client: cluster.client(), cluster, shell, mark, audit, _folder: folder, _turn };
@@ -135,14 +134,25 @@ impl Rig {
         self.ledger(ledger).submit(signed.cosign(&keys[1]).cosign(&keys[2])).await.unwrap().outcome
     }
 
-    /// Ends the test: no process may have died by itself, and the audit of every block since the
-    /// founding must be clean. Every ledger needs a majority for this.
-    pub async fn finish(self) -> audit::Coverage {
-        let (stop, report) = self.audit;
-        drop(stop);
+    /// Tells the audit of something that only the test saw.
+    pub async fn observe(&self, observation: Observation) {
+        self.audit.as_ref().unwrap().observations.send(observation).await.unwrap();
+    }
+
+    /// Ends the audit of every block since the founding. No process may have died by itself, and
+    /// every ledger needs a majority.
+    pub async fn verdict(&mut self) -> Report {
+        let LiveAudit { observations, stop, report } = self.audit.take().unwrap();
+        drop((observations, stop));
         let report = tokio::time::timeout(PATIENCE, report).await.expect("the audit ends").unwrap();
         self.cluster.check().unwrap();
-        assert!(report.is_clean() && report.partial.is_empty(), "{report:#?}");
+        report
+    }
+
+    /// Ends the test, whose audit must be clean.
+    pub async fn finish(mut self) -> audit::Coverage {
+        let report = self.verdict().await;
+        assert!(report.is_clean() && report.partial.is_empty(), "{report}");
         report.coverage
     }
 }
@@ -243,15 +253,28 @@ pub async fn report_prices(
     }
 }
 
-async fn audit(client: Client, stopped: oneshot::Receiver<()>) -> Report {
-    let mut auditor = Auditor::new(client.deployment());
-    let (sink, mut observations) = mpsc::channel(1_024);
-    let check = async {
-        while let Some(observation) = observations.recv().await {
-            auditor.observe(observation);
-        }
-    };
-    let (host, stop) = (Host::real(), async { _ = stopped.await });
-    tokio::join!(audit::follow(&host, &client, sink, stop), check).0.unwrap();
-    auditor.finish()
+struct LiveAudit {
+    observations: mpsc::Sender<Observation>,
+    stop: oneshot::Sender<()>,
+    report: JoinHandle<Report>,
+}
+
+impl LiveAudit {
+    fn start(client: Client) -> Self {
+        let ((observations, mut queue), (stop, stopped)) =
+            (mpsc::channel(1_024), oneshot::channel());
+        let sink = observations.clone();
+        let report = tokio::spawn(async move {
+            let mut auditor = Auditor::new(client.deployment());
+            let check = async {
+                while let Some(observation) = queue.recv().await {
+                    auditor.observe(observation);
+                }
+            };
+            let (host, stop) = (Host::real(), async { _ = stopped.await });
+            tokio::join!(audit::follow(&host, &client, sink, stop), check).0.unwrap();
+            auditor.finish()
+        });
+        Self { observations, stop, report }
+    }
 }

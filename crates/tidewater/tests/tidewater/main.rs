@@ -1,9 +1,11 @@
 //! The binary, tested on real processes, sockets and disks. Start from `harness`.
 
+mod audits;
 mod bad_input;
 mod cli;
 mod harness;
 mod overnight;
+mod planted;
 mod promises;
 mod relays;
 mod shell;

@@ -1,0 +1,61 @@
+//! `tidewater audit`, on a live cluster and on saved records.
+
+use std::fs;
+
+use audit::Observation;
+use audit::saved::{Reader, Writer};
+use wire::*;
+
+use crate::harness::*;
+
+/// The saved record, with one micro-dollar added to the cash of each fill.
+fn doctored(saved: &[u8]) -> Vec<u8> {
+    let (deployment, mut reader) = Reader::open(saved).unwrap();
+    let mut writer = Writer::start(vec![], &deployment).unwrap();
+    while let Some(mut observation) = reader.read().unwrap() {
+        if let Observation::Record { encoded, .. } = &mut observation {
+            let mut record: Record = decode(encoded).unwrap();
+            for event in &mut record.effects.events {
+                if let Event::Fill { fill, .. } = event {
+                    fill.cash.0 += 1;
+                }
+            }
+            *encoded = encode(&record).into();
+        }
+        writer.write(&observation).unwrap();
+    }
+    writer.finish().unwrap()
+}
+
+#[tokio::test]
+async fn a_live_audit_is_saved_and_gives_the_same_report_again() {
+    let rig = Rig::start().await;
+    let ((buyer, _), (seller, _)) =
+        (rig.margined("buyer", 500).await, rig.margined("seller", 500).await);
+    trade(&buyer, &seller, limit(Side::Buy, 10, 100)).await;
+    let (shell, file) = (&rig.shell, |name| rig.shell.path().join(name));
+
+    let live = shell.json("audit --save today").await;
+    assert_eq!(
+        (&live["violations"], &live["coverage"]["fills"]),
+        (&serde_json::json!([]), &2.into())
+    );
+    assert_eq!(shell.json("audit today").await, live);
+    assert!(shell.text("audit today").await.ends_with("The audit is clean."));
+
+    let saved = fs::read(file("today")).unwrap();
+    assert!(shell.fails("audit --save today", 2, "io").await.starts_with("today: "));
+    assert_eq!(fs::read(file("today")).unwrap(), saved);
+
+    fs::write(file("doctored"), doctored(&saved)).unwrap();
+    let message = shell.fails("audit doctored", 3, "promise_broken").await;
+    assert!(message.starts_with("P6 not_conserved on tidewater at block "), "{message}");
+    assert!(message.ends_with("has $-0.449999 of cash, and should have $-0.45"), "{message}");
+
+    fs::write(file("cut"), &saved[..saved.len() / 2]).unwrap();
+    shell.fails("audit cut", 2, "record_cut_short").await;
+    fs::write(file("text"), "not a record\n").unwrap();
+    shell.fails("audit text", 2, "not_a_record").await;
+    shell.fails("audit missing", 2, "io").await;
+    rig.finish().await;
+}
