@@ -45,9 +45,13 @@ async fn the_audit_finds_the_planted_bug_and_nothing_without_one() {
 }
 
 /// A loser is seized from and closed out. Before that seizure can be confirmed, the winner asks for
-/// its gain, for new risk and for its collateral, and an idler's lien runs out.
+/// its gain and its collateral, a newcomer with no cash places an order, and an idler's lien ends.
 async fn crash_while_the_relay_is_down(rig: &Rig) {
-    let (loser, _) = rig.margined("loser", 1_100).await;
+    // The debt empties the first lien and takes under half of the second, which could pay twice.
+    let (loser, _) = rig.margined("loser", 700).await;
+    rig.funded("loser", 400).await.lock(SALT, Amount::whole(400), DAY).await.unwrap();
+    becomes(Amount::whole(1_100), || claimed(&loser)).await;
+    let (newcomer, _) = rig.margined("newcomer", 500).await;
     let (winner, lien) = rig.margined("winner", 5_000).await;
     let idler = rig.funded("idler", 500).await;
     trade(&loser, &winner, limit(Side::Buy, 100, 100)).await;
@@ -60,7 +64,7 @@ async fn crash_while_the_relay_is_down(rig: &Rig) {
     becomes(0, async || loser.account().await.unwrap().positions.len()).await;
     _ = winner.payout(SALT, Usd::whole(300), Rate::ONE).await;
     rig.link_becomes_fresh(false).await;
-    _ = winner.place(limit(Side::Buy, 1, 91)).await;
+    _ = newcomer.place(limit(Side::Buy, 1, 91)).await;
     let release = Action::Release { lien, amount: Some(Amount::whole(100)) };
     rig.ledger(SALTMARSH).execute(&SecretKey::from_phrase("winner"), release).await.unwrap();
     becomes(Amount::whole(500), || free(&idler)).await;
