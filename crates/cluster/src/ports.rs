@@ -3,12 +3,14 @@
 //! Replicas keep their addresses for good, so each cluster takes a random host in 127.0.0.0/8, where
 //! no other cluster will settle while it is stopped. Ports lie below those that the kernel hands out.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, ToSocketAddrs};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use host::Random;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpSocket;
 use wire::{Key, ReplicaInfo};
 
 use crate::{Error, Result};
@@ -82,7 +84,14 @@ pub(crate) fn await_free(address: &str) -> Result<()> {
     require_free(address)
 }
 
+/// Binds without listening. A child that another thread is starting holds a copy of the socket for
+/// a moment, and a copy that listened would make the port look taken.
 fn require_free(address: &str) -> Result<()> {
-    let bound = TcpListener::bind(address).map(drop);
-    bound.map_err(|source| Error::PortInUse { address: address.to_owned(), source })
+    let bind = || {
+        let address = address.to_socket_addrs()?.next().ok_or(ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)
+    };
+    bind().map_err(|source| Error::PortInUse { address: address.to_owned(), source })
 }
