@@ -106,9 +106,11 @@ function orders(account, name) {
 }
 
 function history(path, page, name) {
-  const detail = ({ fill, seizure, payout, lien, change, amount: moved }) => {
+  const detail = ({ fill, seizure, payout, lien, claim, change, amount: moved }) => {
     if (fill) return `${amount(fill.size)} ${name.market(fill.market)} at ${price(fill.price)}`;
     if (lien?.id) return `${lien.id} ${words(change)}: ${amount(moved)} ${name.asset(lien.asset)}`;
+    if (change === "stage") return `${claim.lien} is ${claim.stage}`;
+    if (claim) return `${claim.lien} ${words(change)}: ${amount(moved)} ${name.asset(claim.asset)}`;
     const taken = seizure ?? payout;
     if (taken?.amount) return `${amount(taken.amount)} ${name.asset(taken.asset)}`;
     return Number.isNaN(Number(change)) ? "" : dollars(change);
