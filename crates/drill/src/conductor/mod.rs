@@ -250,7 +250,7 @@ impl Conductor<'_> {
             loop {
                 let time = seconds.tick().await - start;
                 let liquidated = observer.watch.lock().liquidated();
-                show(&progress.line(time, &tally.lock(), liquidated));
+                progress.line(time, &tally.lock(), liquidated).inspect(|line| show(line));
             }
         };
         tokio::select! {

@@ -19,9 +19,10 @@ impl<'a> Progress<'a> {
         Self { scenario, last: Default::default() }
     }
 
-    pub fn line(&mut self, time: Duration, tally: &Tally, liquidated: u64) -> String {
+    pub fn line(&mut self, time: Duration, tally: &Tally, liquidated: u64) -> Option<String> {
         if time > self.scenario.duration {
-            return "waiting for what is on its way".to_owned();
+            let first = std::mem::replace(&mut self.last.0, time) <= self.scenario.duration;
+            return first.then(|| "waiting for what is on its way".to_owned());
         }
         let answered = [Count::OrdersAnswered, Count::LienOpsAnswered].map(|it| tally.get(it));
         let (then, before) = std::mem::replace(&mut self.last, (time, answered));
@@ -36,10 +37,10 @@ impl<'a> Progress<'a> {
         });
         let events = self.scenario.events.iter().filter(|it| it.at <= time && it.until > then);
         let events: String = events.map(|event| format!("  {}", event.kind())).collect();
-        format!(
+        Some(format!(
             "{:>4}s {orders:>7.0} orders/s  p99 {order:>8} {liens:>6.0} lien ops/s  credit p99 \
              {credit:>8} {liquidated:>6} liquidated{events}",
             time.as_secs()
-        )
+        ))
     }
 }

@@ -56,12 +56,14 @@ impl Crowd {
             View::Account(account) => {
                 orders.reset(self, trader, &account.orders);
                 let own = &mut self.traders[trader];
+                let gapped = std::mem::replace(&mut own.followed, true);
                 own.reset(account);
                 for claim in &account.claims {
                     own.stake(claim.lien, claim.asset);
                 }
                 for stake in &mut own.stakes {
                     let claim = account.claims.iter().find(|claim| claim.lien == stake.id);
+                    stake.gapped = gapped;
                     stake.claimed(claim, self.now, &mut self.tally);
                 }
             }

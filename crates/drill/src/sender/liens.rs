@@ -72,14 +72,17 @@ impl Liens {
     fn top_up(&self, crowd: &mut Crowd, trader: usize) -> Option<Operation> {
         let lien = lasting(crowd, trader)?;
         let (ledger, amount) = spend(crowd, trader, lien.asset)?;
-        let life = Some(self.life(crowd));
+        let life =
+            Some(self.life(crowd)).inspect(|life| self.note_life(crowd, trader, lien.id, *life));
         Some((trader, ledger, Action::TopUp { lien: lien.id, amount, life }))
     }
 
     fn extend(&self, crowd: &mut Crowd, trader: usize) -> Option<Operation> {
         let lien = lasting(crowd, trader)?;
-        let left = self.protocol.span_of(crowd.heights[lien.id.ledger.index()].until(lien.expiry));
+        let expiry = crowd.traders[trader].known_stake(lien.id)?.expiry_asked.max(lien.expiry);
+        let left = self.protocol.span_of(crowd.heights[lien.id.ledger.index()].until(expiry));
         let life = self.life(crowd).max(Span(left.0 + Span::seconds(1).0));
+        self.note_life(crowd, trader, lien.id, life);
         let action = Action::Extend { lien: lien.id, life };
         (life <= LIEN_LIFE_MAX).then_some((trader, lien.id.ledger, action))
     }
@@ -100,6 +103,13 @@ impl Liens {
         stake.await_release(amount, due);
         own.locks_left += 1;
         Some((trader, lien.ledger, Action::Release { lien, amount: None }))
+    }
+
+    fn note_life(&self, crowd: &mut Crowd, trader: usize, lien: LienId, life: Span) {
+        let expiry = crowd.heights[lien.ledger.index()].plus(self.protocol.heights_ceil(life));
+        if let Some(stake) = crowd.traders[trader].known_stake(lien) {
+            stake.expiry_asked = expiry.max(stake.expiry_asked);
+        }
     }
 
     fn life(&self, crowd: &mut Crowd) -> Span {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{Amount, AssetId, Claim, Lien, LienId, Stage};
+use wire::{Amount, AssetId, Claim, Height, Lien, LienId, Stage};
 
 use crate::measure::{Count, NEVER, Tally, Wait};
 
@@ -20,6 +20,10 @@ pub struct Stake {
     backs: bool,
     /// What has been seen to leave the claim.
     cut: Amount,
+    /// Whether the venue's feed has lost updates, so that `cut` may be short.
+    pub gapped: bool,
+    /// The latest expiry that has been asked for.
+    pub expiry_asked: Height,
     /// When the claim was last seen to change.
     claim_seen: Duration,
     /// Locks and top-ups: the lien's total after each, and when each was due.
@@ -32,9 +36,20 @@ pub struct Stake {
 
 impl Stake {
     pub fn new(id: LienId, asset: AssetId) -> Self {
-        let (claim, cut, claim_seen, credits, releases) = Default::default();
-        let (lien, backs, passing) = (None, false, false);
-        Self { id, asset, lien, claim, backs, cut, claim_seen, credits, releases, passing }
+        Self {
+            id,
+            asset,
+            lien: None,
+            claim: Amount::ZERO,
+            backs: false,
+            cut: Amount::ZERO,
+            gapped: false,
+            expiry_asked: Height(0),
+            claim_seen: Duration::ZERO,
+            credits: vec![],
+            releases: VecDeque::new(),
+            passing: false,
+        }
     }
 
     /// What the venue claims, less what has been asked back.
@@ -92,7 +107,13 @@ impl Stake {
         }
         self.lien = Some(lien);
         self.settle_credits(now, tally);
-        self.lien.take_if(|lien| lien.remaining == Amount::ZERO);
+        if let Some(ended) = self.lien.take_if(|lien| lien.remaining == Amount::ZERO) {
+            // Expiry frees what was asked for. A seizure of it all leaves nothing to wait for.
+            let expired = ended.locked > ended.seized + ended.dropped;
+            for (_, due) in self.releases.drain(..).filter(|_| expired) {
+                tally.waited(Wait::Release, due, now.saturating_sub(due), 1);
+            }
+        }
     }
 
     /// A snapshot lacks the lien, so it has been emptied or has expired, and nothing is held.
@@ -116,7 +137,8 @@ impl Stake {
     }
 
     fn settle_credits(&mut self, seen: Duration, tally: &mut Tally) {
-        let left_at_home = self.lien.map_or(Amount::ZERO, |lien| lien.seized + lien.dropped);
+        let at_home = self.lien.filter(|_| self.gapped);
+        let left_at_home = at_home.map_or(Amount::ZERO, |lien| lien.seized + lien.dropped);
         let credited = self.claim + self.cut.max(left_at_home);
         for (_, due) in self.credits.extract_if(.., |(total, _)| *total <= credited) {
             tally.waited(Wait::Credit, due, seen.saturating_sub(due), 1);
@@ -126,7 +148,7 @@ impl Stake {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Height, Key, LedgerId, Usd};
+    use wire::{Key, LedgerId, Usd};
 
     use super::*;
 
@@ -160,6 +182,15 @@ mod tests {
         assert_eq!(stake.waiting(), 1);
         stake.claimed(Some(&claim(90)), us(75), &mut tally);
         assert_eq!(waits(&tally, Wait::Credit), [Some(us(20)), Some(us(70))]);
+    }
+
+    #[test]
+    fn a_release_seen_at_home_first_does_not_pass_for_the_credit_of_a_top_up() {
+        let (mut stake, mut tally) = (Stake::new(ID, ASSET), Tally::default());
+        stake.claimed(Some(&claim(100)), Duration::ZERO, &mut tally);
+        stake.shown(lien(100, 40), Duration::ZERO, &mut tally);
+        stake.await_credit(lien(130, 40), Duration::ZERO, &mut tally);
+        assert_eq!(stake.waiting(), 1);
     }
 
     #[test]
