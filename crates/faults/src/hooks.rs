@@ -73,7 +73,8 @@ impl Hooks {
         }
     }
 
-    pub(crate) fn passage(&self) -> relay::Passage {
+    /// What a relay's proofs pass through under these conditions.
+    pub fn passage(&self) -> relay::Passage {
         hindrance::passage(self.0.clone())
     }
 }

@@ -3,6 +3,7 @@
 mod audits;
 mod bad_input;
 mod cli;
+mod drills;
 mod harness;
 mod overnight;
 mod planted;

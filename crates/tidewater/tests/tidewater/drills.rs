@@ -1,0 +1,164 @@
+//! Short drills on real processes. `scripts/drills` runs the long ones.
+
+use cluster::{Cluster, Plan, Process};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::shell::{PROGRAM, Shell};
+
+const SMALL: &str = r#"
+name = "small <&>"
+duration = "6s"
+
+[population]
+traders = 200
+positions = 600
+markets = 4
+collateral_ledgers = 1
+size_skew = 0.6
+
+[traffic]
+orders_per_s = 100
+lien_ops_per_s = 20
+"#;
+
+/// A shell whose `it.toml` is the small scenario and `more`.
+fn shell_with(more: &str) -> Shell {
+    let shell = Shell::new();
+    std::fs::write(shell.path().join("it.toml"), format!("{SMALL}{more}")).unwrap();
+    shell
+}
+
+/// The exit status and the one object printed.
+async fn drill(shell: &Shell, options: &str) -> (i32, Value) {
+    let output = shell.run(&format!("drill it.toml --json {options}")).await;
+    let report = serde_json::from_slice(&output.stdout);
+    (output.status.code().unwrap(), report.expect(&String::from_utf8_lossy(&output.stderr)))
+}
+
+/// A running cluster with one collateral ledger, a relay and no prices.
+async fn running(folder: &KeptOnFailure) -> Cluster {
+    let plan = Plan { collateral_ledgers: 1, ..Plan::default() };
+    let cluster = Cluster::found(folder.path(), &plan, PROGRAM.as_ref()).unwrap();
+    cluster.start_core(1).unwrap();
+    cluster.ready().await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_drill_stages_its_events_and_counts_exactly() {
+    let _turn = turn().await;
+    let shell = shell_with(
+        r#"
+        [relays]
+        honest = 1
+        hostile = ["forge"]
+        [[event]]
+        at = "1s"
+        kind = "kill"
+        ledger = "tidewater"
+        replicas = "leader"
+        disk = "empty"
+        for = "1s"
+        [[event]]
+        at = "2s"
+        kind = "relay_stop"
+        for = "3s"
+        [[event]]
+        at = "2s"
+        kind = "backlog"
+        proofs = 120
+        [[event]]
+        at = "3s"
+        kind = "breach"
+        accounts = 25
+        within = "1s"
+        [expect]
+        order_p99 = "0ms"
+        liquidated_max = 25
+        "#,
+    );
+    let (status, report) = drill(&shell, "--untimed").await;
+    assert_eq!(
+        (status, &report["missed"], &report["violations"]),
+        (0, &json!([]), &json!([])),
+        "{report}"
+    );
+    let measured = &report["measured"];
+    assert_eq!(
+        (&measured["positions"], &measured["liquidated"]),
+        (&json!(600 + 25 + 2), &json!(25))
+    );
+    assert!(measured["seizures"].as_u64() >= Some(25), "{report}");
+    // The breach was over a second before the link came back.
+    assert!(measured["seizure_max_ms"].as_f64() >= Some(1_000.0), "{report}");
+    assert!(measured["drain_max_ms"].is_f64() && measured["rejoin_max_ms"].is_f64(), "{report}");
+    let plot = std::fs::read_to_string(shell.path().join("it-timeline.svg")).unwrap();
+    assert!(plot.contains(">small &lt;&amp;&gt;<") && plot.contains(">relay_stop<"));
+}
+
+#[tokio::test]
+async fn without_a_relay_no_lock_is_ever_credited_and_the_drill_misses() {
+    let _turn = turn().await;
+    let shell = shell_with(
+        "[relays]\nhonest = 0\n[expect]\nlock_to_credit_p99 = \"1h\"\nserved_min = 0.99",
+    );
+    let (status, report) = drill(&shell, "--seed 5").await;
+    assert_eq!((status, &report["passed"], &report["seed"]), (1, &json!(false), &json!(5)));
+    let missed = &report["missed"].as_array().unwrap()[..2];
+    assert_eq!(missed, ["lock_to_credit_p99", "served_min"], "{report}");
+    assert_eq!(report["measured"]["lock_to_credit_p99_ms"], f64::MAX);
+    assert_eq!(report["measured"]["seizure_max_ms"], Value::Null);
+}
+
+#[tokio::test]
+async fn two_machines_share_the_traffic_to_a_running_cluster_and_one_through_a_gateway() {
+    let (_turn, folder, shell) = (turn().await, KeptOnFailure::new(), shell_with(""));
+    let cluster = running(&folder).await;
+    cluster.start(Process::Gateway(0)).unwrap();
+    let (site, gateway) = (folder.path().display(), cluster.gateway(0).unwrap().stream);
+    let meet = cluster::GatewayAddresses::choose().unwrap().stream;
+    let join = format!("drill --cluster {site} --join {meet} --threads 1");
+    let lines = [
+        format!("{join} --gateway {gateway} --connection-each"),
+        format!("--untimed --cluster {site} --machines 2 --listen {meet}"),
+    ];
+    let ((status, report), ..) =
+        tokio::join!(drill(&shell, &lines[1]), shell.text(&lines[0]), shell.text(&join));
+    assert_eq!(status, 0, "{report}");
+    let measured = &report["measured"];
+    assert_eq!(measured["positions"], 600);
+    assert!((99.0..101.0).contains(&measured["orders_per_s"].as_f64().unwrap()), "{report}");
+    assert!(report["audited"]["acknowledgements"].as_u64() > Some(6 * 120), "{report}");
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_not_founded_for_a_drill_takes_no_faults() {
+    let (_turn, folder) = (turn().await, KeptOnFailure::new());
+    let cluster = running(&folder).await;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("relay --drill {}", listener.local_addr().unwrap());
+    let message = Shell::for_site(cluster.site()).fails(&line, 2, "no_drill").await;
+    assert!(message.contains("not founded for a drill"), "{message}");
+    listener.set_nonblocking(true).unwrap();
+    assert!(listener.accept().is_err(), "the relay called the drill");
+
+    let shell = shell_with("[[event]]\nat = \"1s\"\nkind = \"relay_stop\"");
+    let (status, report) =
+        drill(&shell, &format!("--untimed --cluster {}", folder.path().display())).await;
+    assert_eq!((status, &report["missed"]), (1, &json!(["events"])), "{report}");
+}
+
+#[tokio::test]
+async fn a_bad_file_or_call_exits_with_two_and_starts_nothing() {
+    let shell = shell_with("order_per_s = 5");
+    let message = shell.fails("drill it.toml", 2, "bad_scenario").await;
+    assert!(
+        message.starts_with("it.toml: line 15: traffic.order_per_s is an unknown key"),
+        "{message}"
+    );
+    shell.fails("drill absent.toml", 2, "bad_scenario").await;
+    shell.fails("load --traders 10 --positions 1000", 2, "invalid").await;
+    assert_eq!(shell.run("drill it.toml --scale 0").await.status.code(), Some(2));
+    assert_eq!(std::fs::read_dir(shell.path()).unwrap().count(), 1);
+}
