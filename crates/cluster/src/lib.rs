@@ -15,5 +15,5 @@ pub use child::die_with_supervisor;
 pub use error::{Error, Result};
 pub use plan::{Plan, ledger_name};
 pub use ports::GatewayAddresses;
-pub use site::{Site, read_deployment};
+pub use site::{Site, bad_config, read_config, read_deployment};
 pub use supervisor::{Cluster, Process};

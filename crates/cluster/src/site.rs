@@ -30,7 +30,8 @@ pub fn read_deployment(path: &Path) -> Result<Deployment> {
     Deployment::from_toml(&read_config(path)?).map_err(bad_config(path))
 }
 
-fn read_config(path: &Path) -> Result<String> {
+/// Reads a text file of at most 8 MiB.
+pub fn read_config(path: &Path) -> Result<String> {
     let mut bytes = vec![];
     let file = File::open(path).map_err(Error::io("read", path))?;
     file.take(CONFIG_BYTES_MAX + 1).read_to_end(&mut bytes).map_err(Error::io("read", path))?;
@@ -40,7 +41,8 @@ fn read_config(path: &Path) -> Result<String> {
     String::from_utf8(bytes).map_err(|_| bad_config(path)("it is not UTF-8 text; save it as UTF-8"))
 }
 
-fn bad_config<E: ToString>(path: &Path) -> impl FnOnce(E) -> Error {
+/// For `map_err`: says which file is wrong.
+pub fn bad_config<E: ToString>(path: &Path) -> impl FnOnce(E) -> Error {
     move |cause| Error::BadConfig { path: path.to_owned(), cause: cause.to_string() }
 }
 

@@ -66,6 +66,18 @@ impl From<cluster::Error> for Failure {
     }
 }
 
+impl From<operations::Error> for Failure {
+    fn from(error: operations::Error) -> Self {
+        use operations::Error::*;
+        match error {
+            File(error) => error.into(),
+            Ledger(error) => error.into(),
+            Invalid(_) | Exists(_) | NotOperator { .. } => Self::bad_input(error.code(), error),
+            _ => Self::new(error.code(), error),
+        }
+    }
+}
+
 impl From<replica::Error> for Failure {
     fn from(error: replica::Error) -> Self {
         match error {

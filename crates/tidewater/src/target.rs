@@ -47,14 +47,22 @@ impl DeploymentFile {
         }
         Ok(cluster::read_deployment(&self.path)?)
     }
+
+    /// A client that talks to the replicas themselves.
+    pub fn connect(&self) -> Outcome<Client> {
+        self.connect_through(None)
+    }
+
+    fn connect_through(&self, gateway: Option<Endpoint>) -> Outcome<Client> {
+        let options =
+            Options { gateway, deadline: DEADLINE, patience: PATIENCE, ..Options::default() };
+        Ok(Client::with_options(Host::real(), self.read()?, options))
+    }
 }
 
 impl Target {
     pub fn connect(&self) -> Outcome<Client> {
-        let gateway = self.gateway.clone();
-        let options =
-            Options { gateway, deadline: DEADLINE, patience: PATIENCE, ..Options::default() };
-        Ok(Client::with_options(Host::real(), self.deployment.read()?, options))
+        self.deployment.connect_through(self.gateway.clone())
     }
 }
 

@@ -3,10 +3,13 @@
 mod audit;
 mod completions;
 mod demo;
+mod doctor;
 mod drill;
 mod gateway;
+mod init;
 mod load;
 mod maker;
+mod operator;
 mod oracle;
 mod relay;
 mod replica;
@@ -71,7 +74,10 @@ commands! {
     Maker(maker::Maker),
 
     // Operating
+    Init(init::Init),
     Status(status::Status),
+    Doctor(doctor::Doctor),
+    Operator(operator::Operator),
     Mint(trader::funds::Mint),
     FundPool(trader::funds::FundPool),
 

@@ -73,15 +73,21 @@ impl Signer {
     }
 }
 
+impl From<wire::Listings> for Catalog {
+    fn from(listings: wire::Listings) -> Self {
+        Self {
+            markets: listings.markets.into_iter().map(|it| it.market).collect(),
+            assets: listings.assets.into_iter().map(|it| it.asset).collect(),
+        }
+    }
+}
+
 impl Catalog {
     /// What the venue lists now. If it is silent, what it was founded with, so that collateral can
     /// still be moved on its own ledger.
     pub async fn read(client: &Client) -> Self {
         match tokio::time::timeout(READ_WAIT, client.venue().listings()).await {
-            Ok(Ok(listings)) => Self {
-                markets: listings.value.markets.into_iter().map(|it| it.market).collect(),
-                assets: listings.value.assets.into_iter().map(|it| it.asset).collect(),
-            },
+            Ok(Ok(listings)) => listings.value.into(),
             _ => {
                 let founding = client.deployment();
                 Self { markets: founding.markets.clone(), assets: founding.assets.clone() }

@@ -1,0 +1,83 @@
+//! A replica's card: the public halves of the keys on its machine, and where to find it.
+
+use cluster::keys;
+use serde::{Deserialize, Serialize};
+use wire::{Key, KeySet, LedgerView, Operation, Refusal, ReplicaId, ReplicaInfo};
+
+use crate::{Error, Result};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    /// The key that it will sign checkpoints with.
+    pub link_key: Key,
+    pub replica: ReplicaInfo,
+}
+
+impl Card {
+    /// Makes a new replica's keys in `folder`. It listens on `port` and the two after it.
+    pub fn for_new_replica(folder: &keys::Folder, host: &str, port: u16) -> Result<Self> {
+        Refusal::unless((1..=u16::MAX - 2).contains(&port), "the port must be from 1 to 65533")?;
+        let is_bracketed = host.starts_with('[') && host.ends_with(']');
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+        Refusal::unless(
+            is_bracketed || (1..=255).contains(&host.len()) && host.chars().all(is_plain),
+            format_args!("{host:?} is not a host name, an IPv4 address or an [IPv6] address"),
+        )?;
+        let [peer_address, client_address, metrics_address] =
+            [0, 1, 2].map(|offset| format!("{host}:{}", port + offset));
+        let identity = keys::create(&folder.identity_path())?.public();
+        let replica =
+            ReplicaInfo { identity, peer_address, client_address, metrics_address, generation: 0 };
+        Ok(Self { link_key: keys::create(&folder.link_path())?.public(), replica })
+    }
+
+    /// Adds a link key to the `folder` of one of `replicas`. Its earlier keys stay.
+    pub fn with_new_link_key<'a>(
+        folder: &keys::Folder,
+        replicas: impl IntoIterator<Item = &'a ReplicaInfo>,
+    ) -> Result<Self> {
+        let identity = keys::read(&folder.identity_path())?.public();
+        let replica = replicas.into_iter().find(|replica| replica.identity == identity);
+        let replica = replica.cloned().ok_or_else(|| {
+            let advice = "run `tidewater operator refresh` if it replaced a replica";
+            Error::invalid(format!("no replica has the identity {identity}; {advice}"))
+        })?;
+        let mut paths = (1..).map(|number| folder.0.join(format!("link-{number}.key")));
+        let path = paths.find(|path| !path.exists()).expect("some number is free");
+        Ok(Self { link_key: keys::create(&path)?.public(), replica })
+    }
+
+    /// The operation that gives `seat` to this card's replica.
+    pub fn replacing(&self, ledger: &LedgerView, seat: ReplicaId) -> Result<Operation> {
+        let mut replicas = ledger.replicas.clone();
+        let holder =
+            replicas.get_mut(seat.index()).ok_or(Refusal::out_of_range("replica number"))?;
+        let with = ReplicaInfo { generation: holder.generation + 1, ..self.replica.clone() };
+        *holder = with.clone();
+        wire::check_replicas(&replicas)?;
+        Ok(Operation::ReplaceReplica { replica: seat, with })
+    }
+
+    /// The seat that this card's replica holds, if it is one of `ledger`'s.
+    pub fn seat_in(&self, ledger: &LedgerView) -> Option<usize> {
+        ledger.replicas.iter().position(|replica| replica.identity == self.replica.identity)
+    }
+
+    /// `keys`, with each card's link key in the seat of that card's replica. Nobody orders keys by
+    /// hand, because a key in the wrong seat would leave the ledger unable to sign.
+    pub fn seat_keys(cards: &[Self], ledger: &LedgerView, mut keys: KeySet) -> Result<KeySet> {
+        let mut seats = vec![];
+        for card in cards {
+            let identity = card.replica.identity;
+            let seat = card.seat_in(ledger).ok_or_else(|| {
+                Error::invalid(format!("no replica of this ledger has the identity {identity}"))
+            })?;
+            Refusal::unless(!seats.contains(&seat), format_args!("replica {seat} has two cards"))?;
+            seats.push(seat);
+            keys.0[seat] = card.link_key;
+        }
+        keys.check()?;
+        Ok(keys)
+    }
+}

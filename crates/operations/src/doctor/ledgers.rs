@@ -1,0 +1,121 @@
+//! Checks of one ledger's replicas.
+
+use wire::*;
+
+use super::{Finding, LedgerFacts};
+
+/// A follower whose newest block is this much older than another's is not keeping up.
+const LAG_MAX: Span = Span::seconds(2);
+/// Deadlines are seconds long, so clocks further apart than this make commands fail.
+const CLOCK_ERROR_MAX: Span = Span::seconds(3);
+
+pub(super) fn check(ledger: &LedgerFacts, listed: &LedgerInfo) -> Vec<Finding> {
+    let name = &ledger.name;
+    if ledger.replicas.iter().all(Result::is_err) {
+        let cause = ledger.replicas.iter().find_map(|it| it.as_ref().err()).cloned();
+        return vec![Finding::error(
+            "ledger_unreachable",
+            format!("no replica of {name} answers ({})", cause.unwrap_or_default()),
+            "start its replicas, or open their client ports to this machine",
+        )];
+    }
+    let mut findings: Vec<_> =
+        (0..ledger.replicas.len()).filter_map(|seat| replica(ledger, seat)).collect();
+    let serving = ledger.replicas.len() - findings.len();
+    if ledger.view.is_none() {
+        findings.insert(0, Finding::error(
+            "no_leader",
+            format!("{name} has no leader with a majority, so it commits nothing"),
+            "bring three replicas back, as below. If three are up, open the peer ports between them",
+        ));
+    } else if serving <= QUORUM {
+        findings.insert(
+            0,
+            Finding::error(
+                "no_spare_replica",
+                format!("{name} has {serving} replicas in good order, so one more fault stops it"),
+                "bring the others back, as below, and restart nothing else until then",
+            ),
+        );
+    }
+    if ledger.view.as_ref().is_some_and(|view| view.replicas != listed.replicas) {
+        findings.push(Finding::warning(
+            "deployment_outdated",
+            format!("a replica of {name} has been replaced since this deployment file was written"),
+            "run `tidewater operator refresh` wherever the file is kept",
+        ));
+    }
+    if let Some(error) = ledger.clock_error.filter(|error| *error > CLOCK_ERROR_MAX) {
+        findings.push(Finding::warning(
+            "clock_skew",
+            format!("the clock of {name} is {} from this machine's", whole_seconds(error)),
+            "run NTP here and on its replicas. A ledger that is behind catches up at its next \
+             `tidewater operator propose hand-over`; one that is ahead never goes back",
+        ));
+    }
+    findings
+}
+
+fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
+    let who = format!("{} replica {seat}", ledger.name);
+    let status = match &ledger.replicas[seat] {
+        Ok(status) => status,
+        Err(cause) => {
+            return Some(Finding::warning(
+                "replica_down",
+                format!("{who} does not answer ({cause})"),
+                "start it; its log says why it stopped. If its machine is gone, use \
+                 `tidewater operator propose replace-replica`",
+            ));
+        }
+    };
+    let absent: Vec<_> = status.waiting_for.iter().map(ToString::to_string).collect();
+    let newest = ledger.replicas.iter().flatten().map(|it| it.executed.stamp).max()?;
+    let lag = newest.since(status.executed.stamp);
+    let has_leader = ledger.view.is_some();
+    Some(match status.role {
+        Role::Diverged => Finding::error(
+            "replica_diverged",
+            format!("the state of {who} differs from its peers'"),
+            "it is fetching theirs. Test its memory and disk, and check that all five run one version",
+        ),
+        Role::InDoubt | Role::CatchingUp if !has_leader && !absent.is_empty() => Finding::error(
+            "replica_waiting",
+            format!(
+                "{who} cannot vouch for its disk, and waits for replicas {}",
+                absent.join(", ")
+            ),
+            "start those, with empty folders if their disks are lost. Only if they cannot be \
+             started, run `tidewater operator override` on the replicas that wait",
+        ),
+        Role::InDoubt | Role::CatchingUp => Finding::warning(
+            "replica_rejoining",
+            format!("{who} is starting or rejoining"),
+            "wait. If it lasts, check that its peers can reach its peer port, that it was founded \
+             or has been seated, and that its deployment file is current",
+        ),
+        Role::Candidate if has_leader => Finding::warning(
+            "replica_cut_off",
+            format!("{who} does not hear its leader"),
+            "open its peer port to the other four, or raise --silence above the round trip",
+        ),
+        _ if lag > LAG_MAX => Finding::warning(
+            "replica_lagging",
+            format!("{who} is {} behind", whole_seconds(lag)),
+            "give it a faster disk or more cores, if it does not catch up",
+        ),
+        _ => return None,
+    })
+}
+
+/// Why `seat` should not be stopped now. With none, four replicas in good order would remain.
+pub fn blockers_to_stopping(ledger: &LedgerFacts, seat: ReplicaId) -> Vec<String> {
+    let others = (0..ledger.replicas.len()).filter(|&other| other != seat.index());
+    let mut blockers: Vec<_> = others.filter_map(|it| Some(replica(ledger, it)?.problem)).collect();
+    blockers.extend(ledger.view.is_none().then(|| format!("{} has no leader", ledger.name)));
+    blockers
+}
+
+fn whole_seconds(span: Span) -> Span {
+    Span::seconds(span.0 / Span::seconds(1).0)
+}

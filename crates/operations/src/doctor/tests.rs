@@ -1,0 +1,132 @@
+//! Each kind of trouble, from facts that are healthy but for one thing.
+
+use super::*;
+
+const HOME: usize = 1;
+
+fn healthy() -> Facts {
+    let deployment = ledger::testing::deployment(1);
+    let ledger = |id: LedgerId| {
+        let info = &deployment.ledgers[id.index()];
+        let status = |seat| ReplicaStatus {
+            ledger: id,
+            replica: ReplicaId(seat),
+            role: if seat == 0 { Role::Leader } else { Role::Follower },
+            term: 1,
+            leader: Some(ReplicaId(0)),
+            executed: BlockInfo { stamp: Stamp(60_000_000), ..BlockInfo::default() },
+            waiting_for: vec![],
+        };
+        let link = |peer| {
+            let view = link::Link::new(&deployment, id, peer).view(&BlockInfo::default());
+            LinkView { bound: view.bound.map(|bound| Bound { fresh: true, ..bound }), ..view }
+        };
+        let links = deployment.peers_of(id).map(link).collect();
+        let view = LedgerView { replicas: info.replicas.clone(), operators: info.operators, links };
+        LedgerFacts {
+            name: info.name.clone(),
+            replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
+            view: Some(Box::new(view)),
+            clock_error: Some(Span::millis(100)),
+            assets: (id != LedgerId::VENUE).then(|| deployment.assets.clone()),
+        }
+    };
+    let listed = |asset: &Asset| ListedAsset { asset: asset.clone(), price: None, fresh: true };
+    let assets = deployment.assets.iter().map(listed).collect();
+    Facts {
+        ledgers: deployment.ledger_ids().map(ledger).collect(),
+        listings: Some(Listings { markets: vec![], assets, terms: deployment.venue.clone() }),
+        risk: Some(Box::new(Risk {
+            accounts: 0,
+            positions: 0,
+            open_orders: 0,
+            in_breach: 0,
+            breaches: 0,
+            seizures: 0,
+            late_seizures: 0,
+            fund_balance: Usd::ZERO,
+            fund_value: Usd::ZERO,
+            deficit: Usd::ZERO,
+            assets: vec![],
+        })),
+        deployment: Arc::new(deployment),
+    }
+}
+
+#[track_caller]
+fn check(spoil: impl FnOnce(&mut Facts), expected: &[&str]) {
+    let mut facts = healthy();
+    spoil(&mut facts);
+    let findings = facts.diagnose();
+    assert_eq!(findings.iter().map(|finding| finding.code).collect::<Vec<_>>(), expected);
+    assert!(findings.iter().all(|finding| !finding.fix.is_empty()));
+}
+
+fn replica(facts: &mut Facts, seat: usize) -> &mut ReplicaStatus {
+    facts.ledgers[HOME].replicas[seat].as_mut().unwrap()
+}
+
+fn view(facts: &mut Facts, ledger: usize) -> &mut LedgerView {
+    facts.ledgers[ledger].view.as_mut().unwrap()
+}
+
+fn stop(facts: &mut Facts, count: usize) {
+    facts.ledgers[HOME].replicas[5 - count..].fill(Err("connection refused".into()));
+    facts.ledgers[HOME].view.take_if(|_| count > 2);
+}
+
+#[test]
+fn a_healthy_deployment_has_no_findings() {
+    check(|_| (), &[]);
+}
+
+#[test]
+fn each_replica_that_is_lost_makes_it_worse() {
+    let down = "replica_down";
+    check(|facts| stop(facts, 1), &[down]);
+    check(|facts| stop(facts, 2), &["no_spare_replica", down, down]);
+    check(|facts| stop(facts, 3), &["no_leader", down, down, down]);
+    check(|facts| stop(facts, 5), &["ledger_unreachable"]);
+}
+
+#[test]
+fn a_replica_that_answers_may_still_be_in_trouble() {
+    check(|facts| replica(facts, 2).role = Role::Diverged, &["replica_diverged"]);
+    check(|facts| replica(facts, 2).role = Role::CatchingUp, &["replica_rejoining"]);
+    check(|facts| replica(facts, 2).role = Role::Candidate, &["replica_cut_off"]);
+    check(|facts| replica(facts, 2).executed.stamp = Stamp(57_000_000), &["replica_lagging"]);
+    check(|facts| facts.ledgers[HOME].clock_error = Some(Span::seconds(4)), &["clock_skew"]);
+    check(|facts| view(facts, HOME).replicas[0].generation = 1, &["deployment_outdated"]);
+}
+
+#[test]
+fn the_override_is_suggested_only_when_there_is_no_leader() {
+    let doubt = |facts: &mut Facts| {
+        (replica(facts, 2).role, replica(facts, 2).waiting_for) =
+            (Role::InDoubt, vec![ReplicaId(4)]);
+    };
+    check(doubt, &["replica_rejoining"]);
+    let leaderless = |facts: &mut Facts| {
+        doubt(facts);
+        facts.ledgers[HOME].view = None;
+    };
+    check(leaderless, &["no_leader", "replica_waiting"]);
+}
+
+#[test]
+fn links_prices_listings_and_the_fund_are_checked() {
+    check(|facts| view(facts, 0).links[0].bound = Some(Bound::default()), &["link_stale"]);
+    check(|facts| view(facts, HOME).links[0].outbound[0].sent = 1_000_000, &["link_backlog"]);
+    check(|facts| facts.listings.as_mut().unwrap().assets[0].fresh = false, &["prices_stale"]);
+    check(|facts| facts.ledgers[HOME].assets = Some(vec![]), &["asset_half_listed"]);
+    check(|facts| facts.risk.as_mut().unwrap().deficit = Usd(1), &["deficit"]);
+    check(|facts| facts.risk.as_mut().unwrap().fund_value = Usd(-1), &["fund_negative"]);
+}
+
+#[test]
+fn a_replica_may_stop_only_while_the_other_four_are_in_good_order() {
+    let mut facts = healthy();
+    stop(&mut facts, 1);
+    assert_eq!(blockers_to_stopping(&facts.ledgers[HOME], ReplicaId(4)), [""; 0]);
+    assert_eq!(blockers_to_stopping(&facts.ledgers[HOME], ReplicaId(0)).len(), 1);
+}

@@ -1,0 +1,54 @@
+//! Why a procedure stopped. Each message says what to do next.
+
+use std::path::PathBuf;
+
+use wire::{Key, Refusal};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    File(#[from] cluster::Error),
+    #[error(transparent)]
+    Ledger(#[from] client::Error),
+    #[error(transparent)]
+    Folder(#[from] consensus::StartError),
+    /// What was asked for, or a file that was named, makes no sense.
+    #[error(transparent)]
+    Invalid(#[from] Refusal),
+    #[error("{} already exists, and is never overwritten; move it, or choose another name", .0.display())]
+    Exists(PathBuf),
+    #[error("the key {key} is not one of the operators of {ledger}")]
+    NotOperator { key: Key, ledger: String },
+    #[error("the deployment does not carry {0} as it was written; do not found it")]
+    Altered(String),
+    #[error("no repair can be drawn up: {0}")]
+    Unrepairable(String),
+    #[error("{}: {cause}", path.display())]
+    BadBackup { path: PathBuf, cause: String },
+    #[error("nothing was restored: {}. Use a later backup or, if there is none, pass --rewind and repair the links afterwards", .0.join("; "))]
+    WouldRewind(Vec<String>),
+}
+
+impl Error {
+    /// The stable name of the cause.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::File(error) => error.code(),
+            Self::Ledger(error) => error.code(),
+            Self::Folder(error) => error.code(),
+            Self::Invalid(refusal) => refusal.code(),
+            Self::Exists(_) => "file_exists",
+            Self::NotOperator { .. } => "not_operator",
+            Self::Altered(_) => "deployment_altered",
+            Self::Unrepairable(_) => "unrepairable",
+            Self::BadBackup { .. } => "bad_backup",
+            Self::WouldRewind(_) => "would_rewind",
+        }
+    }
+
+    pub(crate) fn invalid(cause: impl ToString) -> Self {
+        Refusal::invalid(cause).into()
+    }
+}

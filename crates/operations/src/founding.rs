@@ -1,0 +1,117 @@
+//! Founding among separate parties. Each writes a charter for its own ledger, any one of them joins
+//! the charters into the deployment file, and each checks that file before it founds.
+
+use serde::{Deserialize, Serialize};
+use wire::*;
+
+use crate::{Card, Error, Result};
+
+/// One party's part of a deployment. It is public, and may be edited before it is shared.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Charter {
+    /// Only the venue's charter has terms, a protocol and markets.
+    pub venue: Option<VenueCharter>,
+    pub ledger: LedgerInfo,
+    /// Their `id` and `ledger` are assigned when the charters are joined.
+    #[serde(rename = "asset", default, skip_serializing_if = "Vec::is_empty")]
+    pub assets: Vec<Asset>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VenueCharter {
+    pub protocol: Protocol,
+    pub terms: VenueTerms,
+    #[serde(rename = "market", default)]
+    pub markets: Vec<Market>,
+}
+
+/// Exactly five keys, all sound and different.
+pub fn key_set(what: &str, keys: Vec<Key>) -> Result<KeySet> {
+    let count = keys.len();
+    let five = keys.try_into().map_err(|_| format!("a ledger needs five {what}, not {count}"));
+    let keys = KeySet(five.map_err(Error::invalid)?);
+    keys.check()?;
+    Ok(keys)
+}
+
+/// A ledger whose seats go to `cards`, in order.
+pub fn ledger(name: &str, cards: &[Card], operators: Vec<Key>) -> Result<LedgerInfo> {
+    let info = LedgerInfo {
+        name: name.to_owned(),
+        operators: key_set("operators", operators)?,
+        link_keys: key_set("replicas", cards.iter().map(|card| card.link_key).collect())?,
+        replicas: cards.iter().map(|card| card.replica.clone()).collect(),
+    };
+    info.check()?;
+    Ok(info)
+}
+
+impl Charter {
+    pub fn check(&self) -> Result<()> {
+        self.ledger.check()?;
+        self.assets.iter().try_for_each(Asset::check)?;
+        let Some(venue) = &self.venue else { return Ok(()) };
+        Refusal::unless(self.assets.is_empty(), "assets live on collateral ledgers")?;
+        venue.protocol.check()?;
+        venue.terms.check()?;
+        Ok(venue.markets.iter().try_for_each(Market::check)?)
+    }
+
+    /// Fails unless `deployment` carries this charter unchanged, and nothing else in its name.
+    pub fn check_carried_by(&self, deployment: &Deployment) -> Result<()> {
+        let name = &self.ledger.name;
+        let require = |holds: bool, what: &str| {
+            if holds { Ok(()) } else { Err(Error::Altered(format!("the {what} of {name}"))) }
+        };
+        let id = deployment.ledger_named(name).ok_or_else(|| Error::Altered(name.clone()))?;
+        require(deployment.ledgers[id.index()] == self.ledger, "keys and addresses")?;
+        let listed = deployment.assets.iter().filter(|asset| asset.ledger == id);
+        let terms = |it: &Asset| Asset { id: AssetId(0), ledger: id, ..it.clone() };
+        require(listed.map(terms).eq(self.assets.iter().map(terms)), "assets")?;
+        let venue = (id == LedgerId::VENUE).then(|| VenueCharter {
+            protocol: deployment.protocol,
+            terms: deployment.venue.clone(),
+            markets: deployment.markets.clone(),
+        });
+        require(venue == self.venue, "terms and markets")?;
+        // A drill's processes take faults from whoever can reach them.
+        Refusal::unless(!deployment.drill, "this deployment is marked as a drill")?;
+        Ok(())
+    }
+}
+
+/// Joins the venue's charter and the collateral ledgers', which are numbered in the order given.
+pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
+    charters.iter().try_for_each(Charter::check)?;
+    let (venues, homes): (Vec<_>, Vec<_>) = charters.into_iter().partition(|it| it.venue.is_some());
+    let Ok([Charter { venue: Some(venue), ledger, .. }]) = <[_; 1]>::try_from(venues) else {
+        return Err(Error::invalid("exactly one of the charters must be a venue's"));
+    };
+    let mut deployment = Deployment {
+        id,
+        drill: false,
+        protocol: venue.protocol,
+        venue: venue.terms,
+        markets: venue.markets,
+        ledgers: vec![ledger],
+        assets: vec![],
+    };
+    for home in homes {
+        let ledger = LedgerId(deployment.ledgers.len() as u16);
+        deployment.ledgers.push(home.ledger);
+        for asset in home.assets {
+            let id = AssetId(deployment.assets.len() as u16);
+            deployment.assets.push(Asset { id, ledger, ..asset });
+        }
+    }
+    deployment.check()?;
+    Ok(deployment)
+}
+
+/// What the parties read out to each other, to be sure that they hold the same deployment. Layout
+/// and comments do not change it.
+pub fn fingerprint(deployment: &Deployment) -> Hash {
+    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment)])
+}

@@ -1,0 +1,16 @@
+//! What the people who run a deployment do, as functions. The binary only parses and prints.
+//!
+//! No procedure here moves a secret: keys are made where they are used, and what passes between
+//! machines and parties is public files.
+
+pub mod backup;
+mod card;
+pub mod doctor;
+mod error;
+pub mod files;
+pub mod founding;
+pub mod proposal;
+pub mod repair;
+
+pub use card::Card;
+pub use error::{Error, Result};

@@ -1,0 +1,58 @@
+//! `tidewater doctor`.
+
+use std::path::PathBuf;
+
+use cluster::keys;
+use operations::doctor::{Facts, Finding, Severity, check_data, check_keys};
+use serde_json::json;
+use wire::Span;
+
+use crate::failure::{Failure, Outcome};
+use crate::output::{Output, word};
+use crate::target::DeploymentFile;
+
+/// Find what is wrong with a deployment, and say how to fix each thing
+#[derive(clap::Args)]
+#[command(after_help = "\
+It exits with 1 if it finds an error. Warnings alone leave it at 0.
+
+Example:
+  tidewater doctor
+  tidewater doctor --keys /etc/tidewater/keys --data /var/lib/tidewater    # on a replica's machine")]
+pub struct Doctor {
+    /// Also check this replica's key folder
+    #[arg(long, value_name = "DIR")]
+    keys: Option<PathBuf>,
+    /// Also check this replica's data folder
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// How long to wait for a ledger or replica
+    #[arg(long, value_name = "DURATION", default_value = "2s")]
+    wait: Span,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+impl Doctor {
+    pub async fn run(self, output: Output) -> Outcome {
+        let facts = Facts::gather(&self.deployment.connect()?, self.wait.into()).await;
+        let mut findings = facts.diagnose();
+        findings.extend(self.keys.into_iter().flat_map(|it| check_keys(&facts, &keys::Folder(it))));
+        findings.extend(self.data.iter().flat_map(|folder| check_data(folder)));
+        findings.sort_by_key(|finding| finding.severity);
+
+        let text = match findings.is_empty() {
+            true => "Nothing is wrong.".to_owned(),
+            false => findings.iter().map(describe).collect::<Vec<_>>().join("\n\n"),
+        };
+        output.show(&json!({ "findings": findings }), text)?;
+        match findings.iter().filter(|finding| finding.severity == Severity::Error).count() {
+            0 => Ok(()),
+            errors => Err(Failure::new("unhealthy", format!("errors found: {errors}"))),
+        }
+    }
+}
+
+fn describe(Finding { severity, code, problem, fix }: &Finding) -> String {
+    format!("{} [{code}]: {problem}\n  fix: {fix}", word(severity))
+}

@@ -1,0 +1,222 @@
+//! What can be proposed. Each change is filled in from the ledger's present state, and checked
+//! before anyone is asked to sign it.
+
+use std::path::PathBuf;
+
+use client::{Client, Ledger};
+use operations::{Card, files, founding};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use wire::*;
+
+use super::read_cards;
+use crate::commands::trader::Catalog;
+use crate::failure::{Failure, Outcome};
+use crate::target::{ledger_named, unknown};
+
+#[derive(clap::Subcommand)]
+pub enum Change {
+    /// At the venue: list a market, or change its terms
+    #[command(
+        after_help = "Example:\n  tidewater operator propose … market DOGE tick=0.0001 lot=1"
+    )]
+    Market {
+        /// The market's name
+        name: String,
+        /// The terms to set, as `show` names them. The rest stay, or start as usual
+        #[arg(value_name = "TERM=VALUE")]
+        terms: Vec<String>,
+    },
+    /// List an asset at the venue and then on its own ledger, or change its terms
+    #[command(after_help = "\
+Example:
+  tidewater operator propose --ledger tidewater … asset GOLD haircut=0.3 --home ferrow --issuer KEY
+  tidewater operator propose --ledger ferrow … asset GOLD")]
+    Asset {
+        /// The asset's name
+        name: String,
+        /// The terms to set, as `show` names them. The rest stay, or start as a volatile asset's
+        #[arg(value_name = "TERM=VALUE")]
+        terms: Vec<String>,
+        /// For a new asset: the ledger that holds it
+        #[arg(long, value_name = "LEDGER", requires = "issuer")]
+        home: Option<String>,
+        /// For a new asset: the public key that may mint it
+        #[arg(long, value_name = "KEY", requires = "home")]
+        issuer: Option<Key>,
+    },
+    /// At the venue: change the reporters or the venue-wide rules
+    #[command(after_help = "\
+Example:
+  tidewater operator propose … terms price_age_max=5s reporters=KEY,KEY,KEY")]
+    Terms {
+        /// The terms to set, as `show` names them. The rest stay
+        #[arg(value_name = "TERM=VALUE", required = true)]
+        terms: Vec<String>,
+    },
+    /// At the venue: pay dollars out of the insurance fund
+    #[command(after_help = "Example:\n  tidewater operator propose … draw 5000 SALT --to KEY")]
+    Draw {
+        /// How many dollars
+        value: Usd,
+        /// The asset to pay in
+        asset: String,
+        /// The public key to pay
+        #[arg(long, value_name = "KEY")]
+        to: Key,
+    },
+    /// Sign checkpoints with new keys
+    #[command(after_help = "Example:\n  tidewater operator propose … rotate-keys a?-new.card")]
+    RotateKeys {
+        /// Cards from `new-link-key`. A replica without one keeps its key
+        #[arg(required = true)]
+        cards: Vec<PathBuf>,
+    },
+    /// Replace the five operators
+    #[command(
+        after_help = "Example:\n  tidewater operator propose … operators KEY,KEY,KEY,KEY,KEY"
+    )]
+    Operators {
+        /// Their public keys
+        #[arg(value_name = "KEY,…", value_delimiter = ',', required = true)]
+        keys: Vec<Key>,
+    },
+    /// Give a replica's seat to a new machine
+    #[command(after_help = "Example:\n  tidewater operator propose … replace-replica 3 a5.card")]
+    ReplaceReplica {
+        /// The seat, from 0 to 4
+        #[arg(value_parser = super::seat())]
+        seat: u8,
+        /// The new machine's card, from `tidewater init replica`
+        card: PathBuf,
+    },
+    /// Have the leader hand over
+    #[command(after_help = "Example:\n  tidewater operator propose … hand-over 2")]
+    HandOver {
+        /// The seat that takes over, from 0 to 4
+        #[arg(value_parser = super::seat())]
+        seat: u8,
+    },
+    /// Run this ledger's half of a link's repair
+    #[command(
+        after_help = "Example:\n  tidewater operator propose … repair-link repair/saltmarsh.json"
+    )]
+    RepairLink {
+        /// The file that `plan-repair` wrote for this ledger
+        plan: PathBuf,
+    },
+}
+
+impl Change {
+    pub async fn operation(self, client: &Client, ledger: &Ledger) -> Outcome<Operation> {
+        if matches!(self, Self::Market { .. } | Self::Terms { .. } | Self::Draw { .. }) {
+            let venue = client.venue().name();
+            require(Refusal::unless(
+                ledger.id() == LedgerId::VENUE,
+                format_args!("only {venue} can do that"),
+            ))?;
+        }
+        let listings = async || client.venue().listings().await.map(|listings| listings.value);
+        let view = ledger.overview().await?.value;
+        Ok(match self {
+            Self::Market { name, terms } => {
+                let catalog = Catalog::from(listings().await?);
+                let new = |_| Market::standard(MarketId(catalog.markets.len() as u16), &name);
+                let market: Market =
+                    amend(catalog.market(&name).cloned().unwrap_or_else(new), &terms)?;
+                require(market.check())?;
+                Operation::SetMarket { market }
+            }
+            Self::Asset { name, terms, home, issuer } => {
+                let catalog = Catalog::from(listings().await?);
+                let asset = match home.zip(issuer) {
+                    None => current_asset(&catalog, ledger, &name).await?,
+                    Some((home, issuer)) => {
+                        let is_new =
+                            catalog.asset(&name).is_err() && ledger.id() == LedgerId::VENUE;
+                        require(Refusal::unless(
+                            is_new,
+                            "--home is for an asset's first listing, at the venue",
+                        ))?;
+                        let id = AssetId(catalog.assets.len() as u16);
+                        Asset::volatile(
+                            id,
+                            &name,
+                            ledger_named(client.deployment(), &home)?,
+                            issuer,
+                        )
+                    }
+                };
+                let asset = amend(asset, &terms)?;
+                require(asset.check())?;
+                Operation::SetAsset { asset }
+            }
+            Self::Terms { terms } => {
+                let terms = amend(listings().await?.terms, &terms)?;
+                require(terms.check())?;
+                Operation::SetTerms { terms }
+            }
+            Self::Draw { value, asset, to } => {
+                let asset = Catalog::from(listings().await?).asset(&asset)?.id;
+                Operation::DrawFund { asset, value, to }
+            }
+            Self::RotateKeys { cards } => {
+                // After a repair the links differ. The latest keys are those most surely held.
+                let latest = view.links.iter().max_by_key(|link| link.own_epoch);
+                let keys = latest.expect("every ledger has a link").own_keys;
+                Operation::RotateKeys { keys: Card::seat_keys(&read_cards(&cards)?, &view, keys)? }
+            }
+            Self::Operators { keys } => {
+                Operation::SetOperators { operators: founding::key_set("operators", keys)? }
+            }
+            Self::ReplaceReplica { seat, card } => {
+                files::read_toml::<Card>(&card)?.replacing(&view, ReplicaId(seat))?
+            }
+            Self::HandOver { seat } => Operation::HandOver { to: ReplicaId(seat) },
+            Self::RepairLink { plan } => {
+                let repair: Box<Repair> = files::read_json(&plan)?;
+                let is_ours = view.links.iter().any(|link| link.peer == repair.peer);
+                require(Refusal::unless(is_ours, "that is the other ledger's half of the repair"))?;
+                Operation::RepairLink { repair }
+            }
+        })
+    }
+}
+
+/// The asset as `ledger` has it, or else as the venue lists it.
+async fn current_asset(catalog: &Catalog, ledger: &Ledger, name: &str) -> Outcome<Asset> {
+    let listed = catalog.asset(name)?;
+    if ledger.id() == LedgerId::VENUE {
+        return Ok(listed.clone());
+    }
+    require(Refusal::unless(
+        listed.ledger == ledger.id(),
+        format_args!("{name} lives on another ledger"),
+    ))?;
+    let mut held = ledger.supply().await?.value.into_iter().map(|supply| supply.asset);
+    Ok(held.find(|asset| asset.id == listed.id).unwrap_or_else(|| listed.clone()))
+}
+
+/// `value` with each `TERM=VALUE` set. What identifies it cannot be set.
+fn amend<T: Serialize + DeserializeOwned>(value: T, terms: &[String]) -> Outcome<T> {
+    let Ok(Value::Object(mut fields)) = serde_json::to_value(&value) else {
+        unreachable!("terms are JSON objects")
+    };
+    let is_term = |name: &&str| !["id", "name", "ledger"].contains(name);
+    let known: Vec<_> =
+        fields.keys().map(String::as_str).filter(is_term).map(str::to_owned).collect();
+    terms.iter().try_fold(value, |_, term| {
+        let (name, text) = term.split_once('=').unwrap_or((term, ""));
+        let field = fields.get_mut(name).filter(|_| is_term(&name));
+        let field = field
+            .ok_or_else(|| unknown("invalid", "term", name, known.iter().map(String::as_str)))?;
+        *field = if field.is_array() { text.split(',').collect() } else { text.into() };
+        serde_json::from_value(fields.clone().into())
+            .map_err(|error| Failure::bad_input("invalid", format!("{name}: {error}")))
+    })
+}
+
+fn require(check: Result<(), Refusal>) -> Outcome {
+    Ok(check.map_err(operations::Error::Invalid)?)
+}

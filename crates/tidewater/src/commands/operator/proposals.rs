@@ -1,0 +1,144 @@
+//! An operator command's way from its first signature to its ledger.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use cluster::keys;
+use operations::files;
+use operations::proposal::Proposal;
+use serde_json::json;
+use wire::{Deployment, QUORUM, Span};
+
+use super::OwnLedger;
+use super::changes::Change;
+use crate::failure::Outcome;
+use crate::output::Output;
+use crate::target::{DeploymentFile, Target};
+
+/// Draw up a change, sign it first, and write it to a file for two more operators
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater operator propose --ledger tidewater --key ann.key --out doge.json market DOGE")]
+pub struct Propose {
+    #[command(flatten)]
+    ledger: OwnLedger,
+    /// Your operator key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Where to write the proposal
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// How long it can be submitted, up to 7days
+    #[arg(long, value_name = "DURATION", default_value = "24h")]
+    life: Span,
+    #[command(subcommand)]
+    change: Change,
+}
+
+/// Print a proposal, and who has signed it
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater operator show doge.json")]
+pub struct Show {
+    /// The proposal's file
+    proposal: PathBuf,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+/// Add your signature to a proposal's file. It needs no network
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater operator sign doge.json --key bob.key")]
+pub struct Sign {
+    #[command(flatten)]
+    file: Show,
+    /// Your operator key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+}
+
+/// Run a proposal that three operators have signed. Anyone may, and twice is the same as once
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater operator submit doge.json
+  tidewater operator submit doge-bob.json doge-cyd.json    # copies that were signed separately")]
+pub struct Submit {
+    /// The proposal's file
+    proposal: PathBuf,
+    /// Other copies of it, whose signatures are added
+    copies: Vec<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Propose {
+    pub async fn run(self, output: Output) -> Outcome {
+        files::require_absent(&self.out)?;
+        let key = keys::read(&self.key)?;
+        let (client, ledger) = self.ledger.open()?;
+        let operation = self.change.operation(&client, &ledger).await?;
+        let proposal = Proposal::draft(&ledger, operation, self.life, &key).await?;
+        files::create(&self.out, &files::to_json(proposal.signed()))?;
+        show(&proposal, &self.out, client.deployment(), output)
+    }
+}
+
+impl Show {
+    pub fn run(self, output: Output) -> Outcome {
+        let deployment = self.deployment.read()?;
+        show(&Proposal::read(&self.proposal, &deployment)?, &self.proposal, &deployment, output)
+    }
+}
+
+impl Sign {
+    pub fn run(self, output: Output) -> Outcome {
+        let (path, deployment) = (&self.file.proposal, self.file.deployment.read()?);
+        let mut proposal = Proposal::read(path, &deployment)?;
+        proposal.sign(&keys::read(&self.key)?)?;
+        files::replace(path, &files::to_json(proposal.signed()))?;
+        show(&proposal, path, &deployment, output)
+    }
+}
+
+impl Submit {
+    pub async fn run(self, output: Output) -> Outcome {
+        let client = self.target.connect()?;
+        let mut proposal = Proposal::read(&self.proposal, client.deployment())?;
+        for copy in &self.copies {
+            proposal.merge(&Proposal::read(copy, client.deployment())?)?;
+        }
+        let ledger = client.ledger(proposal.signed().command.ledger)?;
+        let (name, block) = (ledger.name(), proposal.submit(ledger).await?);
+        output.show(
+            &json!({ "ledger": name, "block": block }),
+            format!("{name} ran it in block {block}."),
+        )
+    }
+}
+
+/// Prints everything that a signature on `proposal` stands for.
+fn show(proposal: &Proposal, path: &Path, deployment: &Deployment, output: Output) -> Outcome {
+    let command = &proposal.signed().command;
+    let (ledger, signers) = (&deployment.ledger(command.ledger)?.name, proposal.signers());
+    let mut until = String::new();
+    let deadline =
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(command.deadline.0));
+    if std::fmt::write(&mut until, format_args!("{deadline}")).is_err() {
+        until = "beyond the year 9999".to_owned();
+    }
+    let next = match QUORUM.saturating_sub(signers.len()) {
+        0 => format!("Run it with `tidewater operator submit {}`.", path.display()),
+        1 => "It needs one more signature.".to_owned(),
+        more => format!("It needs {more} more signatures."),
+    };
+    let names: String = signers.iter().map(|key| format!("  {key}\n")).collect();
+    let operation = proposal.operation();
+    let text = format!(
+        "For {ledger}, until {until}:\n{}Signed by:\n{names}{next}",
+        files::to_json(operation)
+    );
+    let data =
+        json!({ "ledger": ledger, "until": until, "operation": operation, "signers": signers });
+    output.show(&data, text)
+}

@@ -1,0 +1,120 @@
+//! Tasks around one replica: its keys, stopping it safely, and the file that says where it is.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use cluster::keys;
+use operations::doctor::{LedgerFacts, blockers_to_stopping};
+use operations::{Card, files};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+use wire::{ReplicaId, Span};
+
+use super::OwnLedger;
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::target::DeploymentFile;
+
+/// How long one look at the replicas may take, and the pause before the next.
+const LOOK: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// On a replica's machine: add a link key, and write its card for a rotation or a repair
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater operator new-link-key --keys keys --out a0-new.card")]
+pub struct NewLinkKey {
+    /// The replica's key folder. The replica finds the key there without a restart
+    #[arg(long, value_name = "DIR")]
+    keys: PathBuf,
+    /// Where to write the card
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+/// Wait until a replica can be stopped with the other four in good order
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater operator may-stop --ledger saltmarsh --replica 2 && systemctl restart tidewater-replica")]
+pub struct MayStop {
+    #[command(flatten)]
+    ledger: OwnLedger,
+    /// The seat, from 0 to 4
+    #[arg(long, value_name = "N", value_parser = super::seat())]
+    replica: u8,
+    /// How long to wait before giving up
+    #[arg(long, value_name = "DURATION", default_value = "60s")]
+    wait: Span,
+}
+
+/// Bring the deployment file up to date with the replicas that have been replaced
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater operator refresh --deployment deployment.toml")]
+pub struct Refresh {
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+impl NewLinkKey {
+    pub fn run(self, output: Output) -> Outcome {
+        let (deployment, folder) = (self.deployment.read()?, keys::Folder(self.keys));
+        let replicas = deployment.ledgers.iter().flat_map(|ledger| &ledger.replicas);
+        let card = files::create_with(&self.out, || Card::with_new_link_key(&folder, replicas))?;
+        output.show(
+            &card,
+            format!("The new link key is {}. Share {}.", card.link_key, self.out.display()),
+        )
+    }
+}
+
+impl MayStop {
+    pub async fn run(self, output: Output) -> Outcome {
+        let ((_, ledger), began) = (self.ledger.open()?, Instant::now());
+        let (name, seat) = (ledger.name(), ReplicaId(self.replica));
+        loop {
+            let blockers = blockers_to_stopping(&LedgerFacts::gather(&ledger, LOOK).await, seat);
+            if blockers.is_empty() {
+                let text = format!("{name} replica {seat} may be stopped.");
+                return output.show(&json!({ "ledger": name, "replica": seat }), text);
+            }
+            if began.elapsed() >= self.wait.into() {
+                return Err(Failure::new("unsafe_to_stop", blockers.join("; ")));
+            }
+            sleep(PAUSE).await;
+        }
+    }
+}
+
+impl Refresh {
+    pub async fn run(self, output: Output) -> Outcome {
+        let client = self.deployment.connect()?;
+        let mut deployment = (**client.deployment()).clone();
+        let answers =
+            futures::future::join_all(client.ledgers().iter().map(|it| it.overview())).await;
+        let (mut replaced, mut silence) = (vec![], None);
+        for (info, answer) in deployment.ledgers.iter_mut().zip(answers) {
+            let current = answer.map_err(|error| silence = Some(error)).map(|it| it.value.replicas);
+            for (seat, (listed, current)) in
+                info.replicas.iter_mut().zip(current.unwrap_or_default()).enumerate()
+            {
+                if current.generation > listed.generation {
+                    replaced.push(format!(
+                        "{} replica {seat} is now at {}",
+                        info.name, current.client_address
+                    ));
+                    *listed = current;
+                }
+            }
+        }
+        let mut text = "No replica has been replaced.".to_owned();
+        if !replaced.is_empty() {
+            deployment.check()?;
+            files::replace(&self.deployment.path, &deployment.to_toml())?;
+            text = replaced.join("\n");
+        }
+        output.show(&json!({ "replaced": replaced }), text)?;
+        silence.map_or(Ok(()), |error| Err(error.into()))
+    }
+}
