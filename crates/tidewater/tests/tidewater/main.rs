@@ -5,6 +5,7 @@ mod bad_input;
 mod cli;
 mod drills;
 mod harness;
+mod operating;
 mod overnight;
 mod planted;
 mod promises;

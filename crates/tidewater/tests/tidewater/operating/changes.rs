@@ -1,0 +1,84 @@
+//! Changes that three operators sign.
+
+use super::*;
+
+#[tokio::test]
+async fn a_change_needs_three_different_operators_and_an_untouched_file() {
+    let rig = Rig::start().await;
+    let (shell, file) = (&rig.shell, rig.shell.path().join("change.json"));
+    let propose = "operator propose --ledger tidewater --key ann.key --out change.json";
+    convene(&rig, SALTMARSH);
+    shell.fails(&format!("{propose} market DOGE"), 2, "not_operator").await;
+    convene(&rig, VENUE);
+    let message = shell.fails(&format!("{propose} market DOGE tik=1"), 2, "invalid").await;
+    assert!(message.contains("tick"), "{message}");
+    shell.fails(&format!("{propose} market DOGE initial_margin=0.01"), 2, "invalid").await;
+    shell.text(&format!("{propose} market DOGE")).await;
+    shell.fails(&format!("{propose} market SHIB"), 2, "file_exists").await;
+
+    shell.text("keys new --key stranger.key").await;
+    fs::copy(&file, shell.path().join("copy.json")).unwrap();
+    for key in ["ann", "bob", "bob", "stranger"] {
+        shell.text(&format!("operator sign change.json --key {key}.key")).await;
+    }
+    shell.fails("operator submit change.json", 1, "quorum_short").await;
+
+    let original = fs::read_to_string(&file).unwrap();
+    fs::write(&file, original.replace("DOGE", "SHIB")).unwrap();
+    shell.fails("operator sign change.json --key cyd.key", 2, "bad_config").await;
+    fs::write(&file, format!("\u{feff}{}\r\n", original.replace('\n', "\r\n"))).unwrap();
+    shell.text("operator sign copy.json --key cyd.key").await;
+    let ran = shell.json("operator submit change.json copy.json").await;
+    assert_eq!(shell.json("operator submit copy.json change.json").await, ran);
+    assert_eq!(rig.client.venue().listings().await.unwrap().value.markets[3].market.name, "DOGE");
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn markets_assets_terms_draws_and_operators_change_while_running() {
+    let rig = Rig::start().await;
+    let listings = async || rig.client.venue().listings().await.unwrap().value;
+    let (issuer, treasury) =
+        (SecretKey::from_phrase("issuer"), rig.funded("treasury", 1_000).await);
+    treasury.fund_pool(SALT, Amount::whole(1_000)).await.unwrap();
+    becomes(Usd::whole(1_000), async || rig.client.venue().risk().await.unwrap().value.fund_value)
+        .await;
+    let draw = runbook("Draw on the insurance fund").next();
+    enact(&rig, VENUE, draw, &[("TREASURY", treasury.key().to_string())]).await;
+    becomes(Amount::whole(400), || free(&treasury)).await;
+
+    let backlog = Backlog::begin(&rig).await;
+    enact(&rig, VENUE, runbook("List or change a market").next(), &[]).await;
+    let lower_fee = "tidewater operator propose --ledger tidewater --key ann.key --out change.json \
+                     market doge taker_fee=0.0001";
+    enact(&rig, VENUE, lower_fee, &[]).await;
+    let doge = Market {
+        tick: Price(100),
+        lot: Size::whole(1),
+        initial_margin: Rate(200_000),
+        maintenance_margin: Rate(100_000),
+        taker_fee: Rate(100),
+        ..Market::standard(MarketId(3), "DOGE")
+    };
+    assert_eq!(listings().await.markets[3].market, doge);
+
+    let mut asset = runbook("List an asset");
+    enact(&rig, VENUE, asset.next(), &[("ISSUER", issuer.public().to_string())]).await;
+    let is_half_listed =
+        async || findings(&rig.shell, "").await.contains(&"asset_half_listed".into());
+    becomes(true, is_half_listed).await;
+    enact(&rig, SALTMARSH, asset.next(), &[]).await;
+    assert!(!is_half_listed().await);
+    assert_eq!(listings().await.assets[1].asset.haircut, Rate(300_000));
+    rig.client.trader(issuer).mint(AssetId(1), treasury.key(), Amount::whole(7)).await.unwrap();
+
+    enact(&rig, VENUE, runbook("Change the venue's terms").next(), &[]).await;
+    assert_eq!(listings().await.terms.price_age_max, Span::seconds(30));
+
+    let new = KeySet(["a", "b", "c", "d", "e"].map(|name| SecretKey::from_phrase(name).public()));
+    let keys = [("OPERATORS", new.0.map(|key| key.to_string()).join(","))];
+    enact(&rig, SALTMARSH, runbook("Replace the operators").next(), &keys).await;
+    assert_eq!(rig.ledger(SALTMARSH).overview().await.unwrap().value.operators, new);
+    backlog.lands(&rig).await;
+    rig.finish().await;
+}

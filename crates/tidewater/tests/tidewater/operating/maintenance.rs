@@ -1,0 +1,123 @@
+//! Routine work on a running ledger, with traffic arriving and a backlog waiting.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+
+#[tokio::test]
+async fn the_doctor_names_each_trouble_and_its_fix() {
+    let rig = Rig::start().await;
+    let (shell, mut section, here) =
+        (&rig.shell, runbook("Find what is wrong"), machine(&rig, SALTMARSH, 0));
+    let (anywhere, locally) = (section.next(), section.next());
+    becomes(Ok("Nothing is wrong.\n".into()), || attempt(shell, anywhere, &[])).await;
+    becomes(true, async || attempt(shell, locally, &here).await.is_ok()).await;
+
+    let keys = rig.site().replica_keys(SALTMARSH, ReplicaId(0));
+    fs::set_permissions(keys.link_path(), fs::Permissions::from_mode(0o644)).unwrap();
+    rig.cluster.kill_all([RELAY, replica(VENUE, 3), replica(VENUE, 4)]);
+    let expected = [
+        "no_spare_replica",
+        "link_stale",
+        "key_exposed",
+        "link_key_missing",
+        "replica_down",
+        "replica_down",
+    ];
+    let options = format!("--keys {}", keys.0.display());
+    becomes(expected.map(String::from).to_vec(), || findings(shell, &options)).await;
+    let report = attempt(shell, locally, &here).await.unwrap_err();
+    assert!(report.contains("backs no new risk\n  fix: start `tidewater relay`."), "{report}");
+}
+
+#[tokio::test]
+async fn link_keys_rotate_on_both_ledgers_and_the_backlog_lands_under_the_new_ones() {
+    let rig = Rig::start().await;
+    let backlog = Backlog::begin(&rig).await;
+    let mut section = runbook("Rotate link keys");
+    let (make_key, propose) = (section.next(), section.next());
+    for (ledger, name) in [(SALTMARSH, "saltmarsh"), (VENUE, "tidewater")] {
+        for seat in 0..5 {
+            run(&rig.shell, &make_key.replace("saltmarsh", name), &machine(&rig, ledger, seat))
+                .await;
+        }
+        enact(&rig, ledger, &propose.replace("saltmarsh", name), &[]).await;
+    }
+    backlog.lands(&rig).await;
+    let (link, founding) = (rig.link().await, &rig.site().deployment().ledgers[1].link_keys);
+    assert_eq!((link.own_epoch, link.peer_epoch), (1, 1));
+    assert!(link.peer_keys.0.iter().all(|key| !founding.0.contains(key)));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn leadership_is_handed_over_and_replicas_restart_one_by_one() {
+    let rig = Rig::start().await;
+    let backlog = Backlog::begin(&rig).await;
+    let may_stop = runbook("Restart replicas one by one").next();
+    for seat in 0..5 {
+        run(&rig.shell, may_stop, &machine(&rig, SALTMARSH, seat)).await;
+        rig.cluster.stop([replica(SALTMARSH, seat)]).await;
+        let another =
+            format!("operator may-stop --ledger saltmarsh --replica {} --wait 0s", (seat + 1) % 5);
+        let message = rig.shell.fails(&another, 1, "unsafe_to_stop").await;
+        assert!(
+            message.contains(&format!("saltmarsh replica {seat} does not answer")),
+            "{message}"
+        );
+        rig.cluster.start(replica(SALTMARSH, seat)).unwrap();
+    }
+
+    let leader = rig.cluster.leader(SALTMARSH).await.unwrap().0;
+    let successor = (leader + 3) % 5;
+    run(&rig.shell, may_stop, &machine(&rig, SALTMARSH, leader)).await;
+    let hand_over = runbook("Hand over leadership").next();
+    enact(&rig, SALTMARSH, hand_over, &machine(&rig, SALTMARSH, successor)).await;
+    // The log, because a starved machine may have held another election since.
+    let log = rig.site().log(replica(SALTMARSH, successor));
+    let since = fs::read_to_string(&log).unwrap().rfind("standing").unwrap();
+    let elected = async || {
+        fs::read_to_string(&log).unwrap()[since..].contains(&format!("leader={successor}"))
+    };
+    becomes(true, elected).await;
+    backlog.lands(&rig).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
+    let rig = Rig::start().await;
+    let (shell, mut section) = (&rig.shell, runbook("Replace a replica"));
+    let backlog = Backlog::begin(&rig).await;
+    let seat = rig.cluster.leader(SALTMARSH).await.unwrap().0;
+    let new_machine = [
+        ("KEYS", "new-keys".to_owned()),
+        ("HOST", founding::unused_host()),
+        ("PORT", "7100".to_owned()),
+        ("SEAT", seat.to_string()),
+    ];
+    run(shell, section.next(), &new_machine).await;
+    enact(&rig, SALTMARSH, section.next(), &new_machine).await;
+    becomes(None, async || rig.cluster.pid(replica(SALTMARSH, seat))).await;
+    rig.cluster.kill(replica(SALTMARSH, seat));
+
+    // Only the new machine's copy of the file is brought up to date.
+    let own_copy = shell.path().join("deployment.toml");
+    fs::copy(rig.site().deployment_path(), &own_copy).unwrap();
+    run(shell, section.next(), &[("TIDEWATER_DEPLOYMENT", text(&own_copy))]).await;
+    let start = format!(
+        "replica --deployment deployment.toml --ledger saltmarsh --replica {seat} --keys new-keys --data new-data"
+    );
+    let _newcomer = founding::Service::start(shell.command(&start), shell.path().join("new-data"));
+    let expected =
+        ["link_stale", "link_key_missing", "deployment_outdated"].map(String::from).to_vec();
+    becomes(expected, || findings(shell, "--keys new-keys")).await;
+    enact(&rig, SALTMARSH, section.next(), &[]).await;
+    let handovers = async || rig.ledger(SALTMARSH).handovers(VENUE).await.unwrap().value.len();
+    becomes(1, handovers).await;
+
+    // With two more gone, nothing commits or is signed without the newcomer.
+    rig.cluster.kill_all([1, 2].map(|after| replica(SALTMARSH, (seat + after) % 5)));
+    backlog.lands(&rig).await;
+    rig.finish().await;
+}
