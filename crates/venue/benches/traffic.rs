@@ -2,16 +2,22 @@
 //!
 //! `cargo bench -p tidewater-venue -- [SCALE]`. At scale 1 there are 180,000 traders with 2.4
 //! million positions in 64 markets. One trader sends a third of the orders and the rest follow
-//! Zipf's law. Blocks are a millisecond apart, and every price moves five times a second.
+//! Zipf's law. Blocks are a millisecond apart, and every price moves five times a second. Times
+//! are the thread's processor time, so that a busy machine adds little to them.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use cpu_time::ThreadTime;
 use ledger::{Context, Peer, Rules};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_venue::Venue;
 use wire::*;
+
+/// As in the product.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MARKETS: usize = 64;
 /// Held only by the accounts that breach together, and by trader 0.
@@ -31,6 +37,7 @@ struct World {
     commands: Vec<Command>,
     resting: VecDeque<(Key, OrderId)>,
     liens: Vec<(usize, LienId)>,
+    serial: u64,
     fills: usize,
 }
 
@@ -68,6 +75,7 @@ impl World {
             commands: vec![],
             resting: VecDeque::new(),
             liens: vec![],
+            serial: 0,
             fills: 0,
         }
     }
@@ -94,7 +102,8 @@ impl World {
     }
 
     fn lock(&mut self, trader: usize, asset: u16, credit: f64) {
-        let lien = LienId { ledger: LedgerId(asset + 1), serial: self.random.random() };
+        let lien = LienId { ledger: LedgerId(asset + 1), serial: self.serial };
+        self.serial += 1;
         let added = Amount((credit / if asset == 0 { 0.98 } else { 0.8 } * 1e6) as u64);
         let expiry = Height(self.random.random_range(LIFE / 12..LIFE));
         let locked =
@@ -148,7 +157,7 @@ impl World {
         let (inbox, commands) =
             (std::mem::take(&mut self.inbox), std::mem::take(&mut self.commands));
         let (mut context, commands) = (self.context(), Vec::from_iter(&commands));
-        let start = Instant::now();
+        let start = ThreadTime::now();
         self.venue.execute(&mut context, &inbox, &commands);
         let took = start.elapsed();
         for event in context.events {
@@ -331,7 +340,7 @@ impl World {
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
-    let start = Instant::now();
+    let start = ThreadTime::now();
     (work(), start.elapsed())
 }
 

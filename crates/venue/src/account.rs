@@ -1,13 +1,14 @@
 //! Accounts. Each keeps totals and not lists of its orders and claims, so that judging it costs
 //! the same however many it has.
 
+use std::hint::black_box;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Agent, Key, MarketId, Size, Stamp, Usd};
+use wire::{Agent, Key, MarketId, Stamp, Usd};
 
 use crate::collateral::holding::Holding;
-use crate::collections::{Lookup, Pages};
+use crate::collections::{ByMarket, Lookup, Pages};
 use crate::listings::Listings;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
@@ -21,13 +22,17 @@ pub(crate) struct AccountId(pub u32);
 /// The insurance fund, which also collects fees.
 pub(crate) const FUND: AccountId = AccountId(0);
 
+/// How many accounts to [`Accounts::warm`] at a time.
+pub(crate) const WARM_BATCH: usize = 64;
+/// The processor sees for itself that a longer list is being read through.
+const WARM_ITEMS_MAX: usize = 16;
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Account {
     pub key: Key,
     pub cash: Usd,
-    /// In order of market, as are `quotes`. Change them with [`Account::set_stake`].
-    positions: Vec<Position>,
-    quotes: Vec<Quote>,
+    positions: ByMarket<Position>,
+    quotes: ByMarket<Quote>,
     pub holdings: Vec<Holding>,
     pub open_orders: u32,
     pub claims: u32,
@@ -57,8 +62,8 @@ impl Account {
         Self {
             key,
             cash: Usd::ZERO,
-            positions: vec![],
-            quotes: vec![],
+            positions: ByMarket::default(),
+            quotes: ByMarket::default(),
             holdings: vec![],
             open_orders: 0,
             claims: 0,
@@ -91,31 +96,41 @@ impl Account {
         self.claims > 0 || !self.positions.is_empty()
     }
 
+    #[inline]
     pub fn position(&self, market: MarketId) -> Position {
-        let found = self.positions.binary_search_by_key(&market, |it| it.market);
-        found.map_or(Position { market, ..Position::default() }, |index| self.positions[index])
+        self.positions.get(market).copied().unwrap_or(Position { market, ..Position::default() })
     }
 
+    #[inline]
     pub fn quote(&self, market: MarketId) -> Quote {
-        let found = self.quotes.binary_search_by_key(&market, |it| it.market);
-        found.map_or(Quote::empty(market), |index| self.quotes[index])
+        self.quotes.get(market).copied().unwrap_or(Quote::empty(market))
     }
 
     pub fn stake(&self, market: MarketId) -> Stake {
         Stake { position: self.position(market), quote: self.quote(market) }
     }
 
-    /// Replaces the stake that is `before` with `after`.
-    pub fn set_stake(&mut self, before: &Stake, after: &Stake, listings: &Listings) {
-        let (Stake { position, quote }, market) = (*after, after.position.market);
+    pub fn set_position(&mut self, position: Position, listings: &Listings) {
         if self.memo.0 == listings.epoch {
-            let market = &listings[market];
+            let (market, before) = (&listings[position.market], self.stake(position.market));
+            let after = Stake { position, ..before };
             self.memo.1 = self.memo.1 - before.exposure(market) + after.exposure(market);
         }
-        let found = self.positions.binary_search_by_key(&market, |it| it.market);
-        store(&mut self.positions, found, (position.size != Size::ZERO).then_some(position));
-        let found = self.quotes.binary_search_by_key(&market, |it| it.market);
-        store(&mut self.quotes, found, (!quote.orders.is_empty()).then_some(quote));
+        self.positions.set(position);
+    }
+
+    pub fn set_quote(&mut self, quote: Quote, listings: &Listings) {
+        if self.memo.0 == listings.epoch {
+            self.memo.1.reserved += self.extra_reserve(&quote, listings);
+        }
+        self.quotes.set(quote);
+    }
+
+    /// How much more margin its orders would reserve with `quote` in place of its own.
+    pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
+        let (market, position) = (&listings[quote.market], self.position(quote.market).size);
+        let own = self.quotes.get(quote.market);
+        quote.reserved(position, market) - own.map_or(Usd::ZERO, |it| it.reserved(position, market))
     }
 
     /// The exposure of its positions. `reserved` may be left out.
@@ -136,22 +151,6 @@ impl Account {
             self.memo = (listings.epoch, Exposure { reserved, ..self.position_exposure(listings) });
         }
         self.memo.1
-    }
-}
-
-/// Sets or removes the item that a binary search `found` or missed.
-fn store<T>(list: &mut Vec<T>, found: Result<usize, usize>, item: Option<T>) {
-    match (found, item) {
-        (Ok(index), Some(item)) => list[index] = item,
-        (Ok(index), None) => drop(list.remove(index)),
-        (Err(index), Some(item)) => {
-            // Doubling would waste a third of the venue's memory.
-            if list.len() == list.capacity() {
-                list.reserve_exact(1 + list.len() / 4);
-            }
-            list.insert(index, item);
-        }
-        (Err(_), None) => {}
     }
 }
 
@@ -181,6 +180,23 @@ impl Accounts {
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
         self.ids.get(key).copied()
+    }
+
+    /// Reads through some accounts that are about to be used, and changes nothing. Execution waits
+    /// mostly for memory, and in these short loops the processor fetches many lines at a time.
+    pub fn warm(&self, ids: &[AccountId]) {
+        let accounts = || ids.iter().map(|id| &self[*id]);
+        for account in accounts() {
+            black_box((account.cash.0 as u8, account.memo.0, account.cancel_at, account.claims));
+            black_box((account.positions.len(), account.quotes.len(), account.holdings.len()));
+        }
+        for account in accounts() {
+            let positions = account.positions.iter().take(WARM_ITEMS_MAX).map(|it| it.market.0);
+            let quotes = account.quotes.iter().take(WARM_ITEMS_MAX).map(|it| it.market.0);
+            let tallies = account.holdings.iter().flat_map(|it| &it.tallies);
+            black_box(positions.chain(quotes).fold(0, |all, it| all ^ it));
+            black_box(tallies.take(WARM_ITEMS_MAX).fold(0, |all, it| all ^ it.claimed.0));
+        }
     }
 
     pub fn open(&mut self, key: Key) -> AccountId {

@@ -8,6 +8,7 @@ pub(crate) struct Budget(u32);
 
 impl Budget {
     pub const STAGES: Self = Self(512);
+    pub const REVISITS: Self = Self(128);
     pub const BANKRUPTCIES: Self = Self(512);
     pub const SEIZURES: Self = Self(256);
     pub const LIQUIDATIONS: Self = Self(256);

@@ -152,14 +152,12 @@ impl Venue {
 
     /// Moves the funding that has accrued on one position to cash.
     pub(crate) fn pay_funding(&mut self, context: &mut Context, id: AccountId, market: MarketId) {
-        let account = &self.accounts[id];
-        if account.position(market).accrued_funding(&self.listings[market]) == Usd::ZERO {
+        let mut position = self.accounts[id].position(market);
+        let accrued = position.take_funding(&self.listings[market]);
+        if accrued == Usd::ZERO {
             return;
         }
-        let before = account.stake(market);
-        let mut after = before;
-        let accrued = after.position.take_funding(&self.listings[market]);
-        self.accounts[id].set_stake(&before, &after, &self.listings);
+        self.accounts[id].set_position(position, &self.listings);
         self.move_cash(context, id, accrued, CashReason::Funding { market });
     }
 

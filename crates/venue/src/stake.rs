@@ -5,6 +5,7 @@ use std::ops::{Add, Sub};
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{MarketId, Price, Side, Size, Usd};
 
+use crate::collections::PerMarket;
 use crate::listings::MarketState;
 use crate::math::{magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
 use crate::trading::orders::Chain;
@@ -51,6 +52,26 @@ pub(crate) struct Exposure {
     pub reserved: Usd,
     /// How many positions have a mark that is too old.
     pub unpriced: i32,
+}
+
+impl PerMarket for Position {
+    fn market(&self) -> MarketId {
+        self.market
+    }
+
+    fn is_empty(&self) -> bool {
+        self.size == Size::ZERO
+    }
+}
+
+impl PerMarket for Quote {
+    fn market(&self) -> MarketId {
+        self.market
+    }
+
+    fn is_empty(&self) -> bool {
+        self.orders.first.is_none()
+    }
 }
 
 impl Position {

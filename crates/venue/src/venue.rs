@@ -7,7 +7,7 @@ use wire::{
     Refusal, Span, Stamp, Usd, VenueTerms, View,
 };
 
-use crate::account::{AccountId, Accounts};
+use crate::account::{AccountId, Accounts, WARM_BATCH};
 use crate::collateral::claims::Claims;
 use crate::collateral::stages::Sweeps;
 use crate::links::Links;
@@ -103,6 +103,7 @@ impl Rules for Venue {
             self.receive(context, *source, message);
         }
         self.sweep_stages(context);
+        self.revisit_watched();
         self.review_touched(context);
         self.reckon();
 
@@ -116,13 +117,15 @@ impl Rules for Venue {
         self.reckon();
         self.fire_triggers(context);
 
-        let mut reported = reported.into_iter();
-        let outcomes = (commands.iter())
-            .map(|command| match is_report(command) {
+        let (mut outcomes, mut reported) =
+            (Vec::with_capacity(commands.len()), reported.into_iter());
+        for batch in commands.chunks(WARM_BATCH) {
+            self.warm(batch);
+            outcomes.extend(batch.iter().map(|command| match is_report(command) {
                 true => reported.next().expect("an outcome for each report"),
                 false => self.act(context, &command.signer, &command.action),
-            })
-            .collect();
+            }));
+        }
         self.review_touched(context);
         self.reckon();
         outcomes
@@ -161,6 +164,11 @@ impl Venue {
             self.settlement.skip(elapsed);
         }
         elapsed
+    }
+
+    fn warm(&self, commands: &[&Command]) {
+        let ids: Vec<_> = commands.iter().filter_map(|it| self.accounts.find(&it.signer)).collect();
+        self.accounts.warm(&ids);
     }
 
     pub(crate) fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {

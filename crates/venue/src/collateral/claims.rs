@@ -15,7 +15,7 @@ use wire::{
 use super::holding::{Holding, Tally, retally};
 use crate::Venue;
 use crate::account::AccountId;
-use crate::collections::{Lookup, Sorted};
+use crate::collections::Sorted;
 use crate::listings::AssetState;
 
 /// Expiries are counted for the risk view in steps of this many heights.
@@ -44,9 +44,9 @@ pub(crate) struct Claims {
     claimed: Sorted<Place, Claimed>,
     seized: Sorted<(Place, SeizureId), Seizure>,
     #[borsh(skip)]
-    places: Lookup<LienId, Place>,
+    places: Sorted<LienId, Place>,
     #[borsh(skip)]
-    seized_liens: Lookup<SeizureId, LienId>,
+    seized_liens: Sorted<SeizureId, LienId>,
     #[borsh(skip)]
     pub(super) by_expiry: Sorted<(LedgerId, Height, u64)>,
 }
@@ -82,13 +82,9 @@ impl Place {
 impl Claims {
     fn index_liens(&mut self) {
         let seized = self.seized.keys().map(|(place, _)| place);
-        for place in self.claimed.keys().chain(seized) {
-            self.places.insert(place.lien(), *place);
-        }
-        let mut expiries: Vec<_> =
-            self.places.values().map(|it| (it.ledger, it.expiry, it.serial)).collect();
-        expiries.sort_unstable();
-        expiries.into_iter().for_each(|key| self.by_expiry.add(key));
+        let places: Vec<_> = self.claimed.keys().chain(seized).copied().collect();
+        self.places = places.iter().map(|it| (it.lien(), *it)).collect();
+        self.by_expiry = places.iter().map(|it| ((it.ledger, it.expiry, it.serial), ())).collect();
         self.seized_liens = self.seized.values().map(|it| (it.id, it.lien)).collect();
     }
 

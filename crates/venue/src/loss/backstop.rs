@@ -15,9 +15,9 @@ use crate::trading::fills::{Deal, Party};
 use crate::trading::matching::Taker;
 
 /// Deleveraging ranks this many holders at a time, taken in order of profit ratio.
-const CANDIDATES: usize = 32;
+const CANDIDATES: usize = 16;
 /// Ranking them takes about as long as this many fills.
-const RANKING_STEPS: usize = 4;
+const RANKING_STEPS: usize = 2;
 /// How far from the mark the fund will go to unwind.
 const UNWIND_SLIPPAGE: Rate = Rate(10_000);
 /// What a counterparty keeps in hand, so that rounding cannot bankrupt it.
@@ -115,11 +115,15 @@ impl Venue {
     }
 
     /// The next holders of the other side, by profit ratio × leverage.
-    fn rank_counterparties(&self, closing: &Closing) -> Vec<AccountId> {
+    fn rank_counterparties(&mut self, closing: &Closing) -> Vec<AccountId> {
         let market = &self.listings[closing.market];
         let holders = market.holders.closing_on(closing.side.opposite());
         let mut ranked: Vec<_> = holders.take(CANDIDATES).collect();
         assert!(!ranked.is_empty(), "sizes sum to zero in each market");
+        for id in &ranked {
+            // The same few are ranked again and again, so have their sums remembered.
+            self.accounts[*id].exposure(&self.listings);
+        }
         ranked.sort_by_cached_key(|id| {
             let account = &self.accounts[*id];
             let (position, standing) = (account.position(closing.market), self.standing(account));

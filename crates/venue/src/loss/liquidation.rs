@@ -19,6 +19,8 @@ use crate::trading::matching::Taker;
 /// A position worth more than this is closed a fifth at a time.
 const WHOLE_STEP_MAX: Usd = Usd::whole(100_000);
 const STEPS: i64 = 5;
+/// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
+const WAITING_MAX: u64 = 1_000;
 
 /// What the venue must do next about an account.
 #[derive(Clone, Copy)]
@@ -71,12 +73,6 @@ impl Venue {
         }
     }
 
-    pub(crate) fn has_trouble(&self) -> bool {
-        !self.trouble.seizing.is_empty()
-            || !self.trouble.closing.is_empty()
-            || self.next_bankruptcy().is_some()
-    }
-
     pub(crate) fn work_off_trouble(&mut self, context: &mut Context) {
         let mut budget = Budget::BANKRUPTCIES;
         while let Some((market, id)) = self.next_bankruptcy()
@@ -90,7 +86,7 @@ impl Venue {
     }
 
     /// A bankrupt account's position, in the first market that has one and a fresh mark.
-    fn next_bankruptcy(&self) -> Option<(MarketId, AccountId)> {
+    pub(super) fn next_bankruptcy(&self) -> Option<(MarketId, AccountId)> {
         let mut next = self.trouble.bankrupt.first()?;
         while !self.listings[next.0].feed.fresh {
             next = self.trouble.bankrupt.first_from(&(MarketId(next.0.0 + 1), FUND))?;
@@ -169,9 +165,16 @@ impl Venue {
         for position in &positions {
             let market = &self.listings[position.market];
             let (side, size) = (position.closing_side(), step_size(position, market));
+            let edge = market.worst_price(side, Rate::ONE);
+            if market
+                .book
+                .best(side.opposite())
+                .is_none_or(|(best, _)| !is_within(side, best, edge))
+            {
+                continue;
+            }
             let room = per_contract(mul_div_floor, standing.solvency(), standing, position, market);
-            let (bankruptcy, edge) =
-                (market.beyond_mark(side, room), market.worst_price(side, Rate::ONE));
+            let bankruptcy = market.beyond_mark(side, room);
             let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };
             let taker = Taker { id, order: None, kind, market: position.market, side, size, limit };
             if self.take(context, &taker, budget).filled > Size::ZERO || budget.is_spent() {
@@ -180,7 +183,8 @@ impl Venue {
         }
         let lapsing = standing.has_lapsed && !self.links.in_grace();
         let deep = 3 * self.liquidation_equity(standing).0 < 2 * standing.exposure.maintenance.0;
-        if let Some(largest) = positions.first().filter(|_| lapsing || deep) {
+        let crowded = self.trouble.in_breach > WAITING_MAX;
+        if let Some(largest) = positions.first().filter(|_| lapsing || deep || crowded) {
             let size = match kind {
                 FillKind::Lapse => step_size(largest, &self.listings[largest.market]),
                 _ => magnitude(largest.size),

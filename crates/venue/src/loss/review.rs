@@ -1,5 +1,8 @@
 //! Finding breaches. Every account that changes, or that a price could have hurt, is reviewed in
 //! the same block, and queued if there is something to do about it.
+//!
+//! Once an account is in breach, a price brings it back at once only by making it bankrupt.
+//! Otherwise it is reviewed in turn after each move, so that a crowd cannot slow a block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
@@ -7,7 +10,8 @@ use wire::{Event, MarketId, Stamp, Usd};
 
 use super::liquidation::Need;
 use crate::Venue;
-use crate::account::{AccountId, FUND};
+use crate::account::{Account, AccountId, FUND, WARM_BATCH};
+use crate::budget::Budget;
 use crate::collections::Sorted;
 use crate::margin::Standing;
 
@@ -21,6 +25,9 @@ pub(crate) struct Trouble {
     pub(super) bankrupt: Sorted<(MarketId, AccountId)>,
     pub(super) seizing: Queue,
     pub(super) closing: Queue,
+    /// Everyone in breach or with a lapsed claim, and how many are due another review.
+    watched: Queue,
+    due: u64,
     /// How many accounts are in breach with something left to seize or close.
     pub in_breach: u64,
     rechecked: Stamp,
@@ -85,22 +92,28 @@ impl Venue {
         due
     }
 
-    /// Touches every account that is in trouble at these prices, or was at the last.
+    /// Touches every account that these prices put in breach or leave bankrupt.
     pub(crate) fn recheck(&mut self) {
         self.trouble.rechecked = self.now;
-        for id in self.watch.suspects(self.accounts.len()) {
-            let account = &self.accounts[id];
-            if id == FUND || !account.follows_prices() {
-                self.watch.dismiss(id);
-                continue;
-            }
-            let standing = self.standing(account);
-            if account.breached || standing.in_breach() || standing.has_lapsed {
-                self.count_bad_debt(id, &standing);
-                self.touched.push(id);
-            } else {
-                self.arm(id, &standing);
-            }
+        self.trouble.due = self.trouble.watched.waiting.len() as u64;
+        let suspects = self.watch.suspects(self.accounts.len());
+        for batch in suspects.chunks(WARM_BATCH) {
+            self.accounts.warm(batch);
+            batch.iter().for_each(|id| self.recheck_one(*id));
+        }
+    }
+
+    fn recheck_one(&mut self, id: AccountId) {
+        let account = &self.accounts[id];
+        if id == FUND || !account.follows_prices() {
+            return self.watch.dismiss(id);
+        }
+        let standing = self.standing(account);
+        if account.bankrupt || slack(account, &standing) < Usd::ZERO {
+            self.count_bad_debt(id, &standing);
+            self.touched.push(id);
+        } else {
+            self.arm(id, &standing);
         }
     }
 
@@ -108,15 +121,25 @@ impl Venue {
         let (account, exposure) = (&self.accounts[id], &standing.exposure);
         let parts = (account.positions().len() + account.holdings.len()) as i128;
         let rounding = Usd(parts * ROUNDING_ALLOWANCE);
-        let slack = match standing.has_lapsed {
-            true => Usd::ZERO,
-            false => standing.equity() - exposure.maintenance - rounding,
-        };
-        self.watch.arm(
-            id,
-            slack,
-            exposure.notional + exposure.maintenance + standing.credit + rounding,
-        );
+        let gross = exposure.notional + exposure.maintenance + standing.fetch;
+        self.watch.arm(id, slack(account, standing) - rounding, gross + rounding);
+    }
+
+    /// Touches the next of the accounts that were in trouble when prices last moved.
+    pub(crate) fn revisit_watched(&mut self) {
+        let mut budget = Budget::REVISITS;
+        while self.trouble.due > 0 && budget.step() {
+            self.trouble.due -= 1;
+            match self.trouble.watched.pop() {
+                Some(id) => self.touch(id),
+                None => self.trouble.due = 0,
+            }
+        }
+    }
+
+    pub(crate) fn has_trouble(&self) -> bool {
+        let Trouble { seizing, closing, due, .. } = &self.trouble;
+        *due > 0 || !seizing.is_empty() || !closing.is_empty() || self.next_bankruptcy().is_some()
     }
 
     pub(crate) fn review_touched(&mut self, context: &mut Context) {
@@ -130,7 +153,6 @@ impl Venue {
 
     fn review(&mut self, context: &mut Context, id: AccountId) {
         let standing = self.current_standing(id);
-        self.arm(id, &standing);
         let account = &mut self.accounts[id];
         let (breached, bankrupt) = (standing.in_breach(), standing.solvency() < Usd::ZERO);
         if breached && !account.breached {
@@ -138,18 +160,33 @@ impl Venue {
             context.emit(Event::Breach { account: account.key });
         }
         let waiting = breached && account.follows_prices();
+        let was_waiting = account.waiting;
         self.trouble.in_breach += u64::from(waiting);
-        self.trouble.in_breach -= u64::from(account.waiting);
+        self.trouble.in_breach -= u64::from(was_waiting);
         if bankrupt != account.bankrupt {
             for position in account.positions() {
                 self.trouble.list_bankrupt(id, position.market, bankrupt);
             }
         }
         (account.breached, account.waiting, account.bankrupt) = (breached, waiting, bankrupt);
+        if waiting || standing.has_lapsed {
+            self.trouble.watched.add(id);
+        } else if was_waiting {
+            self.trouble.watched.waiting.remove(&id);
+        }
+        self.arm(id, &standing);
         match self.need(id, &standing) {
             Some(Need::Seize(_)) => self.trouble.seizing.add(id),
             Some(_) => self.trouble.closing.add(id),
             None => {}
         }
+    }
+}
+
+/// How far an account is from the next line that a price must not carry it over unseen.
+fn slack(account: &Account, standing: &Standing) -> Usd {
+    match account.breached {
+        true => standing.solvency(),
+        false => standing.equity() - standing.exposure.maintenance,
     }
 }

@@ -13,6 +13,7 @@ use crate::budget::Budget;
 use crate::listings::{MarketState, is_within};
 use crate::math::{share_ceil, value_ceil, value_floor};
 use crate::oracle::check_price;
+use crate::stake::Exposure;
 use crate::{ACCOUNT_ORDERS_MAX, VENUE_ORDERS_MAX, Venue};
 
 /// The most that may rest at one price, or on one side for one account.
@@ -241,26 +242,23 @@ impl Venue {
         let exposure = self.accounts[id].exposure(&self.listings);
         let (account, market, side) =
             (&self.accounts[id], &self.listings[order.market], order.side);
-        let before = account.stake(order.market);
-        let mut after = before;
+        let mut quote = account.quote(order.market);
         if let Some(old) = replaced.map(|slot| &self.orders[slot])
             && let Some(price) = old.resting_price()
         {
-            after.quote.reserve(side, -old.terms.size, price);
+            quote.reserve(side, -old.terms.size, price);
         }
         // What cannot rest is judged at the mark here, and at its real prices as it fills.
-        after.quote.reserve(side, order.size, if can_rest(order) { limit } else { market.mark() });
-        if after.quote.size(side) > RESTING_MAX {
+        quote.reserve(side, order.size, if can_rest(order) { limit } else { market.mark() });
+        if quote.size(side) > RESTING_MAX {
             return Err(Refusal::out_of_range("size of the account's orders"));
         }
-        let reducing = if can_rest(order) { after.quote.size(side) } else { order.size };
-        if reducing <= before.position.reducible(side) {
+        let reducing = if can_rest(order) { quote.size(side) } else { order.size };
+        if reducing <= account.position(order.market).reducible(side) {
             return Ok(());
         }
-        let reserved =
-            |stake: &crate::stake::Stake| stake.quote.reserved(stake.position.size, market);
-        let reserved = exposure.reserved - reserved(&before) + reserved(&after);
-        self.check_new_risk(account, account.cash, &crate::stake::Exposure { reserved, ..exposure })
+        let reserved = exposure.reserved + account.extra_reserve(&quote, &self.listings);
+        self.check_new_risk(account, account.cash, &Exposure { reserved, ..exposure })
     }
 
     /// Fills what it can and rests what it may. Returns the order as it then is on the book.

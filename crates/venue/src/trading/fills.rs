@@ -68,20 +68,20 @@ impl Venue {
         let (size, notional) = (side.signed(deal.size), deal.cost(side));
         let market = &mut self.listings[deal.market];
         let account = &mut self.accounts[party.id];
-        let before = account.stake(deal.market);
+        let before = account.position(deal.market);
         let mut after = before;
-        after.position.funded_to = market.funding.index;
-        let realised = after.position.trade(size, notional);
-        let (held, position) = (before.position.size, after.position.size);
+        after.funded_to = market.funding.index;
+        let realised = after.trade(size, notional);
+        let (held, position) = (before.size, after.size);
 
-        market.holders.update(party.id, &before.position, &mut after.position);
+        market.holders.update(party.id, &before, &mut after);
         market.open_interest += position.max(Size::ZERO) - held.max(Size::ZERO);
         self.counts.positions += u64::from(position != Size::ZERO);
         self.counts.positions -= u64::from(held != Size::ZERO);
         if account.bankrupt {
             self.trouble.list_bankrupt(party.id, deal.market, position != Size::ZERO);
         }
-        account.set_stake(&before, &after, &self.listings);
+        account.set_position(after, &self.listings);
         account.cash += realised - party.fee;
 
         let fill = Fill {

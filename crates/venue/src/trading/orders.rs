@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price};
 
 use crate::account::AccountId;
-use crate::collections::{Lookup, Pages};
+use crate::collections::{Lookup, Pages, Sorted};
 
 /// Where an order is kept. It is reused once the order is gone.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,8 +51,9 @@ pub(crate) struct Orders {
     vacant: Option<Slot>,
     /// The last number given out.
     count: u64,
+    /// A tree and not a hash, so that recent orders, which most cancels are for, lie together.
     #[borsh(skip)]
-    by_id: Lookup<OrderId, Slot>,
+    by_id: Sorted<OrderId, Slot>,
     #[borsh(skip)]
     by_client_id: Lookup<(AccountId, ClientOrderId), Slot>,
 }
@@ -60,12 +61,6 @@ pub(crate) struct Orders {
 impl Default for Cell {
     fn default() -> Self {
         Cell::Vacant { next: None }
-    }
-}
-
-impl Chain {
-    pub fn is_empty(&self) -> bool {
-        self.first.is_none()
     }
 }
 

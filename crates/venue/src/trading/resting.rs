@@ -15,9 +15,8 @@ impl Venue {
         let NewOrder { market, side, size, reduce_only, trigger, .. } = open.order;
         let arrival = self.orders.next_number();
         let slot = self.orders.insert(id, open, arrival);
-        let before = self.accounts[id].stake(market);
-        let mut after = before;
-        self.orders.append(List::Account, &mut after.quote.orders, slot);
+        let mut quote = self.accounts[id].quote(market);
+        self.orders.append(List::Account, &mut quote.orders, slot);
         let book = &mut self.listings[market].book;
         if let Some(trigger) = trigger {
             book.hold(&self.orders[slot], trigger, slot);
@@ -25,12 +24,12 @@ impl Venue {
             let total = book.add(&mut self.orders, slot, price);
             context.emit(Event::Level { market, side, price, size: total });
             if !reduce_only {
-                after.quote.reserve(side, size, price);
+                quote.reserve(side, size, price);
             }
         }
         let account = &mut self.accounts[id];
         account.open_orders += 1;
-        account.set_stake(&before, &after, &self.listings);
+        account.set_quote(quote, &self.listings);
     }
 
     /// Takes `by` off an order, which is gone when nothing is left. The caller announces it.
@@ -44,24 +43,23 @@ impl Venue {
         let order = self.orders[slot];
         let NewOrder { market, side, size: left, reduce_only, trigger, .. } = order.terms;
         let account = &mut self.accounts[order.account];
-        let before = account.stake(market);
-        let mut after = before;
+        let mut quote = account.quote(market);
         if let Some(price) = order.resting_price() {
             let total = self.listings[market].book.shrink(&mut self.orders, slot, price, by);
             context.emit(Event::Level { market, side, price, size: total });
             if !reduce_only {
-                after.quote.reserve(side, -by, price);
+                quote.reserve(side, -by, price);
             }
         }
         if left == Size::ZERO {
             if let Some(trigger) = trigger {
                 self.listings[market].book.let_go(&order, trigger);
             }
-            self.orders.unlink(List::Account, &mut after.quote.orders, slot);
+            self.orders.unlink(List::Account, &mut quote.orders, slot);
             self.orders.remove(slot);
             account.open_orders -= 1;
         }
-        account.set_stake(&before, &after, &self.listings);
+        account.set_quote(quote, &self.listings);
         order.view()
     }
 

@@ -150,6 +150,22 @@ fn no_order_fills_in_a_market_until_its_last_bankrupt_account_is_closed() {
 }
 
 #[test]
+fn a_thousand_accounts_may_wait_for_the_book_and_no_more() {
+    for (locked, breaches, positions) in [("1000", 1_000, 1_003), ("100", 1_001, 1_002)] {
+        let mut desk = crowd(USD);
+        desk.lock('A', USD, locked);
+        desk.cross('A', 'C', "10");
+        desk.mark("92.75");
+        desk.finish_work();
+        let risk = desk.risk();
+        assert_eq!((risk.breaches, risk.in_breach, risk.positions), (breaches, 1_000, positions));
+        desk.mark("92.7");
+        desk.finish_work();
+        assert_eq!(desk.risk().seizures, breaches + 1_000, "what they owe since is seized too");
+    }
+}
+
+#[test]
 fn hourly_settlement_seizes_every_debt_over_several_blocks() {
     let mut desk = crowd(USD);
     desk.mark("99");
