@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use client::{LedgerSurvey, LinkSurvey, ReplicaSurvey};
-use wire::{LedgerId, Role, Span};
+use wire::{KEYS, LedgerId, Role, Span};
 
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, or_dash, table, word};
@@ -49,7 +49,10 @@ fn ledger_cells(LedgerSurvey { reading, leader, replicas }: &LedgerSurvey) -> [S
         or_dash(reading.at.map(|at| at.term)),
         or_dash(reading.at.map(|at| at.number)),
         or_dash(reading.at.filter(|_| reading.ledger != LedgerId::VENUE).map(|at| at.height)),
-        format!("{serving} of {}", replicas.len()),
+        match replicas.len() {
+            KEYS => format!("{serving} of {KEYS}"),
+            _ => "not seen through a gateway".to_owned(),
+        },
     ]
 }
 

@@ -35,7 +35,7 @@ Example:
   tidewater oracle --key tidewater-data/keys/reporter-*.key --replay btc.csv --market BTC --speed 60")]
 pub struct Oracle {
     /// The secret keys of the reporters to report as
-    #[arg(long = "key", value_name = "FILE", required = true, num_args = 1..)]
+    #[arg(long = "key", value_name = "FILE", required_unless_present = "check", num_args = 1..)]
     keys: Vec<PathBuf>,
     /// Start a market or asset at this price, not its last one. May be repeated
     #[arg(long = "price", value_name = "NAME=PRICE", value_parser = named_price)]

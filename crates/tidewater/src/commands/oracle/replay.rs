@@ -128,6 +128,12 @@ impl Columns {
     }
 }
 
+/// Whether a cell looks like `116.955`. Where files are not split by commas, that is often 116955.
+fn may_be_thousands(cell: &str) -> bool {
+    cell.split_once('.')
+        .is_some_and(|(whole, rest)| whole.len() <= 3 && !whole.starts_with('0') && rest.len() == 3)
+}
+
 pub fn parse_price(text: &str) -> Result<Price, String> {
     match text.parse::<Price>().map_err(|error| error.to_string())? {
         price if price > Price::ZERO && price <= Price::MAX => Ok(price),
@@ -181,6 +187,7 @@ mod tests {
             ("title\ntime;price\n1;116,5\n", "line 3: \"116,5\" is not a plain decimal"),
             ("time,price\n01/02/2025,1\n", "line 2: \"01/02/2025\" is not a time"),
             ("time,price\n1760128200000,1\n", "line 2: \"1760128200000\" is not a time"),
+            ("time;price\n1;116.955\n", "line 2: the point in \"116.955\" may mark thousands"),
             ("time,price\n2,1\n1,1\n", "line 3: times must rise"),
             ("time,price\n1,0\n", "line 2: the price 0 is not above 0"),
             ("time,price\n1,\n", "line 2: there is no price"),
