@@ -72,6 +72,9 @@ impl BorshSerialize for Liens {
 impl BorshDeserialize for Liens {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (last_serial, stored) = <(u64, Vec<Lien>)>::deserialize_reader(reader)?;
+        if !stored.is_sorted_by(|earlier, later| earlier.id.serial < later.id.serial) {
+            return Err(io::Error::other("the stored liens are out of order"));
+        }
         let mut liens = Self { last_serial, ..Self::default() };
         stored.into_iter().for_each(|lien| liens.put(lien));
         Ok(liens)

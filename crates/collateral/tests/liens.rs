@@ -109,6 +109,19 @@ fn a_lock_a_top_up_and_an_extension_each_reach_the_venue() {
 }
 
 #[test]
+fn a_key_handover_counts_the_messages_of_its_own_block() {
+    let World { mut home, alice, .. } = World::new();
+    let keys = ledger::testing::key_set("second", HOME);
+    let commands = vec![
+        home.sign_operation(Operation::RotateKeys { keys }),
+        home.sign(&alice, Action::FundPool { asset: USD, amount: usd(1) }),
+    ];
+    home.commit(vec![], commands);
+    let handover = &home.link(LedgerId::VENUE).outbox().unsigned_handovers()[0];
+    assert_eq!(handover.checkpoint.lanes[0].size, 1);
+}
+
+#[test]
 fn asking_for_a_release_frees_nothing_until_the_drop_is_proven() {
     let mut world = World::new();
     let lien = world.lock(300, HOUR);

@@ -82,7 +82,15 @@ impl Replay {
             && let Some(body) = header.body(&bytes[offset..])
         {
             let records = decode(body).filter(|_| self.mark.is_none_or(|m| m == header.previous));
-            let records = records.ok_or_else(|| Error::Damaged(self.describe_break()))?;
+            let Some(records) = records else {
+                if unused.is_some() {
+                    return Err(Error::Damaged(self.describe_break()));
+                }
+                // No tear leaves an intact write out of place. It stays damage unless an earlier
+                // repair has carried the log on in the next segment.
+                self.stray_write = Some(u64::MAX);
+                return Ok(());
+            };
             self.segments.extend(unused.take().map(Used::new));
             self.apply(records, offset + HEADER_BYTES);
             self.last_write = offset..offset + HEADER_BYTES + body.len();
