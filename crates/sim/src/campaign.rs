@@ -1,7 +1,6 @@
 //! Many seeds, spread over threads.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::mpsc;
 use std::thread;
 
@@ -23,12 +22,12 @@ pub struct Summary {
 /// Runs `seeds`, showing each outcome to `carry_on`. Once it returns false, no more are begun.
 /// Logs go to the caller's subscriber.
 pub fn run_many(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     threads: usize,
     mut carry_on: impl FnMut(&Outcome) -> bool,
 ) -> Summary {
-    let waiting = Mutex::new(seeds);
-    let next_seed = || waiting.lock().next();
+    let waiting = Mutex::new(Some(seeds));
+    let next_seed = || waiting.lock().as_mut()?.next();
     let (sender, outcomes) = mpsc::channel();
     let (mut summary, mut simulated_millis) = (Summary::default(), 0);
     thread::scope(|scope| {
@@ -41,7 +40,7 @@ pub fn run_many(
         }
         for outcome in outcomes {
             if !carry_on(&outcome) {
-                *waiting.lock() = 0..0;
+                *waiting.lock() = None;
             }
             summary.seeds += 1;
             simulated_millis += outcome.simulated_millis;

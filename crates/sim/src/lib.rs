@@ -8,8 +8,8 @@
 mod actors;
 mod campaign;
 mod cluster;
-mod faults;
 mod logbook;
+mod nemesis;
 mod panics;
 mod process;
 mod setup;
@@ -25,8 +25,8 @@ pub use campaign::{Summary, run_many};
 pub use spotlight::time_and_place;
 
 use cluster::Cluster;
-use faults::Nemesis;
 use logbook::Logbook;
+use nemesis::Nemesis;
 use setup::Setup;
 
 /// Whether a seed repeats exactly in this build.
@@ -38,6 +38,9 @@ pub const REPEATABLE: bool = cfg!(tokio_unstable);
 
 /// How long a deployment may take to recover once the faults have healed.
 const RECOVERY_MAX: Duration = Duration::from_secs(30);
+
+/// How long the operators wait before they finish a stalled replacement by hand.
+const OPERATORS_STEP_IN: Duration = Duration::from_secs(8);
 
 /// What one seed did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -67,6 +70,9 @@ pub fn run(seed: u64) -> Outcome {
         nemesis.heal(&mut cluster);
         cluster.examine();
         while logbook.is_clean() && !logbook.is_finished() {
+            if world.now() == setup.storm + OPERATORS_STEP_IN {
+                cluster.finish_replacements();
+            }
             if world.now() > setup.storm + RECOVERY_MAX {
                 logbook.fail_to_recover(RECOVERY_MAX);
             }

@@ -9,7 +9,7 @@ use audit::{Auditor, Moment, Observation, Report};
 use bytes::Bytes;
 use host::simulated::World;
 use parking_lot::Mutex;
-use wire::{Deployment, LedgerId, Record, ReplicaId, ReplicaStatus, RequestId, Role};
+use wire::*;
 
 pub(crate) type Seat = (LedgerId, ReplicaId);
 
@@ -29,6 +29,8 @@ struct Pages {
     heads: BTreeMap<LedgerId, u64>,
     /// What each replica last said of itself, and when it was asked.
     statuses: BTreeMap<Seat, (Duration, ReplicaStatus)>,
+    /// Who holds each seat, by the newest block.
+    holders: BTreeMap<Seat, ReplicaInfo>,
     ran: BTreeSet<RequestId>,
     said_not_to_have_run: BTreeSet<RequestId>,
     counts: BTreeMap<String, u64>,
@@ -37,9 +39,22 @@ struct Pages {
     finished: bool,
 }
 
+impl Pages {
+    fn seat(&mut self, seat: Seat, holder: ReplicaInfo) {
+        if self.holders[&seat].generation < holder.generation {
+            self.holders.insert(seat, holder);
+            self.statuses.remove(&seat);
+        }
+    }
+}
+
 impl Logbook {
     pub(crate) fn new(world: &World, deployment: &Deployment) -> Self {
-        let pages = Pages { auditor: Some(Auditor::new(deployment)), ..Pages::default() };
+        let mut pages = Pages { auditor: Some(Auditor::new(deployment)), ..Pages::default() };
+        for (ledger, info) in deployment.ledger_ids().zip(&deployment.ledgers) {
+            let seats = (0..).map(|replica| (ledger, ReplicaId(replica)));
+            pages.holders.extend(seats.zip(info.replicas.clone()));
+        }
         Self { world: world.clone(), failure: Arc::default(), pages: Arc::new(Mutex::new(pages)) }
     }
 
@@ -90,7 +105,27 @@ impl Logbook {
         pages.heads.insert(ledger, record.number);
         let decided = record.block.commands.iter().zip(&record.effects.receipts);
         let accepted = decided.filter(|(_, receipt)| receipt.outcome.is_ok());
-        pages.ran.extend(accepted.map(|(signed, _)| signed.command.request));
+        for (Signed { command, .. }, _) in accepted {
+            pages.ran.insert(command.request);
+            if let Action::Operate { operation } = &command.action
+                && let Operation::ReplaceReplica { replica, with } = &**operation
+            {
+                pages.seat((ledger, *replica), with.clone());
+            }
+        }
+    }
+
+    /// The operators have given a seat to `holder` without waiting for the ledger.
+    pub(crate) fn seat(&self, seat: Seat, holder: ReplicaInfo) {
+        self.pages.lock().seat(seat, holder);
+    }
+
+    pub(crate) fn holder(&self, seat: Seat) -> ReplicaInfo {
+        self.pages.lock().holders[&seat].clone()
+    }
+
+    pub(crate) fn generation(&self, seat: Seat) -> u64 {
+        self.pages.lock().holders[&seat].generation
     }
 
     pub(crate) fn head(&self, ledger: LedgerId) -> u64 {

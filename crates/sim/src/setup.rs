@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use host::Random;
 use ledger::testing::key;
-use wire::{Deployment, LedgerId, Market, MarketId, Protocol, SecretKey, Span};
+use wire::{Deployment, LedgerId, Market, MarketId, Protocol, ReplicaInfo, SecretKey, Span};
+
+use crate::logbook::Seat;
 
 const COLLATERAL_LEDGERS: u16 = 3;
 
@@ -53,6 +55,22 @@ impl Setup {
 
 pub(crate) fn reporter() -> SecretKey {
     key("reporter", LedgerId::VENUE, 0)
+}
+
+/// The identity and the addresses of a seat's founder, or of a later holder.
+pub(crate) fn holder((ledger, replica): Seat, generation: u64) -> (SecretKey, ReplicaInfo) {
+    let primes = "'".repeat(generation as usize);
+    let identity = key(&format!("identity{primes}"), ledger, replica.index());
+    let [peer_address, client_address, metrics_address] =
+        [1, 2, 3].map(|port| format!("ledger{ledger}-{replica}{primes}:{port}"));
+    let info = ReplicaInfo {
+        identity: identity.public(),
+        generation,
+        peer_address,
+        client_address,
+        metrics_address,
+    };
+    (identity, info)
 }
 
 /// The names, for [`key`], of the sets of link keys that a ledger rotates through.

@@ -10,6 +10,8 @@ pub type Outcome<T = ()> = Result<T, Failure>;
 const FAILED: u8 = 1;
 /// The same for a bad call or file, as for the errors that clap finds.
 const BAD_INPUT: u8 = 2;
+/// The same when an audit finds a broken promise.
+const BROKEN: u8 = 3;
 /// The same when a command may or may not have run.
 const UNKNOWN: u8 = 4;
 
@@ -28,6 +30,10 @@ impl Failure {
     /// The call or one of its files is wrong, so repeating it cannot help.
     pub fn bad_input(code: &'static str, message: impl ToString) -> Self {
         Self { status: BAD_INPUT, ..Self::new(code, message) }
+    }
+
+    pub fn promise_broken(message: impl ToString) -> Self {
+        Self { status: BROKEN, ..Self::new("promise_broken", message) }
     }
 
     /// Writes the failure to standard error.

@@ -17,9 +17,6 @@ use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::stop_requested;
 
-/// The exit status when the audit finds a promise broken.
-const BROKEN: u8 = 3;
-
 #[derive(clap::Args)]
 pub struct Rehearsal {
     /// Multiply the population, the rates, the events' sizes and the bounds on liquidations
@@ -119,7 +116,7 @@ impl Rehearsal {
 pub fn show(report: &Report, output: Output) -> Outcome {
     output.show(report, report)?;
     if let Some(violation) = report.violations.first() {
-        return Err(Failure { status: BROKEN, ..Failure::new("promise_broken", violation) });
+        return Err(Failure::promise_broken(violation));
     }
     match report.passed {
         true => Ok(()),

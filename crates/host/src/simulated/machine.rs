@@ -164,6 +164,10 @@ impl Machine {
         self.0.clocks.lock().wall_error_micros = micros;
     }
 
+    pub fn wall_error(&self) -> i64 {
+        self.0.clocks.lock().wall_error_micros
+    }
+
     /// Makes both clocks run fast or slow, by parts per million. Set it before a process starts.
     pub fn set_drift(&self, ppm: i64) {
         self.0.clocks.lock().drift_ppm = ppm;

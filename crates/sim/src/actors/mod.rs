@@ -1,27 +1,28 @@
 //! Everyone outside the replicas. They use only the public client, as anybody could.
 
 mod examiner;
-mod hostile;
 mod observer;
 mod office;
 mod traders;
 mod user;
+mod vandal;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use faults::Hostility;
 use host::{Host, Random};
 use parking_lot::Mutex;
 use wire::{Deployment, Price};
 
 pub(crate) use examiner::examiner;
-pub(crate) use hostile::hostile_relay;
 pub(crate) use observer::observer;
 pub(crate) use office::office;
 pub(crate) use traders::traders;
+pub(crate) use vandal::vandal;
 
-use crate::logbook::Logbook;
+use crate::logbook::{Logbook, Seat, variant_name};
 use crate::setup::Setup;
 
 /// What the actors share. Cheap to clone.
@@ -31,6 +32,8 @@ pub(crate) struct Stage {
     logbook: Logbook,
     /// Each market's true price, which the reporter follows and traders quote around.
     marks: Arc<Mutex<Vec<Price>>>,
+    /// Seats that the operators are yet to be asked to give to their next holder.
+    seats_to_replace: Arc<Mutex<Vec<Seat>>>,
     closed: Arc<AtomicBool>,
     /// Commands and queries that traders and operators still wait for.
     calls_open: Arc<AtomicU64>,
@@ -43,9 +46,14 @@ impl Stage {
             deployment: setup.deployment.clone(),
             logbook: logbook.clone(),
             marks: Arc::new(Mutex::new(marks)),
+            seats_to_replace: Arc::default(),
             closed: Arc::default(),
             calls_open: Arc::default(),
         }
+    }
+
+    pub(crate) fn ask_to_replace(&self, seat: Seat) {
+        self.seats_to_replace.lock().push(seat);
     }
 
     /// Traders and operators begin nothing more.
@@ -61,6 +69,16 @@ impl Stage {
 pub(crate) async fn relay(host: Host, stage: Stage) {
     let stopped = relay::run(host, relay::Config::new(stage.deployment)).await;
     stage.logbook.fail(format_args!("a relay stopped: {stopped:?}"));
+}
+
+/// Misbehaves in one way, on one link.
+pub(crate) async fn hostile_relay(host: Host, stage: Stage) {
+    let mut config = relay::Config::new(stage.deployment);
+    config.ledgers = vec![*host.random.pick(&config.ledgers)];
+    let hostility = *host.random.pick(&Hostility::ALL);
+    stage.logbook.count(&variant_name("hostile relay", &hostility));
+    let stopped = faults::run_hostile(host, config, hostility).await;
+    stage.logbook.fail(format_args!("a hostile relay stopped: {stopped:?}"));
 }
 
 async fn dawdle(random: &Random, millis_max: u64) {

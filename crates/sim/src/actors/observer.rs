@@ -2,46 +2,50 @@
 
 use std::time::Duration;
 
-use client::{Connection, Endpoint, Overflow};
+use client::{Connection, Overflow};
 use host::Host;
 use tokio::time::sleep;
 use wire::stream::{Request, Response};
-use wire::{LedgerId, Record, decode};
+use wire::{KEYS, LedgerId, Record, ReplicaId, decode};
 
 use super::Stage;
-use crate::logbook::Logbook;
+use crate::logbook::{Logbook, Seat};
 
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const STATUS_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) async fn observer(host: Host, stage: Stage) {
-    for (ledger, info) in stage.deployment.ledger_ids().zip(&stage.deployment.ledgers) {
-        for replica in &info.replicas {
-            tokio::spawn(watch(host.clone(), stage.clone(), ledger, replica.into()));
+    for ledger in stage.deployment.ledger_ids() {
+        for replica in 0..KEYS as u8 {
+            tokio::spawn(watch(host.clone(), stage.clone(), (ledger, ReplicaId(replica))));
         }
     }
 }
 
-async fn watch(host: Host, stage: Stage, ledger: LedgerId, endpoint: Endpoint) {
+async fn watch(host: Host, Stage { deployment, logbook, .. }: Stage, seat: Seat) {
     loop {
+        let holder = logbook.holder(seat);
         if let Ok(connection) =
-            Connection::open(&host, &endpoint, stage.deployment.id, ledger).await
+            Connection::open(&host, &(&holder).into(), deployment.id, seat.0).await
         {
             tokio::select! {
                 () = connection.closed() => {}
-                () = poll_status(&connection, &stage.logbook) => {}
-                () = read_records(&connection, &stage.logbook, ledger) => {}
+                () = poll_status(&connection, &logbook, seat, holder.generation) => {}
+                () = read_records(&connection, &logbook, seat.0) => {}
             }
         }
         sleep(RETRY_AFTER).await;
     }
 }
 
-async fn poll_status(connection: &Connection, logbook: &Logbook) {
+/// Ends when the seat has a new holder.
+async fn poll_status(connection: &Connection, logbook: &Logbook, seat: Seat, generation: u64) {
     loop {
-        let asked = logbook.now();
-        if let Some(Response::Status(status)) = connection.call(&Request::Status).await {
-            logbook.status(asked, status);
+        let (asked, answer) = (logbook.now(), connection.call(&Request::Status).await);
+        match answer {
+            _ if logbook.generation(seat) != generation => return,
+            Some(Response::Status(status)) => logbook.status(asked, status),
+            _ => {}
         }
         sleep(STATUS_EVERY).await;
     }

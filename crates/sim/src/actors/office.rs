@@ -1,8 +1,9 @@
-//! The price reporter, whose prices wander and crash, and the operators, who rotate keys and hand
-//! over leadership at the worst moments.
+//! The price reporter, whose prices wander and crash, and the operators, who rotate keys, hand
+//! over leadership and replace replicas at the worst moments.
 
 use std::time::Duration;
 
+use client::At;
 use host::{Host, Random};
 use ledger::testing::{key, key_set};
 use wire::*;
@@ -10,13 +11,13 @@ use wire::*;
 use super::user::User;
 use super::{Stage, dawdle};
 use crate::logbook::variant_name;
-use crate::setup::{LINK_KEY_SETS, reporter};
+use crate::setup::{LINK_KEY_SETS, holder, reporter};
 
 const REPORT_EVERY: Duration = Duration::from_millis(300);
 
 pub(crate) async fn office(host: Host, stage: Stage) {
     let user = User::new(host, stage);
-    tokio::join!(report(&user), operate(&user));
+    tokio::join!(report(&user), operate(&user), replace_replicas(&user));
 }
 
 /// Carries on after the traders stop, with prices that no longer move.
@@ -62,6 +63,25 @@ async fn operate(user: &User) {
             None => Operation::HandOver { to: ReplicaId(user.random.range(0..KEYS as u64) as u8) },
         };
         user.begin(send(user.clone(), ledger, operation));
+    }
+}
+
+async fn replace_replicas(user: &User) {
+    while user.stage.is_open() {
+        for seat @ (ledger, replica) in std::mem::take(&mut *user.stage.seats_to_replace.lock()) {
+            let (user, generation) = (user.clone(), user.stage.logbook.generation(seat) + 1);
+            let operation = Operation::ReplaceReplica { replica, with: holder(seat, generation).1 };
+            user.clone().begin(async move {
+                let listed = |view: At<Box<LedgerView>>| {
+                    view.value.replicas[replica.index()].generation >= generation
+                };
+                while !user.ledger(ledger).overview().await.is_ok_and(listed) {
+                    send(user.clone(), ledger, operation.clone()).await;
+                    dawdle(&user.random, 100).await;
+                }
+            });
+        }
+        dawdle(&user.random, 100).await;
     }
 }
 

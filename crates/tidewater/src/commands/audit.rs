@@ -15,8 +15,6 @@ use crate::output::Output;
 use crate::service::stop_requested;
 use crate::target::Target;
 
-/// The exit status for a broken promise.
-const BROKEN: u8 = 3;
 /// How many observations may wait for the auditor's thread.
 const QUEUE_MAX: usize = 1_024;
 
@@ -53,7 +51,7 @@ impl Audit {
             output.show(&report, &report)?;
         }
         if let Some(first) = report.violations.first() {
-            return Err(Failure { status: BROKEN, ..Failure::new("promise_broken", first) });
+            return Err(Failure::promise_broken(first));
         }
         ended?;
         let advice = "the cluster has pruned its first records, so money was not checked; \

@@ -63,10 +63,10 @@ impl Sim {
                 .iter()
                 .try_for_each(|(seed, why)| print(format_args!("seed {seed} failed {why}")))?;
         }
-        Err(Failure::new(
-            "seed_failed",
-            format!("repeat it with `{} --log`", command_to_repeat(*first)),
-        ))
+        Err(Failure::promise_broken(format!(
+            "repeat it with `{} --log`",
+            command_to_repeat(*first)
+        )))
     }
 
     fn run_seeds(&self) -> Outcome<Summary> {

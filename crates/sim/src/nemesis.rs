@@ -8,18 +8,22 @@ use std::time::Duration;
 
 use host::Random;
 use host::simulated::{DiskFault, DiskImage};
-use wire::{LedgerId, Role};
+use wire::{LedgerId, ReplicaId, Role};
 
 use crate::cluster::{Cluster, Job, Node};
 use crate::logbook::variant_name;
 use crate::setup::Setup;
 
 const SPOILED_DISKS_MAX: usize = 2;
+/// Clients keep the founding deployment file, and need one good address in it to learn the rest.
+const NEVER_REPLACED: ReplicaId = ReplicaId(4);
 /// Traders get this long to fund themselves before the first fault, in most seeds.
 const CALM: Duration = Duration::from_millis(1_200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
+    /// Asked to stop, as for an upgrade.
+    Shutdown,
     Kill,
     PowerLoss,
     /// Killed, or without power, in the middle of some disk operation.
@@ -29,6 +33,8 @@ enum Fault {
     EmptyDisk,
     OldDisk,
     FlippedBit,
+    /// The operators give its seat to a new machine.
+    Replacement,
     SlowDisk,
     Pause,
     ClockStep,
@@ -40,7 +46,8 @@ enum Fault {
     RelayOutage,
 }
 
-const FAULTS: [Fault; 15] = [
+const FAULTS: [Fault; 17] = [
+    Fault::Shutdown,
     Fault::Kill,
     Fault::PowerLoss,
     Fault::CrashInWrite,
@@ -49,6 +56,7 @@ const FAULTS: [Fault; 15] = [
     Fault::EmptyDisk,
     Fault::OldDisk,
     Fault::FlippedBit,
+    Fault::Replacement,
     Fault::SlowDisk,
     Fault::Pause,
     Fault::ClockStep,
@@ -72,6 +80,8 @@ pub(crate) struct Nemesis {
     favourite: LedgerId,
     gap_millis_max: u64,
     next_at: Duration,
+    /// How far the venue's clocks have jumped ahead together, in microseconds.
+    venue_clock_error: i64,
     mends: Vec<(Duration, Mend)>,
 }
 
@@ -86,6 +96,7 @@ impl Nemesis {
             favourite: *random.pick(&[0, 0, 1, 2].map(LedgerId)),
             gap_millis_max: *random.pick(&[300, 800, 800, 2_000]),
             next_at: if random.one_in(8) { Duration::ZERO } else { CALM },
+            venue_clock_error: 0,
             mends: Vec::new(),
             random,
         }
@@ -151,6 +162,7 @@ impl Nemesis {
             let node = &mut cluster.nodes[node];
             if let (Job::Replica(seat), Some(started)) = (node.job, node.process.started())
                 && let Some(status) = cluster.logbook.status_since(seat, started)
+                && node.successor.is_none()
                 && matches!(status.role, Role::Leader | Role::Follower)
             {
                 node.disk_spoiled = false;
@@ -191,12 +203,15 @@ impl Nemesis {
                     self.strike_machine(&mut cluster.nodes[relay], relay, fault, until);
                 }
             }
-            Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit => {
+            Fault::ClockStep => self.step_clocks(cluster, victims, replicas),
+            Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit | Fault::Replacement => {
                 for &victim in victims {
                     let spoiled =
                         |&&node: &&usize| node != victim && cluster.nodes[node].disk_spoiled;
-                    if replicas.iter().filter(spoiled).count() < SPOILED_DISKS_MAX {
-                        self.spoil_disk(&mut cluster.nodes[victim], fault, until);
+                    match fault {
+                        _ if replicas.iter().filter(spoiled).count() >= SPOILED_DISKS_MAX => {}
+                        Fault::Replacement => replace(cluster, victim),
+                        _ => self.spoil_disk(&mut cluster.nodes[victim], fault, until),
                     }
                 }
             }
@@ -240,12 +255,33 @@ impl Nemesis {
                 );
                 self.mends.push((until, Mend::Disk(number)));
             }
-            Fault::ClockStep => {
-                let micros =
-                    self.random.range(0..*self.random.pick(&[100_000, 5_000_000, 3_600_000_000]));
-                machine.set_wall_error(self.random.pick(&[-1, 1]) * micros as i64);
+            Fault::Shutdown => {
+                node.shutdown.notify_waiters();
+                node.may_stop = true;
             }
             _ => unreachable!("{fault:?} does not strike one machine"),
+        }
+    }
+
+    /// Any clock may be up to an hour off, with the one exception that the promises make: two of the
+    /// venue's leaders must not differ by a seizure window. So all of the venue's clocks but one stay
+    /// close together, and any long step that they take together is forward.
+    fn step_clocks(&mut self, cluster: &Cluster, victims: &[usize], replicas: &[usize]) {
+        let error =
+            |micros_max| self.random.pick(&[-1, 1]) * self.random.range(0..micros_max) as i64;
+        let wild = || error(*self.random.pick(&[100_000, 5_000_000, 3_600_000_000]));
+        let of_venue = matches!(cluster.nodes[victims[0]].job, Job::Replica((LedgerId::VENUE, _)));
+        if of_venue && victims.len() == replicas.len() {
+            self.venue_clock_error += wild().abs();
+        }
+        let window = self.setup.deployment.protocol.seizure_window.0;
+        for node in victims.iter().map(|&victim| &cluster.nodes[victim]) {
+            node.process.machine.set_wall_error(match node.job {
+                Job::Replica((LedgerId::VENUE, ReplicaId(1..))) => {
+                    self.venue_clock_error + error(window * 2 / 5)
+                }
+                _ => wild(),
+            });
         }
     }
 
@@ -286,6 +322,17 @@ impl Nemesis {
             }
             Mend::Delay => cluster.world.set_delay(self.setup.delay.clone()),
         }
+    }
+}
+
+fn replace(cluster: &mut Cluster, node: usize) {
+    let node = &mut cluster.nodes[node];
+    if let (Job::Replica(seat), None) = (node.job, node.successor)
+        && seat.1 != NEVER_REPLACED
+    {
+        node.successor = Some(cluster.logbook.generation(seat) + 1);
+        (node.disk_spoiled, node.may_stop) = (true, true);
+        cluster.stage.ask_to_replace(seat);
     }
 }
 

@@ -1,0 +1,35 @@
+//! The seeds that every change must pass.
+
+use tidewater_sim::{REPEATABLE, command_to_repeat, run, run_many};
+
+/// Every seed that ever failed. `journal/simulator.md` says what each one found.
+const ONCE_FAILED: &[u64] =
+    &[25, 45, 47, 52, 69, 87, 92, 96, 236, 46, 98, 174, 175, 190, 212, 215, 228, 258, 263, 275];
+
+#[test]
+fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
+    let cores = host::Host::real().threads.parallelism();
+    let summary = run_many((0..12).chain(ONCE_FAILED.iter().copied()), cores, |_| true);
+    if let Some((seed, why)) = summary.failures.first_key_value() {
+        panic!("seed {seed} failed {why}\nrepeat it with `{}`", command_to_repeat(*seed));
+    }
+
+    let kinds = |prefix| summary.counts.keys().filter(|what| what.starts_with(prefix)).count();
+    assert_eq!(
+        (kinds("fault "), kinds("message "), kinds("operation ")),
+        (17, 8, 3),
+        "{:#?}",
+        summary.counts
+    );
+}
+
+#[test]
+fn a_seed_repeats_byte_for_byte() {
+    if !REPEATABLE {
+        return eprintln!("skipped: this build lacks `--cfg tokio_unstable`");
+    }
+    let elsewhere = std::thread::spawn(|| run(7));
+    let (other, outcome) = (run(8), run(7));
+    assert_eq!(outcome, elsewhere.join().unwrap());
+    assert_ne!(outcome.trace, other.trace);
+}
