@@ -4,6 +4,7 @@ mod audits;
 mod bad_input;
 mod cli;
 mod drills;
+mod gateway;
 mod harness;
 mod operating;
 mod overnight;

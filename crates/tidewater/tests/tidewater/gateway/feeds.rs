@@ -1,0 +1,188 @@
+//! Feeds over a WebSocket.
+
+use super::web::Socket;
+use super::*;
+
+fn subscribe(topic: Value) -> Value {
+    json!({"type": "subscribe", "id": 7, "topic": topic})
+}
+
+fn resume(topic: Value, last: &Value) -> Value {
+    let resume = json!({"sequence": last["sequence"], "block": last["at"]["number"]});
+    json!({"type": "subscribe", "id": 7, "topic": topic, "resume": resume})
+}
+
+fn book() -> Value {
+    json!({"type": "book", "market": 0})
+}
+
+/// Checks that the next message is update `size`, and leaves that many bid at 99.
+async fn bid_becomes(socket: &mut Socket, size: u64) -> Value {
+    let message = socket.next().await;
+    let level = json!({"type": "level", "market": 0, "side": "buy", "price": "99", "size": size.to_string()});
+    let expected = json!({"id": 7, "sequence": size, "type": "update", "at": message["at"], "events": [level]});
+    assert_eq!(message, expected);
+    message
+}
+
+/// Reads on until an event is as `wanted`.
+async fn event(socket: &mut Socket, wanted: impl Fn(&Value) -> bool) -> Value {
+    loop {
+        let message = socket.next().await;
+        if let Some(event) =
+            message["events"].as_array().into_iter().flatten().find(|it| wanted(it))
+        {
+            return event.clone();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_feed_has_no_gap_when_each_replica_is_killed_in_turn() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let mut socket = web.socket(subscribe(book())).await;
+    let snapshot = socket.next().await;
+    assert_eq!(
+        json!([snapshot["sequence"], snapshot["view"]]),
+        json!([0, {"type": "book", "value": {"bids": [], "asks": []}}])
+    );
+
+    // The leader goes first, and one of the others is the follower that the gateway reads.
+    let mut size = 0;
+    for victim in rig.leader_first(VENUE).await {
+        rig.cluster.kill(victim);
+        for _ in 0..3 {
+            persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+            size += 1;
+            bid_becomes(&mut socket, size).await;
+        }
+        rig.cluster.start(victim).unwrap();
+        let answering = async || {
+            rig.ledger(VENUE)
+                .statuses(PATIENCE)
+                .await
+                .iter()
+                .flatten()
+                .filter(|it| it.leader.is_some())
+                .count()
+        };
+        becomes(KEYS, answering).await;
+    }
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_feed_resumes_after_a_reconnect_and_on_a_new_gateway() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let bid = async || persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+    let mut socket = web.socket(subscribe(book())).await;
+    let start = socket.next().await;
+    bid().await;
+    let last = bid_becomes(&mut socket, 1).await;
+
+    rig.cluster.kill(GATEWAY);
+    bid().await;
+    let web = start_gateway(&rig).await;
+    let mut resumed = web.socket(resume(book(), &last)).await;
+    bid_becomes(&mut resumed, 2).await;
+
+    // This one is further back than the topic's shared log, and joins it once it has caught up.
+    let mut older = web.socket(resume(book(), &start)).await;
+    bid().await;
+    for size in 1..=3 {
+        bid_becomes(&mut older, size).await;
+    }
+    bid_becomes(&mut resumed, 3).await;
+    becomes(1.0, || web.metric("topics")).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn many_readers_share_one_subscription_that_none_can_spoil() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let far_ahead = json!({"sequence": u64::MAX, "at": {"number": u64::MAX}});
+    let spoiler = web.socket(resume(book(), &far_ahead)).await;
+    becomes(1.0, || web.metric("subscribers")).await;
+    let mut readers = vec![];
+    for _ in 0..100 {
+        let mut socket = web.socket(subscribe(book())).await;
+        assert_eq!(socket.next().await["type"], "snapshot");
+        readers.push(socket);
+    }
+    persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+    for socket in &mut readers {
+        bid_becomes(socket, 1).await;
+    }
+    assert_eq!([web.metric("subscribers").await, web.metric("topics").await], [101.0, 1.0]);
+
+    readers[0].send(json!({"type": "unsubscribe", "id": 7})).await;
+    becomes(100.0, || web.metric("subscribers")).await;
+    drop((readers, spoiler));
+    becomes(0.0, || web.metric("topics")).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_trader_sees_its_lien_order_fill_margin_and_the_warning_to_renew() {
+    let rig = Rig::with(|plan| plan.protocol.seizure_window = Span::seconds(600)).await;
+    let web = start_gateway(&rig).await;
+    let (maker, alice) = (rig.margined("maker", 100_000).await.0, rig.funded("alice", 1_100).await);
+    let own = |topic: &str| json!({"type": topic, "account": alice.key()});
+    let mut at_home = web
+        .socket(json!({"type": "subscribe", "id": 7, "ledger": 1, "topic": own("account")}))
+        .await;
+    let mut account = web.socket(subscribe(own("account"))).await;
+    let mut margin = web.socket(subscribe(own("margin"))).await;
+    let mut trades = web.socket(subscribe(json!({"type": "trades", "market": 0}))).await;
+    let mut prices = web.socket(subscribe(json!({"type": "prices"}))).await;
+    for (socket, view) in [
+        (&mut at_home, "holdings"),
+        (&mut account, "account"),
+        (&mut margin, "margin"),
+        (&mut trades, "trades"),
+        (&mut prices, "listings"),
+    ] {
+        assert_eq!(socket.next().await["view"]["type"], view);
+    }
+
+    alice.lock(SALT, Amount::whole(1_000), DAY).await.unwrap();
+    assert_eq!(event(&mut at_home, |it| it["type"] == "lien").await["amount"], "1000");
+    assert_eq!(event(&mut account, |it| it["type"] == "claim").await["claim"]["credit"], "980");
+    trade(&maker, &alice, limit(Side::Sell, 10, 100)).await;
+    assert_eq!(event(&mut account, |it| it["type"] == "order").await["change"], "opened");
+    assert_eq!(event(&mut account, |it| it["type"] == "fill").await["fill"]["fee"], "0.15");
+    assert_eq!(event(&mut trades, |_| true).await["size"], "10");
+
+    rig.move_price(Price::whole(103)).await;
+    event(&mut prices, |it| it["markets"][0]["price"] == "103").await;
+    for sequence in 1.. {
+        let message = margin.next().await;
+        assert_eq!(message["sequence"], sequence);
+        if message["view"]["value"]["equity"] == "1009.85" {
+            break;
+        }
+    }
+
+    let brief = alice.lock(SALT, Amount::whole(100), Span::seconds(902)).await.unwrap();
+    let warning = event(&mut account, |it| it["claim"]["stage"] == "expiring").await;
+    assert_eq!(warning["claim"]["lien"], json!(brief.id));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_bad_message_gets_an_error_and_the_socket_carries_on() {
+    let (rig, web) = open().await;
+    let mut socket = web.socket(subscribe(json!({"type": "book", "market": 9}))).await;
+    let error = |message: Value| json!([message["type"], message["id"], message["error"]["code"]]);
+    assert_eq!(error(socket.next().await), json!(["error", 7, "unknown_market"]));
+    socket.send(json!({"type": "subscribe", "id": 8, "ledger": 5, "topic": book()})).await;
+    assert_eq!(error(socket.next().await), json!(["error", 8, "unknown_ledger"]));
+    socket.send("{").await;
+    assert_eq!(error(socket.next().await), json!(["error", null, "malformed"]));
+    socket.send(subscribe(book())).await;
+    assert_eq!(socket.next().await["type"], "snapshot");
+    rig.finish().await;
+}

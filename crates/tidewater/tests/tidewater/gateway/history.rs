@@ -1,0 +1,130 @@
+//! Statements and receipts, from a gateway's history.
+
+use cluster::Process;
+
+use super::*;
+
+/// Alice buys 10 at 100 and sells them at 96, which with fees leaves her owing 40.882.
+async fn lose(rig: &Rig) -> (client::Trader, LienId) {
+    let (maker, (alice, lien)) =
+        (rig.margined("maker", 100_000).await.0, rig.margined("alice", 1_000).await);
+    trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
+    rig.cluster.kill(GATEWAY);
+    trade(&alice, &maker, limit(Side::Sell, 10, 96)).await;
+    start_gateway(rig).await;
+    (alice, lien)
+}
+
+/// The kind, change and total of each line.
+async fn statement(rig: &Rig, account: Key) -> Vec<String> {
+    let csv = rig.shell.text(&format!("statement {account}")).await;
+    let line = |line: &str| {
+        let cells: Vec<_> = line.split(',').collect();
+        [cells[2], cells[9], cells[10]].join(",")
+    };
+    csv.lines().skip(1).map(line).collect()
+}
+
+#[tokio::test]
+async fn a_statement_adds_up_across_a_crash_of_the_gateway() {
+    let (rig, web) = open().await;
+    let (alice, lien) = lose(&rig).await;
+    let fills = ["fill,-0.45,-0.45", "fill,-40.432,-40.882"];
+    assert_eq!(
+        statement(&rig, alice.key()).await,
+        [&fills[..], &["cash,,-40.882", "balance,,-40.882"]].concat()
+    );
+
+    persist(|| alice.release(lien, None)).await.unwrap();
+    assert_eq!(
+        statement(&rig, alice.key()).await,
+        [&fills[..], &["seizure,40.882,0", "cash,,0", "balance,,0"]].concat()
+    );
+
+    let route = format!("/v1/accounts/{}/history?kind=fill&limit=1", alice.key());
+    let first = web.peek(&route).await;
+    let second = web.peek(&format!("{route}&before={}", first["next"])).await;
+    let prices = [&first, &second].map(|page| each(&page["items"], "/event/fill/price"));
+    assert_eq!(
+        json!([prices, second["next"], each(&first["coverage"], "/gaps")]),
+        json!([[["96"], ["100"]], null, [[], []]])
+    );
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_lock_a_seizure_and_a_drop_are_each_proven_offline() {
+    let (rig, _) = open().await;
+    let (alice, lien) = lose(&rig).await;
+    persist(|| alice.release(lien, None)).await.unwrap();
+    let list = async || rig.shell.json(&format!("proof list {lien}")).await;
+    becomes(3, async || list().await.as_array().unwrap().len()).await;
+    for receipt in list().await.as_array().unwrap() {
+        let file = rig.shell.text(&format!("proof export {}", receipt["id"])).await;
+        assert!(file.len() < 4_096, "a receipt is small");
+        std::fs::write(rig.shell.path().join(receipt["message"]["type"].as_str().unwrap()), file)
+            .unwrap();
+    }
+    let (folder, shell) = (rig.shell.path(), crate::shell::Shell::new());
+    for name in ["locked", "seize", "drop"] {
+        std::fs::copy(folder.join(name), shell.path().join(name)).unwrap();
+    }
+    std::fs::copy(rig.site().deployment_path(), shell.path().join("keys.toml")).unwrap();
+    rig.finish().await;
+
+    let verify = |name: &str| format!("proof verify {name} --deployment keys.toml");
+    for (name, field, amount) in
+        [("locked", "added", "1000"), ("seize", "amount", "40.882"), ("drop", "amount", "959.118")]
+    {
+        assert_eq!(shell.json(&verify(name)).await["message"][field], amount);
+    }
+    let honest: Value =
+        serde_json::from_slice(&std::fs::read(shell.path().join("drop")).unwrap()).unwrap();
+    let greedy = Message::Drop { lien, amount: Amount::whole(1_000) };
+    let mut relabelled = honest.clone();
+    relabelled["message"] = json!(greedy);
+    let mut rewritten = relabelled.clone();
+    rewritten["excerpt"]["message"] = json!(Payload::of(&greedy));
+    let mut short = honest;
+    short["excerpt"]["certificate"]["attestations"].as_array_mut().unwrap().pop();
+    for (file, status, code) in [
+        (relabelled, 1, "invalid"),
+        (rewritten, 1, "bad_proof"),
+        (short, 1, "bad_proof"),
+        (json!({}), 2, "bad_proof_file"),
+    ] {
+        std::fs::write(shell.path().join("forged"), file.to_string()).unwrap();
+        shell.fails(&verify("forged"), status, code).await;
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_signed_by_new_keys_is_checked_from_the_founding_ones() {
+    let (rig, _) = open().await;
+    let new_key = |seat: usize| {
+        let folder = rig.site().replica_keys(SALTMARSH, ReplicaId(seat as u8));
+        cluster::keys::create(&folder.0.join("link-1.key")).unwrap().public()
+    };
+    rig.operate(SALTMARSH, Operation::RotateKeys { keys: KeySet(std::array::from_fn(new_key)) })
+        .await
+        .unwrap();
+    becomes(1, async || rig.link().await.peer_epoch).await;
+    let (_, lien) = rig.margined("alice", 100).await;
+    let list = async || rig.shell.json(&format!("proof list {lien}")).await;
+    becomes(true, async || list().await[0].is_object()).await;
+    let file = rig.shell.json(&format!("proof export {}", list().await[0]["id"])).await;
+    assert_eq!(file["excerpt"]["certificate"]["checkpoint"]["epoch"], 1);
+    std::fs::write(rig.shell.path().join("lock.json"), file.to_string()).unwrap();
+    assert_eq!(rig.shell.json("proof verify lock.json").await["source"], "saltmarsh");
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_gateway_without_history_says_so() {
+    let rig = Rig::start().await;
+    rig.cluster.start(Process::Gateway(1)).unwrap();
+    rig.cluster.ready().await.unwrap();
+    let (api, account) = (rig.cluster.gateway(1).unwrap().http, Key::FUND);
+    rig.shell.fails(&format!("statement {account} --api http://{api}"), 1, "history_off").await;
+    rig.finish().await;
+}

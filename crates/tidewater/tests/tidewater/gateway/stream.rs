@@ -1,0 +1,168 @@
+//! The binary stream through a gateway: traders, relays, and clients that misbehave.
+
+use client::FeedItem;
+use cluster::Process;
+use futures::future::try_join_all;
+use host::frame::{self, FrameReader, FrameWriter};
+use wire::stream::*;
+
+use super::*;
+
+/// A greeted connection to the venue, with nothing in between that retries or reads ahead.
+async fn raw(rig: &Rig) -> (FrameReader, FrameWriter) {
+    let socket = tokio::net::TcpStream::connect(rig.cluster.gateway(0).unwrap().stream).await;
+    let (mut reader, mut writer) = frame::split(Box::new(socket.unwrap()), ANSWER_BYTES_MAX);
+    let request =
+        Request::Hello { version: VERSION, deployment: rig.site().deployment().id, ledger: VENUE };
+    writer.send(&encode(&Call { id: 0, request })).await.unwrap();
+    assert!(matches!(read(&mut reader).await.response, Response::Welcome { .. }));
+    (reader, writer)
+}
+
+async fn read(reader: &mut FrameReader) -> Answer {
+    let frame = tokio::time::timeout(PATIENCE, reader.next()).await.expect("an answer comes");
+    decode(&frame.unwrap().unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_trader_behind_a_gateway_loses_nothing_when_the_leaders_die() {
+    let (rig, _) = open().await;
+    rig.margined("alice", 10_000).await;
+    rig.funded("alice", 200).await;
+    let client = through_gateway(&rig);
+    let alice = client.trader(SecretKey::from_phrase("alice"));
+    let mut feed = client.venue().feed(Topic::Collateral { account: alice.key() });
+    assert!(matches!(feed.next().await, Ok(FeedItem::Snapshot { sequence: 0, .. })));
+
+    let leaders = [rig.leader_first(VENUE).await[0], rig.leader_first(SALTMARSH).await[0]];
+    let locks = try_join_all((0..200).map(async |count| {
+        alice.lock(SALT, Amount::whole(1), DAY).await.inspect(|_| {
+            if count == 0 {
+                rig.cluster.kill_all(leaders);
+            }
+        })
+    }));
+    assert_eq!(locks.await.unwrap().len(), 200);
+    let mut locked = 0;
+    while locked < 200 {
+        let FeedItem::Update { events, .. } = feed.next().await.unwrap() else { panic!("a gap") };
+        locked += events
+            .iter()
+            .filter(|it| matches!(it, Event::Claim { change: ClaimChange::Locked, .. }))
+            .count();
+    }
+    assert_eq!(
+        (locked, claimed(&alice).await, free(&alice).await),
+        (200, Amount::whole(10_200), Amount::ZERO)
+    );
+    assert_eq!(client.venue().records(0).next().await.unwrap().effects.previous, 0);
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn relays_behind_a_gateway_carry_a_link_and_share_their_deliveries() {
+    let (rig, web) = open().await;
+    rig.cluster.kill(RELAY);
+    let alice = rig.funded("alice", 100).await;
+    let lien = alice.lock(SALT, Amount::whole(100), DAY).await.unwrap().id;
+    for relay in (1..=3).map(Process::Relay) {
+        rig.cluster
+            .set_arguments(relay, ["--gateway".to_owned(), rig.cluster.gateway(0).unwrap().stream]);
+        rig.cluster.start(relay).unwrap();
+    }
+    becomes(Amount::whole(100), || claimed(&alice)).await;
+    becomes(true, async || web.metric("shared_proofs_total").await > 0.0).await;
+
+    rig.cluster.kill_all([rig.leader_first(VENUE).await[0], rig.leader_first(SALTMARSH).await[0]]);
+    for released in 1..=5 {
+        persist(|| alice.release(lien, Some(Amount::whole(1)))).await.unwrap();
+        becomes(Amount::whole(released), || free(&alice)).await;
+    }
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn bad_signatures_never_reach_the_leader_and_slow_only_their_sender() {
+    let (rig, web) = open().await;
+    rig.margined("alice", 10_000).await;
+    let (mut reader, mut writer) = raw(&rig).await;
+    let cancel = Action::Trade {
+        account: None,
+        instructions: vec![Instruction::CancelAll { market: None }],
+    };
+    let mut forged =
+        rig.ledger(VENUE).sign(&SecretKey::from_phrase("mallory"), cancel).await.unwrap();
+    forged.command.signer = SecretKey::from_phrase("alice").public();
+    writer.queue(&[&1_u64.to_le_bytes()[..], b"\xff junk"].concat());
+    for id in 2..=50_000 {
+        writer.queue(&encode(&Call { id, request: Request::Submit(forged.clone()) }));
+    }
+    let flood = tokio::spawn(async move { writer.flush().await });
+    assert!(matches!(
+        read(&mut reader).await,
+        Answer { id: 1, response: Response::Refused(Refusal::Malformed { .. }) }
+    ));
+    assert_eq!(read(&mut reader).await.response, Response::Refused(Refusal::BadSignature));
+
+    let alice = through_gateway(&rig).trader(SecretKey::from_phrase("alice"));
+    try_join_all((0..50).map(|_| persist(|| alice.place(limit(Side::Buy, 1, 99))))).await.unwrap();
+    assert_eq!(alice.account().await.unwrap().orders.len(), 50);
+    assert!(web.metric("junk_total").await < 10_000.0, "the flood is held back");
+    assert!(web.metric("command_seconds_count").await < 1_000.0, "and none of it is forwarded");
+    flood.abort();
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_reader_that_stops_delays_nobody_and_later_carries_on_without_a_gap() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 1_000_000).await.0;
+    let topic = Topic::Account { account: alice.key() };
+    let (mut stopped, mut writer) = raw(&rig).await;
+    for id in 0..100 {
+        writer.queue(&encode(&Call { id, request: Request::Subscribe { topic, resume: None } }));
+    }
+    writer.flush().await.unwrap();
+    for _ in 0..100 {
+        assert!(matches!(
+            read(&mut stopped).await.response,
+            Response::Snapshot { sequence: 0, .. }
+        ));
+    }
+    let mut feed = through_gateway(&rig).venue().feed(topic);
+    feed.next().await.unwrap();
+
+    // Two megabytes of events, which is twice what a topic keeps and is sent 100 times over.
+    let mut instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 99) }; 99];
+    instructions.push(Instruction::CancelAll { market: None });
+    for _ in 0..160 {
+        persist(|| alice.trade(instructions.clone())).await.unwrap();
+    }
+    let order = persist(|| alice.place(limit(Side::Buy, 5, 98))).await.unwrap().order;
+    let is_last =
+        |events: &[Event]| matches!(events, [Event::Order { order: open, .. }] if open.id == order);
+    while !matches!(feed.next().await.unwrap(), FeedItem::Update { events, .. } if is_last(&events))
+    {
+    }
+
+    for expected in 1.. {
+        let response = loop {
+            if let Answer { id: 0, response } = read(&mut stopped).await {
+                break response;
+            }
+        };
+        match response {
+            Response::Update { sequence, .. } => assert_eq!(sequence, expected),
+            Response::Snapshot { sequence, view: View::Account(account), .. } => {
+                assert_eq!(
+                    (sequence, account.orders.last().map(|it| it.id)),
+                    (expected, Some(order))
+                );
+                break;
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+    assert_eq!(web.metric("topics").await, 1.0);
+    rig.finish().await;
+}
