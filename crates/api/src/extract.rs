@@ -5,32 +5,20 @@ use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::header::CONTENT_LENGTH;
 use axum::http::request::Parts;
 use gateway::limits::GREETING_TIME_MAX;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
-use wire::Refusal;
 use wire::stream::CALL_BYTES_MAX;
 
-use crate::problem::{Fault, Problem, malformed};
-
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+use crate::json::parse;
+use crate::problem::{Fault, Problem};
 
 /// A JSON body, whatever its content type says, and its size.
 pub struct Body<T>(pub T, pub usize);
 pub struct Path<T>(pub T);
 pub struct Params<T>(pub T);
 
-/// Reads JSON text, and says where in it any mistake is.
-pub fn parse<T: DeserializeOwned>(text: &[u8]) -> Result<T, Refusal> {
-    let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
-    serde_json::from_slice(text).map_err(|error| {
-        let traced = serde_path_to_error::deserialize::<_, T>(
-            &mut serde_json::Deserializer::from_slice(text),
-        );
-        traced.err().map_or_else(|| malformed(error), malformed)
-    })
-}
-
-impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
+impl<S: Sync, T: DeserializeOwned + Serialize> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {

@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 use wire::stream::{FeedPosition, Response};
 use wire::{BlockInfo, Event, Key, LedgerId, MarketId, Refusal, Topic, View};
 
-use crate::extract::parse;
+use crate::json::parse;
 use crate::problem::{Problem, malformed};
 
 const PING_EVERY: Duration = Duration::from_secs(20);
@@ -31,7 +31,7 @@ const BURST_MAX: usize = 256;
 const WRITE_BYTES: usize = 16 << 10;
 
 /// What a client sends. It chooses each subscription's `id`.
-#[derive(Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum FeedRequest {
     Subscribe {
@@ -47,7 +47,7 @@ pub enum FeedRequest {
     },
 }
 
-#[derive(Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum FeedTopic {
     Account { account: Key },

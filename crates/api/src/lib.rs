@@ -7,6 +7,7 @@
 mod commands;
 mod extract;
 mod feeds;
+mod json;
 mod lists;
 mod openapi;
 mod operations;
@@ -21,7 +22,7 @@ use gateway::Gateway;
 use history::History;
 use utoipa_axum::router::OpenApiRouter;
 
-pub use extract::parse;
+pub use json::parse;
 pub use remote::{Remote, RemoteError};
 pub use server::{Tls, serve};
 

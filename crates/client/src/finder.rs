@@ -106,13 +106,13 @@ impl Finder {
         self.known.leader.send_if_modified(|known| known.take_if(|it| it == leader).is_some());
     }
 
-    /// The seats whose replicas last said that they follow, and were keeping up.
-    pub fn sound_followers(&self) -> Vec<usize> {
+    /// The seats whose replicas last said that they have `role`, and were keeping up.
+    pub fn keeping_up(&self, role: Role) -> Vec<usize> {
         let statuses = self.known.statuses.lock();
         let newest =
             statuses.iter().flatten().map(|it| it.executed.stamp).max().unwrap_or_default();
         let sound = |status: &ReplicaStatus| {
-            status.role == Role::Follower && newest.since(status.executed.stamp) <= LAG_MAX
+            status.role == role && newest.since(status.executed.stamp) <= LAG_MAX
         };
         (0..KEYS).filter(|seat| statuses[*seat].as_ref().is_some_and(sound)).collect()
     }

@@ -80,8 +80,17 @@ impl Ledger {
     /// The same ledger on a connection of its own to a follower that keeps up, which takes queries,
     /// feeds and proofs off the leader. It is not for commands.
     pub fn follower(&self) -> Self {
+        self.by_want(Wanted::Follower)
+    }
+
+    /// Like a [`follower`](Self::follower), but it answers committed reads even with no leader.
+    pub fn survivor(&self) -> Self {
+        self.by_want(Wanted::Survivor)
+    }
+
+    fn by_want(&self, wanted: Wanted) -> Self {
         self.by_route(match self.line().route() {
-            Route::Replicas(finder, _) => Route::Replicas(finder.clone(), Wanted::Follower),
+            Route::Replicas(finder, _) => Route::Replicas(finder.clone(), wanted),
             gateway => gateway.clone(),
         })
     }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::{Refusal, Stamp};
+use wire::{Refusal, Role, Stamp};
 
 use crate::backoff::Backoff;
 use crate::finder::{Dialer, Finder};
@@ -41,6 +41,8 @@ pub(crate) enum Route {
 pub(crate) enum Wanted {
     Leader,
     Follower,
+    /// A follower, or while there is none a replica that has no leader.
+    Survivor,
 }
 
 pub(crate) struct Line {
@@ -97,9 +99,10 @@ impl Line {
     pub fn reroute(&self, connection: &Connection, refusal: &Refusal) -> bool {
         match (refusal, self.route()) {
             (Refusal::NotLeader { .. }, Route::Replicas(_, Wanted::Leader))
-            | (Refusal::Unavailable { .. }, Route::Replicas(_, Wanted::Follower)) => {
-                connection.close()
-            }
+            | (
+                Refusal::Unavailable { .. },
+                Route::Replicas(_, Wanted::Follower | Wanted::Survivor),
+            ) => connection.close(),
             (Refusal::Unavailable { .. }, Route::Replicas(finder, _)) => finder.survey(),
             (Refusal::NotLeader { .. } | Refusal::Unavailable { .. }, _) => {}
             _ => return false,
@@ -136,7 +139,7 @@ impl State {
             let began = Instant::now();
             match &self.route {
                 Route::Replicas(finder, Wanted::Leader) => self.stay_with_leader(finder).await,
-                Route::Replicas(finder, Wanted::Follower) => self.stay_with_follower(finder).await,
+                Route::Replicas(finder, wanted) => self.stay_with_follower(finder, *wanted).await,
                 Route::Gateway(gateway) => self.stay_with_gateway(gateway).await,
             }
             if let Some(connection) = &*self.connection.borrow() {
@@ -176,11 +179,15 @@ impl State {
     }
 
     /// Picks a follower and serves calls through it, until it is lost or falls behind.
-    async fn stay_with_follower(&self, finder: &Finder) {
+    async fn stay_with_follower(&self, finder: &Finder, wanted: Wanted) {
         let began = Instant::now();
         let seat = loop {
             finder.survey();
-            match finder.sound_followers().as_slice() {
+            let mut seats = finder.keeping_up(Role::Follower);
+            if seats.is_empty() && matches!(wanted, Wanted::Survivor) {
+                seats = finder.keeping_up(Role::Candidate);
+            }
+            match seats.as_slice() {
                 [] => sleep(survey_gap(began.elapsed(), WAITING_GAP_MAX)).await,
                 seats => break *self.dialer.host.random.pick(seats),
             }
@@ -232,7 +239,7 @@ async fn outpaced(finder: &Finder, seat: usize) {
     let mut strikes = 0;
     while strikes < STRIKES_MAX {
         sleep(CALLS_QUIET).await;
-        let sound = finder.sound_followers();
+        let sound = finder.keeping_up(Role::Follower);
         strikes = if sound.is_empty() || sound.contains(&seat) { 0 } else { strikes + 1 };
         if strikes > 0 {
             finder.survey();

@@ -26,6 +26,8 @@ const PULSE: Duration = Duration::from_millis(200);
 pub struct Upstream {
     pub(crate) leader: Ledger,
     pub(crate) follower: Ledger,
+    /// For committed reads, which then neither wait behind linearizable ones nor need a leader.
+    survivor: Ledger,
     pub(crate) topics: Topics,
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
@@ -50,6 +52,7 @@ impl Upstream {
         Self {
             leader: leader.clone(),
             follower: follower.clone(),
+            survivor: follower.survivor(),
             topics: Topics::new(follower),
             lanes: Lanes::default(),
             command_bytes: Semaphore::new(COMMAND_BYTES_MAX),
@@ -84,7 +87,11 @@ impl Upstream {
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>, Refusal> {
         let start = Instant::now();
         let _turn = self.turn().await?;
-        let response = self.follower.forward(&Request::Query { query, consistency }).await;
+        let replica = match consistency {
+            Consistency::Linearizable => &self.follower,
+            Consistency::Committed => &self.survivor,
+        };
+        let response = replica.forward(&Request::Query { query, consistency }).await;
         self.metrics.queries.observe(start.elapsed().as_secs_f64());
         match response {
             Response::View { at, view } => Ok(At { at, value: view }),

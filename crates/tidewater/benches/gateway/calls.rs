@@ -16,7 +16,7 @@ const EACH_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 enum Call {
-    Command(SecretKey, Action),
+    Command(Box<SecretKey>, Action),
     /// A query, and the route that asks it.
     Query(Query, Consistency, String),
     Get(String),
@@ -89,7 +89,7 @@ fn place_and_cancel(orders: usize) -> Action {
 pub async fn commands(rig: &Rig, web: &Web) {
     rig.margined("sender", 1_000_000).await;
     for (orders, callers) in [(1, 1), (1, 512), (99, 1), (99, 16)] {
-        let call = Call::Command(SecretKey::from_phrase("sender"), place_and_cancel(orders));
+        let call = Call::Command(SecretKey::from_phrase("sender").into(), place_and_cancel(orders));
         time(rig, web, &format!("command of {orders} order(s) and a cancel"), callers, call).await;
     }
 }

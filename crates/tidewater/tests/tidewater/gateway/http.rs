@@ -52,11 +52,12 @@ async fn a_query_shows_what_was_just_acknowledged_and_a_preview_changes_nothing(
     let account = format!("/v1/accounts/{}", alice.key());
     let batch = json!({"type": "trade", "instructions": [buy("10", "98"), buy("1", "98.001")]});
     let (_, preview) = web.json("POST", &format!("{account}/preview"), batch).await;
+    // A tenth of the value at the mark, and the taker's fee at the orders' own prices.
     let initial = |when: &str| preview["value"][when]["margin"]["initial"].clone();
-    assert_eq!([initial("before"), initial("after")], ["300", "400"], "{preview}");
+    assert_eq!([initial("before"), initial("after")], ["301.3365", "401.7775"], "{preview}");
     let refusal = &preview["value"]["done"]["results"][1]["refusal"];
     assert_eq!(refusal["message"], "the price must be a multiple of 0.01");
-    assert_eq!(web.get(&format!("{account}/margin")).await["value"]["initial"], "300");
+    assert_eq!(web.get(&format!("{account}/margin")).await["value"]["initial"], "301.3365");
     rig.finish().await;
 }
 

@@ -145,24 +145,22 @@ async fn a_reader_that_stops_delays_nobody_and_later_carries_on_without_a_gap() 
     {
     }
 
-    for expected in 1.. {
-        let response = loop {
-            if let Answer { id: 0, response } = read(&mut stopped).await {
-                break response;
-            }
-        };
-        match response {
-            Response::Update { sequence, .. } => assert_eq!(sequence, expected),
+    let (mut expected, mut snapshots, mut caught_up) = (1, 0, false);
+    while !caught_up {
+        let Answer { id: 0, response } = read(&mut stopped).await else { continue };
+        let sequence;
+        (sequence, caught_up) = match response {
+            Response::Update { sequence, events, .. } => (sequence, is_last(&events)),
             Response::Snapshot { sequence, view: View::Account(account), .. } => {
-                assert_eq!(
-                    (sequence, account.orders.last().map(|it| it.id)),
-                    (expected, Some(order))
-                );
-                break;
+                snapshots += 1;
+                (sequence, account.orders.iter().any(|open| open.id == order))
             }
             other => panic!("{other:?}"),
-        }
+        };
+        assert_eq!(sequence, expected);
+        expected += 1;
     }
+    assert!(snapshots > 0, "what it missed was not kept for it");
     assert_eq!(web.metric("topics").await, 1.0);
     rig.finish().await;
 }
