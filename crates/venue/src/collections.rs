@@ -78,57 +78,37 @@ where
     }
 }
 
-const PAGES_PER_SHELF: usize = 256;
-
-/// A growing list, in shared pages of `PAGE` items on shared shelves.
+/// A growing list: a persistent vector of shared items.
 #[derive(Clone, Default)]
-pub(crate) struct Pages<T, const PAGE: usize> {
-    shelves: Vec<Arc<[Arc<[T; PAGE]>; PAGES_PER_SHELF]>>,
-    len: u32,
-}
+pub(crate) struct Pages<T, const PAGE: usize>(imbl::Vector<Arc<T>>);
 
 impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
     pub fn len(&self) -> u32 {
-        self.len
+        self.0.len() as u32
     }
 
     /// Appends `item`, and returns its index.
     pub fn push(&mut self, item: T) -> u32 {
-        let index = self.len;
-        if Self::locate(index).0 == self.shelves.len() {
-            let blank = Arc::new(std::array::from_fn(|_| T::default()));
-            self.shelves.push(Arc::new(std::array::from_fn(|_| blank.clone())));
-        }
-        self.len += 1;
-        self[index] = item;
-        index
+        self.0.push_back(Arc::new(item));
+        self.len() - 1
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        (0..self.len).map(|index| &self[index])
-    }
-
-    fn locate(index: u32) -> (usize, usize, usize) {
-        let page = index as usize / PAGE;
-        (page / PAGES_PER_SHELF, page % PAGES_PER_SHELF, index as usize % PAGE)
+        self.0.iter().map(|item| &**item)
     }
 }
 
 impl<T: Clone + Default, const PAGE: usize> Index<u32> for Pages<T, PAGE> {
     type Output = T;
 
-    #[inline]
     fn index(&self, index: u32) -> &T {
-        let (shelf, page, item) = Self::locate(index);
-        &self.shelves[shelf][page][item]
+        &self.0[index as usize]
     }
 }
 
 impl<T: Clone + Default, const PAGE: usize> IndexMut<u32> for Pages<T, PAGE> {
-    #[inline]
     fn index_mut(&mut self, index: u32) -> &mut T {
-        let (shelf, page, item) = Self::locate(index);
-        &mut Arc::make_mut(&mut Arc::make_mut(&mut self.shelves[shelf])[page])[item]
+        Arc::make_mut(&mut self.0[index as usize])
     }
 }
 

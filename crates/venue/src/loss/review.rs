@@ -31,7 +31,6 @@ pub(crate) struct Trouble {
     /// How many accounts are in breach with something left to seize or close.
     pub in_breach: u64,
     rechecked: Stamp,
-    scanned: u64,
 }
 
 /// A set of accounts that are served in turn, so that none can hold up the others.
@@ -97,10 +96,6 @@ impl Venue {
     pub(crate) fn recheck(&mut self) {
         self.trouble.rechecked = self.now;
         self.trouble.due = self.trouble.watched.waiting.len() as u64;
-        if std::mem::replace(&mut self.trouble.scanned, self.listings.epoch) != self.listings.epoch
-        {
-            self.watch.suspect_all();
-        }
         let suspects = self.watch.suspects(self.accounts.len());
         for batch in suspects.chunks(WARM_BATCH) {
             self.accounts.warm(batch);
