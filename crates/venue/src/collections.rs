@@ -7,7 +7,6 @@ use std::ops::{Deref, DerefMut, Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_map, write_map};
-use triomphe::Arc;
 use wire::MarketId;
 
 /// An index that is rebuilt on restore. Its order differs between replicas: never iterate it.
@@ -78,9 +77,9 @@ where
     }
 }
 
-/// A growing list: a persistent vector of shared items.
+/// A growing list: a plain vector, copied whole by a clone.
 #[derive(Clone, Default)]
-pub(crate) struct Pages<T, const PAGE: usize>(imbl::Vector<Arc<T>>);
+pub(crate) struct Pages<T, const PAGE: usize>(Vec<T>);
 
 impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
     pub fn len(&self) -> u32 {
@@ -89,12 +88,12 @@ impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
 
     /// Appends `item`, and returns its index.
     pub fn push(&mut self, item: T) -> u32 {
-        self.0.push_back(Arc::new(item));
+        self.0.push(item);
         self.len() - 1
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.0.iter().map(|item| &**item)
+        self.0.iter()
     }
 }
 
@@ -108,7 +107,7 @@ impl<T: Clone + Default, const PAGE: usize> Index<u32> for Pages<T, PAGE> {
 
 impl<T: Clone + Default, const PAGE: usize> IndexMut<u32> for Pages<T, PAGE> {
     fn index_mut(&mut self, index: u32) -> &mut T {
-        Arc::make_mut(&mut self.0[index as usize])
+        &mut self.0[index as usize]
     }
 }
 
