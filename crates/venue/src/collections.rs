@@ -7,6 +7,7 @@ use std::ops::{Deref, DerefMut, Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_map, write_map};
+use triomphe::Arc;
 use wire::MarketId;
 
 /// An index that is rebuilt on restore. Its order differs between replicas: never iterate it.
@@ -77,37 +78,57 @@ where
     }
 }
 
-/// A growing list: a plain vector, copied whole by a clone.
+const PAGES_PER_SHELF: usize = 256;
+
+/// A growing list, in shared pages of `PAGE` items on shared shelves.
 #[derive(Clone, Default)]
-pub(crate) struct Pages<T, const PAGE: usize>(Vec<T>);
+pub(crate) struct Pages<T, const PAGE: usize> {
+    shelves: Vec<Arc<[Arc<[T; PAGE]>; PAGES_PER_SHELF]>>,
+    len: u32,
+}
 
 impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
     pub fn len(&self) -> u32 {
-        self.0.len() as u32
+        self.len
     }
 
     /// Appends `item`, and returns its index.
     pub fn push(&mut self, item: T) -> u32 {
-        self.0.push(item);
-        self.len() - 1
+        let index = self.len;
+        if Self::locate(index).0 == self.shelves.len() {
+            let blank = Arc::new(std::array::from_fn(|_| T::default()));
+            self.shelves.push(Arc::new(std::array::from_fn(|_| blank.clone())));
+        }
+        self.len += 1;
+        self[index] = item;
+        index
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.0.iter()
+        (0..self.len).map(|index| &self[index])
+    }
+
+    fn locate(index: u32) -> (usize, usize, usize) {
+        let page = index as usize / PAGE;
+        (page / PAGES_PER_SHELF, page % PAGES_PER_SHELF, index as usize % PAGE)
     }
 }
 
 impl<T: Clone + Default, const PAGE: usize> Index<u32> for Pages<T, PAGE> {
     type Output = T;
 
+    #[inline]
     fn index(&self, index: u32) -> &T {
-        &self.0[index as usize]
+        let (shelf, page, item) = Self::locate(index);
+        &self.shelves[shelf][page][item]
     }
 }
 
 impl<T: Clone + Default, const PAGE: usize> IndexMut<u32> for Pages<T, PAGE> {
+    #[inline]
     fn index_mut(&mut self, index: u32) -> &mut T {
-        &mut self.0[index as usize]
+        let (shelf, page, item) = Self::locate(index);
+        &mut Arc::make_mut(&mut Arc::make_mut(&mut self.shelves[shelf])[page])[item]
     }
 }
 
