@@ -44,7 +44,12 @@ pub(crate) struct Child(std::process::Child);
 
 impl Child {
     /// Starts it in a process group of its own, so that Ctrl-C reaches only the supervisor.
-    pub fn start(program: &Path, arguments: &[OsString], log: &Path) -> Result<Self> {
+    pub fn start(
+        program: &Path,
+        arguments: &[OsString],
+        log: &Path,
+        is_small: bool,
+    ) -> Result<Self> {
         let opened = fs::create_dir_all(log.parent().expect("logs are in a folder"))
             .and_then(|()| OpenOptions::new().create(true).append(true).open(log))
             .and_then(|file| Ok((file.try_clone()?, file)));
@@ -52,6 +57,10 @@ impl Child {
         let mut command = Command::new(program);
         command.args(arguments).stdin(Stdio::null()).stdout(stdout).stderr(stderr).process_group(0);
         command.env(SUPERVISOR, std::process::id().to_string()).env_remove("TIDEWATER_GATEWAY");
+        if is_small {
+            // Huge pages serve a large state, but cost each idle replica about 60 MB.
+            command.env("MIMALLOC_ALLOW_THP", "0");
+        }
         let (reply, started) = mpsc::channel();
         STARTER.send((command, reply)).expect("the starter never ends");
         started.recv().expect("the starter never ends").map(Self).map_err(Error::io("run", program))

@@ -57,7 +57,7 @@ impl Cluster {
         let found = |replica| {
             let mut arguments = cluster.arguments(replica, &site.draft_path())?;
             arguments.push("--found".into());
-            Ok((replica, Child::start(program, &arguments, &site.log(replica))?))
+            Ok((replica, cluster.launch(replica, &arguments)?))
         };
         for (replica, mut child) in site.replicas().map(found).collect::<Result<Vec<_>>>()? {
             let status = child.wait().map_err(Error::io("wait for", program))?;
@@ -135,7 +135,7 @@ impl Cluster {
     pub fn start(&self, process: Process) -> Result<()> {
         if self.pid(process).is_none() {
             let arguments = self.arguments(process, &self.site.deployment_path())?;
-            let child = Child::start(&self.program, &arguments, &self.site.log(process))?;
+            let child = self.launch(process, &arguments)?;
             self.children.lock().insert(process, child);
         }
         Ok(())
@@ -266,6 +266,15 @@ impl Cluster {
                 () = sleep(5 * POLL) => self.check()?,
             }
         }
+    }
+
+    fn launch(&self, process: Process, arguments: &[OsString]) -> Result<Child> {
+        Child::start(
+            &self.program,
+            arguments,
+            &self.site.log(process),
+            !self.site.deployment().drill,
+        )
     }
 
     fn take(&self, processes: impl IntoIterator<Item = Process>) -> Vec<Child> {

@@ -77,6 +77,11 @@ fn parse(text: &str, market: Option<&str>) -> Result<Vec<Row>, String> {
         let blanks =
             table[position.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
         let line = heading_line - 1 + position.line() + blanks as u64;
+        let mut cells = columns.prices.iter().filter_map(|(column, _)| record.get(*column));
+        if let Some(cell) = cells.find(|cell| separator != ',' && may_be_thousands(cell)) {
+            let advice = "drop it, or add a last 0";
+            return Err(format!("line {line}: the point in {cell:?} may mark thousands; {advice}"));
+        }
         let (time, prices) = columns.read(&record).map_err(|why| format!("line {line}: {why}"))?;
         if last.replace(time).is_some_and(|last| time <= last) {
             return Err(format!(
