@@ -26,7 +26,7 @@ macro_rules! commands {
     ($($name:ident($arguments:ty),)+) => {
         #[derive(clap::Subcommand)]
         pub enum Command {
-            $($name($arguments),)+
+            $($name(Box<$arguments>),)+
         }
 
         impl Command {
