@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use wire::{Balance, Event, Height, Holdings, LedgerId, Refusal, View};
+use wire::{Amount, Balance, ClaimChange, Event, Height, Holdings, LedgerId, Refusal, View};
 
 use super::orders::Orders;
 use super::pace::Popularity;
@@ -56,15 +56,13 @@ impl Crowd {
             View::Account(account) => {
                 orders.reset(self, trader, &account.orders);
                 let own = &mut self.traders[trader];
-                let gapped = std::mem::replace(&mut own.followed, true);
                 own.reset(account);
                 for claim in &account.claims {
                     own.stake(claim.lien, claim.asset);
                 }
                 for stake in &mut own.stakes {
                     let claim = account.claims.iter().find(|claim| claim.lien == stake.id);
-                    stake.gapped = gapped;
-                    stake.claimed(claim, self.now, &mut self.tally);
+                    stake.snapshot(claim, self.now, &mut self.tally);
                 }
             }
             _ => {}
@@ -98,8 +96,9 @@ impl Crowd {
             }
             Event::Fill { fill, .. } => own.filled(fill),
             Event::Cash { cash, .. } => own.set_cash(*cash),
-            Event::Claim { claim, .. } => {
-                own.stake(claim.lien, claim.asset).claimed(Some(claim), now, tally);
+            Event::Claim { claim, change, amount, .. } => {
+                let added = if *change == ClaimChange::Locked { *amount } else { Amount::ZERO };
+                own.stake(claim.lien, claim.asset).claimed(claim, added, now, tally);
                 own.stakes.retain(|stake| !stake.is_over());
             }
             Event::Balance { asset, free, .. } => {

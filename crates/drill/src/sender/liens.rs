@@ -135,8 +135,8 @@ impl Liens {
                     stake.passing = true;
                     self.passing.push_back((trader, lien.id));
                 }
-                if let Action::Lock { .. } | Action::TopUp { .. } = sent {
-                    stake.await_credit(*lien, due, tally);
+                if let Action::Lock { amount, .. } | Action::TopUp { amount, .. } = *sent {
+                    stake.await_credit(*lien, amount, due, crowd.now, tally);
                 }
                 return;
             }

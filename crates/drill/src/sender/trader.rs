@@ -38,8 +38,6 @@ pub struct Trader {
     pub orders: VecDeque<u64>,
     /// How many more locks it will send before it has released one.
     pub locks_left: u32,
-    /// Whether its feed at the venue has begun.
-    pub followed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -112,7 +110,7 @@ impl Standing {
 impl Trader {
     pub fn new(key: SecretKey, locks_left: u32) -> Self {
         let (exposures, stakes, funds, orders) = Default::default();
-        Self { key, cash: 0.0, exposures, stakes, funds, orders, locks_left, followed: false }
+        Self { key, cash: 0.0, exposures, stakes, funds, orders, locks_left }
     }
 
     pub fn standing(&self, quotes: &Quotes) -> Standing {

@@ -1,9 +1,12 @@
 //! Distance, partitions and clock steps.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use host::simulated::World;
-use host::{Host, Stream};
+use host::{Host, Listener, Net, Stream};
 use tidewater_faults::{Conditions, Switch};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
@@ -13,17 +16,26 @@ use crate::switched;
 
 const ECHO: &str = "far:7";
 
-/// A host under `conditions`, in a world with an echo server and no delay of its own.
-async fn near_an_echo(conditions: Conditions) -> (Switch, Host) {
-    let world = World::new(1);
-    world.set_delay(Duration::ZERO..Duration::from_nanos(1));
-    let mut listener = world.machine("far").start().net.listen(ECHO).await.unwrap();
-    tokio::spawn(async move {
-        let (mut from, mut to) = tokio::io::split(listener.accept().await.unwrap().0);
-        tokio::io::copy(&mut from, &mut to).await
-    });
+/// A network with no delay of its own, on which every address echoes.
+struct Echoes;
+
+impl Net for Echoes {
+    fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        let (near, far) = tokio::io::duplex(64);
+        let (mut from, mut to) = tokio::io::split(far);
+        tokio::spawn(async move { tokio::io::copy(&mut from, &mut to).await });
+        Box::pin(async { Ok(Box::new(near) as Stream) })
+    }
+
+    fn listen<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
+}
+
+fn near_an_echo(conditions: Conditions) -> (Switch, Host) {
     let (switch, hooks) = switched(conditions);
-    (switch, hooks.decorate(world.machine("near").start()))
+    let host = Host { net: Arc::new(Echoes), ..World::new(1).machine("near").start() };
+    (switch, hooks.decorate(host))
 }
 
 async fn echo(stream: &mut Stream) -> u8 {
@@ -32,24 +44,17 @@ async fn echo(stream: &mut Stream) -> u8 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_round_trip_takes_longer_by_what_was_added() {
-    let round_trip = async |rtt| {
-        let (_switch, host) = near_an_echo(Conditions { rtt, ..Default::default() }).await;
-        let mut stream = host.net.connect(ECHO).await.unwrap();
-        echo(&mut stream).await;
-        let began = Instant::now();
-        assert_eq!(echo(&mut stream).await, 7);
-        began.elapsed()
-    };
-    assert_eq!(
-        round_trip(Span::millis(40)).await - round_trip(Span(0)).await,
-        Duration::from_millis(40)
-    );
+async fn a_round_trip_takes_the_time_that_was_added() {
+    let (_switch, host) = near_an_echo(Conditions { rtt: Span::millis(40), ..Default::default() });
+    let mut stream = host.net.connect(ECHO).await.unwrap();
+    let began = Instant::now();
+    assert_eq!(echo(&mut stream).await, 7);
+    assert_eq!(began.elapsed(), Duration::from_millis(40));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_partition_holds_what_is_on_its_way_and_loses_nothing() {
-    let (switch, host) = near_an_echo(Conditions::default()).await;
+    let (switch, host) = near_an_echo(Conditions::default());
     let mut stream = host.net.connect(ECHO).await.unwrap();
     stream.write_u8(3).await.unwrap();
     switch.set(Conditions { unreachable: [ECHO.to_owned()].into(), ..Default::default() });
@@ -63,7 +68,7 @@ async fn a_partition_holds_what_is_on_its_way_and_loses_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_clock_step_moves_the_wall_clock_and_not_the_boot_clock() {
-    let (switch, host) = near_an_echo(Conditions::default()).await;
+    let (switch, host) = near_an_echo(Conditions::default());
     let read = || (host.clock.wall_micros(), host.clock.boot_micros());
     let (wall, boot) = read();
     switch.set(Conditions { clock_step_micros: -5_000_000, ..Default::default() });
