@@ -12,6 +12,7 @@ use std::time::Duration;
 use store::Store;
 use tokio::time::sleep;
 
+use crate::net::Lane;
 use crate::net::protocol::Request;
 use crate::node::Node;
 use crate::raft::Raft;
@@ -55,7 +56,7 @@ async fn snapshot_past(node: &Node, raft: &Raft, index: u64) -> bool {
         return false;
     }
     let announcement = Request::Snapshotting(applied.map_or(0, |id| id.index));
-    node.peers.seats().for_each(|seat| node.peers.tell(seat, announcement.clone()));
+    node.peers.seats().for_each(|seat| node.peers.tell(seat, Lane::Control, announcement.clone()));
     let mut snapshots = raft.watch_snapshot_progress();
     while !past(&snapshots.get()) {
         if snapshots.changed().await.is_err() {

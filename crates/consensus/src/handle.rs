@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::leader::{self, Order};
+use crate::net::Lane;
 use crate::net::protocol::Request;
 use crate::node::Node;
 use crate::raft::Block;
@@ -111,7 +112,7 @@ impl Consensus {
 
     /// Sends a note, which is dropped if `to` is out of reach. Notes never wait behind blocks.
     pub fn send(&self, to: Seat, note: Bytes) {
-        self.node.peers.tell(to, Request::Note(note));
+        self.node.peers.tell(to, Lane::Control, Request::Note(note));
     }
 
     /// Sends a note to the other four replicas.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use openraft::raft::{TransferLeaderRequest, VoteResponse};
 use parking_lot::Mutex;
 use store::Store;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::net::protocol::{Append, Candidacy, Request, Response};
 use crate::node::Node;
@@ -29,6 +29,7 @@ pub(crate) struct Service {
     pub store: Store,
     /// Empty while the replica is in doubt.
     pub raft: OnceLock<Raft>,
+    pub began: Instant,
     start: u64,
     floor: Mutex<Option<Position>>,
     inbox: transfer::Inbox,
@@ -40,6 +41,7 @@ impl Service {
         holders.iter().for_each(|(&seat, holder)| node.roster.learn(seat as Seat, holder));
         Self {
             start: node.host.random.u64(),
+            began: Instant::now(),
             node,
             store,
             raft: OnceLock::new(),

@@ -88,9 +88,9 @@ impl Peers {
         answer.map(|answer| answer.map_err(|_| NoAnswer))
     }
 
-    /// Sends a request that has no answer.
-    pub fn tell(&self, seat: Seat, request: Request) {
-        self.queue(seat, Lane::Control, Call { request, reply: None });
+    /// Sends a request, and asks for no answer.
+    pub fn tell(&self, seat: Seat, lane: Lane, request: Request) {
+        self.queue(seat, lane, Call { request, reply: None });
     }
 
     fn queue(&self, seat: Seat, lane: Lane, call: Call) {
@@ -192,16 +192,17 @@ async fn write_calls(
     calls: &mut mpsc::Receiver<Call>,
     unanswered: &Unanswered,
 ) -> io::Result<Infallible> {
-    let mut id = 0u64;
+    let mut last_id = 0u64;
     loop {
         let call = match next.take() {
             Some(call) => call,
             None => calls.recv().await.ok_or(io::ErrorKind::BrokenPipe)?,
         };
-        id += 1;
-        if let Some(reply) = call.reply {
-            unanswered.lock().insert(id, reply);
-        }
+        let id = call.reply.map(|reply| {
+            last_id += 1;
+            unanswered.lock().insert(last_id, reply);
+            last_id
+        });
         let frame = (id, call.request);
         writer.queue_with(|buffer| frame.serialize(buffer).expect("writing to memory cannot fail"));
         next = calls.try_recv().ok();

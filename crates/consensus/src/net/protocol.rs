@@ -1,7 +1,7 @@
 //! What replicas say to each other.
 //!
-//! A client's first frame is a [`Hello`], and each later one an id and a [`Request`]. A server's
-//! frames are [`ServerFrame`]s.
+//! A client's first frame is a [`Hello`], and each later one a [`Request`] behind the id that its
+//! answer is to carry, if it wants one. A server's frames are [`ServerFrame`]s.
 
 use std::io;
 

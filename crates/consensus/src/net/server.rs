@@ -11,7 +11,7 @@ use host::frame::{self, FrameReader, FrameWriter};
 use host::tls::PublicKey;
 use host::{Listener, Stream};
 use tokio::task::{JoinSet, coop};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 
 use super::protocol::{Hello, Request, ServerFrame};
 use super::{FRAME_BYTES_MAX, KEEPALIVE, PATIENCE};
@@ -89,15 +89,16 @@ impl Connection {
     async fn answer_requests(&mut self, service: &Service) -> io::Result<()> {
         let (caller, roster) = (self.caller, &service.node.roster);
         let mut answering = FuturesUnordered::new();
-        let mut keepalive = interval(KEEPALIVE);
-        keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // All connections tick together, so that an idle replica wakes once for them.
+        let mut keepalive = interval_at(service.began, KEEPALIVE);
+        keepalive.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             tokio::select! {
                             biased;
                             Some(answer) = answering.next() => {
                                 let mut next = Some(answer);
                                 while let Some((id, response)) = next {
-                                    self.writer.queue(&encode(&ServerFrame::Answer(id, response)));
+                                    if let Some(id) = id { self.writer.queue(&encode(&ServerFrame::Answer(id, response))); }
                                     next = answering.next().now_or_never().flatten();
                                 }
                             }
@@ -107,7 +108,7 @@ impl Connection {
                             frame = self.reader.next() => {
                                 let Some(frame) = frame? else { return Ok(()) };
                                 roster.confirm(caller.seat, self.key)?;
-                                match decode::<(u64, Request)>(&frame)? {
+                                match decode::<(Option<u64>, Request)>(&frame)? {
                                     (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
             (_, Request::Snapshotting(index)) => service.node.peer_snapshot.store(index, Relaxed),
                                     // The first poll hands a request to Raft. If it could be made to yield,
@@ -119,7 +120,9 @@ impl Connection {
                                 continue;
                             }
                         }
-            self.writer.flush().await?;
+            if self.writer.queued_bytes() > 0 {
+                self.writer.flush().await?;
+            }
         }
     }
 }

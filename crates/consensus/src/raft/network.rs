@@ -90,13 +90,19 @@ impl NetStreamAppend<Types> for Client {
     {
         let mut requests = requests.fuse();
         let mut window = FuturesOrdered::new();
-        let mut window_bytes = 0;
+        let (mut window_bytes, mut has_begun) = (0, false);
         let results = stream::poll_fn(move |context| {
             while window_bytes < WINDOW_BYTES
                 && window.len() < WINDOW_REQUESTS
                 && let Poll::Ready(Some(request)) = requests.poll_next_unpin(context)
             {
                 let append = Append::from(request);
+                // Past a stream's first request, an empty one only announces a commit. Its answer
+                // would say nothing new, and would be a quarter of all messages.
+                if std::mem::replace(&mut has_begun, true) && append.records.is_empty() {
+                    self.node.peers.tell(self.seat, self.lane, Request::Append(append));
+                    continue;
+                }
                 let bytes = append.payload_bytes();
                 window_bytes += bytes;
                 let call = self.node.peers.call(self.seat, self.lane, Request::Append(append));
