@@ -22,6 +22,7 @@ use gateway::Gateway;
 use history::History;
 use utoipa_axum::router::OpenApiRouter;
 
+pub use feeds::FeedRequest;
 pub use json::parse;
 pub use remote::{Remote, RemoteError};
 pub use server::{Tls, serve};

@@ -85,6 +85,8 @@ pub(crate) fn json(bytes: &[u8]) {
     }
     check::<Signed>(bytes);
     check::<Certificate>(bytes);
+    drop(api::parse::<Signed>(bytes));
+    drop(api::parse::<api::FeedRequest>(bytes));
 }
 
 fn written(value: &impl Serialize) -> Vec<u8> {
@@ -92,5 +94,7 @@ fn written(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn json_examples() -> Vec<Vec<u8>> {
-    commands().iter().map(written).chain([written(&honest_proofs()[0].certificate)]).collect()
+    let feed = br#"{"type":"subscribe","id":1,"topic":{"type":"book","market":0},"resume":null}"#;
+    let others = [written(&honest_proofs()[0].certificate), feed.to_vec()];
+    commands().iter().map(written).chain(others).collect()
 }

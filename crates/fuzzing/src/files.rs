@@ -89,3 +89,15 @@ pub(crate) fn deployment(bytes: &[u8]) {
 pub(crate) fn deployment_examples() -> Vec<Vec<u8>> {
     vec![DEPLOYMENT.to_toml().into_bytes()]
 }
+
+pub(crate) fn scenario(bytes: &[u8]) {
+    drop(drill::scenario::Source::new(String::from_utf8_lossy(bytes)).read());
+}
+
+pub(crate) fn scenario_examples() -> Vec<Vec<u8>> {
+    let drills = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../drills"));
+    let mut paths =
+        Vec::from_iter(drills.expect("it is in the repository").flatten().map(|it| it.path()));
+    paths.sort();
+    paths.iter().flat_map(std::fs::read).collect()
+}

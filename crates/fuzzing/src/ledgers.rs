@@ -27,7 +27,7 @@ enum Move {
 }
 
 /// Values back to back, as far as they decode.
-fn sequence<T: BorshDeserialize>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
+pub(crate) fn sequence<T: BorshDeserialize>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || T::deserialize(&mut bytes).ok()).take(STEPS_MAX)
 }
 
@@ -99,7 +99,7 @@ fn operations() -> [Operation; 8] {
     let keys = key_set("spare", HOME);
     let start = Frontier { size: 0, roots: vec![] };
     let lane = LaneRepair { agreed: start.clone(), pruned: vec![] };
-    let (inbound, outbound) = (vec![start], vec![lane.clone(), lane]);
+    let (inbound, outbound) = (vec![Some(start)], vec![Some(lane), None]);
     let repair = Repair {
         peer: HOME,
         epoch: 3,

@@ -3,6 +3,7 @@
 //! Each [`Target`] panics if its input breaks something. `cargo test` runs them on seeded mutations
 //! of their examples, and `fuzz/run` runs them under libFuzzer.
 
+mod audits;
 mod encodings;
 mod files;
 mod ledgers;
@@ -17,7 +18,7 @@ pub struct Target {
     pub examples: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 13] = [
     Target { name: "frames", run: encodings::frames, examples: encodings::frame_examples },
     Target { name: "stream", run: encodings::stream, examples: encodings::stream_examples },
     Target { name: "json", run: encodings::json, examples: encodings::json_examples },
@@ -32,6 +33,13 @@ pub const TARGETS: [Target; 10] = [
     Target { name: "state", run: files::state, examples: files::state_examples },
     Target { name: "store", run: files::store, examples: files::store_examples },
     Target { name: "deployment", run: files::deployment, examples: files::deployment_examples },
+    Target {
+        name: "records",
+        run: replica::fuzzing::read_all,
+        examples: replica::fuzzing::examples,
+    },
+    Target { name: "scenario", run: files::scenario, examples: files::scenario_examples },
+    Target { name: "audit", run: audits::audit, examples: audits::examples },
 ];
 
 /// One of `examples` with a few random changes, which favour the extremes of integers.

@@ -51,19 +51,16 @@ impl Pair {
         PAIR.clone()
     }
 
-    fn start_trading() -> Self {
-        let mut pair = Self {
+    pub(crate) fn founded() -> Self {
+        Self {
             venue: Solo::found(&DEPLOYMENT, LedgerId::VENUE),
             home: Solo::found(&DEPLOYMENT, HOME),
-        };
-        for trader in [LONG, SHORT] {
-            let grants =
-                vec![Grant { to: signer(trader).public(), amount: Amount::whole(1_000_000) }];
-            accept(&mut pair.home, ISSUER, Action::Mint { asset: ASSET, grants });
-            let lock =
-                Action::Lock { asset: ASSET, amount: Amount::whole(1_000), life: Span::hours(2) };
-            accept(&mut pair.home, trader, lock);
         }
+    }
+
+    fn start_trading() -> Self {
+        let mut pair = Self::founded();
+        funding().for_each(|(by, action)| accept(&mut pair.home, by, action));
         pair.relay();
         accept(&mut pair.venue, REPORTER, report(100));
         pair.relay();
@@ -90,6 +87,16 @@ impl Pair {
 
 fn accept<R: Rules>(ledger: &mut Solo<R>, by: u8, action: Action) {
     ledger.run(signer(by), action).expect("the opening moves are sound");
+}
+
+/// Who signs what, to give each trader a lien.
+pub(crate) fn funding() -> impl Iterator<Item = (u8, Action)> {
+    [LONG, SHORT].into_iter().flat_map(|trader| {
+        let grants = vec![Grant { to: signer(trader).public(), amount: Amount::whole(1_000_000) }];
+        let lock =
+            Action::Lock { asset: ASSET, amount: Amount::whole(1_000), life: Span::hours(2) };
+        [(ISSUER, Action::Mint { asset: ASSET, grants }), (trader, lock)]
+    })
 }
 
 pub(crate) fn report(dollars: u64) -> Action {

@@ -28,4 +28,6 @@ mod sign;
 
 pub use config::{Config, KeyRing, Options};
 pub use error::Error;
+#[doc(hidden)]
+pub use records::fuzzing;
 pub use run::{found, run};

@@ -63,7 +63,7 @@ impl Janitor {
         for offset in (0..bytes).step_by(FILL_WRITE_BYTES as usize) {
             let end = bytes.min(offset + FILL_WRITE_BYTES);
             file.write_at(offset, &zeros[..(end - offset) as usize])?;
-            if end == bytes || end % FILL_BYTES == 0 {
+            if end == bytes || end.is_multiple_of(FILL_BYTES) {
                 file.sync()?;
             }
         }

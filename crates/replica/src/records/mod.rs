@@ -3,6 +3,7 @@
 //! Records are synced before any snapshot that covers them, and the later ones are made again from
 //! the log. So a reader can resume after any restart, as long as it is within the retention.
 
+pub mod fuzzing;
 mod segment;
 mod shelf;
 

@@ -186,6 +186,19 @@ mod tests {
     }
 
     #[test]
+    fn no_mutated_file_causes_a_panic() {
+        let examples = [
+            "time,BTC,ETH\n1760054400,121000.5,4300\n1760054460000,,4299.25\n",
+            "\u{feff}note\r\n\"Time\";BTC\r\n2025-10-10T00:00:00Z;121000,5\r\n2025-10-10 00:01:00;9\r\n",
+        ];
+        let (examples, random) = (examples.map(Vec::from), host::Random::from_seed(1));
+        let is_read =
+            || parse(&String::from_utf8_lossy(&fuzzing::mutate(&examples, &random)), None).is_ok();
+        let read = (0..20_000).filter(|_| is_read()).count();
+        assert!((100..19_000).contains(&read), "{read} were read, so one outcome went untested");
+    }
+
+    #[test]
     fn what_would_be_a_guess_is_refused_with_its_line() {
         for (text, why) in [
             ("time,price\n1,2\n\n2,116,955\n", "line 4: there are more cells than headings"),
