@@ -34,7 +34,7 @@ macro_rules! decimal {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&show_micros(self.wide()))
+                show_micros(self.wide(), f)
             }
         }
 
@@ -132,11 +132,23 @@ impl std::ops::Neg for Size {
     }
 }
 
-fn show_micros(micros: i128) -> String {
-    let sign = if micros < 0 { "-" } else { "" };
-    let (whole, fraction) = ((micros / MICRO).abs(), (micros % MICRO).abs());
-    let text = format!("{sign}{whole}.{fraction:06}");
-    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+/// Writes without allocating, because a large JSON answer is mostly these.
+fn show_micros(micros: i128, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    /// Room for a sign, the 39 digits of an `i128` and a point, which is seventh from the end.
+    const POINT: usize = 34;
+    let mut text = [b'0'; POINT + 7];
+    let mut digits = itoa::Buffer::new();
+    let digits = match u64::try_from(micros.unsigned_abs()) {
+        Ok(narrow) => digits.format(narrow),
+        Err(_) => digits.format(micros.unsigned_abs()),
+    };
+    let (whole, fraction) = digits.as_bytes().split_at(digits.len().saturating_sub(6));
+    text[POINT - whole.len()..POINT].copy_from_slice(whole);
+    text[POINT + 7 - fraction.len()..].copy_from_slice(fraction);
+    let first = POINT - whole.len().max(1);
+    (text[first - 1], text[POINT]) = (b'-', b'.');
+    let text = str::from_utf8(&text[first - usize::from(micros < 0)..]).map_err(|_| fmt::Error)?;
+    f.pad(text.trim_end_matches('0').trim_end_matches('.'))
 }
 
 /// Refuses what it would have to round or guess at: a seventh decimal, an exponent, a comma.
@@ -163,6 +175,12 @@ mod tests {
         {
             assert_eq!(text.parse(), Ok(Usd(micros)));
             assert_eq!(Usd(micros).to_string(), text);
+        }
+        for power in 0..38 {
+            for micros in [-1, 0, 1].map(|near| 10_i128.pow(power) + near) {
+                assert_eq!(Usd(micros).to_string().parse(), Ok(Usd(micros)));
+                assert_eq!(Usd(-micros).to_string().parse(), Ok(Usd(-micros)));
+            }
         }
         assert_eq!(Usd(i128::MIN).to_string().parse(), Ok(Usd(i128::MIN)));
     }

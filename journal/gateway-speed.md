@@ -1,0 +1,19 @@
+# Where a gateway's time went
+
+`cargo bench --bench gateway` times commands, queries, history and feeds at a small and a large size: straight to a
+replica, on the gateway's stream, and over HTTP. It ran on a shared 32-core machine whose load average was between 50 and
+90, once before and once after, so its rates and latencies said little. The gateway's own CPU time for each call was steadier.
+
+The widest gap was a large answer as JSON: a book of 960 levels cost 533 µs over HTTP and 32 µs on the stream. Such an
+answer is nearly all decimals, and each was written with 128-bit divisions and two heap strings. They are now written in a
+buffer on the stack.
+
+| Gateway CPU for each call, µs | Before (8d1caa2) | After |
+| --- | --- | --- |
+| Book of 960 levels, 128 callers | 533 | 281 |
+| Account of 960 orders, 128 callers | 1,105 | 809 |
+| Statement of 100,000 fills | 597,500 | 351,667 |
+| The same book on the stream, which did not change | 32 | 38 |
+
+JSON still costs seven or eight times what the stream does for a large answer. Reading is the next gap: a command of 99
+orders took 1,770 µs over HTTP and 366 µs on the stream, and its text is parsed twice to hold it to the schema.
