@@ -29,6 +29,11 @@ const EXTENSIONS_PER_S: f64 = 15_000.0;
 const LIFE_ERROR_MAX: f64 = 0.02;
 /// How long locks may take to be proven at the venue.
 const PROVEN_WITHIN: Duration = Duration::from_secs(120);
+/// Orders that still rest are given up when none has filled for this long.
+const UNMATCHED_AFTER: Duration = Duration::from_secs(15);
+/// How many accounts one sender asks about at once.
+const LOOKS_MAX: usize = 128;
+const POLL: Duration = Duration::from_millis(25);
 
 /// An account that has been loaded.
 pub struct Loaded {
@@ -187,21 +192,67 @@ impl<'a> Loader<'a> {
         Ok(ids)
     }
 
-    /// Both sides bid and offer at the mark, so whichever comes second fills the first.
+    /// Both sides bid and offer at the mark, so whichever comes second fills the first. A link
+    /// that is stale for a moment cancels makers, so orders that rested are followed up.
     async fn trade(&self, members: &[Member], keys: &[SecretKey]) -> Result<()> {
-        let place = |(market, size): &(MarketId, Size)| {
+        let mut open = vec![];
+        let mut wanted: Vec<_> =
+            members.iter().map(|it| it.positions.clone()).enumerate().collect();
+        let mut progress = (usize::MAX, Instant::now());
+        while progress.1.elapsed() < UNMATCHED_AFTER {
+            open.extend(self.place(&wanted, keys).await?);
+            open.sort_unstable();
+            open.dedup();
+            let look = async |&trader: &usize| {
+                let account = self.client.venue().account(keys[trader].public()).await?.value;
+                let missing = members[trader].missing_from(&account);
+                Ok::<_, client::Error>((trader, missing, account.orders.len()))
+            };
+            let mut found: Vec<_> =
+                stream::iter(&open).map(look).buffered(LOOKS_MAX).try_collect().await?;
+            found.retain(|(_, missing, resting)| missing.len() + resting > 0);
+            open = found.iter().map(|(trader, ..)| *trader).collect();
+            wanted = found.into_iter().map(|(trader, missing, _)| (trader, missing)).collect();
+            if open.is_empty() {
+                return Ok(());
+            } else if open.len() < progress.0 {
+                progress = (open.len(), Instant::now());
+            }
+            sleep(POLL).await;
+        }
+        // Somebody else took the other side, as may happen on a cluster that is in use.
+        let instructions = vec![Instruction::CancelAll { market: None }];
+        let cancel = Action::Trade { account: None, instructions };
+        let jobs = open.iter().map(|trader| (LedgerId::VENUE, &keys[*trader], cancel.clone()));
+        self.all("cancel", jobs, |_| false).await.map(drop)
+    }
+
+    /// Places an order for each position, and returns the traders whose orders did not all fill.
+    async fn place(
+        &self,
+        wanted: &[(usize, Vec<(MarketId, Size)>)],
+        keys: &[SecretKey],
+    ) -> Result<Vec<usize>> {
+        let order = |(market, size): &(MarketId, Size)| {
             let (terms, mark) = self.part.board.market(*market);
             let kind = OrderKind::Limit { price: on_tick(terms, plain(mark.wide())) };
             let side = if size.0 > 0 { Side::Buy } else { Side::Sell };
             Instruction::Place { order: NewOrder::new(*market, side, Size(size.0.abs()), kind) }
         };
-        let jobs = members.iter().zip(keys).flat_map(|(member, key)| {
-            member.positions.chunks(INSTRUCTIONS_MAX).map(move |positions| {
-                let instructions = positions.iter().map(place).collect();
-                (LedgerId::VENUE, key, Action::Trade { account: None, instructions })
-            })
+        let batches = || {
+            wanted
+                .iter()
+                .flat_map(|(trader, all)| all.chunks(INSTRUCTIONS_MAX).map(|it| (*trader, it)))
+        };
+        let jobs = batches().map(|(trader, positions)| {
+            let instructions = positions.iter().map(order).collect();
+            (LedgerId::VENUE, &keys[trader], Action::Trade { account: None, instructions })
         });
-        self.all("trade", jobs, |_| false).await.map(drop)
+        let filled = |it: &&InstructionResult| matches!(it, InstructionResult::Placed { open, .. } if open.0 == 0);
+        let unfilled = batches().zip(self.all("trade", jobs, |it| matches!(it, Refusal::OrderTooSmall { .. })).await?).filter(|((_, sent), (_, done))| {
+            !matches!(done, Done::Traded { results } if results.iter().filter(filled).count() == sent.len())
+        });
+        Ok(unfilled.map(|((trader, _), _)| trader).collect())
     }
 
     /// Carries out every job, and says when each was sent and what it did.
@@ -245,7 +296,7 @@ pub async fn proven(ledger: &Ledger) -> Result<()> {
                 "locks on {name} do not reach the venue; is a relay running?"
             )));
         }
-        sleep(Duration::from_millis(25)).await;
+        sleep(POLL).await;
     }
     Ok(())
 }

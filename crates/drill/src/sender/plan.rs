@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::seq::index;
-use wire::{Amount, LedgerId, MarketId, Size};
+use wire::{Account, Amount, LedgerId, MarketId, Size};
 
 use super::pace::zipf;
 use crate::cue::Part;
@@ -48,6 +48,18 @@ pub struct PlannedLien {
     pub amount: Amount,
     /// The time to its expiry when measuring starts.
     pub life: Duration,
+}
+
+impl Member {
+    /// What `account` lacks of these positions, counting its resting orders as good as filled.
+    pub fn missing_from(&self, account: &Account) -> Vec<(MarketId, Size)> {
+        let missing = |&(market, size): &(MarketId, Size)| {
+            let held = account.positions.iter().filter(|it| it.market == market).map(|it| it.size);
+            let resting = account.orders.iter().map(|it| it.order).filter(|it| it.market == market);
+            (market, size - held.chain(resting.map(|it| it.side.signed(it.size))).sum())
+        };
+        self.positions.iter().map(missing).filter(|(_, size)| *size != Size::ZERO).collect()
+    }
 }
 
 pub struct Planner<'a> {
