@@ -45,6 +45,9 @@ impl Rules for Collateral {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
+        if context.restored {
+            self.liens.skip_lost_serials(context.block.stamp);
+        }
         while let Some(lien) = self.liens.first_expired(context.block.height) {
             self.take_from(context, lien, lien.remaining, LienChange::Expired);
         }

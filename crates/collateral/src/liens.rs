@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::{OrdMap, OrdSet};
-use wire::{Amount, Height, Key, LedgerId, Lien, LienId};
+use wire::{Amount, Height, Key, LedgerId, Lien, LienId, Stamp};
 
 #[derive(Clone, Default)]
 pub(crate) struct Liens {
@@ -19,6 +19,12 @@ impl Liens {
     pub fn next_id(&mut self, ledger: LedgerId) -> LienId {
         self.last_serial += 1;
         LienId { ledger, serial: self.last_serial }
+    }
+
+    /// After a restore the venue may hold claims on serials that this ledger has forgotten, and must
+    /// never reach a new lien through one. Fewer than one a microsecond were ever handed out.
+    pub fn skip_lost_serials(&mut self, now: Stamp) {
+        self.last_serial = self.last_serial.max(now.0);
     }
 
     pub fn get(&self, id: LienId) -> Option<Lien> {

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::node::Node;
-use crate::raft::Raft;
+use crate::raft::{NOBODY, Raft};
 use crate::{Config, SEATS, Seat};
 
 /// The first seat waits for the others to notice the failure too. Each later one waits a turn more.
@@ -163,7 +163,6 @@ pub(crate) async fn run(node: &Node, raft: &Raft) {
 /// Frees `openraft` from its own, slower promise to stay loyal to the leader. Reads use no lease,
 /// so nothing relies on that promise. A handover to nobody is its way to say so.
 pub(crate) async fn release_lease(raft: &Raft) {
-    const NOBODY: u64 = u64::MAX;
     if let Ok(vote) = raft.with_raft_state(|state| *state.vote_ref()).await {
         drop(raft.handle_transfer_leader(TransferLeaderRequest::new(vote, NOBODY, None)).await);
     }

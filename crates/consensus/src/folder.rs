@@ -9,7 +9,7 @@ use openraft::EntryPayload;
 use store::Store;
 
 use crate::node::Node;
-use crate::raft::{Ballot, Entry, Layout, Record, SnapshotLabel, decode, encode};
+use crate::raft::{Ballot, Entry, Layout, NOBODY, Record, SnapshotLabel, decode, encode};
 use crate::{Config, Frozen, Member, Position, StartError, Thawing};
 
 /// The file whose presence is an operator's override.
@@ -86,6 +86,15 @@ pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, S
     }
     store.close().await?;
     Ok(contents)
+}
+
+/// Has the group that starts from this folder elect its next leader at least `terms` later. Raft is
+/// safe with any jump, so this is harmless whatever the other replicas hold.
+pub async fn skip_terms(host: &Host, path: &Path, terms: u64) -> Result<(), StartError> {
+    let store = open(host, path).await?.store;
+    let term = ballot(&store)?.map_or(0, |ballot| ballot.term).saturating_add(terms);
+    store.save_vote(encode(&Ballot { term, seat: NOBODY, elected: false })).await?;
+    Ok(store.close().await?)
 }
 
 /// An open folder, and what it held.

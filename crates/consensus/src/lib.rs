@@ -27,7 +27,7 @@ mod transfer;
 
 pub use config::{Config, Member, SEATS, Seat, Tuning};
 pub use error::{Refusal, StartError};
-pub use folder::{Contents, found, override_doubt, read_folder};
+pub use folder::{Contents, found, override_doubt, read_folder, skip_terms};
 pub use handle::{Consensus, Note};
 pub use machine::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
 pub use status::{Progress, Standing, Status};

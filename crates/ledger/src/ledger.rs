@@ -20,6 +20,10 @@ const STATE_FORMAT: u16 = 1;
 /// How many key rotations may wait for their signatures at once.
 const UNSIGNED_HANDOVERS_MAX: usize = 16;
 
+/// A restore from a backup skips this many terms, which elections never do. That tells every replica,
+/// through the log itself and from the very first block, that some history may have been lost.
+pub const TERMS_SKIPPED_BY_RESTORE: u64 = 1_000_000;
+
 /// One ledger's whole replicated state. A clone is a cheap, frozen snapshot.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Ledger<R> {
@@ -122,6 +126,7 @@ impl<R: Rules> Ledger<R> {
         );
         let mut effects = Effects { previous: self.last.number, ..Effects::default() };
         let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
+        let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
         self.last = now;
 
         let inbox = self.receive(block, &mut effects);
@@ -136,7 +141,7 @@ impl<R: Rules> Ledger<R> {
             .flat_map(|(command, _)| command.as_ref().map(Verified::command))
             .collect();
 
-        let mut context = Context { events: effects.events, ..self.context() };
+        let mut context = Context { events: effects.events, restored, ..self.context() };
         if self.gate.ledger == LedgerId::VENUE {
             let moved =
                 context.peers.iter().zip(bounds_before).filter(|(it, was)| it.bound != *was);

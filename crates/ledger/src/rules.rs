@@ -39,6 +39,8 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
 #[derive(Clone, Debug, Default)]
 pub struct Context {
     pub block: BlockInfo,
+    /// Whether this is the first block after a restore from a backup.
+    pub restored: bool,
     /// The links, after this block's proofs, in order of ledger.
     pub peers: Vec<Peer>,
     pub events: Vec<Event>,

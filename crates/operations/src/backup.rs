@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use client::Client;
 use host::Host;
-use ledger::{CheckedBlock, Ledger, Rules};
+use ledger::{CheckedBlock, Ledger, Rules, TERMS_SKIPPED_BY_RESTORE};
 use link::{Link, Tree};
 use tempfile::TempDir;
 use wire::{Block, BlockInfo, DeploymentId, LedgerId, LinkView, decode};
@@ -80,6 +80,10 @@ pub async fn restore<R: Rules>(
     if !rewind && !rewinds.is_empty() {
         return Err(Error::WouldRewind(rewinds));
     }
+    let host = Host::real();
+    let skipped = consensus::skip_terms(&host, copy.folder.path(), TERMS_SKIPPED_BY_RESTORE).await;
+    drop(host.disk.remove_witness_folder(copy.folder.path()));
+    skipped?;
     Ok(Restored { last: copy.publish(data)?, rewinds })
 }
 

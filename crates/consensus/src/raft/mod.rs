@@ -40,6 +40,9 @@ pub(crate) type SnapshotMeta = openraft::SnapshotMeta<CommittedLeaderId<u64>, Me
 type Membership = openraft::Membership<u64, Member>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotFile>;
 
+/// An id that no seat has.
+pub(crate) const NOBODY: u64 = u64::MAX;
+
 /// Heartbeats that fit in the silence that ends a leader's rule.
 const HEARTBEATS_PER_SILENCE: u64 = 5;
 /// `openraft` ties a follower's patience to the leader's right to write, so no one setting suits

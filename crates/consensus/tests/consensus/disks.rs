@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use host::simulated::{DiskFault, DiskImage};
-use tidewater_consensus::{Standing, Tuning, override_doubt};
+use tidewater_consensus::{Standing, Tuning, override_doubt, skip_terms};
 use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, fill, frequent_snapshots, ms, others};
@@ -61,6 +61,23 @@ async fn an_old_and_an_empty_disk_rejoin_together_under_a_leader() {
     group.wipe(c).await;
     group.settle(&blocks).await;
     assert_eq!(group.status(a).leading, Some(term));
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_restored_disks_yield_to_one_that_survived() {
+    let mut group = Group::new(11).await;
+    let (backup, term) = (group.machine(0).disk_image(), group.status(0).term);
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    for seat in others(&[2]) {
+        group.machine(seat).restore_disk(&backup);
+        skip_terms(&group.machine(seat).start(), FOLDER.as_ref(), 1_000).await.unwrap();
+        group.start(seat).await;
+    }
+    group.start(2).await;
+    group.settle(&["first", "second"]).await;
+    assert!(group.status(2).term > term + 1_000);
 }
 
 #[tokio::test(start_paused = true)]

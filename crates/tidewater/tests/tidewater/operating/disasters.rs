@@ -88,7 +88,7 @@ async fn a_backup_with_all_that_the_venue_accepted_is_restored_and_its_backlog_l
 async fn a_restore_that_rewinds_is_refused_and_if_forced_freezes_the_link_until_it_is_repaired() {
     let rig = Rig::start().await;
     let (ann, lien) = rig.margined("ann", 100).await;
-    let bob = rig.funded("bob", 70).await;
+    let (bob, cyd) = (rig.funded("bob", 70).await, rig.funded("cyd", 9).await);
     rig.funded("ann", 5).await;
     rig.cluster.kill(RELAY);
     // The backup has this message, and the venue has not yet acknowledged it.
@@ -96,7 +96,7 @@ async fn a_restore_that_rewinds_is_refused_and_if_forced_freezes_the_link_until_
     back_up(&rig).await;
     rig.cluster.start(RELAY).unwrap();
     // It will lack this message to the venue, and this one from it.
-    ann.extend(lien, Span::hours(48)).await.unwrap();
+    let lost = cyd.lock(SALT, Amount::whole(9), DAY).await.unwrap().id;
     persist(|| ann.release(lien, Some(Amount::whole(30)))).await.unwrap();
     becomes((3, 1), async || {
         let link = rig.link().await;
@@ -117,7 +117,8 @@ async fn a_restore_that_rewinds_is_refused_and_if_forced_freezes_the_link_until_
     restore_and_start(&rig, restore.next()).await;
     becomes(vec!["link_frozen".to_owned()], || findings(&rig.shell, "")).await;
     assert_eq!(free(&ann).await, Amount::ZERO);
-    bob.transfer(SALT, ann.key(), Amount::whole(1)).await.unwrap();
+    // A lien made before the repair must not take the id of the lost one, which the venue still claims.
+    assert!(bob.lock(SALT, Amount::whole(69), DAY).await.unwrap().id.serial > lost.serial);
 
     let mut repair = runbook("Repair a link");
     let evidence = run(&rig.shell, repair.next(), &[]).await;
@@ -139,10 +140,13 @@ async fn a_restore_that_rewinds_is_refused_and_if_forced_freezes_the_link_until_
         enact(&rig, ledger, propose, &machine(&rig, ledger, 0)).await;
     }
 
-    // The lost drop is sent again, the top-up is not applied twice, and new locks get through.
+    // The lost drop is sent again, the top-up is not applied twice, the new lock gets through, and
+    // dropping the claim on the lost lien frees nobody else's.
     rig.link_becomes_fresh(true).await;
-    becomes(Amount::whole(31), || free(&ann)).await;
-    bob.lock(SALT, Amount::whole(69), DAY).await.unwrap();
+    becomes(Amount::whole(30), || free(&ann)).await;
     becomes(Amount::whole(69), || claimed(&bob)).await;
     assert_eq!(claimed(&ann).await, Amount::whole(75));
+    assert_eq!(persist(|| cyd.release(lost, None)).await.unwrap(), Amount::whole(9));
+    becomes(2, async || rig.link().await.outbound[1].acknowledged).await;
+    assert_eq!([free(&bob).await, free(&cyd).await], [1, 9].map(Amount::whole));
 }
