@@ -60,9 +60,9 @@ impl Peers {
         let mut tasks = JoinSet::new();
         let others = (0..SEATS as Seat).filter(|&seat| seat != roster.seat());
         let channels = others.map(|seat| {
-            let lanes = LANES.map(|_| {
+            let lanes = LANES.map(|lane| {
                 let (sender, calls) = mpsc::channel(QUEUE_CALLS_MAX);
-                let channel = Channel { host: host.clone(), roster: roster.clone(), seat };
+                let channel = Channel { host: host.clone(), roster: roster.clone(), seat, lane };
                 tasks.spawn(channel.run(calls));
                 sender
             });
@@ -107,6 +107,7 @@ struct Channel {
     host: host::Host,
     roster: Roster,
     seat: Seat,
+    lane: Lane,
 }
 
 impl Channel {
@@ -114,15 +115,16 @@ impl Channel {
         let mut last_failure = String::new();
         let mut first = None;
         loop {
-            let holder = self.roster.holder(self.seat);
+            let (holder, dialled) = (self.roster.holder(self.seat), Instant::now());
             let Err(error) = tokio::select! {
                 biased;
                 () = self.roster.replaced(self.seat, holder.generation) => continue,
                 failed = self.converse(&holder, first.take(), &mut calls) => failed,
             };
             let failure = error.to_string();
-            if failure != last_failure {
-                tracing::debug!(seat = self.seat, %error, "lost touch with a peer");
+            let is_news = failure != last_failure || dialled.elapsed() > 2 * PATIENCE;
+            if is_news && self.lane == Lane::Control {
+                tracing::info!(seat = self.seat, %error, "out of touch with a peer");
                 last_failure = failure;
             }
             while calls.try_recv().is_ok() {}

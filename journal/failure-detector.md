@@ -1,0 +1,44 @@
+# A failure detector of our own, on top of openraft
+
+## The problem
+
+Failover has to take under 450 ms, and a leader has to keep writing at round trips of up to 150 ms.
+Reading openraft 0.10.2 showed that one setting, `election_timeout_max`, governs both:
+
+- a follower stays loyal for that lease, *and then* waits an election timeout;
+- a leader refuses writes once the newest request that a majority acknowledged was *sent* longer ago
+  than the lease. Heartbeats to one follower go one at a time, so when idle that age reaches two round trips.
+
+The earlier simulation met 450 ms with a lease of 200 ms (337 ms at the median). At a 150 ms round trip
+the same lease would have an idle leader refuse writes. That is from the source, and was not run.
+
+## What was chosen
+
+openraft's timers are set to four times the silence, as a backstop. `election.rs` decides when a leader
+has failed, and releases openraft's lease with a handover to nobody. Reads use no lease, so nothing
+depends on it for safety.
+
+That made two more things possible. A closed connection counts as a failure at once, with pre-votes
+still guarding against one replica's mistake. And the seats stand in turn rather than at random.
+
+Time until another replica can propose, in virtual time, slowest of ten seeds
+(`cargo test -p tidewater-consensus elections -- --nocapture`):
+
+| The leader | Round trip | Failover |
+| --- | --- | --- |
+| is killed | under 2 ms | 17 ms |
+| loses power | under 2 ms | 253 ms |
+| loses power | 40 ms | 343 ms |
+| loses power | 150 ms | 632 ms, which misses 450 ms: the election itself takes three round trips |
+| stops hearing the others | under 2 ms | 303 ms |
+
+On real sockets, with the machine busy, `cargo bench -p tidewater-consensus` had a new leader 14 to 34 ms
+after the old one's connections closed, in six runs.
+
+## What was not expected
+
+- Releasing the lease is permanent for that term. A follower that once suspected its leader wrongly would
+  grant any later pre-vote, so the refusal of pre-votes moved into our own transport.
+- A leader in openraft cannot simply step down. It hands over instead, which also stops its heartbeats.
+- A write that is refused for an expired lease can be followed by one that is accepted, which would
+  leave a gap in a term's blocks. The leader now resigns the term at the first refusal.
