@@ -131,6 +131,7 @@ impl<R: Rules> Ledger<R> {
 
         let inbox = self.receive(block, &mut effects);
         self.receipts.advance(now.stamp, block.commands.len());
+        self.receipts.warm(block.commands.iter().flatten());
         let verdicts: Vec<_> = (block.commands.iter().enumerate())
             .map(|(place, command)| {
                 self.judge(command, place, &mut effects.events).unwrap_or_else(Verdict::Refused)

@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -94,9 +95,17 @@ impl Receipts {
         }
     }
 
+    /// Fetches the index for many commands at once, which is quicker than waiting for each in turn.
+    pub fn warm<'a>(&mut self, commands: impl Iterator<Item = &'a Verified>) {
+        let requests: Vec<_> = commands.map(|command| half(command.request())).collect();
+        for request in &requests {
+            black_box(self.index.shard(request).contains_key(request));
+        }
+    }
+
     /// Says whether the same command has been seen, or refuses it.
     pub fn find(&mut self, command: &Verified, now: &BlockInfo) -> Result<Found, Refusal> {
-        let (request, deadline) = (request_of(command), command.command().deadline);
+        let (request, deadline) = (half(command.request()), command.command().deadline);
         match self.look_up(request, now.number) {
             Some(known) if known.command == half(command.digest()) => {
                 Ok(Found::Seen(known.receipt))
@@ -209,10 +218,6 @@ impl Index {
             shard.insert(request, later);
         }
     }
-}
-
-fn request_of(command: &Verified) -> Digest {
-    half(Hash::of(&[&command.command().signer.0, &command.command().request.0]))
 }
 
 fn half(hash: Hash) -> Digest {

@@ -1,7 +1,8 @@
 //! Making a checkpoint final, and checking that one is.
 
 use wire::{
-    Attestation, Certificate, Checkpoint, KeySet, Proof, ProofFault, QUORUM, ReplicaId, Run, SecretKey,
+    Attestation, Certificate, Checkpoint, KeySet, Proof, ProofFault, QUORUM, ReplicaId, Run,
+    SecretKey,
 };
 
 /// One replica's signature on `checkpoint`. It must be made only once the block has committed.

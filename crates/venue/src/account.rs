@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Agent, Key, MarketId, Stamp, Usd};
 
 use crate::collateral::holding::Holding;
-use crate::collections::{ByMarket, Lookup, Pages};
+use crate::collections::{ByMarket, Pages};
 use crate::listings::Listings;
+use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
 use crate::trading::timers::Voided;
@@ -171,7 +172,7 @@ impl Accounts {
     }
 
     fn index_keys(&mut self) {
-        self.ids = self.list.iter().map(|account| account.key).zip((0..).map(AccountId)).collect();
+        (0..self.len()).for_each(|id| self.ids.insert(self.list[id].key, AccountId(id)));
     }
 
     pub fn len(&self) -> u32 {
@@ -179,7 +180,13 @@ impl Accounts {
     }
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
-        self.ids.get(key).copied()
+        self.ids.get(key)
+    }
+
+    /// Finding many together is quicker than one by one.
+    pub fn find_all(&self, keys: &[&Key]) -> Vec<Option<AccountId>> {
+        keys.iter().for_each(|key| self.ids.warm(key));
+        keys.iter().map(|key| self.find(key)).collect()
     }
 
     /// Reads through some accounts that are about to be used, and changes nothing. Execution waits

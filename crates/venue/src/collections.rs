@@ -10,10 +10,6 @@ use ledger::stored::{read_map, write_map};
 use triomphe::Arc;
 use wire::MarketId;
 
-/// An index that is rebuilt on restore. Its order differs between replicas: never iterate it.
-pub(crate) type Lookup<K, V> =
-    imbl::GenericHashMap<K, V, foldhash::fast::RandomState, imbl::shared_ptr::DefaultSharedPtr>;
-
 /// An ordered map, or without a value a set, that has an encoding.
 #[derive(Clone)]
 pub(crate) struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);

@@ -12,6 +12,7 @@ mod collateral;
 mod collections;
 mod links;
 mod listings;
+mod lookup;
 mod loss;
 mod margin;
 mod math;

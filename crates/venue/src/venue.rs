@@ -167,8 +167,21 @@ impl Venue {
     }
 
     fn warm(&self, commands: &[&Command]) {
-        let ids: Vec<_> = commands.iter().filter_map(|it| self.accounts.find(&it.signer)).collect();
-        self.accounts.warm(&ids);
+        let trades = commands.iter().filter_map(|command| match &command.action {
+            Action::Trade { account, instructions } => {
+                Some((account.as_ref().unwrap_or(&command.signer), instructions))
+            }
+            _ => None,
+        });
+        let (keys, batches): (Vec<_>, Vec<_>) = trades.unzip();
+        let (mut accounts, mut orders) = (Vec::with_capacity(keys.len()), vec![]);
+        for (id, instructions) in self.accounts.find_all(&keys).into_iter().zip(batches) {
+            let Some(id) = id else { continue };
+            accounts.push(id);
+            orders.extend(instructions.iter().filter_map(|it| Some((id, it.order()?))));
+        }
+        self.accounts.warm(&accounts);
+        self.orders.warm(&orders);
     }
 
     pub(crate) fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {

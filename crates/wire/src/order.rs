@@ -137,6 +137,17 @@ pub enum OrderChange {
     PricesStale,
 }
 
+impl Instruction {
+    /// The order that it names, if it names one.
+    pub fn order(&self) -> Option<OrderRef> {
+        match *self {
+            Self::Place { order } => order.client_id.map(OrderRef::ClientId),
+            Self::Amend { order, .. } | Self::Cancel { order } => Some(order),
+            Self::CancelAll { .. } => None,
+        }
+    }
+}
+
 impl Side {
     pub fn opposite(self) -> Side {
         match self {

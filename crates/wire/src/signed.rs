@@ -50,6 +50,7 @@ impl Signed {
 pub struct Verified {
     signed: Signed,
     digest: Hash,
+    request: Hash,
 }
 
 impl Verified {
@@ -68,7 +69,9 @@ impl Verified {
                 if !all_good && (alone || !all_verify(signatures(&item))) {
                     return Err(Refusal::BadSignature);
                 }
-                Ok(Verified { digest: Hash::of(&[&item.0]), signed: item.1 })
+                let (bytes, signed) = item;
+                let request = Hash::of(&[&signed.command.signer.0, &signed.command.request.0]);
+                Ok(Verified { digest: Hash::of(&[&bytes]), request, signed })
             })
             .collect()
     }
@@ -92,6 +95,11 @@ impl Verified {
     /// The hash of the signed bytes, which tells a resend from a reused request id.
     pub fn digest(&self) -> Hash {
         self.digest
+    }
+
+    /// The hash of the signer and the request id, which names the request.
+    pub fn request(&self) -> Hash {
+        self.request
     }
 }
 

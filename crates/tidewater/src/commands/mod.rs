@@ -95,7 +95,7 @@ impl Command {
     /// How many threads its async runtime gets.
     pub fn threads(&self) -> usize {
         match self {
-            Self::Audit(_) | Self::Replica(_) => 2,
+            Self::Audit(_) => 2,
             Self::Drill(_) | Self::Load(_) => 3,
             Self::Gateway(_) => {
                 std::thread::available_parallelism().map_or(2, |it| it.get().min(8))

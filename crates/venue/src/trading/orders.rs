@@ -2,13 +2,15 @@
 //!
 //! Adding or removing one takes constant time, however long the lists are.
 
+use std::hint::black_box;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price};
 
 use crate::account::AccountId;
-use crate::collections::{Lookup, Pages, Sorted};
+use crate::collections::{Pages, Sorted};
+use crate::lookup::Lookup;
 
 /// Where an order is kept. It is reused once the order is gone.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,10 +114,25 @@ impl Orders {
 
     pub fn find(&self, account: AccountId, order: OrderRef) -> Option<Slot> {
         match order {
-            OrderRef::Id(id) => self.by_id.get(&id).filter(|it| self[**it].account == account),
+            OrderRef::Id(id) => {
+                self.by_id.get(&id).copied().filter(|it| self[*it].account == account)
+            }
             OrderRef::ClientId(id) => self.by_client_id.get(&(account, id)),
         }
-        .copied()
+    }
+
+    /// Reads through those of `orders` that are open, and their neighbours, and changes nothing.
+    pub fn warm(&self, orders: &[(AccountId, OrderRef)]) {
+        for (account, order) in orders {
+            if let OrderRef::ClientId(id) = order {
+                self.by_client_id.warm(&(*account, *id));
+            }
+        }
+        let slots: Vec<_> = orders.iter().filter_map(|it| self.find(it.0, it.1)).collect();
+        let read = |slot: Slot| _ = black_box((self[slot].account, self[slot].neighbours));
+        slots.iter().copied().for_each(read);
+        let neighbours = slots.iter().flat_map(|slot| self[*slot].neighbours);
+        neighbours.flat_map(|pair| [pair.first, pair.last]).flatten().for_each(read);
     }
 
     /// Keeps an order that is on no list yet.
