@@ -146,6 +146,8 @@ impl Pulse {
 
 /// Stands for election whenever it is this replica's turn.
 pub(crate) async fn run(node: &Node, raft: &Raft) {
+    // The status was reset when Raft started, so even the same leader is news.
+    node.pulse.times.lock().leader = None;
     node.pulse.restart();
     loop {
         if let Some(leader) = node.pulse.next_alarm().await {

@@ -49,6 +49,7 @@ impl Consensus {
         let opened = folder::open(&host, &config.folder).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);
         let (node, channels) = Node::new(host, config, notes);
+        crate::memo::recall(&node).await?;
         let (orders, pending_orders) = mpsc::unbounded_channel();
         let (readers, pending_readers) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();

@@ -13,6 +13,7 @@ pub mod fuzzing;
 mod handle;
 mod leader;
 mod machine;
+mod memo;
 mod net;
 mod node;
 mod raft;

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::folder::Opened;
+use crate::memo;
 use crate::node::Node;
 use crate::raft::{self, Log, Network, Raft, SharedMachine, State};
 use crate::rejoin::{self, Floor};
@@ -32,6 +33,7 @@ enum End {
     /// Opening the disk again sets the damage aside.
     Heal(String),
     Rebuild,
+    Unseated,
     Stop(String),
 }
 
@@ -61,14 +63,15 @@ impl Supervisor {
             let service = Arc::new(Service::new(node.clone(), store.clone(), holders));
             let stop = self.stop.clone();
             let end = tokio::select! {
-                biased;
-                () = stop.cancelled() => End::Stop("it was asked to stop".into()),
-                () = node.roster.unseated() => End::Stop("its seat has a new holder".into()),
-                () = node.rebuild.notified() => End::Rebuild,
-                error = store.failed() => error.into(),
-                () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
-                end = self.take_part(&service, standing) => end.unwrap_or_else(End::from),
-            };
+                           biased;
+                           () = stop.cancelled() => End::Stop("it was asked to stop".into()),
+                           () = node.roster.unseated() => End::Unseated,
+            error = memo::keep(&node) => error.into(),
+                           () = node.rebuild.notified() => End::Rebuild,
+                           error = store.failed() => error.into(),
+                           () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
+                           end = self.take_part(&service, standing) => end.unwrap_or_else(End::from),
+                       };
             match self.reopen(&service, end).await {
                 Ok(reopened) => opened = reopened,
                 Err(reason) => break reason,
@@ -89,12 +92,18 @@ impl Supervisor {
             drop(raft.shutdown().await);
         }
         node.role.reset(Standing::Starting, term);
+        if matches!(end, End::Unseated)
+            && let Err(error) = memo::write(node).await
+        {
+            tracing::error!(%error, "cannot note that this replica is replaced; do not restart it");
+        }
         let closed = match end {
             End::Rebuild => service.store.close_and_discard().await,
             _ => service.store.close().await,
         };
         match end {
             End::Stop(reason) => return Err(reason),
+            End::Unseated => return Err("its seat has a new holder".into()),
             End::Heal(damage) => tracing::warn!(damage, "found damage while running"),
             End::Rebuild => closed.map_err(|error| error.to_string())?,
         }

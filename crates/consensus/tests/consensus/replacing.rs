@@ -52,6 +52,18 @@ async fn a_replaced_leader_stops_and_its_successor_votes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replaced_holder_stays_stopped_even_with_no_peer_to_remind_it() {
+    let mut group = Group::new(5).await;
+    let [_, b, ..] = group.cast().await;
+    let stopped = Standing::Stopped { reason: "its seat has a new holder".into() };
+    decide(&group, b);
+    group.until("the old holder stops", |group| group.standing(b) == stopped).await;
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    group.start(b).await;
+    group.until("it stops again", |group| group.standing(b) == stopped).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_that_slept_through_a_replacement_follows_the_newcomer() {
     let mut group = Group::new(3).await;
     let [_, b, sleeper, ..] = group.cast().await;

@@ -123,6 +123,16 @@ async fn snapshots_are_staggered_and_a_restart_begins_from_the_last() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rebuilt_follower_names_its_leader_again() {
+    let group = Group::new(9).await;
+    let [leader, follower, ..] = group.cast().await;
+    group.consensus(follower).rebuild();
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+    group.until("it names the leader", |group| group.status(follower).leader == Some(leader)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rebuild_replaces_a_wrong_state() {
     let group = Group::new(9).await;
     let leader = group.leader().await;
