@@ -143,7 +143,7 @@ impl Ledger {
         let answer = self.call(&request).await;
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
-            && is_out_of_time(refusal)
+            && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
         {
             self.0.clock_doubted.store(true, Ordering::Relaxed);
         }

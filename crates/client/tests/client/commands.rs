@@ -91,6 +91,18 @@ async fn deadlines_follow_the_ledgers_clock_even_when_it_jumps() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_caller_that_signs_and_submits_by_itself_is_refused_only_once_after_a_jump() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    venue.now().await.unwrap();
+    replicas.script().clock = Span::hours(25);
+    for expected in [Err(Refusal::DeadlinePassed), Ok(())] {
+        let receipt = venue.submit(venue.sign(&trader(), ACTION).await.unwrap()).await.unwrap();
+        assert_eq!(receipt.outcome.map(drop), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_command_that_waited_out_its_deadline_is_not_signed_again() {
     let replicas = Scripted::start().await;
     let venue = replicas.connect(Options::default());
