@@ -3,8 +3,10 @@
 use tidewater_sim::{REPEATABLE, command_to_repeat, run, run_many};
 
 /// Every seed that ever failed. `journal/simulator.md` says what each one found.
-const ONCE_FAILED: &[u64] =
-    &[25, 45, 47, 52, 69, 87, 92, 96, 236, 46, 98, 174, 175, 190, 212, 215, 228, 258, 263, 275];
+const ONCE_FAILED: &[u64] = &[
+    25, 45, 47, 52, 69, 87, 92, 96, 236, 46, 98, 174, 175, 190, 212, 215, 228, 258, 263, 275, 3842,
+    4519, 5035, 5816, 5857, 8393,
+];
 
 #[test]
 fn the_first_seeds_and_every_seed_that_ever_failed_pass() {

@@ -96,7 +96,10 @@ impl Machine {
         let process = Process { machine: self.clone(), alive: Arc::new(true.into()) };
         *self.0.alive.lock() = process.alive.clone();
         Host {
-            clock: Arc::new(self.clone()),
+            clock: Arc::new(BootClock {
+                machine: self.clone(),
+                booted_at: self.0.clocks.lock().booted_at,
+            }),
             net: Arc::new(SimulatedNet(process.clone())),
             tls: Arc::new(Cleartext),
             disk: Arc::new(SimulatedDisk(process)),
@@ -181,15 +184,21 @@ impl Clocks {
     }
 }
 
-impl Clock for Machine {
+/// The clocks of one boot. A process that has lost power must not see time start again.
+struct BootClock {
+    machine: Machine,
+    booted_at: Duration,
+}
+
+impl Clock for BootClock {
     fn wall_micros(&self) -> u64 {
-        let clocks = self.0.clocks.lock();
-        (WORLD_BEGAN_MICROS + clocks.measure(self.0.world.now()))
+        let clocks = self.machine.0.clocks.lock();
+        (WORLD_BEGAN_MICROS + clocks.measure(self.machine.0.world.now()))
             .saturating_add_signed(clocks.wall_error_micros)
     }
 
     fn boot_micros(&self) -> u64 {
-        let clocks = self.0.clocks.lock();
-        clocks.measure(self.0.world.now() - clocks.booted_at)
+        let clocks = self.machine.0.clocks.lock();
+        clocks.measure(self.machine.0.world.now() - self.booted_at)
     }
 }

@@ -287,6 +287,7 @@ impl Wires {
 
     fn send(&mut self, from: EndId, bytes: Bytes) {
         (self.now, from, &bytes).hash(&mut self.trace);
+        tracing::trace!(connection = from / 2, bytes = hex::encode(&bytes), "sent");
         let end = &self.ends[&from];
         let arrival = self.now + self.draw_delay(&[end.machine, end.peer]);
         let peer = self.end(from ^ 1);

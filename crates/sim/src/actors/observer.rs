@@ -6,7 +6,7 @@ use client::{Connection, Overflow};
 use host::Host;
 use tokio::time::sleep;
 use wire::stream::{Request, Response};
-use wire::{KEYS, LedgerId, Record, ReplicaId, decode};
+use wire::{KEYS, LedgerId, Record, Refusal, ReplicaId, decode};
 
 use super::Stage;
 use crate::logbook::{Logbook, Seat};
@@ -51,18 +51,27 @@ async fn poll_status(connection: &Connection, logbook: &Logbook, seat: Seat, gen
     }
 }
 
-/// Starts a few blocks back, so that a replica that has returned is compared on what came before.
+/// Starts where the replica itself is, so that all it executes is compared, however far behind.
 async fn read_records(connection: &Connection, logbook: &Logbook, ledger: LedgerId) {
-    let mut after = logbook.head(ledger).saturating_sub(8);
+    let Some(Response::Status(status)) = connection.call(&Request::Status).await else { return };
+    let mut after = status.executed.number.saturating_sub(1);
     loop {
+        // Never past the head, which would leave the audit a gap.
+        after = after.min(logbook.head(ledger));
         let mut records = connection.subscribe(0, &Request::Records { after }, Overflow::Wait);
-        while let Some((_, Response::Record(encoded))) = records.next().await {
-            match decode::<Record>(&encoded) {
-                Ok(record) => logbook.record(ledger, &record, encoded),
-                Err(refusal) => logbook.fail(format_args!("a record does not decode: {refusal}")),
+        loop {
+            match records.next().await {
+                Some((_, Response::Record(encoded))) => {
+                    let record: Record = decode(&encoded).expect("a replica serves only records");
+                    after = record.number;
+                    logbook.record(ledger, &record, encoded);
+                }
+                Some((_, Response::Refused(Refusal::RecordsGone { oldest }))) => {
+                    break after = oldest;
+                }
+                _ => break,
             }
         }
         sleep(RETRY_AFTER).await;
-        after = logbook.head(ledger);
     }
 }
