@@ -1,0 +1,56 @@
+# The load generator
+
+## The problem
+
+A drill has to send 80,000 signed orders a second from 180,000 traders, beside twenty replicas on the same cores. Nine
+in ten must be accepted, the books must stay level, and the times must be those that a trader would see.
+
+## Traders follow their own feeds
+
+A trader that knows only its receipts never learns that a resting order was filled. In the usual mix about one limit
+order in five fills, so by arithmetic 8% of all orders would be cancels of nothing, out of the 10% that may be refused.
+It would also not know its margin. So every trader has its own account feed at the venue and at its home ledgers, and
+its model is built from those alone. That is real load on the followers, and it is what timing a lock until "the trader
+sees its credit" needs anyway. The version without feeds was not built.
+
+Mixes are kept by arrears rather than by drawing: a trader sends the kind that is furthest behind its share and that it
+is able to send. A busy trader with no margin left cancels, and someone else makes up the limit order.
+
+## Timing a credit: two wrong versions
+
+The first version compared running totals: a top-up was done when the claim, plus all that had left it, reached the
+lien's total. "All that had left it" was taken from whichever feed showed more. The first full-size run, on a machine
+far too busy, printed a p99 of 0.0 ms in seconds when orders were taking longer than that to be answered at all. The
+home feed was ahead of the venue's, so a release was counted in the claim and again as gone, and top-ups ended before
+they were due.
+
+The second (`876888f`) used the home feed only after the venue's had fallen back to a snapshot. The zeros were still
+there under overload, which is when snapshots happen.
+
+The third (`583a34a`) matches each credit to its own amount on the venue's feed, and uses totals only for operations
+that were due before a snapshot, timed no earlier than that snapshot. An error that flatters appears only when the
+system is in trouble, so the progress line, which showed it, was worth more than the final percentile.
+
+A release had the opposite fault. The venue seizes what is owed before it releases, and when that takes the whole lien
+there is nothing to drop and nothing to refuse. Those waited for ever, and made `release_p99` infinite in calm runs.
+
+## Loading
+
+Each sender's longs and shorts cancel exactly in every market, and all are plain limit orders at the mark, so senders
+need no turns and no pairing. Positions are drawn first and credit follows from the leverage, which keeps the leverage
+exact however much one side has to grow to meet the other.
+
+One full-size load ended 3,608 positions short, with no refusal. It had stalled for two seconds on the way, and a stale
+link cancels makers, which a receipt does not show. Loading now reads back every account whose order rested, and places
+again what is missing.
+
+A lien's life is meant as of the start of measuring, which is not known while loading. Liens are locked with enough to
+back new risk meanwhile; the start is then put late enough for the shortest to have aged, and those that would fall more
+than 2% short are extended.
+
+## Faults
+
+Partitions and distance are applied by whoever opens a connection, in both directions, because only that side knows
+both ends. A proxy between processes would have needed the addresses rewritten, and an extra hop in every run. Hostile
+relays do not use the honest relay's loop: it drops what the receiver already has and backs off after a refusal, which
+would have made `replay` and `flood` polite.
