@@ -14,7 +14,7 @@ use wire::{
 use crate::Venue;
 use crate::collections::Sorted;
 use crate::loss::holders::Holders;
-use crate::math::{clamp_unsigned, worth_floor};
+use crate::math::{clamp_unsigned, mul_div_ceil, worth_floor};
 use crate::oracle::Feed;
 use crate::settlement::Funding;
 use crate::trading::book::Book;
@@ -156,6 +156,15 @@ impl AssetState {
     /// What `amount` is worth in the pool.
     pub fn worth(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.feed.price, Rate::ZERO)
+    }
+
+    /// What `amount` was last worth, rounded up, if that price is too old. An asset that never had
+    /// a price gives no credit, and so holds nothing up.
+    pub fn unpriced(&self, amount: Amount) -> Usd {
+        match self.feed.fresh {
+            true => Usd::ZERO,
+            false => Usd(mul_div_ceil(amount.wide(), self.feed.price.wide(), MICRO)),
+        }
     }
 
     /// Whether `more` can be counted. Only a ledger that lies about its supply gets near the limit.

@@ -8,6 +8,7 @@ use crate::Venue;
 use crate::account::{Account, AccountId};
 use crate::collateral::holding::Holding;
 use crate::links::Phase;
+use crate::math::mul_div_floor;
 use crate::stake::Exposure;
 
 /// An account as the test for a breach sees it.
@@ -26,8 +27,9 @@ pub(crate) struct Standing {
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
     pub has_lapsed: bool,
-    /// Whether every price that it depends on is fresh.
-    pub priced: bool,
+    /// The value of its positions and claims whose prices are too old. The account is given the
+    /// benefit of that much doubt and no more, so that dust cannot put off a liquidation.
+    pub unpriced: Usd,
 }
 
 impl Standing {
@@ -44,13 +46,32 @@ impl Standing {
         self.equity() < self.exposure.maintenance
     }
 
+    pub fn is_priced(&self) -> bool {
+        self.unpriced == Usd::ZERO
+    }
+
+    /// Whether `equity` is below maintenance margin, however wrong the old prices are.
+    pub fn is_surely_short(&self, equity: Usd) -> bool {
+        equity + self.unpriced < self.exposure.maintenance
+    }
+
+    /// What it surely owes beyond all its claims. If anything, the account is bankrupt.
+    pub fn shortfall(&self) -> Usd {
+        (-self.solvency() - self.unpriced).max(Usd::ZERO)
+    }
+
     pub fn owes(&self) -> Usd {
         (-self.balance).max(Usd::ZERO)
     }
 
-    /// What would be left if every claim were seized. Below zero, the account is bankrupt.
+    /// What would be left if every claim were seized.
     pub fn solvency(&self) -> Usd {
         self.fetch + self.balance
+    }
+
+    /// The share of its solvency that stands behind `notional` of its positions.
+    pub fn solvency_behind(&self, notional: Usd) -> Usd {
+        Usd(mul_div_floor(self.solvency().0, notional.0, self.exposure.notional.0))
     }
 }
 
@@ -93,7 +114,7 @@ impl Venue {
         let mut standing = Standing {
             exposure,
             balance: account.cash + exposure.funding + exposure.unrealised,
-            priced: exposure.unpriced == 0,
+            unpriced: exposure.unpriced,
             ..Standing::default()
         };
         for holding in account.holdings.iter().filter(|holding| !holding.is_pending()) {
@@ -108,8 +129,7 @@ impl Venue {
                 standing.stale_fetch += fetch;
             }
             standing.has_lapsed |= lapsed > Amount::ZERO;
-            // An asset that never had a price gives no credit, and so holds nothing up.
-            standing.priced &= asset.feed.fresh || asset.feed.known_price().is_none();
+            standing.unpriced += asset.unpriced(live + lapsed);
         }
         standing
     }
@@ -170,7 +190,7 @@ impl Venue {
         cash: Usd,
         exposure: &Exposure,
     ) -> Result<(), Refusal> {
-        if exposure.unpriced > 0 {
+        if exposure.unpriced > Usd::ZERO {
             return Err(Refusal::PricesStale);
         }
         let backing = self.backing(&account.holdings, exposure.net_cash(cash), true);

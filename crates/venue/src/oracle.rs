@@ -1,14 +1,21 @@
 //! Prices: the median of the reporters, moving at most once a `pace`.
+//!
+//! Two liars are most of three reports. So while some reporters are silent, the median is taken
+//! only if nothing that they could say would move it far.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{
-    AssetPrice, Done, Event, Key, MarketPrice, Outcome, Price, Refusal, Span, Stamp, VenueTerms,
+    AssetPrice, Done, Event, Key, MICRO, MarketPrice, Outcome, Price, Rate, Refusal, Span, Stamp,
+    VenueTerms,
 };
 
 use crate::Venue;
 use crate::loss::watch::Moves;
 use crate::math::{magnitude, value_ceil, worth_floor};
+
+/// How far apart the lowest and the highest possible median of all reporters may be: 1%.
+const SPREAD_MAX: Rate = Rate(10_000);
 
 /// The price of one market or asset.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -55,9 +62,13 @@ impl Feed {
         self.reports.retain(|report| now.since(report.stamp) <= terms.price_age_max);
         let majority = terms.reporters.len() / 2 + 1;
         let decisive = self.reports.iter().nth_back(majority - 1)?;
-        self.fresh_until = decisive.stamp.after(terms.price_age_max);
         let mut prices: Vec<_> = self.reports.iter().map(|report| report.price).collect();
         prices.sort_unstable();
+        let (lowest, highest) = (prices[prices.len() - majority], prices[majority - 1]);
+        if gap(lowest, highest).wide() * MICRO > lowest.wide() * SPREAD_MAX.wide() {
+            return None;
+        }
+        self.fresh_until = decisive.stamp.after(terms.price_age_max);
         let old = std::mem::replace(&mut self.price, prices[(prices.len() - 1) / 2]);
         (old != self.price).then_some(old)
     }
@@ -117,7 +128,7 @@ impl Venue {
             let price = asset.feed.price;
             assets.push(AssetPrice { asset: asset.terms.id, price });
             moves.asset(old, price);
-            self.fund.survey.drift(worth_floor(asset.claimed, gap(old, price), wire::Rate::ZERO));
+            self.fund.survey.drift(worth_floor(asset.claimed, gap(old, price), Rate::ZERO));
         }
         if markets.is_empty() && assets.is_empty() {
             return;

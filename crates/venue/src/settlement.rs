@@ -191,8 +191,9 @@ impl Venue {
             Some(_) => return,
         };
         let standing = self.standing(account);
-        if standing.priced && standing.owes() > Usd::ZERO {
-            self.seize(context, round.next, standing.owes(), reason, budget);
+        let owed = standing.owes() - standing.unpriced;
+        if owed > Usd::ZERO {
+            self.seize(context, round.next, owed, reason, budget);
         }
     }
 }

@@ -50,8 +50,8 @@ pub(crate) struct Exposure {
     pub initial: Usd,
     /// What resting orders need on top of that.
     pub reserved: Usd,
-    /// How many positions have a mark that is too old.
-    pub unpriced: i32,
+    /// The part of `notional` whose mark is too old.
+    pub unpriced: Usd,
 }
 
 impl PerMarket for Position {
@@ -125,7 +125,7 @@ impl Position {
             maintenance: share_ceil(notional, market.terms.maintenance_margin),
             initial: share_ceil(notional, market.terms.initial_margin),
             reserved: Usd::ZERO,
-            unpriced: (self.size != Size::ZERO && !market.feed.fresh).into(),
+            unpriced: if market.feed.fresh { Usd::ZERO } else { notional },
         }
     }
 }

@@ -72,7 +72,7 @@ impl Venue {
     fn is_freshly_priced(&self, book: &Book) -> bool {
         let markets = book.positions().map(|position| Priced::Market(position.market));
         let mut all = markets.chain(book.claims.iter().map(|claim| Priced::Asset(claim.asset)));
-        all.all(|priced| self.reports.is_fresh(priced, &self.world.terms))
+        all.all(|priced| self.reports.is_settled(priced, &self.world.terms))
     }
 
     /// Whether a claim may be seized, and would fetch something.

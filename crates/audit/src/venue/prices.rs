@@ -70,13 +70,32 @@ impl Reports {
         self.recent(priced, terms).count() > terms.reporters.len() / 2
     }
 
-    /// Whether half of a majority of the reporters are at or below `price`, and half at or above.
-    fn supports(&self, priced: Priced, price: Price, terms: &VenueTerms) -> bool {
-        let half = (terms.reporters.len() / 2 + 1).div_ceil(2);
-        self.is_fresh(priced, terms)
-            && self.recent(priced, terms).filter(|(low, _)| *low <= price).count() >= half
-            && self.recent(priced, terms).filter(|(_, high)| *high >= price).count() >= half
+    /// Whether the silent reporters could move the median by at most 1%, so that the venue has no
+    /// reason to wait for them.
+    pub fn is_settled(&self, priced: Priced, terms: &VenueTerms) -> bool {
+        let mut prices: Vec<_> = self.recent(priced, terms).map(|(_, high)| high).collect();
+        prices.sort();
+        let nth = terms.reporters.len() / 2;
+        let ends = prices.iter().nth_back(nth).zip(prices.get(nth));
+        ends.is_some_and(|(low, high)| is_close(*low, *high))
     }
+
+    /// Whether `price` is in the middle of the reports, and within 1% of what a majority of all the
+    /// reporters allow on either side. No minority can then have chosen it.
+    fn supports(&self, priced: Priced, price: Price, terms: &VenueTerms) -> bool {
+        let majority = terms.reporters.len() / 2 + 1;
+        let count = |wanted: &dyn Fn(Price, Price) -> bool| {
+            self.recent(priced, terms).filter(|(low, high)| wanted(*low, *high)).count()
+        };
+        count(&|low, _| low <= price).min(count(&|_, high| high >= price)) >= majority.div_ceil(2)
+            && count(&|low, _| is_close(price, low)) >= majority
+            && count(&|_, high| is_close(high, price)) >= majority
+    }
+}
+
+/// Whether `high` is at most 1% above `low`.
+fn is_close(low: Price, high: Price) -> bool {
+    100 * high.wide() <= 101 * low.wide()
 }
 
 impl Venue {

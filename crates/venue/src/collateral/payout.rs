@@ -49,7 +49,7 @@ impl Venue {
     ) -> Result<Payout, Refusal> {
         Refusal::unless(!to.is_weak(), "nobody, or everybody, can sign for that key")?;
         self.check_payable(context, asset, value)?;
-        let available = self.fund.reckoning.cautious_value().max(Usd::ZERO);
+        let available = self.fund.reckoning.drawable();
         if value > available {
             return Err(Refusal::CashShort { needed: value, available });
         }
@@ -68,16 +68,19 @@ impl Venue {
         if value <= Usd::ZERO {
             return Err(Refusal::out_of_range("value"));
         }
-        if !listed.feed.fresh || !self.is_fund_priced() {
+        let priced = listed.feed.fresh;
+        self.reckon();
+        if !priced || !self.fund.reckoning.is_priced() {
             return Err(Refusal::PricesStale);
         }
         if !self.links.bound(ledger).fresh {
             return Err(Refusal::LinkStale { ledger });
         }
         check_backlog(context, ledger)?;
-        self.reckon();
+        // Nobody is cut by a deficit that is only the worst case.
+        let guessed = self.fund.survey.is_blind() && self.fund.reckoning.deficit() > Usd::ZERO;
         match self.links.first_stale() {
-            Some(ledger) if self.fund.survey.is_blind() => Err(Refusal::LinkStale { ledger }),
+            Some(ledger) if guessed => Err(Refusal::LinkStale { ledger }),
             _ => Ok(()),
         }
     }
@@ -86,7 +89,7 @@ impl Venue {
         let standing = self.current_standing(id);
         let account = &self.accounts[id];
         let (cash, engaged) = (standing.exposure.net_cash(account.cash), account.is_engaged());
-        if engaged && !standing.priced {
+        if engaged && !standing.is_priced() {
             return Err(Refusal::PricesStale);
         }
         let available = self.backing(&account.holdings, cash, engaged).cash.max(Usd::ZERO);
@@ -94,7 +97,7 @@ impl Venue {
             return Err(Refusal::CashShort { needed: value, available });
         }
         let after = self.backing(&account.holdings, cash - value, engaged);
-        after.cover(self.withdrawal_margin(&standing.exposure)).map(drop)
+        after.cover(self.withdrawal_margin(id, &standing.exposure)).map(drop)
     }
 
     /// As much of `asset` as `value` buys. If the pool is short, debts are called in early.

@@ -7,10 +7,12 @@ use wire::{Amount, ClaimChange, Key, LedgerId, LienId, Refusal, SeizureReason, U
 use super::claims::Place;
 use super::holding::{Holding, Tally};
 use crate::Venue;
+use crate::account::AccountId;
 use crate::budget::Budget;
 use crate::links::Phase;
 use crate::math::{amount_ceil, share_ceil};
 use crate::stake::Exposure;
+use crate::trading::entry::order_deposit;
 
 impl Venue {
     /// Drops `wanted` of a claim, or all that can be spared, and returns how much that was.
@@ -25,7 +27,7 @@ impl Venue {
         let id = place.account;
         let standing = self.current_standing(id);
         let engaged = self.accounts[id].is_engaged();
-        if !standing.priced && (engaged || standing.owes() > Usd::ZERO) {
+        if !standing.is_priced() && (engaged || standing.owes() > Usd::ZERO) {
             return Err(Refusal::PricesStale);
         }
         if standing.exposure.net_cash(self.accounts[id].cash) > Usd::ZERO {
@@ -49,7 +51,7 @@ impl Venue {
                 left -= seizure.amount;
             }
         }
-        let required = self.withdrawal_margin(&standing.exposure);
+        let required = self.withdrawal_margin(id, &standing.exposure);
         let amount = match wanted {
             Some(wanted) => wanted.min(left),
             None => {
@@ -94,8 +96,9 @@ impl Venue {
     }
 
     /// What a release or a payout must leave covered.
-    pub(super) fn withdrawal_margin(&self, exposure: &Exposure) -> Usd {
-        exposure.required().max(share_ceil(exposure.notional, self.terms.withdrawal_margin))
+    pub(super) fn withdrawal_margin(&self, id: AccountId, exposure: &Exposure) -> Usd {
+        let share = share_ceil(exposure.notional, self.terms.withdrawal_margin);
+        exposure.required().max(share).max(order_deposit(self.accounts[id].open_orders))
     }
 
     /// The most of the asset at `place` that can go at a cost of at most `spare` in credit.

@@ -2,11 +2,12 @@
 //! against the holders of the other side. This never waits for anyone.
 
 use ledger::Context;
-use wire::{CashReason, FillKind, MICRO, Price, Rate, Side, Size, Usd};
+use wire::{CashReason, FillKind, MICRO, Price, Side, Size, Usd};
 
 use crate::Venue;
 use crate::account::{AccountId, FUND};
 use crate::budget::Budget;
+use crate::listings::MarketState;
 use crate::math::{
     lots_floor, magnitude, mul_div_ceil, mul_div_floor, share_floor, value_ceil, value_floor,
 };
@@ -18,8 +19,6 @@ use crate::trading::matching::Taker;
 const CANDIDATES: usize = 16;
 /// Ranking them takes about as long as this many fills.
 const RANKING_STEPS: usize = 2;
-/// How far from the mark the fund will go to unwind.
-const UNWIND_SLIPPAGE: Rate = Rate(10_000);
 /// What a counterparty keeps in hand, so that rounding cannot bankrupt it.
 const ROUNDING_RESERVE: Usd = Usd(2);
 
@@ -187,11 +186,18 @@ impl Venue {
                 let relief = mul_div_ceil(excess.0, MICRO, size.wide());
                 self.close_off_book(context, FUND, &position, size, relief, &mut budget);
             } else {
-                let (kind, limit) = (FillKind::Order, market.worst_price(side, UNWIND_SLIPPAGE));
+                let (kind, limit) = (FillKind::Order, unwinding_limit(market, side));
                 let market = position.market;
                 let taker = Taker { id: FUND, order: None, kind, market, side, size, limit };
                 self.take(context, &taker, &mut budget);
             }
         }
     }
+}
+
+/// The fund gives away no more than the fees of opening a position and of buying it back. Otherwise
+/// two traders in a thin market could hand it one at the mark, and take it off the fund for less.
+fn unwinding_limit(market: &MarketState, side: Side) -> Price {
+    let wire::Market { taker_fee, maker_fee, .. } = market.terms;
+    market.worst_price(side, taker_fee + maker_fee + maker_fee)
 }

@@ -3,6 +3,7 @@
 //! Debts beyond what can be seized are a running total, exact at every block. What more would be
 //! lost with the stale links depends on every account that has claims there, so a survey goes round
 //! them, and the most that prices could have added since it passed is counted as lost too.
+//! That estimate never exceeds what those claims would fetch, so a small ledger has a small effect.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{ASSETS_MAX, Amount, AssetId, LedgerId, MICRO, Rate, Span, Usd};
@@ -46,8 +47,10 @@ pub(crate) struct Survey {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Reckoning {
     pub value: Usd,
-    /// The value with stale links counted as nothing, or `None` until that has been surveyed.
-    cautious: Option<Usd>,
+    /// The value with stale links counted as nothing.
+    cautious: Usd,
+    /// What the pool and the fund's positions were last worth, where those prices are too old.
+    unpriced: Usd,
     /// The pool and the seizures in flight on fresh links.
     held: Usd,
 }
@@ -92,22 +95,25 @@ impl Survey {
 
 impl Reckoning {
     /// The most that could be drawn from the fund.
-    pub fn cautious_value(&self) -> Usd {
-        self.cautious.unwrap_or_default()
+    pub fn drawable(&self) -> Usd {
+        (self.cautious - self.unpriced).max(Usd::ZERO)
+    }
+
+    /// Whether the deficit is the same however wrong the old prices are.
+    pub fn is_priced(&self) -> bool {
+        self.unpriced <= self.cautious.max(Usd::ZERO)
     }
 
     pub fn deficit(&self) -> Usd {
-        (-self.cautious.unwrap_or(self.value)).max(Usd::ZERO)
+        (-self.cautious).max(Usd::ZERO)
     }
 
     /// What `cash` counts for. A debt always counts in full.
     pub fn share_floor(&self, cash: Usd) -> Usd {
-        match self.cautious {
-            _ if cash <= Usd::ZERO => cash,
-            Some(value) if value >= Usd::ZERO => cash,
-            Some(value) => Usd(mul_div_floor(cash.0, self.held.0, (self.held - value).0)),
-            None => Usd::ZERO,
+        if cash <= Usd::ZERO || self.cautious >= Usd::ZERO {
+            return cash;
         }
+        Usd(mul_div_floor(cash.0, self.held.0, (self.held + self.deficit()).0))
     }
 
     /// The share of a payout that would be cut.
@@ -175,14 +181,6 @@ impl Venue {
         self.standing(&self.accounts[FUND]).balance
     }
 
-    /// Whether the prices that the pool and the fund's positions are valued at are all fresh.
-    pub(crate) fn is_fund_priced(&self) -> bool {
-        let mut pooled =
-            self.listings.assets.iter().filter(|it| it.pool + it.in_flight > Amount::ZERO);
-        pooled.all(|asset| asset.feed.fresh || asset.feed.known_price().is_none())
-            && self.standing(&self.accounts[FUND]).priced
-    }
-
     /// Works out the fund's value and the deficit from the running totals.
     pub(crate) fn reckon(&mut self) {
         self.aim_survey();
@@ -191,19 +189,22 @@ impl Venue {
     }
 
     pub(super) fn reckoning(&self) -> Reckoning {
-        let (mut held, mut stale) = (Usd::ZERO, Usd::ZERO);
+        let own = self.standing(&self.accounts[FUND]);
+        let ([mut held, mut stale, mut at_stake], mut unpriced) = ([Usd::ZERO; 3], own.unpriced);
         for asset in &self.listings.assets {
-            let fresh = self.links.bound(asset.terms.ledger).fresh;
-            *if fresh { &mut held } else { &mut stale } +=
-                asset.worth(asset.pool + asset.in_flight);
+            let pooled = asset.pool + asset.in_flight;
+            unpriced += asset.unpriced(pooled);
+            if self.links.bound(asset.terms.ledger).fresh {
+                held += asset.worth(pooled);
+            } else {
+                stale += asset.worth(pooled);
+                at_stake += asset.fetch(asset.claimed);
+            }
         }
         let Fund { booked, bad_debt, ref survey, .. } = self.fund;
-        let value = self.fund_balance() + held + stale - booked - bad_debt.certain;
-        let doubtful = match survey.ledgers {
-            0 => Some(Usd::ZERO),
-            _ => survey.last_round.map(|drift| bad_debt.doubtful + drift),
-        };
-        let cautious = doubtful.map(|doubtful| value - stale - doubtful);
-        Reckoning { value, cautious, held }
+        let value = own.balance + held + stale - booked - bad_debt.certain;
+        let surveyed = survey.last_round.map(|drift| bad_debt.doubtful + drift);
+        let doubtful = surveyed.map_or(at_stake, |surveyed| surveyed.min(at_stake));
+        Reckoning { value, cautious: value - stale - doubtful, unpriced, held }
     }
 }

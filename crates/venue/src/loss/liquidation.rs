@@ -36,7 +36,7 @@ impl Venue {
         let seizable = standing.owes() > Usd::ZERO && standing.fetch > Usd::ZERO;
         if seizable && standing.has_lapsed {
             Some(Need::Seize(SeizureReason::Lapse))
-        } else if seizable && standing.priced && standing.in_breach() {
+        } else if seizable && standing.is_surely_short(standing.equity()) {
             Some(Need::Seize(SeizureReason::Breach))
         } else {
             self.need_after_seizing(id, standing)
@@ -51,11 +51,11 @@ impl Venue {
         if lapsing && account.positions().is_empty() {
             return Some(Need::DropLapsed);
         }
-        if !standing.priced {
+        let in_breach = standing.is_surely_short(self.liquidation_equity(standing));
+        if !in_breach && !standing.is_priced() {
             return None;
         }
-        let in_breach = self.liquidation_equity(standing) < exposure.maintenance;
-        if account.positions().is_empty() || standing.solvency() < Usd::ZERO {
+        if account.positions().is_empty() || standing.shortfall() > Usd::ZERO {
             return cancel.filter(|_| in_breach);
         }
         if !lapsing {
@@ -160,7 +160,7 @@ impl Venue {
     ) {
         self.clear_orders(context, id, budget);
         let mut positions = self.accounts[id].positions().to_vec();
-        positions.retain(|position| !self.is_busy(position.market));
+        positions.retain(|it| self.listings[it.market].feed.fresh && !self.is_busy(it.market));
         positions.sort_by_cached_key(|it| -it.exposure(&self.listings[it.market]).maintenance);
         for position in &positions {
             let market = &self.listings[position.market];
@@ -173,7 +173,8 @@ impl Venue {
             {
                 continue;
             }
-            let room = per_contract(mul_div_floor, standing.solvency(), standing, position, market);
+            let room = standing.solvency_behind(position.exposure(market).notional);
+            let room = mul_div_floor(room.0, MICRO, magnitude(position.size).wide());
             let bankruptcy = market.beyond_mark(side, room);
             let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };
             let taker = Taker { id, order: None, kind, market: position.market, side, size, limit };
@@ -186,8 +187,8 @@ impl Venue {
         let crowded = self.trouble.in_breach > WAITING_MAX;
         if let Some(largest) = positions.first().filter(|_| lapsing || deep || crowded) {
             let size = match kind {
-                FillKind::Lapse => step_size(largest, &self.listings[largest.market]),
-                _ => magnitude(largest.size),
+                FillKind::Liquidation if deep => magnitude(largest.size),
+                _ => step_size(largest, &self.listings[largest.market]),
             };
             self.close_off_book(context, id, largest, size, 0, budget);
         }
@@ -205,24 +206,23 @@ impl Venue {
         self.seize(context, id, owed, SeizureReason::Breach, budget);
         self.clear_orders(context, id, budget);
         let (standing, position) = (self.current_standing(id), self.accounts[id].position(market));
-        let shortfall = (-standing.solvency()).max(Usd::ZERO);
-        let relief =
-            per_contract(mul_div_ceil, shortfall, &standing, &position, &self.listings[market]);
-        self.close_off_book(context, id, &position, magnitude(position.size), relief, budget);
+        let (size, borne) = (magnitude(position.size), self.shortfall_on(id, &position, &standing));
+        let relief = mul_div_ceil(borne.0, MICRO, size.wide());
+        self.close_off_book(context, id, &position, size, relief, budget);
     }
-}
 
-/// How far `market`'s price must move for its position to bear its share of `total`, when the
-/// account's positions share it by notional.
-fn per_contract(
-    round: fn(i128, i128, i128) -> i128,
-    total: Usd,
-    standing: &Standing,
-    position: &Position,
-    market: &MarketState,
-) -> i128 {
-    let share = round(total.0, position.exposure(market).notional.0, standing.exposure.notional.0);
-    round(share, MICRO, magnitude(position.size).wide())
+    /// The part of a bankrupt account's shortfall that falls on `position`. Losses bear it first,
+    /// because there the other side has gains to give up. Any more is shared by value.
+    fn shortfall_on(&self, id: AccountId, position: &Position, standing: &Standing) -> Usd {
+        let exposure = |it: &Position| it.exposure(&self.listings[it.market]);
+        let loss = |it: &Position| (-exposure(it).unrealised).max(Usd::ZERO);
+        let share =
+            |of: Usd, part: Usd, whole: Usd| Usd(mul_div_ceil(of.0, part.0, whole.0.max(1)));
+        let losses: Usd = self.accounts[id].positions().iter().map(loss).sum();
+        let (lost, more) = (standing.shortfall().min(losses), standing.shortfall() - losses);
+        share(lost, loss(position), losses)
+            + share(more.max(Usd::ZERO), exposure(position).notional, standing.exposure.notional)
+    }
 }
 
 fn step_size(position: &Position, market: &MarketState) -> Size {

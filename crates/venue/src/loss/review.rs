@@ -154,7 +154,7 @@ impl Venue {
     fn review(&mut self, context: &mut Context, id: AccountId) {
         let standing = self.current_standing(id);
         let account = &mut self.accounts[id];
-        let (breached, bankrupt) = (standing.in_breach(), standing.solvency() < Usd::ZERO);
+        let (breached, bankrupt) = (standing.in_breach(), standing.shortfall() > Usd::ZERO);
         if breached && !account.breached {
             self.counts.breaches += 1;
             context.emit(Event::Breach { account: account.key });

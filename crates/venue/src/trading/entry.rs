@@ -19,6 +19,11 @@ use crate::{ACCOUNT_ORDERS_MAX, VENUE_ORDERS_MAX, Venue};
 /// The most that may rest at one price, or on one side for one account.
 const RESTING_MAX: Size = Size(10 * Size::MAX.0);
 
+/// Held and reduce-only orders reserve no margin, yet take up the venue's room. So each bundle of
+/// open orders after the first needs the account to be worth this much.
+const BUNDLE_DEPOSIT: Usd = Usd::whole(10);
+const BUNDLE_ORDERS: u32 = 64;
+
 type Answer = Result<InstructionResult, Refusal>;
 
 /// An order that may meet the book, cut to its position if it is reduce-only.
@@ -81,9 +86,7 @@ impl Venue {
             return Err(Refusal::ClientIdInUse);
         }
         if can_rest(&order) || order.trigger.is_some() {
-            let open = self.accounts[id].open_orders as usize;
-            Refusal::unless_within("open orders", open + 1, ACCOUNT_ORDERS_MAX)?;
-            Refusal::unless_within("orders at the venue", self.orders.len() + 1, VENUE_ORDERS_MAX)?;
+            self.check_room(&self.accounts[id])?;
         }
         if order.trigger.is_some() {
             self.check_value(&self.accounts[id], &order)?;
@@ -99,6 +102,19 @@ impl Venue {
             return Err(taken.stopped.unwrap_or(Refusal::NoLiquidity));
         }
         Ok(placed(open, &taken))
+    }
+
+    /// Refuses unless `account` may have one more open order.
+    fn check_room(&self, account: &Account) -> Result<(), Refusal> {
+        let open = account.open_orders;
+        Refusal::unless_within("open orders", open as usize + 1, ACCOUNT_ORDERS_MAX)?;
+        Refusal::unless_within("orders at the venue", self.orders.len() + 1, VENUE_ORDERS_MAX)?;
+        let needed = order_deposit(open + 1);
+        if needed == order_deposit(open) {
+            return Ok(());
+        }
+        let available = self.standing(account).solvency();
+        if available < needed { Err(Refusal::MarginShort { needed, available }) } else { Ok(()) }
     }
 
     fn hold(
@@ -285,6 +301,11 @@ impl Venue {
         }
         (OpenOrder { id: number, order: rest }, taken)
     }
+}
+
+/// What an account must be worth to have `open` orders.
+pub(crate) fn order_deposit(open: u32) -> Usd {
+    Usd(BUNDLE_DEPOSIT.0 * i128::from(open.saturating_sub(1) / BUNDLE_ORDERS))
 }
 
 fn placed(open: OpenOrder, taken: &Taken) -> InstructionResult {

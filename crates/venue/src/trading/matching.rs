@@ -139,10 +139,13 @@ impl Venue {
         match taker.kind {
             FillKind::Order if taker.id != FUND => share_ceil(notional, market.terms.taker_fee),
             FillKind::Liquidation => {
-                let size = taker.side.signed(size);
+                let (closed, size) = (value_floor(size, market.mark()), taker.side.signed(size));
                 let result = value_floor(size, market.mark()) - value_floor(size, price);
                 let standing = self.current_standing(taker.id);
-                let left = (self.liquidation_equity(&standing) + result).max(Usd::ZERO);
+                // The rest of the account keeps its share, as it may close at the same price.
+                let spare =
+                    self.liquidation_equity(&standing).min(standing.solvency_behind(closed));
+                let left = (spare + result).max(Usd::ZERO);
                 share_ceil(notional, self.terms.liquidation_fee).min(left)
             }
             _ => Usd::ZERO,

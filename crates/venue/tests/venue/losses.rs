@@ -59,11 +59,11 @@ fn the_fund_takes_over_up_to_its_cap_and_unwinds_on_the_book() {
     let expected =
         [(FillKind::Takeover, n("400"), n("95")), (FillKind::Deleverage, n("600"), n("95"))];
     assert_eq!(desk.trades(), expected);
-    desk.place('B', limit(Buy, "300", "94.05")).unwrap();
-    desk.place('B', limit(Buy, "100", "94.04")).unwrap();
+    desk.place('B', limit(Buy, "300", "95")).unwrap();
+    desk.place('B', limit(Buy, "100", "94.99")).unwrap();
     desk.tick();
     assert_eq!(desk.account_of(Key::FUND).positions[0].size, n("100"));
-    assert_eq!(desk.risk().fund_value, n("379715"));
+    assert_eq!(desk.risk().fund_value, n("380000"));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The venue, driven block by block through its public interface.
 
+mod abuse;
 mod desk;
 mod examples;
 mod faults;
