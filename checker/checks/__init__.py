@@ -1,0 +1,99 @@
+"""Judges a record. Every check is a pure function of it, so a saved record can be judged again."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from checker.checks import answers, books, credit, feeds, linear, links
+from checker.checks.facts import Facts, Findings
+from checker.record import Record
+
+Check = Callable[[Facts], Findings]
+
+#: These need no history, so they can judge a run that was cut short.
+OF_ANSWERS: list[Check] = [
+    answers.one_chain,
+    answers.real_time_order,
+    answers.resends_agree,
+    answers.deadlines_hold,
+    answers.flawed_commands_refused,
+    answers.heights_paced,
+    linear.balances_linearizable,
+    feeds.feeds_gapless,
+    books.orders_saved,
+    books.supply_conserved,
+    credit.bounds_true,
+    credit.no_new_risk_in_a_blackout,
+]
+OF_HISTORIES: list[Check] = [
+    feeds.feeds_match_reads,
+    feeds.feeds_match_history,
+    books.lien_commands_ran_once,
+    books.fills_saved,
+    books.holdings_add_up,
+    books.accounts_add_up,
+    books.statements_add_up,
+    books.positions_net_out,
+    books.ledgers_agree,
+    credit.credit_within_haircut,
+    credit.credit_ends_before_expiry,
+    credit.claims_backed,
+    credit.margin_covered,
+    links.locks_credited_once,
+    links.released_only_when_dropped,
+    links.dropped_only_when_asked,
+    links.expiry_exact,
+    links.seizures_execute_once,
+    links.seized_only_what_is_owed,
+    links.payouts_arrive_once,
+]
+TIMED: list[Check] = [credit.proofs_land_in_time]
+
+#: A run in which one of these never happened has not shown what it set out to.
+MUST_HAPPEN = (
+    "resends",
+    "passed deadlines",
+    "unknown outcomes",
+    "feed resumes",
+    "order fills",
+    "releases",
+    "expiries",
+    "lapsed claims",
+    "breach seizures",
+    "seizures valued",
+    "payouts",
+    "stale bounds",
+    "bids in a blackout",
+    "assets reconciled",
+)
+
+
+@dataclass
+class Verdict:
+    #: The findings of each check that was run.
+    findings: dict[str, list[str]]
+    #: Why the record does not show all that it should.
+    shortfalls: list[str]
+    judged: Counter[str]
+
+    @property
+    def exit_status(self) -> int:
+        return 3 if any(self.findings.values()) else 1 if self.shortfalls else 0
+
+
+def judge(record: Record, timed: bool) -> Verdict:
+    findings: dict[str, list[str]] = {}
+    shortfalls = list(record.troubles)
+    if record.drill:
+        findings["the drill's audit"] = [str(v) for v in record.drill["violations"]]
+        shortfalls += [f"the drill missed {what}" for what in record.drill["missed"]]
+        shortfalls += [f"the drill says: {trouble}" for trouble in record.drill["troubles"]]
+    if not record.traders:
+        return Verdict(findings, [*shortfalls, "no trader ever arrived"], Counter())
+    facts = Facts(record)
+    whole = record.statements.keys() == record.traders.keys()
+    for check in OF_ANSWERS + OF_HISTORIES * whole + TIMED * timed:
+        findings[check.__name__] = list(check(facts))
+    required = MUST_HAPPEN + ("timed proofs",) * timed
+    shortfalls += [f"there were no {what}" for what in required if not facts.judged[what]]
+    return Verdict(findings, shortfalls, facts.judged)

@@ -1,0 +1,102 @@
+"""What every answer promises, whatever the command: resends, deadlines, and one order of blocks."""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+
+from checker.checks.facts import Facts, Findings, highest_so_far, verdicts
+from checker.record import Exchange, code, is_final
+from checker.units import SECOND, Json
+
+#: How long past its deadline a result is kept (docs/protocol.md).
+RESULTS_KEPT = 5 * SECOND
+
+
+def _meaning(send: Exchange) -> Json:
+    """A refusal that was never committed, or for a passed deadline, only says "it never ran"."""
+    if send.status == 200 or (send.status == 409 and code(send) != "deadline_passed"):
+        return send.body
+    return "never ran"
+
+
+def resends_agree(facts: Facts) -> Findings:
+    """Every final answer to one command is the first, so a refusal is as definite as a receipt."""
+    for command in facts.record.commands:
+        for first, later in pairwise(verdicts(command)):
+            facts.judged["resends"] += 1
+            if _meaning(first) != _meaning(later):
+                yield f"{command.command} was answered {first.body} and then {later.body}"
+
+
+def deadlines_hold(facts: Facts) -> Findings:
+    """Nothing runs after its deadline, and nothing is called late or forgotten too soon."""
+    for command in facts.record.commands:
+        deadline = command.command["deadline"]
+        for send in filter(is_final, command.sends):
+            stamp = send.body.get("stamp")
+            facts.judged["passed deadlines"] += code(send) == "deadline_passed"
+            if send.status == 200 and stamp > deadline:
+                yield f"{command.command} ran at {stamp}, after its deadline"
+            least = {"deadline_passed": deadline, "outcome_forgotten": deadline + RESULTS_KEPT}
+            if stamp is not None and stamp < least.get(code(send) or "", 0):
+                yield f"{command.command} was answered {code(send)} at {stamp}, which is too soon"
+
+
+def flawed_commands_refused(facts: Facts) -> Findings:
+    """Neither a forged command nor a second use of a request id ever runs."""
+    for command in facts.record.commands:
+        if command.flaw:
+            facts.judged[f"{command.flaw} commands"] += 1
+            if any(send.status == 200 for send in command.sends):
+                yield f"the {command.flaw} command {command.command} was accepted"
+
+
+def one_chain(facts: Facts) -> Findings:
+    """A block number means one block for good, and terms, stamps and heights never fall."""
+    for ledger, sightings in facts.sightings.items():
+        for field in ("term", "stamp", "height"):
+            chain = sorted({(s.at["number"], s.at[field]) for s in sightings if field in s.at})
+            facts.judged["blocks"] += len(chain) * (field == "stamp")
+            facts.judged["terms"] += len({term for _, term in chain}) * (field == "term")
+            for (earlier, low), (later, high) in pairwise(chain):
+                if earlier == later or high < low:
+                    yield (
+                        f"ledger {ledger} has {field} {low} at block {earlier}, "
+                        f"and {high} at block {later}"
+                    )
+
+
+def real_time_order(facts: Facts) -> Findings:
+    """A command lands after, and a read reflects, every block that was seen before it was sent."""
+    seen = facts.highest_seen("number")
+    for read in facts.record.reads:
+        if read.linearizable:
+            facts.judged["linearizable reads"] += 1
+            block, known = read.body["at"]["number"], seen[read.ledger].at(read.sent)
+            if block < known:
+                yield f"ledger {read.ledger} was read at block {block}, after {known} was seen"
+    for command in facts.decisions:
+        if command.accepted and command.block is not None:
+            known = seen[command.ledger].at(command.sent)
+            if command.block <= known:
+                yield f"{command.action} ran in block {command.block}, after {known} was seen"
+
+
+def heights_paced(facts: Facts) -> Findings:
+    """By the checker's own clock, a collateral ledger's height rises at most once a `pace`."""
+    rate = 1.001 / facts.pace
+    reads = defaultdict(list)
+    for read in facts.record.reads:
+        if read.linearizable:
+            reads[read.ledger].append(read)
+    for ledger in facts.assets:
+        # A read shows that the height was no greater when it was sent. Each is kept as how far the
+        # ledger was behind a clock that ticks once a pace: a lag that can never be made up.
+        lag = highest_so_far(
+            (r.sent, math.floor(r.sent * rate) - r.body["at"]["height"]) for r in reads[ledger]
+        )
+        for sighting in facts.sightings[ledger]:
+            if "height" in sighting.at and lag.at(sighting.received):
+                most = math.ceil(sighting.received * rate) - lag.at(sighting.received) + 2
+                if sighting.at["height"] > most:
+                    yield f"ledger {ledger} reached {sighting.at}, when pace allows {most}"

@@ -1,0 +1,173 @@
+"""What crosses a link (P3, P4): each effect has its cause on the other ledger, and happens once."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from checker.checks.books import Account, after_event
+from checker.checks.facts import Facts, Findings
+from checker.checks.feeds import Prices
+from checker.units import ONE, Json, millionths, span
+
+#: A seizure rounds its amount up to a millionth of the asset, and its value down.
+ROUNDING = 10
+
+
+@dataclass
+class Story:
+    """One lien's events, by their `change`, at home and at the venue."""
+
+    home: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
+    venue: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
+
+
+def _stories(facts: Facts, owner: str) -> dict[str, Story]:
+    stories: dict[str, Story] = defaultdict(Story)
+    same = {"topped_up": "locked", "lapsed": "released"}
+    for _, event in facts.events(owner, "lien", "claim"):
+        change, amount = same.get(event["change"], event["change"]), millionths(event["amount"])
+        if amount and event["type"] == "lien":
+            stories[event["lien"]["id"]].home[change].append(amount)
+        elif amount:
+            stories[event["claim"]["lien"]].venue[change].append(amount)
+    return stories
+
+
+def locks_credited_once(facts: Facts) -> Findings:
+    """The venue's claims are the locks and top-ups that were made: all, once each, in order."""
+    for owner, _ in facts.traders():
+        for lien, story in _stories(facts, owner).items():
+            if story.home["locked"] != story.venue["locked"]:
+                yield f"{lien} locked {story.home['locked']}, and claimed {story.venue['locked']}"
+
+
+def released_only_when_dropped(facts: Facts) -> Findings:
+    """Collateral returns early only as the venue dropped it, and always unless it expired first."""
+    for owner, _ in facts.traders():
+        for lien, story in _stories(facts, owner).items():
+            released, dropped = story.home["released"], story.venue["released"]
+            facts.judged["releases"] += len(released)
+            if released != (dropped[: len(released)] if story.home["expired"] else dropped):
+                yield f"{lien} released {released}, and the venue dropped {dropped}"
+
+
+def dropped_only_when_asked(facts: Facts) -> Findings:
+    """Short of a lapse, the venue drops a claim once for each request, and as its receipt says."""
+    for owner, home in facts.traders():
+        drops = Counter(
+            (block, event["claim"]["lien"], millionths(event["amount"]))
+            for block, event in facts.events(owner, "claim")
+            if event["change"] == "released"
+        )
+        unanswered: Counter[str] = Counter()
+        for command in facts.commands(owner, "release"):
+            if command.answer is None or (command.accepted and command.ledger == home):
+                unanswered[command.action["lien"]] += 1
+            elif command.accepted and command.block and millionths(command.done["amount"]):
+                drop = command.block, command.done["lien"], millionths(command.done["amount"])
+                drops[drop] -= 1
+                if drops[drop] < 0:
+                    yield f"{owner} has a receipt for the drop {drop}, which never happened"
+        for lien in Counter(lien for _, lien, _ in drops.elements()) - unanswered:
+            yield f"the venue dropped its claim on {lien} more often than {owner} asked"
+
+
+def expiry_exact(facts: Facts) -> Findings:
+    """A lien lasts as long as was asked, and then ends at its expiry: not before, and not after."""
+    heights = {
+        ledger: {s.at["number"]: s.at["height"] for s in seen if "height" in s.at}
+        for ledger, seen in facts.sightings.items()
+    }
+    for owner, home in facts.traders():
+        for block, event in facts.events(owner, "lien"):
+            height, expired = heights[home].get(block), event["change"] == "expired"
+            facts.judged["expiries"] += expired
+            if height is not None and expired != (height >= event["lien"]["expiry"]):
+                yield f"{event} happened at height {height}"
+        for read in facts.reads("holdings", owner):
+            for lien in read.body["value"]["liens"]:
+                if lien["expiry"] <= read.body["at"]["height"]:
+                    yield f"{lien} is still live at {read.body['at']}"
+        for command in facts.commands(owner, "lock", "top_up", "extend"):
+            if command.accepted and (height := heights[home].get(command.block)) is not None:
+                least = span(command.action.get("life", ""))
+                if command.action["type"] != "extend":
+                    least = max(least, facts.window * 3 // 2)
+                if command.done["lien"]["expiry"] - height < math.ceil(least / facts.pace):
+                    yield f"{command.action} at height {height} left only {command.done}"
+
+
+def seizures_execute_once(facts: Facts) -> Findings:
+    """Each seizure is executed once, or is late for an expired lien and is exactly reversed."""
+    for owner, _ in facts.traders():
+        stories = _stories(facts, owner)
+        results, cash = defaultdict(list), defaultdict(list)
+        for _, event in facts.events(owner, "seizure_settled", "cash"):
+            if event["type"] == "seizure_settled":
+                results[event["seizure"]["id"]].append(event["executed"])
+            elif "seizure" in event["reason"]:
+                cash[event["reason"]["seizure"]].append(millionths(event["change"]))
+        executed = defaultdict(list)
+        for _, event in facts.events(owner, "seizure"):
+            seizure = event["seizure"]
+            value, lien = millionths(seizure["value"]), seizure["lien"]
+            outcome = results[seizure["id"]], cash[seizure["id"]]
+            facts.judged[f"{seizure['reason']} seizures"] += 1
+            if outcome == ([True], [value]):
+                executed[lien].append(millionths(seizure["amount"]))
+            elif outcome == ([False], [value, -value]) and stories[lien].home["expired"]:
+                facts.judged["late seizures"] += 1
+            else:
+                yield f"{seizure} has the results and cash {outcome}"
+        for lien, story in stories.items():
+            if story.home["seized"] != executed[lien]:
+                yield f"{lien} lost {story.home['seized']} to the seizures {executed[lien]}"
+
+
+def seized_only_what_is_owed(facts: Facts) -> Findings:
+    """A seizure takes no more than the debt, at no less than the price less the conversion fee."""
+    prices = Prices(facts)
+    for owner, home in facts.traders():
+        account, asset = Account(), facts.assets[home]
+        for block, event in facts.events(owner, "seizure", "fill", "cash"):
+            if event["type"] != "seizure":
+                account = after_event(account, event)
+            elif not (account.size and block >= prices.first_funding):
+                yield from _judge_seizure(facts, event["seizure"], account, asset, prices, block)
+
+
+def _judge_seizure(
+    facts: Facts, seizure: Json, account: Account, asset: Json, prices: Prices, block: int
+) -> Findings:
+    mark, price = prices.at(block), prices.at(block, asset["id"])
+    if mark is None or price is None:
+        return
+    facts.judged["seizures valued"] += 1
+    owed = account.cost - account.size * mark // ONE - account.cash
+    value, rounding = millionths(seizure["value"]), ROUNDING + price // ONE
+    if value > owed + rounding:
+        yield f"{seizure} at block {block} is more than the {owed} that was owed"
+    worth = millionths(seizure["amount"]) * price * (ONE - millionths(asset["conversion_fee"]))
+    if abs(worth // ONE**2 - value) > rounding:
+        yield f"{seizure} at block {block} is worth {worth // ONE**2} at the price {price}"
+
+
+def payouts_arrive_once(facts: Facts) -> Findings:
+    """Each payout was asked for, is charged to cash, and arrives once."""
+    for owner, _ in facts.traders():
+        issued = {(block, *e["payout"].items()) for block, e in facts.events(owner, "payout")}
+        commands = facts.commands(owner, "payout")
+        receipts = {(c.block, *c.done["payout"].items()) for c in commands if c.accepted}
+        if receipts - issued or len(issued - receipts) > sum(c.answer is None for c in commands):
+            yield f"the payouts and receipts of {owner} differ by {issued ^ receipts}"
+        payouts = [event["payout"] for _, event in facts.events(owner, "payout")]
+        facts.judged["payouts"] += len(payouts)
+        arrived = [(e["payout"], e["amount"]) for _, e in facts.events(owner, "paid")]
+        if arrived != [(payout["id"], payout["amount"]) for payout in payouts]:
+            yield f"{owner} was paid {arrived} for the payouts {payouts}"
+        charged: Counter[int] = Counter()
+        for _, event in facts.events(owner, "cash"):
+            charged[event["reason"].get("payout")] -= millionths(event["change"])
+        for payout in payouts:
+            if charged[payout["id"]] != millionths(payout["value"]) + millionths(payout["cut"]):
+                yield f"{owner} was charged {charged[payout['id']]} for {payout}"

@@ -1,0 +1,111 @@
+"""Keys, and the bytes of a command as docs/signing.md describes them."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from nacl.signing import SigningKey
+
+from checker.units import Json, millionths, span
+
+Encoder = Callable[[Json], bytes]
+
+
+def _integer(size: int, signed: bool = False) -> Encoder:
+    return lambda value: int(value).to_bytes(size, "little", signed=signed)
+
+
+def _quantity(size: int, signed: bool) -> Encoder:
+    return lambda text: _integer(size, signed)(millionths(text))
+
+
+def _optional(inner: Encoder) -> Encoder:
+    return lambda value: b"\0" if value is None else b"\1" + inner(value)
+
+
+def _list(item: Encoder) -> Encoder:
+    return lambda values: _integer(4)(len(values)) + b"".join(map(item, values))
+
+
+def _fields(**fields: Encoder) -> Encoder:
+    return lambda value: b"".join(encode(value.get(name)) for name, encode in fields.items())
+
+
+def _choice(**cases: Encoder) -> Encoder:
+    return lambda value: bytes([list(cases).index(value["type"])]) + cases[value["type"]](value)
+
+
+def _span(text: str) -> bytes:
+    return _U64(span(text))
+
+
+def _lien(text: str) -> bytes:
+    ledger, serial = text.split("-")
+    return _U16(ledger) + _U64(serial)
+
+
+def _order_ref(value: Json) -> bytes:
+    return b"\0" + _U64(value["id"]) if "id" in value else b"\1" + _HEX(value["client_id"])
+
+
+_HEX = bytes.fromhex
+_U16, _U64 = _integer(2), _integer(8)
+_AMOUNT, _SIZE, _USD = _quantity(8, False), _quantity(8, True), _quantity(16, True)
+_PRICED, _MARKED = _fields(price=_AMOUNT), _fields(mark=_AMOUNT)
+
+_ORDER = _fields(
+    market=_U16,
+    side=lambda side: bytes([side == "sell"]),
+    size=_SIZE,
+    kind=_choice(
+        limit=_PRICED,
+        immediate_or_cancel=_PRICED,
+        post_only=_PRICED,
+        market=_fields(slippage=_SIZE),
+    ),
+    reduce_only=lambda flag: bytes([bool(flag)]),
+    trigger=_optional(_choice(stop=_MARKED, take_profit=_MARKED)),
+    client_id=_optional(_HEX),
+)
+_INSTRUCTION = _choice(
+    place=_fields(order=_ORDER),
+    amend=_fields(order=_order_ref, price=_AMOUNT, size=_SIZE),
+    cancel=_fields(order=_order_ref),
+    cancel_all=_fields(market=_optional(_U16)),
+)
+_ACTION = _choice(
+    mint=_fields(asset=_U16, grants=_list(_fields(to=_HEX, amount=_AMOUNT))),
+    transfer=_fields(asset=_U16, to=_HEX, amount=_AMOUNT),
+    lock=_fields(asset=_U16, amount=_AMOUNT, life=_span),
+    top_up=_fields(lien=_lien, amount=_AMOUNT, life=_optional(_span)),
+    extend=_fields(lien=_lien, life=_span),
+    release=_fields(lien=_lien, amount=_optional(_AMOUNT)),
+    fund_pool=_fields(asset=_U16, amount=_AMOUNT),
+    trade=_fields(account=_optional(_HEX), instructions=_list(_INSTRUCTION)),
+    payout=_fields(asset=_U16, value=_USD, cut_max=_SIZE),
+    dead_mans_switch=_fields(account=_optional(_HEX), after=_optional(_span)),
+    approve_agent=_fields(agent=_HEX, life=_optional(_span)),
+    report=_fields(
+        markets=_list(_fields(market=_U16, price=_AMOUNT)),
+        assets=_list(_fields(asset=_U16, price=_AMOUNT)),
+    ),
+)
+_COMMAND = _fields(
+    deployment=_HEX, ledger=_U16, signer=_HEX, request=_HEX, deadline=_U64, action=_ACTION
+)
+
+
+def encode(command: Json) -> bytes:
+    return b"tidewater/command/1\0" + _COMMAND(command)
+
+
+class Key:
+    def __init__(self, seed: bytes) -> None:
+        self._secret = SigningKey(seed)
+        self.public = bytes(self._secret.verify_key).hex()
+
+    @classmethod
+    def read(cls, file: Path) -> "Key":
+        return cls(bytes.fromhex(file.read_text().strip()))
+
+    def sign(self, command: Json) -> str:
+        return self._secret.sign(encode(command)).signature.hex()
