@@ -40,15 +40,18 @@ hostile = ["forge", "corrupt"]
 missed_seizures = 1_000_000  # The checker's gamblers let their liens expire on purpose.
 """
 
-_REPLICA_FAULTS: list[Json] = [
-    {"kind": "kill", "replicas": "leader"},
+_LOST_DISKS: list[Json] = [
     {"kind": "kill", "replicas": "leader+1", "disk": "empty"},
     {"kind": "kill", "replicas": "leader+1", "disk": "old"},
-    {"kind": "kill", "replicas": "all"},
+]
+_INTERRUPTIONS: list[Json] = [
+    {"kind": "kill", "replicas": "leader"},
     {"kind": "pause", "replicas": "leader"},
     {"kind": "partition", "replicas": "leader+1"},
     {"kind": "stall"},
 ]
+_KILL_ALL: Json = {"kind": "kill", "replicas": "all"}
+_SLOTS = len(_LOST_DISKS) + len(_INTERRUPTIONS) + 1
 
 
 @dataclass
@@ -65,9 +68,9 @@ class Plan:
     def __init__(self, seed: int, scale: float) -> None:
         self.seed, self.scale = seed, scale
         self._random = random.Random(seed)
-        # A ledger must have its lost disks back before it loses more, which takes longer at size.
+        # Recovery takes longer at size.
         self._slot_s = 6 + round(10 * min(scale, 1))
-        self.duration_s = CALM_S + len(_REPLICA_FAULTS) * self._slot_s + RECOVERY_S
+        self.duration_s = CALM_S + _SLOTS * self._slot_s + RECOVERY_S
         #: For the drill to stage.
         self.events: list[Json] = []
         self.steps: list[Step] = []
@@ -84,16 +87,25 @@ class Plan:
         return text
 
     def _slots(self) -> list[float]:
-        starts = [CALM_S + slot * self._slot_s for slot in range(len(_REPLICA_FAULTS))]
-        return [s + self._random.uniform(0, 1) for s in self._random.sample(starts, len(starts))]
+        return [CALM_S + n * self._slot_s + self._random.uniform(0, 1) for n in range(_SLOTS)]
+
+    def _shuffled(self, items: list[Json]) -> list[Json]:
+        return self._random.sample(items, len(items))
 
     def _draw_replica_faults(self, ledger: str) -> None:
-        for at, fault in zip(self._slots(), _REPLICA_FAULTS, strict=True):
+        # The losses of disks are kept apart, since only two may be lost at once. Killing all five
+        # comes last, since the other faults need a leader and a restart can be slow.
+        faults = self._shuffled(_INTERRUPTIONS)
+        for slot, loss in zip((0, 3), self._shuffled(_LOST_DISKS), strict=True):
+            faults.insert(slot + self._random.randrange(2), loss)
+        for at, fault in zip(self._slots(), [*faults, _KILL_ALL], strict=True):
             seconds = self._random.uniform(1, 2.5)
             self.events.append(fault | {"ledger": ledger, "at": at, "for": seconds})
 
     def _draw_relay_and_gateway_faults(self) -> None:
-        stop, one_way, lag, *others = (at + self._slot_s / 2 for at in self._slots())
+        stop, one_way, lag, *others = (
+            at + self._slot_s / 2 for at in self._shuffled(self._slots())
+        )
         for at, seconds, kind, event in [
             (stop, 4, "kill", {"kind": "relay_stop"}),
             (one_way, 6, "kill", {"kind": "relay_stop", "direction": "from_venue"}),

@@ -1,0 +1,283 @@
+"""Every check can fail: a true record passes it, and fails it once one thing has been altered.
+
+The record comes from `python -m checker --save FILE`, and is named by `CHECKER_RECORD`.
+"""
+
+import os
+import pickle
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from checker import checks
+from checker.checks import Check, answers, books, credit, feeds, linear, links
+from checker.checks.facts import Decision, Facts, verdicts
+from checker.record import Read, Record, code
+from checker.units import SECOND, VENUE, Json, decimal, millionths
+
+Doctor = Callable[[Facts], object]
+DOCTORS: list[tuple[Check, Doctor]] = []
+
+
+def caught_by(*catchers: Check) -> Callable[[Doctor], Doctor]:
+    def register(doctor: Doctor) -> Doctor:
+        DOCTORS.extend((check, doctor) for check in catchers)
+        return doctor
+
+    return register
+
+
+def bump(item: Json, name: str, by: int = 1) -> None:
+    item[name] = decimal(millionths(item[name]) + by)
+
+
+def items(facts: Facts, kind: str, change: str | None = None) -> Iterator[tuple[Json, Json]]:
+    """Each history item with an event of this kind, and the history that it is in."""
+    for history in facts.record.histories.values():
+        for item in history:
+            if item["event"]["type"] == kind and change in (None, item["event"].get("change")):
+                yield item, history
+
+
+def drop(facts: Facts, kind: str, change: str | None = None) -> None:
+    item, history = next(items(facts, kind, change))
+    history.remove(item)
+
+
+def repeat(facts: Facts, kind: str, change: str | None = None) -> None:
+    item, history = next(items(facts, kind, change))
+    history.insert(history.index(item), item)
+
+
+def accepted(facts: Facts, kind: str) -> list[Decision]:
+    return [d for d in facts.decisions if d.accepted and d.action["type"] == kind]
+
+
+def reads(facts: Facts, what: str, role: str) -> list[Read]:
+    owner, _ = facts.traders(role)[0]
+    return [read for read in facts.reads(what, owner) if read.linearizable]
+
+
+def claims(facts: Facts, role: str) -> list[Json]:
+    return [c for read in reads(facts, "account", role) for c in read.body["value"]["claims"]]
+
+
+@caught_by(answers.one_chain)
+def a_block_has_two_stamps(facts: Facts) -> None:
+    busiest = max(facts.record.feeds, key=lambda feed: len(feed.messages))
+    last = busiest.messages[-1]
+    busiest.messages.append(last | {"at": last["at"] | {"stamp": last["at"]["stamp"] + 1}})
+
+
+@caught_by(answers.real_time_order)
+def a_read_is_of_an_old_block(facts: Facts) -> None:
+    first, *_, last = reads(facts, "holdings", "bank")
+    last.body = first.body
+
+
+@caught_by(answers.resends_agree)
+def a_resend_runs_again(facts: Facts) -> None:
+    sends = (verdicts(command) for command in facts.record.commands)
+    next(s for s in sends if len(s) > 1 and s[0].status == 200)[1].body["block"] += 1
+
+
+@caught_by(answers.deadlines_hold)
+def a_command_runs_late(facts: Facts) -> None:
+    command = accepted(facts, "transfer")[0]
+    assert command.answer
+    command.answer.body["stamp"] = command.deadline + 1
+
+
+@caught_by(answers.flawed_commands_refused)
+def a_forgery_is_accepted(facts: Facts) -> None:
+    next(c for c in facts.record.commands if c.flaw == "forged").sends[0].status = 200
+
+
+@caught_by(answers.heights_paced)
+def heights_race_after_a_stall(facts: Facts) -> None:
+    facts.final_reads("supply")[0].body["at"]["height"] += 30
+
+
+@caught_by(linear.balances_linearizable)
+def an_acknowledged_transfer_is_lost(facts: Facts) -> None:
+    sends = (send for command in facts.record.commands for send in verdicts(command)[:1])
+    refusal = next(send for send in sends if code(send) == "funds_short")
+    refusal.status, refusal.body["done"] = 200, {"type": "accepted"}
+
+
+@caught_by(linear.balances_linearizable)
+def a_transfer_runs_although_it_was_refused(facts: Facts) -> None:
+    answer = accepted(facts, "transfer")[20].answer
+    assert answer
+    answer.status = 409
+    answer.body |= {"error": {"code": "deadline_passed"}, "retry": "sign_again"}
+
+
+@caught_by(linear.balances_linearizable, feeds.feeds_match_reads)
+def a_balance_is_off_by_a_millionth(facts: Facts) -> None:
+    bump(reads(facts, "holdings", "bank")[-1].body["value"]["balances"][0], "free")
+
+
+@caught_by(feeds.feeds_gapless, feeds.feeds_match_history)
+def a_feed_skips_an_update(facts: Facts) -> None:
+    saver, home = facts.traders("saver")[0]
+    del next(f for f in facts.record.feeds if (f.owner, f.ledger) == (saver, home)).messages[2]
+
+
+@caught_by(books.orders_saved)
+def a_resting_order_vanishes(facts: Facts) -> None:
+    for read in reads(facts, "account", "bidder")[-20:]:
+        read.body["value"]["orders"].clear()
+
+
+@caught_by(books.supply_conserved, books.ledgers_agree)
+def the_pool_gains_from_nowhere(facts: Facts) -> None:
+    bump(facts.final_reads("supply")[0].body["value"][0], "pool")
+
+
+@caught_by(books.lien_commands_ran_once, books.holdings_add_up, links.locks_credited_once)
+def an_acknowledged_lock_is_lost(facts: Facts) -> None:
+    drop(facts, "lien", "locked")
+
+
+@caught_by(books.lien_commands_ran_once)
+def a_top_up_runs_twice(facts: Facts) -> None:
+    repeat(facts, "lien", "topped_up")
+
+
+@caught_by(books.accounts_add_up, links.locks_credited_once)
+def a_lock_is_credited_twice(facts: Facts) -> None:
+    repeat(facts, "claim", "locked")
+
+
+@caught_by(books.fills_saved, books.accounts_add_up, books.positions_net_out)
+def a_fill_is_lost(facts: Facts) -> None:
+    drop(facts, "fill")
+
+
+@caught_by(books.statements_add_up)
+def a_statement_lacks_a_line(facts: Facts) -> None:
+    owner, _ = facts.traders("house")[0]
+    heading, _, *rest = facts.record.statements[owner].splitlines()
+    facts.record.statements[owner] = "\n".join([heading, *rest])
+
+
+@caught_by(credit.credit_within_haircut)
+def credit_has_no_haircut(facts: Facts) -> None:
+    for claim in claims(facts, "bidder"):
+        claim["credit"] = claim["amount"]
+
+
+@caught_by(credit.credit_ends_before_expiry)
+def a_lapsed_claim_gives_credit(facts: Facts) -> None:
+    for item, _ in items(facts, "claim"):
+        item["event"]["claim"]["credit"] = "1"
+
+
+@caught_by(credit.claims_backed)
+def a_claim_exceeds_its_lien(facts: Facts) -> None:
+    bump(claims(facts, "bidder")[0], "amount")
+
+
+@caught_by(credit.margin_covered)
+def positions_open_on_half_the_collateral(facts: Facts) -> None:
+    for item, _ in items(facts, "claim"):
+        bump(claim := item["event"]["claim"], "amount", -millionths(claim["amount"]) // 2)
+
+
+def bounds(facts: Facts) -> list[Json]:
+    views = (read.body["value"] for read in facts.reads("links") if read.ledger == VENUE)
+    return [link["bound"] for view in views for link in view]
+
+
+@caught_by(credit.bounds_true)
+def the_bound_is_the_last_height_seen(facts: Facts) -> None:
+    for bound in bounds(facts):
+        bound["upper"] = bound["proven"]
+
+
+@caught_by(credit.bounds_true)
+def a_link_never_goes_stale(facts: Facts) -> None:
+    for bound in bounds(facts):
+        bound["fresh"] = True
+
+
+@caught_by(credit.no_new_risk_in_a_blackout)
+def bids_are_taken_with_no_relay(facts: Facts) -> None:
+    for command in accepted(facts, "trade"):
+        command.done["results"][0].pop("refusal", None)
+
+
+@caught_by(credit.proofs_land_in_time)
+def proofs_take_three_seconds(facts: Facts) -> None:
+    for feed in facts.record.feeds:
+        for message in feed.messages:
+            message["received"] += 3 * SECOND
+
+
+@caught_by(links.released_only_when_dropped)
+def collateral_returns_without_a_drop(facts: Facts) -> None:
+    repeat(facts, "lien", "released")
+
+
+@caught_by(links.dropped_only_when_asked)
+def the_venue_drops_claims_unasked(facts: Facts) -> None:
+    commands = facts.record.commands
+    commands[:] = [c for c in commands if c.command["action"]["type"] != "release"]
+
+
+@caught_by(links.expiry_exact)
+def liens_expire_a_height_early(facts: Facts) -> None:
+    for item, _ in items(facts, "lien", "expired"):
+        item["event"]["lien"]["expiry"] += 1
+
+
+@caught_by(links.seizures_execute_once)
+def a_seizure_runs_twice(facts: Facts) -> None:
+    repeat(facts, "lien", "seized")
+
+
+@caught_by(links.seizures_execute_once)
+def a_seizure_never_runs(facts: Facts) -> None:
+    drop(facts, "lien", "seized")
+
+
+@caught_by(links.seized_only_what_is_owed)
+def seizures_take_a_cent_too_much(facts: Facts) -> None:
+    for item, _ in items(facts, "seizure"):
+        bump(item["event"]["seizure"], "amount", 10_000)
+
+
+@caught_by(links.payouts_arrive_once)
+def a_payout_arrives_twice(facts: Facts) -> None:
+    repeat(facts, "paid")
+
+
+@pytest.fixture(scope="module")
+def true_record() -> bytes:
+    if "CHECKER_RECORD" not in os.environ:
+        pytest.skip("CHECKER_RECORD names no saved record")
+    return pickle.dumps(Record.load(Path(os.environ["CHECKER_RECORD"])))
+
+
+def test_the_true_record_is_clean(true_record: bytes) -> None:
+    assert checks.judge(pickle.loads(true_record), timed=False).exit_status == 0
+
+
+def test_a_run_that_did_too_little_is_not_clean(true_record: bytes) -> None:
+    record = pickle.loads(true_record)
+    record.faults.clear()
+    assert checks.judge(record, timed=False).shortfalls == ["there were no bids in a blackout"]
+
+
+@pytest.mark.parametrize(("check", "doctor"), DOCTORS, ids=lambda function: function.__name__)
+def test_a_doctored_record_fails(true_record: bytes, check: Check, doctor: Doctor) -> None:
+    record = pickle.loads(true_record)
+    doctor(Facts(record))
+    assert list(check(Facts(record)))
+
+
+def test_every_check_is_shown_to_fail() -> None:
+    every_check = checks.OF_ANSWERS + checks.OF_HISTORIES + checks.TIMED
+    assert {check for check, _ in DOCTORS} == set(every_check)
