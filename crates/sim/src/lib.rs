@@ -12,6 +12,7 @@ mod logbook;
 mod nemesis;
 mod panics;
 mod process;
+mod seats;
 mod setup;
 mod spotlight;
 

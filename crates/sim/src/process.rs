@@ -92,6 +92,13 @@ impl Process {
     }
 }
 
+/// Tokio drops tasks in an order that no seed repeats, so their sockets must be dead by then.
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
 impl Drop for Run {
     fn drop(&mut self) {
         let _inside = self.runtime.enter();

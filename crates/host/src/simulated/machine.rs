@@ -152,6 +152,11 @@ impl Machine {
         *self.0.disk_fault.lock() = Some((fault, changes));
     }
 
+    /// Whether a disk fault is planned or under way.
+    pub fn is_disk_failing(&self) -> bool {
+        self.0.disk_fault.lock().is_some()
+    }
+
     /// Ends or calls off [`fail_disk_after`](Self::fail_disk_after).
     pub fn mend_disk(&self) {
         *self.0.disk_fault.lock() = None;
