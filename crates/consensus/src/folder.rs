@@ -76,7 +76,7 @@ pub struct Contents {
 
 /// Reads a folder that no replica is using, or gives `None` if it holds no state.
 pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, StartError> {
-    let Opened { store, damage, .. } = open(host, path).await?;
+    let Opened { store, damage, .. } = open(host, path, None).await?;
     let mut contents = None;
     if let Some(snapshot) = store.snapshot() {
         let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?.into_iter();
@@ -91,7 +91,7 @@ pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, S
 /// Has the group that starts from this folder elect its next leader at least `terms` later. Raft is
 /// safe with any jump, so this is harmless whatever the other replicas hold.
 pub async fn skip_terms(host: &Host, path: &Path, terms: u64) -> Result<(), StartError> {
-    let store = open(host, path).await?.store;
+    let store = open(host, path, None).await?.store;
     let term = ballot(&store)?.map_or(0, |ballot| ballot.term).saturating_add(terms);
     store.save_vote(encode(&Ballot { term, seat: NOBODY, elected: false })).await?;
     Ok(store.close().await?)
@@ -106,8 +106,18 @@ pub(crate) struct Opened {
     pub holders: BTreeMap<u64, Member>,
 }
 
-pub(crate) async fn open(host: &Host, path: &Path) -> Result<Opened, store::Error> {
-    let (store, recovery) = Store::open(host, path, store::Options::default()).await?;
+/// Opens a replica's own folder, in order to run.
+pub(crate) async fn open_own(host: &Host, config: &Config) -> Result<Opened, store::Error> {
+    let owner = encode(&(&config.group, config.identity.public_key()));
+    open(host, &config.folder, Some(owner)).await
+}
+
+pub(crate) async fn open(
+    host: &Host,
+    path: &Path,
+    owner: Option<Vec<u8>>,
+) -> Result<Opened, store::Error> {
+    let (store, recovery) = Store::open_for(host, path, owner, store::Options::default()).await?;
     if let Some(damage) = &recovery.damage {
         tracing::warn!(damage, "the disk is damaged, and will be healed from peers");
     }

@@ -46,7 +46,7 @@ impl Consensus {
     ) -> Result<(Self, mpsc::Receiver<Note>), StartError> {
         config.check()?;
         let listener = host.net.listen(&config.listen).await?;
-        let opened = folder::open(&host, &config.folder).await?;
+        let opened = folder::open_own(&host, &config).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);
         let (node, channels) = Node::new(host, config, notes);
         crate::memo::recall(&node).await?;

@@ -30,6 +30,9 @@ use crate::{Position, Seat, Standing, folder};
 const RETRY: Duration = Duration::from_millis(50);
 /// How long a peer has to answer.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+/// Absent replicas may hold terms that no report shows. If those were used again, the absent could
+/// come back and overwrite what was saved meanwhile, or take their own entries for the new ones.
+const TERMS_SKIPPED_BY_OVERRIDE: u64 = 1_000_000;
 const CATCH_UP_CHECK: Duration = Duration::from_millis(10);
 
 /// No forgotten vote is in a later term, and no forgotten entry that can commit is past `last`.
@@ -115,7 +118,8 @@ async fn from_reports_or_override(node: &Node) -> io::Result<Result<Floor, Vec<S
         if reports.len() >= 2 {
             let heard: Vec<_> = reports.keys().collect();
             tracing::warn!(?heard, "overridden: a write that only absent replicas hold is lost");
-            return Ok(Ok(highest(&reports)));
+            let floor = highest(&reports);
+            return Ok(Ok(Floor { term: floor.term + TERMS_SKIPPED_BY_OVERRIDE, ..floor }));
         }
     }
     Ok(outcome)

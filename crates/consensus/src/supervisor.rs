@@ -107,7 +107,7 @@ impl Supervisor {
             End::Heal(damage) => tracing::warn!(damage, "found damage while running"),
             End::Rebuild => closed.map_err(|error| error.to_string())?,
         }
-        folder::open(&node.host, &node.config.folder).await.map_err(|error| error.to_string())
+        folder::open_own(&node.host, &node.config).await.map_err(|error| error.to_string())
     }
 
     async fn take_part(

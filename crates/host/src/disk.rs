@@ -16,6 +16,9 @@ pub trait Disk: Send + Sync + 'static {
     /// reboot, and wiping or restoring `path` leaves it alone.
     fn witness_folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>>;
 
+    /// Every companion that this user has on this machine.
+    fn witness_folders(&self) -> io::Result<Vec<Arc<dyn Folder>>>;
+
     /// Frees the companion of `path`, when that folder is being retired for good.
     fn remove_witness_folder(&self, path: &Path) -> io::Result<()>;
 }

@@ -31,9 +31,21 @@ pub struct Store {
 impl Store {
     /// Locks the folder at `path`, creating it if need be, and recovers what it holds.
     pub async fn open(host: &Host, path: &Path, options: Options) -> Result<(Self, Recovery)> {
+        Self::open_for(host, path, None, options).await
+    }
+
+    /// The same for a replica that is about to run, named by `owner`. The folder is in doubt unless
+    /// it is the one that this replica last used on this machine.
+    pub async fn open_for(
+        host: &Host,
+        path: &Path,
+        owner: Option<Vec<u8>>,
+        options: Options,
+    ) -> Result<(Self, Recovery)> {
         let reader = host.worker("log-reader", ());
         let (machine, path) = (host.clone(), path.to_owned());
-        let (writer, recovery) = reader.run(move |()| recover(&machine, &path, options)).await?;
+        let (writer, recovery) =
+            reader.run(move |()| recover(&machine, &path, owner.as_deref(), options)).await?;
         let (shared, janitor) = (writer.shared.clone(), writer.janitor.clone());
         Ok((Self { shared, writer: host.worker("log", writer), janitor, reader }, recovery))
     }

@@ -25,13 +25,21 @@ use crate::{Doubt, Error, Options, Recovery, Result, Standing};
 const SET_ASIDE_PREFIX: &str = "damaged-";
 
 /// Blocks until the store's first write of this start is synced.
-pub(crate) fn recover(host: &Host, path: &Path, options: Options) -> Result<(Writer, Recovery)> {
+pub(crate) fn recover(
+    host: &Host,
+    path: &Path,
+    owner: Option<&[u8]>,
+    options: Options,
+) -> Result<(Writer, Recovery)> {
     let folder = host.disk.folder(path)?;
     let lock = folder.lock().map_err(|error| match error.kind() {
         ErrorKind::WouldBlock => Error::InUse(path.to_owned()),
         _ => error.into(),
     })?;
     let witness = Witness::new(host.disk.witness_folder(path)?);
+    if let Some(owner) = owner {
+        witness.claim(&*host.disk, owner)?;
+    }
     let testimony = witness.read()?;
 
     let mut found = Found::survey(&*folder, testimony)?;

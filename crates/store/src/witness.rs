@@ -7,7 +7,8 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use host::{File, Folder};
+use host::{Disk, File, Folder};
+use sha2::{Digest, Sha256};
 
 use crate::batch::Mark;
 use crate::sealed::{Magic, seal, unseal};
@@ -15,6 +16,8 @@ use crate::{Error, Floor, Result};
 
 const MAGIC: Magic = *b"TIDE-WIT";
 const NAME: &str = "witness";
+/// An empty file beside the witness, whose name says which replica it speaks for.
+const OWNER_PREFIX: &str = "owner-";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Testimony {
@@ -31,6 +34,28 @@ pub(crate) struct Witness {
 impl Witness {
     pub(crate) fn new(folder: Arc<dyn Folder>) -> Self {
         Self { folder, vouching: None }
+    }
+
+    /// Makes this the only witness of `owner` on the machine. A replica that has since run in
+    /// another folder has promised things that this one lacks, and so has one that finds another's.
+    pub(crate) fn claim(&self, disk: &dyn Disk, owner: &[u8]) -> Result<()> {
+        let digest = *Sha256::digest(owner).first_chunk().expect("SHA-256 has 32 bytes");
+        let label = format!("{OWNER_PREFIX}{:032x}", u128::from_be_bytes(digest));
+        let names = self.folder.list()?;
+        if names.contains(&label) {
+            return Ok(());
+        }
+        self.delete()?;
+        for name in names.iter().filter(|name| name.starts_with(OWNER_PREFIX)) {
+            self.folder.remove(name)?;
+        }
+        for folder in disk.witness_folders()? {
+            if folder.read(&label)?.is_some() {
+                Self::new(folder.clone()).delete()?;
+                folder.remove(&label)?;
+            }
+        }
+        Ok(self.folder.create(&label).map(drop)?)
     }
 
     /// What an earlier process left. A damaged witness says nothing.

@@ -51,6 +51,35 @@ async fn a_wiped_holder_cannot_help_elect_a_leader_without_the_block() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn going_back_to_an_earlier_folder_is_an_old_disk() {
+    let mut group = Group::new(12).await;
+    let [a, b, c, d, e] = group.cast().await;
+    let move_to = async |group: &mut Group, folder: &str| {
+        group.kill(c);
+        group.configs[usize::from(c)].folder = folder.into();
+        group.start(c).await;
+    };
+    move_to(&mut group, "larger").await;
+    group.until("it has rejoined", |group| group.status(c).is_sound()).await;
+    group.cut(a, &[d, e]);
+    group.commit("saved").await;
+    group.isolate(&[a, b]);
+    move_to(&mut group, FOLDER).await;
+    group.assert_leaderless(&[c, d, e]).await;
+    group.heal();
+    group.settle(&["first", "saved"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_replicas_folder_is_an_old_disk() {
+    let mut group = Group::new(13).await;
+    ALL.into_iter().for_each(|seat| group.kill(seat));
+    group.machines.swap(0, 1);
+    group.start(0).await;
+    group.until("it doubts", |it| matches!(it.standing(0), Standing::InDoubt { .. })).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_old_and_an_empty_disk_rejoin_together_under_a_leader() {
     let mut group = Group::tuned(4, frequent_snapshots()).await;
     let [a, b, c, ..] = group.cast().await;
@@ -121,6 +150,34 @@ async fn an_override_lets_three_go_on_but_does_not_outlive_a_restart() {
     hosts.iter().for_each(|host| assert!(override_doubt(host, FOLDER.as_ref()).unwrap()));
     group.commit("second").await;
     group.settle(&["first", "second"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_an_override_went_without_cannot_undo_what_followed_it() {
+    let mut group = Group::new(14).await;
+    let [a, b, c, d, e] = group.cast().await;
+    [d, e].into_iter().for_each(|seat| group.power_off(seat));
+    for (from, to) in [(a, b), (b, a), (a, b)] {
+        group.until("it leads", |group| group.status(from).leading.is_some()).await;
+        group.consensus(from).hand_over(Some(to)).await.unwrap();
+    }
+    group.commit("lost").await;
+    [a, b, c].into_iter().for_each(|seat| group.kill(seat));
+    group.machine(c).restore_disk(&DiskImage::default());
+    for seat in [c, d, e] {
+        let host = group.start(seat).await;
+        assert!(override_doubt(&host, FOLDER.as_ref()).unwrap());
+    }
+    group.commit("after").await;
+    group.settle(&["first", "after"]).await;
+
+    group.kill(e);
+    for seat in [a, b] {
+        group.start(seat).await;
+    }
+    sleep(ms(5_000)).await;
+    group.start(e).await;
+    group.settle(&["first", "after"]).await;
 }
 
 #[tokio::test(start_paused = true)]

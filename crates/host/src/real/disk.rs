@@ -27,6 +27,12 @@ impl Disk for FileSystem {
         self.folder(&witness_path(path)?)
     }
 
+    fn witness_folders(&self) -> io::Result<Vec<Arc<dyn Folder>>> {
+        let root = witness_root()?;
+        let entries = about(&root, "list", fs::read_dir(&root))?;
+        entries.map(|entry| Ok(Arc::new(Directory(entry?.path())) as _)).collect()
+    }
+
     fn remove_witness_folder(&self, path: &Path) -> io::Result<()> {
         let path = witness_path(path)?;
         match fs::remove_dir_all(&path) {
@@ -48,7 +54,7 @@ fn create_durably(path: &Path) -> io::Result<()> {
 }
 
 /// Anybody can write to `/dev/shm`, so witnesses live in a folder that is provably this user's.
-fn witness_path(data: &Path) -> io::Result<PathBuf> {
+fn witness_root() -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
     let root = Path::new(MEMORY_BACKED).join(format!("tidewater-{user}"));
     about(&root, "create", create_durably(&root))?;
@@ -57,8 +63,12 @@ fn witness_path(data: &Path) -> io::Result<PathBuf> {
         let why = format!("{} must be a folder that only this user can reach", root.display());
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
     }
+    Ok(root)
+}
+
+fn witness_path(data: &Path) -> io::Result<PathBuf> {
     let data = about(data, "find", data.canonicalize())?;
-    Ok(root.join(hex::encode(&Sha256::digest(data.as_os_str().as_bytes())[..16])))
+    Ok(witness_root()?.join(hex::encode(&Sha256::digest(data.as_os_str().as_bytes())[..16])))
 }
 
 struct Directory(PathBuf);

@@ -42,6 +42,11 @@ impl Disk for SimulatedDisk {
         self.open(path, true)
     }
 
+    fn witness_folders(&self) -> io::Result<Vec<Arc<dyn Folder>>> {
+        let paths: Vec<_> = self.0.machine.0.memory.lock().folders.keys().cloned().collect();
+        paths.iter().map(|path| self.witness_folder(path)).collect()
+    }
+
     fn remove_witness_folder(&self, path: &Path) -> io::Result<()> {
         self.0.check_alive()?;
         self.0.machine.0.memory.lock().folders.remove(path);
