@@ -87,6 +87,12 @@ impl Finder {
         self.known.leader.subscribe()
     }
 
+    /// Whether the holder of `seat` is the leader, as far as is known.
+    pub fn leads(&self, seat: usize) -> bool {
+        let leader = self.known.leader.borrow();
+        leader.as_ref().is_some_and(|it| it.endpoint == self.known.roster.borrow().endpoints[seat])
+    }
+
     pub fn endpoints(&self) -> Vec<Endpoint> {
         self.known.roster.borrow().endpoints.clone()
     }

@@ -1,7 +1,7 @@
 //! One ledger: signing commands for it, and getting calls answered through whatever goes wrong.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -21,10 +21,9 @@ pub struct Ledger(Arc<Inner>);
 
 struct Inner {
     name: String,
+    pace: Span,
     line: Line,
     options: Options,
-    /// Whether a deadline was refused since the ledger's clock was last read.
-    clock_doubted: AtomicBool,
     clock_reading: tokio::sync::Mutex<()>,
 }
 
@@ -56,12 +55,11 @@ impl Ledger {
                 Wanted::Leader,
             ),
         };
-        Self::on(Line::new(dialer, route), info.name.clone(), options)
+        Self::on(Line::new(dialer, route), info.name.clone(), deployment.protocol.pace, options)
     }
 
-    fn on(line: Line, name: String, options: Options) -> Self {
-        let (clock_doubted, clock_reading) = Default::default();
-        Self(Arc::new(Inner { name, line, options, clock_doubted, clock_reading }))
+    fn on(line: Line, name: String, pace: Span, options: Options) -> Self {
+        Self(Arc::new(Inner { name, pace, line, options, clock_reading: Default::default() }))
     }
 
     pub fn id(&self) -> LedgerId {
@@ -97,7 +95,7 @@ impl Ledger {
 
     fn by_route(&self, route: Route) -> Self {
         let line = Line::new(self.line().dialer().clone(), route);
-        Self::on(line, self.0.name.clone(), self.0.options.clone())
+        Self::on(line, self.0.name.clone(), self.0.pace, self.0.options.clone())
     }
 
     /// The connection to the leader or gateway, however long it takes to have one. It is closed
@@ -106,20 +104,20 @@ impl Ledger {
         self.line().connection().await
     }
 
-    /// An estimate of the ledger's clock. The first call waits for a connection, and one that
-    /// follows a refused deadline reads the clock afresh.
+    /// An estimate of the ledger's clock. The first call waits for a connection. The clock is read
+    /// afresh every few minutes, and after a refused deadline.
     pub async fn now(&self) -> Result<Stamp> {
-        if self.0.clock_doubted.load(Ordering::Relaxed) {
+        let clock = self.line().clock();
+        if clock.is_stale() {
             let _one_at_a_time = self.0.clock_reading.lock().await;
-            if self.0.clock_doubted.load(Ordering::Relaxed) {
-                self.line().set_clock(self.overview().await?.at.stamp);
-                self.0.clock_doubted.store(false, Ordering::Relaxed);
+            if clock.is_stale() {
+                clock.set(self.overview().await?.at.stamp);
             }
         }
-        if self.line().now().is_none() {
+        if clock.now().is_none() {
             let _ = timeout(self.0.options.patience, self.connection()).await;
         }
-        self.line().now().ok_or_else(|| self.unreachable(None))
+        clock.now().ok_or_else(|| self.unreachable(None))
     }
 
     /// A command with a new request id, whose deadline counts from `now` on the ledger's clock.
@@ -145,7 +143,7 @@ impl Ledger {
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
             && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
         {
-            self.0.clock_doubted.store(true, Ordering::Relaxed);
+            self.line().clock().doubt();
         }
         let cause = match answer {
             Ok(Response::Receipt(Receipt { outcome: Err(Refusal::OutcomeForgotten), .. }))
@@ -202,7 +200,7 @@ impl Ledger {
     }
 
     /// What each of the [`endpoints`](Self::endpoints) says of itself, asked once.
-    pub async fn statuses(&self, within: std::time::Duration) -> Vec<Result<ReplicaStatus>> {
+    pub async fn statuses(&self, within: Duration) -> Vec<Result<ReplicaStatus>> {
         let unreachable = |cause| Error::Unreachable { ledger: self.0.name.clone(), cause };
         let ask = async |endpoint: &Endpoint| {
             let opened = self.line().dialer().open(endpoint).await;
@@ -222,6 +220,10 @@ impl Ledger {
             .zip(&endpoints)
             .map(|(answer, it)| answer.unwrap_or(silent(it)))
             .collect()
+    }
+
+    pub(crate) fn pace(&self) -> Duration {
+        self.0.pace.into()
     }
 
     pub(crate) fn line(&self) -> &Line {

@@ -19,6 +19,7 @@
 
 mod account;
 mod backoff;
+mod clock;
 mod connection;
 mod driver;
 mod error;

@@ -1,6 +1,5 @@
 //! Keeps one connection open to whoever serves a ledger: its leader, a follower or a gateway.
 
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -8,9 +7,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::{Refusal, Role, Stamp};
+use wire::{Refusal, Role};
 
 use crate::backoff::Backoff;
+use crate::clock::LedgerClock;
 use crate::finder::{Dialer, Finder};
 use crate::{Connection, Endpoint};
 
@@ -54,18 +54,17 @@ struct State {
     dialer: Dialer,
     route: Route,
     connection: watch::Sender<Option<Connection>>,
-    /// The ledger's clock less this machine's boot clock, in microseconds.
-    clock_offset: AtomicI64,
+    clock: LedgerClock,
     gateway_trouble: Mutex<Option<String>>,
 }
 
 impl Line {
     pub fn new(dialer: Dialer, route: Route) -> Self {
         let state = State {
+            clock: LedgerClock::new(dialer.host.clock.clone()),
             dialer,
             route,
             connection: watch::Sender::new(None),
-            clock_offset: AtomicI64::new(0),
             gateway_trouble: Mutex::default(),
         };
         Self { state: Arc::new(state), keeper: OnceLock::new() }
@@ -110,15 +109,8 @@ impl Line {
         true
     }
 
-    /// An estimate of the ledger's clock, once there has been a connection.
-    pub fn now(&self) -> Option<Stamp> {
-        let offset = self.state.clock_offset.load(Ordering::Relaxed);
-        let boot = self.state.dialer.host.clock.boot_micros();
-        self.state.connection.borrow().is_some().then(|| Stamp(boot.wrapping_add_signed(offset)))
-    }
-
-    pub fn set_clock(&self, now: Stamp) {
-        self.state.set_clock(now);
+    pub fn clock(&self) -> &LedgerClock {
+        &self.state.clock
     }
 
     pub fn trouble(&self) -> String {
@@ -212,13 +204,8 @@ impl State {
     }
 
     fn adopt(&self, connection: &Connection) {
-        self.set_clock(connection.welcomed_at());
+        self.clock.set(connection.welcomed_at());
         self.connection.send_replace(Some(connection.clone()));
-    }
-
-    fn set_clock(&self, now: Stamp) {
-        let offset = now.0.wrapping_sub(self.dialer.host.clock.boot_micros());
-        self.clock_offset.store(offset as i64, Ordering::Relaxed);
     }
 }
 

@@ -1,13 +1,15 @@
 //! Every committed block of a ledger, in order, from whichever replica will serve it.
 //!
 //! Each record names the block before it, so a reader either gets them all or is told it cannot.
+//! The leader is asked only when no follower will do.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::timeout;
 use wire::stream::{Request, Response};
-use wire::{Record, Refusal, decode};
+use wire::{KEYS, Record, Refusal, decode};
 
 use crate::backoff::Backoff;
 use crate::line::Route;
@@ -27,17 +29,32 @@ pub struct Records {
     turn: usize,
     /// Replicas tried since the last record.
     fruitless: u32,
-    /// The oldest record of each replica in a row that no longer has the next one.
-    gone: Vec<u64>,
+    /// Whether the replica being read was tried after all the others had failed.
+    is_last_resort: bool,
+    /// The term of the last record.
+    term: u64,
+    /// By seat, the oldest record of each replica in a row that no longer has the next one.
+    gone: BTreeMap<usize, u64>,
     backoff: Backoff,
 }
 
 impl Ledger {
     /// The records of all blocks numbered above `after`.
     pub fn records(&self, after: u64) -> Records {
-        let turn = self.line().dialer().host.random.range(0..wire::KEYS as u64) as usize;
-        let (ledger, backoff) = (self.clone(), Backoff::default());
-        Records { ledger, after, subscription: None, turn, fruitless: 0, gone: vec![], backoff }
+        let turn = self.line().dialer().host.random.range(0..KEYS as u64) as usize;
+        let (subscription, fruitless, is_last_resort, term, gone, backoff) = Default::default();
+        let ledger = self.clone();
+        Records {
+            ledger,
+            after,
+            subscription,
+            turn,
+            fruitless,
+            is_last_resort,
+            term,
+            gone,
+            backoff,
+        }
     }
 }
 
@@ -51,7 +68,10 @@ impl Records {
     /// The same, with the record's encoding.
     pub async fn next_with_bytes(&mut self) -> Result<(Record, Bytes)> {
         loop {
-            let rounds = self.fruitless / wire::KEYS as u32;
+            if !self.is_last_resort && self.is_at_leader() {
+                (self.subscription, self.turn) = (None, self.turn + 1);
+            }
+            let rounds = self.fruitless / KEYS as u32;
             let quiet = QUIET_MIN.saturating_mul(1 << rounds.min(8)).min(QUIET_MAX);
             match timeout(quiet, self.read()).await.ok().flatten() {
                 Some(Response::Record(bytes)) => {
@@ -61,11 +81,17 @@ impl Records {
                         (self.after, self.fruitless) = (record.number, 0);
                         self.backoff = Backoff::default();
                         self.gone.clear();
+                        if std::mem::replace(&mut self.term, record.term) != record.term {
+                            self.is_last_resort = false;
+                            self.survey();
+                        }
                         return Ok((record, bytes));
                     }
-                    self.gone.push(record.effects.previous);
+                    self.gone.insert(self.seat(), record.effects.previous);
                 }
-                Some(Response::Refused(Refusal::RecordsGone { oldest })) => self.gone.push(oldest),
+                Some(Response::Refused(Refusal::RecordsGone { oldest })) => {
+                    self.gone.insert(self.seat(), oldest);
+                }
                 _ => self.gone.clear(),
             }
             self.move_on().await?;
@@ -79,8 +105,7 @@ impl Records {
 
     async fn read(&mut self) -> Option<Response> {
         if self.subscription.is_none() {
-            let endpoints = self.ledger.endpoints();
-            let endpoint = &endpoints[self.turn % endpoints.len()];
+            let endpoint = &self.ledger.endpoints()[self.seat()];
             let connection = self.ledger.line().dialer().open(endpoint).await.ok()?;
             let request = Request::Records { after: self.after };
             self.subscription = Some(connection.subscribe(0, &request, Overflow::Wait));
@@ -92,14 +117,28 @@ impl Records {
         self.subscription = None;
         self.turn += 1;
         self.fruitless = self.fruitless.saturating_add(1);
+        self.is_last_resort = self.fruitless >= KEYS as u32 - 1;
         if self.gone.len() >= self.ledger.endpoints().len() {
-            let oldest = self.gone.drain(..).min().unwrap_or_default();
+            let oldest = std::mem::take(&mut self.gone).into_values().min().unwrap_or_default();
             return Err(Refusal::RecordsGone { oldest }.into());
         }
-        if let Route::Replicas(finder, _) = self.ledger.line().route() {
-            finder.survey(); // The replica may have been replaced.
-        }
+        self.survey();
         self.ledger.pause(&mut self.backoff).await;
         Ok(())
+    }
+
+    fn seat(&self) -> usize {
+        self.turn % self.ledger.endpoints().len()
+    }
+
+    fn is_at_leader(&self) -> bool {
+        matches!(self.ledger.line().route(), Route::Replicas(finder, _) if finder.leads(self.turn % KEYS))
+    }
+
+    /// Finds out who leads, and whether a replica has been replaced.
+    fn survey(&self) {
+        if let Route::Replicas(finder, _) = self.ledger.line().route() {
+            finder.survey();
+        }
     }
 }

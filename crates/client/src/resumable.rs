@@ -1,10 +1,15 @@
 //! Subscriptions that outlive their connections.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
 use wire::Refusal;
 use wire::stream::{Request, Response};
 
 use crate::backoff::Backoff;
 use crate::{Connection, Ledger, Overflow, Subscription};
+
+const DOUBLINGS_MAX: u32 = 3;
 
 /// A subscription that reconnects and resumes by itself, for as long as it is read.
 pub(crate) struct Resumable {
@@ -12,11 +17,27 @@ pub(crate) struct Resumable {
     overflow: Overflow,
     pub subscription: Option<Subscription>,
     backoff: Backoff,
+    /// How long the server may be silent, if it is never meant to be.
+    quiet_max: Option<Duration>,
+    /// Servers left in a row for their silence. Each doubles the wait, for the sake of a slow path.
+    silences: u32,
 }
 
 impl Resumable {
     pub fn new(ledger: Ledger, overflow: Overflow) -> Self {
-        Self { ledger, overflow, subscription: None, backoff: Backoff::default() }
+        Self {
+            ledger,
+            overflow,
+            subscription: None,
+            backoff: Backoff::default(),
+            quiet_max: None,
+            silences: 0,
+        }
+    }
+
+    /// Looks for another server whenever this one says nothing for `quiet_max`.
+    pub fn impatient(self, quiet_max: Duration) -> Self {
+        Self { quiet_max: Some(quiet_max), ..self }
     }
 
     /// The next response and its tag, after sending the tagged requests that `resume` gives
@@ -34,7 +55,16 @@ impl Resumable {
                 }
                 continue;
             };
-            match subscription.next().await {
+            let response = match self.quiet_max.map(|it| it * (1 << self.silences)) {
+                Some(quiet) => {
+                    timeout(quiet, subscription.next()).await.unwrap_or_else(|silence| {
+                        self.silences = DOUBLINGS_MAX.min(self.silences + 1);
+                        Some((0, Response::Refused(Refusal::unavailable(silence))))
+                    })
+                }
+                None => subscription.next().await,
+            };
+            match response {
                 Some((_, Response::Refused(refusal)))
                     if self.ledger.line().reroute(subscription.connection(), &refusal)
                         || refusal == Refusal::Overloaded =>
@@ -43,7 +73,7 @@ impl Resumable {
                     self.ledger.pause(&mut self.backoff).await;
                 }
                 Some(response) => {
-                    self.backoff = Backoff::default();
+                    (self.backoff, self.silences) = Default::default();
                     return response;
                 }
                 None => self.restart(),

@@ -1,8 +1,9 @@
 //! Sharing a replica between senders who may be greedy.
 //!
 //! Space is shared by dynamic thresholds (Choudhury and Hahne, 1998): what one sender may hold is
-//! a multiple of what is still free. So the busiest are refused first, some room is always left for
-//! a quiet one, and nobody needs to know how many senders there are. Time is shared by turns.
+//! a multiple of what is still free. So the busiest are refused first, and nobody needs to know how
+//! many senders there are. A few can still use up what is free between them, so each connection is
+//! also assured a little of whatever can be held for long. Time is shared by turns.
 
 use std::collections::VecDeque;
 use std::hash::Hash;
@@ -22,23 +23,26 @@ pub fn room(held: usize, free: usize) -> usize {
 /// One connection's part of a limit that all connections share.
 pub struct Share {
     capacity: usize,
+    /// What it may hold whatever the others do.
+    assured: usize,
     total: Arc<AtomicUsize>,
     held: AtomicUsize,
 }
 
 impl Share {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, total: Arc::default(), held: AtomicUsize::new(0) }
+    pub fn new(capacity: usize, assured: usize) -> Self {
+        Self { capacity, assured, total: Arc::default(), held: AtomicUsize::new(0) }
     }
 
     /// Another connection's part of the same limit.
     pub fn sibling(&self) -> Self {
-        Self { capacity: self.capacity, total: self.total.clone(), held: AtomicUsize::new(0) }
+        Self { total: self.total.clone(), held: AtomicUsize::new(0), ..*self }
     }
 
     /// Takes `amount`, unless that is more than this connection may.
     pub fn take(&self, amount: usize) -> bool {
-        let fits = amount <= room(self.held(), self.capacity.saturating_sub(self.total()));
+        let (held, free) = (self.held(), self.capacity.saturating_sub(self.total()));
+        let fits = held + amount <= self.assured || amount <= room(held, free);
         if fits {
             self.total.fetch_add(amount, Relaxed);
             self.held.fetch_add(amount, Relaxed);
@@ -173,7 +177,7 @@ mod tests {
 
     #[test]
     fn greedy_connections_always_leave_room_for_a_quiet_one() {
-        let quiet = Share::new(1_000);
+        let quiet = Share::new(1_000, 0);
         let greedy: Vec<Share> = (0..3).map(|_| quiet.sibling()).collect();
         let held = greedy.iter().map(|share| (0..).take_while(|_| share.take(1)).count());
         assert_eq!(held.collect::<Vec<_>>(), [800, 160, 32]);

@@ -13,6 +13,8 @@ pub const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 pub const UNSENT_BYTES_PAUSE: usize = 1 << 20;
 /// Unsent answers over all connections. A reader that is past its share is cut off.
 pub const UNSENT_BYTES_MAX: usize = 256 << 20;
+/// What a connection may have unsent even then: a full run of proofs.
+pub const UNSENT_BYTES_ASSURED: usize = 128 << 10;
 /// How long a reader may take nothing while answers wait for it.
 pub const UNREAD_TIME_MAX: Duration = Duration::from_secs(30);
 
@@ -38,6 +40,8 @@ pub const WASTE_ONE_IN: u64 = 10;
 pub const QUESTIONS_MAX: usize = 4_096;
 /// Feeds over all connections.
 pub const FEEDS_MAX: usize = 1 << 22;
+/// What a connection may have even then.
+pub const FEEDS_ASSURED: usize = HEAVY_FEED_WEIGHT;
 /// A feed of a book, of trades or of prices counts as this many, because most blocks update it.
 pub const HEAVY_FEED_WEIGHT: usize = 1_024;
 /// So does a feed of an account that already has this many.
@@ -45,7 +49,14 @@ pub const LIGHT_FEEDS_MAX: usize = 16;
 /// `Records` and `Proofs` streams over all connections.
 pub const STREAMS_MAX: usize = 4_096;
 
+/// What a connection may have even then, so that no relay can shut another out.
+pub const STREAMS_ASSURED: usize = 1;
 /// Events that are kept for feeds that resume.
 pub const REPLAY_EVENTS_MAX: usize = 1 << 18;
 /// How long they are kept.
 pub const REPLAY_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Open connections to the metrics port. A new one displaces the oldest.
+pub const MONITORS_MAX: usize = 64;
+/// How long one of them may last.
+pub const MONITOR_TIME_MAX: Duration = Duration::from_secs(10);

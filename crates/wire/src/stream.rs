@@ -14,12 +14,15 @@ pub const VERSION: u16 = 1;
 pub const CALL_BYTES_MAX: usize = 1 << 20;
 /// The largest frame that a client reads.
 pub const ANSWER_BYTES_MAX: usize = 256 << 20;
+/// A sound replica sends something on every stream of proofs at least once in this many paces.
+pub const BEAT_PACES_MAX: u64 = 3;
 
 /// Whether the stream at `address` is plain. It is on loopback, and everywhere else it is TLS with
 /// the server's identity pinned.
 pub fn is_loopback(address: &str) -> bool {
     let literal = address.parse::<std::net::SocketAddr>();
-    literal.is_ok_and(|address| address.ip().is_loopback()) || address.starts_with("localhost:")
+    literal.is_ok_and(|address| address.ip().is_loopback())
+        || address.strip_prefix("localhost:").is_some_and(|port| port.parse::<u16>().is_ok())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -103,6 +103,16 @@ async fn a_caller_that_signs_and_submits_by_itself_is_refused_only_once_after_a_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_clock_that_has_drifted_is_read_again_before_a_deadline_is_refused() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    venue.now().await.unwrap();
+    sleep(301_000 * MS).await;
+    replicas.script().clock = Span::seconds(3_650);
+    assert_eq!(venue.now().await.unwrap().0 / 1_000_000, 3_951);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_command_that_waited_out_its_deadline_is_not_signed_again() {
     let replicas = Scripted::start().await;
     let venue = replicas.connect(Options::default());

@@ -47,6 +47,8 @@ pub struct Script {
     pub block: u64,
     /// Each replica has pruned the records up to this block.
     pub pruned: [u64; KEYS],
+    /// The replica that last sent a record.
+    pub record_sender: usize,
     /// The next stream to reach this block leaves it out.
     pub skip: Option<u64>,
 }
@@ -196,6 +198,9 @@ impl Scripted {
         let mut script = self.script();
         let newest = if script.moods[seat] == Mood::CutOff { *sent } else { script.block };
         let blocks = std::mem::replace(sent, newest) + 1..=newest;
+        if !is_feed && !blocks.is_empty() {
+            script.record_sender = seat;
+        }
         let tell = |number| match is_feed {
             true => Response::Update { sequence: number, at: BlockInfo::default(), events: vec![] },
             false => {

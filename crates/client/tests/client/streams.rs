@@ -97,3 +97,20 @@ async fn records_are_gone_only_when_every_replica_has_pruned_them() {
     assert_eq!(venue.records(10).next().await.unwrap().number, 11);
     assert_eq!(venue.records(9).next().await, Err(Refusal::RecordsGone { oldest: 10 }.into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn records_are_read_from_the_leader_only_if_no_follower_has_them() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    venue.now().await.unwrap();
+    replicas.script().block = 30;
+    for _ in 0..30 {
+        assert_eq!(venue.records(29).next().await.unwrap().number, 30);
+        assert_ne!(replicas.script().record_sender, 0);
+    }
+    replicas.script().pruned = [0, 20, 20, 20, 20];
+    let mut records = venue.records(0);
+    for number in 1..=30 {
+        assert_eq!(records.next().await.unwrap().number, number);
+    }
+}

@@ -68,12 +68,27 @@ impl Ledgers {
     }
 
     pub async fn kill_leader(&self, ledger: LedgerId) {
+        let (machine, task) = self.leader_first(ledger).await[0];
+        machine.kill();
+        task.abort();
+    }
+
+    /// Leaves one follower in touch with its leader and no other peer. It keeps up, and cannot
+    /// gather three signatures.
+    pub async fn strand_follower(&self, ledger: LedgerId, rank: usize) {
+        let replicas = self.leader_first(ledger).await;
+        for other in (1..KEYS).filter(|other| *other != rank) {
+            self.world.cut(&replicas[rank].0, &replicas[other].0);
+            self.world.cut(&replicas[other].0, &replicas[rank].0);
+        }
+    }
+
+    async fn leader_first(&self, ledger: LedgerId) -> [&(Machine, AbortHandle); KEYS] {
         let statuses =
             self.client.ledger(ledger).unwrap().statuses(Duration::from_millis(50)).await;
         let leader = statuses.into_iter().flatten().find(|it| it.role == Role::Leader).unwrap();
-        let (machine, task) = &self.replicas[ledger.index() * KEYS + leader.replica.index()];
-        machine.kill();
-        task.abort();
+        let seat = |rank| (leader.replica.index() + rank) % KEYS;
+        std::array::from_fn(|rank| &self.replicas[ledger.index() * KEYS + seat(rank)])
     }
 
     pub async fn send(&self, flow: Flow, count: u64) {

@@ -108,9 +108,26 @@ async fn proofs_that_are_lost_or_damaged_on_the_way_are_fetched_again() {
         };
         proofs.filter_map(move |proof| future::ready(harm(proof))).boxed()
     }));
-    for round in 1..=10 {
-        ledgers.send(Flow::ToVenue, 10).await;
-        ledgers.wait_for(Flow::ToVenue, 10 * round).await;
+    for (flow, round) in Flow::ALL.into_iter().flat_map(|flow| (1..=10).map(move |it| (flow, it))) {
+        let sent = Instant::now();
+        ledgers.send(flow, 10).await;
+        ledgers.wait_for(flow, 10 * round).await;
+        assert!(sent.elapsed() < 2_000 * MS, "{:?}", sent.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_leaves_a_follower_that_keeps_up_but_gathers_no_signatures() {
+    let ledgers = Ledgers::start().await;
+    ledgers.relay(Arc::new(|_, proofs| proofs));
+    for rank in 1..KEYS {
+        ledgers.world.heal();
+        sleep(5_000 * MS).await;
+        future::join_all([0, 1].map(|id| ledgers.strand_follower(LedgerId(id), rank))).await;
+        let sent = Instant::now();
+        future::join_all(Flow::ALL.map(|flow| ledgers.send(flow, 1))).await;
+        future::join_all(Flow::ALL.map(|flow| ledgers.wait_for(flow, rank as u64))).await;
+        assert!(sent.elapsed() < 2_000 * MS, "{:?}", sent.elapsed());
     }
 }
 

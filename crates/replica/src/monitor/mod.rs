@@ -3,7 +3,7 @@
 mod gauges;
 mod metrics;
 
-use std::io;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,23 +11,41 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use host::{Listener, Stream};
+use host::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text::{encode, encode_registry};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 pub use metrics::{Metrics, Stage};
 
+use crate::limits::{MONITOR_TIME_MAX, MONITORS_MAX};
 use crate::node::Node;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const ACCEPT_REST: Duration = Duration::from_millis(100);
 
-pub async fn serve(listener: Box<dyn Listener>, node: Arc<Node>) {
+/// Holds few connections and none for long, because the log needs file descriptors too.
+pub async fn serve(mut listener: Box<dyn Listener>, node: Arc<Node>) {
     let routes = axum::Router::new()
         .route("/metrics", get(scrape))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readiness))
         .with_state(node);
-    _ = axum::serve(Port(listener), routes).await;
+    let mut open = VecDeque::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_REST).await;
+            continue;
+        };
+        let service = TowerToHyperService::new(routes.clone());
+        let serving =
+            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+        open.push_front(AbortOnDropHandle::new(tokio::spawn(timeout(MONITOR_TIME_MAX, serving))));
+        open.truncate(MONITORS_MAX);
+    }
 }
 
 async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
@@ -45,24 +63,4 @@ async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
         Err(refusal) => refusal,
     };
     (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n"))
-}
-
-struct Port(Box<dyn Listener>);
-
-impl axum::serve::Listener for Port {
-    type Io = Stream;
-    type Addr = String;
-
-    async fn accept(&mut self) -> (Stream, String) {
-        loop {
-            match self.0.accept().await {
-                Ok(accepted) => return accepted,
-                Err(_) => tokio::time::sleep(ACCEPT_REST).await,
-            }
-        }
-    }
-
-    fn local_addr(&self) -> io::Result<String> {
-        Ok(self.0.address())
-    }
 }

@@ -13,7 +13,7 @@ use super::connection::Connection;
 use super::outbox::Outbox;
 use super::{Services, session};
 use crate::fair::Share;
-use crate::limits::{CONNECTIONS_MAX, FEEDS_MAX, STREAMS_MAX, UNSENT_BYTES_MAX};
+use crate::limits::*;
 
 /// The rest after a failure to accept, as when file descriptors have run out.
 const ACCEPT_REST: Duration = Duration::from_millis(10);
@@ -22,7 +22,9 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
     let node = &services.node;
     let is_plain = node.config.own().is_ok_and(|own| is_loopback(&own.client_address));
     let identity = (!is_plain).then(|| node.config.tls_identity());
-    let [unsent, feeds, streams] = [UNSENT_BYTES_MAX, FEEDS_MAX, STREAMS_MAX].map(Share::new);
+    let unsent = Share::new(UNSENT_BYTES_MAX, UNSENT_BYTES_ASSURED);
+    let feeds = Share::new(FEEDS_MAX, FEEDS_ASSURED);
+    let streams = Share::new(STREAMS_MAX, STREAMS_ASSURED);
     let (mut open, mut sessions, mut id) = (BTreeMap::new(), JoinSet::new(), 0);
     loop {
         tokio::select! {

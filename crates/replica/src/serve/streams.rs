@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use wire::stream::Response;
+use wire::stream::{BEAT_PACES_MAX, Response};
 use wire::{
     Checkpoint, Cursor, LedgerId, RUN_MESSAGES_MIN, Refusal, Span, URGENT_LANE, lanes_from,
 };
@@ -64,7 +64,8 @@ pub async fn proofs(
     if usize::from(lane) >= lanes_from(node.config.ledger) {
         return Refusal::out_of_range("lane");
     }
-    let mut last_beat = None;
+    let paces = if lane == URGENT_LANE { 1 } else { BEAT_PACES_MAX };
+    let (period, mut last_beat) = (Span(node.protocol().pace.0 * paces), None);
     loop {
         reply.connection.outbox.room().await;
         if let Err(refusal) = node.require_sound() {
@@ -75,13 +76,10 @@ pub async fn proofs(
             .and_then(|it| it.outbox().prove(&it.certificate, lane, &mut cursor, RUN_MESSAGES_MIN));
         let mut has_more = false;
         if let Some(proof) = proof {
-            let beat = Some(beat(&proof.certificate.checkpoint, node.protocol().pace));
+            let beat = Some(beat(&proof.certificate.checkpoint, period));
             let hands_over = cursor.epoch != before.epoch;
             has_more = hands_over || !proof.run.boundary.is_empty();
-            if hands_over
-                || !proof.run.messages.is_empty()
-                || (lane == URGENT_LANE && beat != last_beat)
-            {
+            if hands_over || !proof.run.messages.is_empty() || beat != last_beat {
                 last_beat = beat.filter(|_| !hands_over);
                 reply.send(Response::Proof(proof));
             }
@@ -96,6 +94,6 @@ pub async fn proofs(
 
 /// A proof without messages is worth sending when this changes. It is the same on every replica,
 /// so that however many relays there are, they bring the receiver the same few checkpoints.
-fn beat(checkpoint: &Checkpoint, pace: Span) -> (u64, u64, Option<u64>) {
-    (checkpoint.stamp.0 / pace.0, checkpoint.term, checkpoint.echo.map(|echo| echo.term))
+fn beat(checkpoint: &Checkpoint, period: Span) -> (u64, u64, Option<u64>) {
+    (checkpoint.stamp.0 / period.0, checkpoint.term, checkpoint.echo.map(|echo| echo.term))
 }

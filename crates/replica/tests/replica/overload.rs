@@ -8,15 +8,18 @@ use futures::future::join_all;
 use host::simulated::World;
 use ledger::testing::key;
 use tidewater_replica::Options;
-use tidewater_replica::limits::CONNECTIONS_MAX;
+use tidewater_replica::limits::{CONNECTIONS_MAX, STREAMS_MAX};
+use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
-use wire::stream::{Call, Consistency, Request, Response};
+use wire::stream::{Call, Consistency, FeedPosition, Request, Response};
 use wire::*;
 
 use crate::commands::Raw;
 use crate::group::{Group, next};
 use crate::notebook::add;
 use crate::{VENUE, alice, pass};
+
+const FAR_AHEAD: FeedPosition = FeedPosition { sequence: 0, block: u64::MAX };
 
 fn slow_down(group: &Group, seat: usize) {
     group.seats[seat].machine.set_job_delay(Duration::from_millis(10)..Duration::from_millis(11));
@@ -137,4 +140,42 @@ async fn idle_connections_make_way_for_newcomers_and_time_out() {
     assert_eq!(group.metric(follower, "connections").await, 1.0);
     group.run(&alice(), add(alice().public(), 1)).await;
     assert!(matches!(next(&mut feed).await, Response::Update { sequence: 1, .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_that_hoard_streams_and_feeds_leave_a_newcomer_its_own() {
+    let group = Group::home().await;
+    let hoarded = [
+        Request::Records { after: u64::MAX },
+        Request::Subscribe { topic: Topic::Prices, resume: Some(FAR_AHEAD) },
+    ];
+    let mut hoards = vec![];
+    for _ in 0..10 {
+        let hoarder = group.connect(0).await;
+        for request in hoarded.iter().flat_map(|it| std::iter::repeat_n(it, STREAMS_MAX / 2)) {
+            hoards.push(hoarder.subscribe(0, request, client::Overflow::End));
+        }
+        pass(20).await;
+    }
+    let proofs = Request::Proofs { destination: VENUE, lane: 0, from: Cursor::default() };
+    assert!(matches!(next(&mut group.subscribe(0, proofs).await).await, Response::Proof(_)));
+    let topic = Topic::Account { account: alice().public() };
+    let mut feed = group.subscribe(0, Request::Subscribe { topic, resume: None }).await;
+    assert!(matches!(next(&mut feed).await, Response::Snapshot { .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connections_to_the_metrics_port_are_not_kept() {
+    let group = Group::home().await;
+    let mut idle = vec![];
+    for _ in 0..200 {
+        idle.push(group.host.net.connect("ledger1-0:3").await.unwrap());
+    }
+    assert_eq!(group.get(0, "/healthz").await.0, 200);
+    let mut has_ended = async |index: usize| {
+        tokio::time::timeout(Duration::from_millis(100), idle[index].read_u8()).await.is_ok()
+    };
+    assert_eq!((has_ended(0).await, has_ended(199).await), (true, false));
+    pass(10_000).await;
+    assert!(has_ended(199).await);
 }

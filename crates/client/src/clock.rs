@@ -1,0 +1,51 @@
+//! A ledger's clock as this machine knows it: the last reading, plus the time since.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use wire::{Span, Stamp};
+
+/// How long a reading is trusted. Clocks that differ by 0.1% part by 0.3 s in this time.
+const READING_KEPT: Span = Span::seconds(300);
+
+pub(crate) struct LedgerClock {
+    own: Arc<dyn host::Clock>,
+    reading: Mutex<Option<Reading>>,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    stamp: Stamp,
+    /// On this machine's boot-time clock, which counts through sleep.
+    taken_at: u64,
+    is_doubted: bool,
+}
+
+impl LedgerClock {
+    pub fn new(own: Arc<dyn host::Clock>) -> Self {
+        Self { own, reading: Mutex::default() }
+    }
+
+    /// `None` before the first reading.
+    pub fn now(&self) -> Option<Stamp> {
+        self.reading.lock().map(|reading| reading.stamp.after(self.age(reading)))
+    }
+
+    pub fn set(&self, stamp: Stamp) {
+        let taken_at = self.own.boot_micros();
+        *self.reading.lock() = Some(Reading { stamp, taken_at, is_doubted: false });
+    }
+
+    /// The ledger has refused a deadline, so its clock may have jumped.
+    pub fn doubt(&self) {
+        self.reading.lock().iter_mut().for_each(|reading| reading.is_doubted = true);
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.reading.lock().is_some_and(|it| it.is_doubted || self.age(it) > READING_KEPT)
+    }
+
+    fn age(&self, reading: Reading) -> Span {
+        Span(self.own.boot_micros().saturating_sub(reading.taken_at))
+    }
+}
