@@ -22,6 +22,7 @@ const POLL: Duration = Duration::from_millis(20);
 const STOP_GRACE: Duration = Duration::from_secs(5);
 /// How long a cluster may take to become ready. A busy machine can be very slow.
 const READY_WAIT: Duration = Duration::from_secs(120);
+const LOG_BYTES_MAX: u64 = 4 << 20;
 
 /// One part of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -201,6 +202,18 @@ impl Cluster {
         ended.map(|(process, status)| (process, self.obituary(process, status))).collect()
     }
 
+    /// Moves each log that has grown large to `NAME.log.1`, in place of the last one moved. Its
+    /// process goes on appending to the emptied file, and may lose a line written meanwhile.
+    pub fn rotate_logs(&self) -> Result<()> {
+        let logs = self.started().into_iter().map(|process| self.site.log(process));
+        for log in logs.filter(|log| log.metadata().is_ok_and(|it| it.len() > LOG_BYTES_MAX)) {
+            let moved =
+                fs::copy(&log, log.with_extension("log.1")).and_then(|_| File::create(&log));
+            moved.map_err(Error::io("rotate", &log))?;
+        }
+        Ok(())
+    }
+
     /// Fails if any process has ended by itself.
     pub fn check(&self) -> Result<()> {
         self.dead().into_iter().next().map_or(Ok(()), |(_, error)| Err(error))
@@ -306,6 +319,7 @@ impl Cluster {
             }
             Process::Oracle => {
                 site.reporter_paths().iter().for_each(|path| option("--key", path));
+                line.push("--walk".into());
                 "oracle"
             }
             Process::Relay(_) => "relay",

@@ -29,7 +29,7 @@ fn prices(listings: &Listings) -> Option<Finding> {
         "prices_stale",
         format!("there is no current price for {named}{rest}, so fills and liquidations wait"),
         format!(
-            "run `tidewater oracle` with at least {} of the {reporters} reporters' keys",
+            "start the price feeds of at least {} of the {reporters} reporters",
             reporters / 2 + 1
         ),
     ))

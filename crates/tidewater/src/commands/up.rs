@@ -109,6 +109,9 @@ impl Up {
         self.announce(cluster, &gateway, output)?;
         loop {
             sleep(WATCH_EVERY).await;
+            if let Err(error) = cluster.rotate_logs() {
+                tracing::warn!("{error}");
+            }
             for (process, error) in cluster.dead() {
                 tracing::warn!("{error}; starting it again");
                 cluster.start(process)?;

@@ -107,7 +107,8 @@ async fn the_command_line_names_what_is_wrong() {
     shell.fails("lock SALT 1 --life soon", 2, "usage").await;
     shell.fails("release 9-1 --at-home", 1, "unknown_ledger").await;
     shell.fails("relay --ledger nowhere", 2, "unknown_ledger").await;
-    shell.fails("oracle --key trader.key", 2, "not_allowed").await;
+    shell.fails("oracle --key trader.key", 2, "usage").await;
+    shell.fails("oracle --key trader.key --walk", 2, "not_allowed").await;
 
     let (keys, data) = (rig.site().replica_keys(VENUE, ReplicaId(0)).0, shell.path().join("data"));
     let twin = format!(

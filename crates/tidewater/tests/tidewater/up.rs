@@ -44,6 +44,27 @@ impl Up {
     }
 }
 
+/// On a busy machine a link or the prices may be stale for a moment. Such a refusal changes nothing
+/// and says to try again, so this does, as a user would.
+const PATIENT_USER: &str = r#"
+tidewater() {
+    for _ in $(seq 120); do
+        command tidewater "$@" 2>refusal && return
+        cat refusal >&2
+        grep -qE '^error \[(link_stale|prices_stale)\]' refusal || return 1
+        sleep 0.5
+    done
+    return 1
+}
+"#;
+
+async fn run_patiently(shell: &Shell, script: &str) {
+    let script = [PATIENT_USER, script].concat();
+    let output =
+        shell.program("bash").args(["-euxo", "pipefail", "-c", &script]).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
 fn send(id: i32, signal: Signal) {
     kill_process(Pid::from_raw(id).unwrap(), signal).unwrap();
 }
@@ -60,10 +81,7 @@ async fn every_command_of_the_tutorial_runs() {
         tutorial.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     assert_eq!(blocks.next(), Some("tidewater up\n"));
     let up = Up::start(&shell, "").await;
-    let script: String = blocks.collect();
-    let output =
-        shell.program("bash").args(["-euxo", "pipefail", "-c", &script]).output().await.unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    run_patiently(&shell, &blocks.collect::<String>()).await;
     let account = shell.json("account").await["account"].take();
     assert_eq!(
         (&account["positions"], &account["claims"]),
@@ -79,7 +97,7 @@ async fn a_folder_is_reused_and_no_process_outlives_up_however_it_ends() {
     let first = Up::start(&shell, "--ledgers 1").await;
     shell.fails("up", 1, "folder_in_use").await;
     for line in ["keys new", "faucet SALT 10000", "lock SALT 9000", "order buy BTC 0.1"] {
-        shell.text(line).await;
+        run_patiently(&shell, &format!("tidewater {line}")).await;
     }
     let state = async || {
         let (account, held) = (shell.json("account").await, shell.json("collateral").await);
@@ -100,6 +118,10 @@ async fn a_folder_is_reused_and_no_process_outlives_up_however_it_ends() {
         (second.children().len(), second.children().contains(&victim))
     })
     .await;
+    let log = shell.path().join("tidewater-data/logs/relay-0.log");
+    fs::write(&log, vec![b'\n'; 5 << 20]).unwrap();
+    let mebibytes = |path: &Path| path.metadata().map_or(0, |it| it.len() >> 20);
+    becomes([0, 5], async || [mebibytes(&log), mebibytes(&log.with_extension("log.1"))]).await;
     assert_eq!(second.end(Signal::TERM).await, Some(0));
 }
 

@@ -27,8 +27,10 @@ pub type Prices = BTreeMap<String, Price>;
 
 /// Report prices to the venue, from a simulated walk or a CSV file
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").args(["walk", "still", "replay"]).required(true))]
 #[command(after_help = "\
-A price counts once a majority of the venue's reporters has reported it.
+A price counts once a majority of the venue's reporters has reported it. Traders are liquidated at
+these prices, so the source has no default.
 
 Example:
   tidewater oracle --key tidewater-data/keys/reporter-*.key --price BTC=90000 --still
@@ -40,14 +42,17 @@ pub struct Oracle {
     /// Start a market or asset at this price, not its last one. May be repeated
     #[arg(long = "price", value_name = "NAME=PRICE", value_parser = named_price)]
     prices: Vec<(String, Price)>,
+    /// Make prices up, by a random walk
+    #[arg(long)]
+    walk: bool,
     /// Hold prices where they start
     #[arg(long)]
     still: bool,
     /// Repeat the same walk
-    #[arg(long, value_name = "N", conflicts_with = "still")]
+    #[arg(long, value_name = "N", conflicts_with_all = ["still", "replay"])]
     seed: Option<u64>,
     /// Replay a file with a `time` column and one for each market or asset, then exit. Others hold still
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["still", "seed"])]
+    #[arg(long, value_name = "FILE")]
     replay: Option<PathBuf>,
     /// The market or asset that the file's `price` column is for
     #[arg(long, value_name = "NAME", requires = "replay")]
@@ -117,7 +122,7 @@ impl Oracle {
         loop {
             ticks.tick().await;
             let listings = reporters.report(&mut prices).await?;
-            if !self.still {
+            if self.walk {
                 walk::step(&mut prices, &listings, &random);
             }
         }
