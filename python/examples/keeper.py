@@ -24,7 +24,7 @@ def renew(client: Client, collateral: Collateral, life: str, ahead: str) -> None
 def top_up(client: Client, collateral: Collateral, life: str, cover: Decimal) -> None:
     """Locks free funds until equity is `cover` times maintenance margin."""
     # Whatever is on its way has not been counted yet, and must not be sent a second time.
-    settled = all(it.in_flight and not it.in_flight.other for it in collateral.liens)
+    settled = all(it.in_flight and not it.in_flight.locking for it in collateral.liens)
     if collateral.margin is None or not settled:
         return
     short = cover * collateral.margin.maintenance - collateral.margin.equity

@@ -11,6 +11,7 @@ mod json;
 mod lists;
 mod openapi;
 mod operations;
+mod pages;
 mod problem;
 mod queries;
 mod remote;
@@ -34,6 +35,7 @@ pub fn router(gateway: Gateway, history: Option<History>) -> Router {
     let (routes, declared) = OpenApiRouter::new()
         .merge(commands::routes())
         .merge(queries::routes())
+        .merge(pages::routes())
         .merge(feeds::routes())
         .merge(operations::routes())
         .merge(lists::routes().with_state(lists::Archive::new(gateway.clone(), history)))

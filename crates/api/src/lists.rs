@@ -26,7 +26,7 @@ use wire::stream::Consistency::Linearizable;
 use wire::*;
 
 use crate::extract::{Params, Path};
-use crate::problem::{Answer, Fault, Problem};
+use crate::problem::{Answer, Fault, Problem, unexpected_view};
 
 /// On a statement: how many runs of the venue's blocks the history lacks.
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
@@ -135,10 +135,6 @@ impl Archive {
             }
         })
     }
-}
-
-fn unexpected_view() -> Refusal {
-    Refusal::unavailable("a replica gave another view than was asked for")
 }
 
 /// A trader's fills, funding, seizures, payouts and liens, newest first

@@ -84,6 +84,10 @@ pub fn malformed(cause: impl ToString) -> Refusal {
     Refusal::Malformed { cause: cause.to_string().chars().take(500).collect() }
 }
 
+pub fn unexpected_view() -> Refusal {
+    Refusal::unavailable("a replica gave another view than was asked for")
+}
+
 impl Fault {
     fn explained(self) -> (StatusCode, &'static str) {
         match self {

@@ -36,9 +36,9 @@ pub fn routes() -> OpenApiRouter<Gateway> {
 
 /// A value, and the block that it was read at.
 #[derive(Serialize, ToSchema)]
-struct Read<T> {
-    at: BlockInfo,
-    value: T,
+pub struct Read<T> {
+    pub at: BlockInfo,
+    pub value: T,
 }
 
 /// A [`Read`] of whichever view the ledger gave.
@@ -51,7 +51,7 @@ struct ReadView {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Freshness {
+pub struct Freshness {
     /// `linearizable` unless given.
     #[param(inline)]
     consistency: Option<Consistency>,
@@ -72,7 +72,7 @@ struct Prefix {
 }
 
 /// Reads as freshly as the request asked.
-struct Reader(Gateway, Consistency);
+pub struct Reader(Gateway, Consistency);
 
 impl FromRequestParts<Gateway> for Reader {
     type Rejection = Problem;
@@ -84,8 +84,12 @@ impl FromRequestParts<Gateway> for Reader {
 }
 
 impl Reader {
+    pub async fn read(self, ledger: LedgerId, query: Query) -> Result<At<View>, Refusal> {
+        self.0.upstream(ledger)?.query(query, self.1).await
+    }
+
     async fn ask(self, ledger: LedgerId, query: Query) -> Answer<ReadView> {
-        let At { at, value: view } = self.0.upstream(ledger)?.query(query, self.1).await?;
+        let At { at, value: view } = self.read(ledger, query).await?;
         Ok(Json(ReadView { at, view }))
     }
 

@@ -51,7 +51,7 @@ pub use queries::At;
 pub use records::Records;
 pub use survey::{LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, survey};
 pub use trader::{Placed, Trader};
-pub use whereabouts::{InFlight, LienWhereabouts, Whereabouts, whereabouts};
+pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts};
 
 /// How a client reaches its deployment, and how long it keeps trying.
 #[derive(Clone, Debug)]

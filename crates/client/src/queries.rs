@@ -39,6 +39,8 @@ impl Ledger {
         handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);
         /// Either ledger: the subtree roots of the first `size` messages of a lane to `peer`.
         sent_frontier(peer: LedgerId, lane: u8, size: u64): SentFrontier -> Frontier(Frontier);
+        /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.
+        unacknowledged(peer: LedgerId, owner: Key): Unacknowledged -> Unacknowledged(Vec<Queued>);
         /// Collateral ledger: one owner's balances and live liens.
         holdings(owner: Key): Holdings -> Holdings(Holdings);
         /// Collateral ledger: where each asset's supply is.

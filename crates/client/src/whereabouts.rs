@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join3, join4};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
 
 use crate::survey::{link_to, read};
-use crate::{Client, Reading};
+use crate::{Client, Ledger, Reading};
 
 /// One trader's collateral on every ledger. What depends on a silent ledger is left out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -22,6 +22,15 @@ pub struct Whereabouts {
     pub ledgers: Vec<Reading>,
     pub free: Vec<Balance>,
     pub liens: Vec<LienWhereabouts>,
+    /// Issued by the venue, and not yet paid by the asset's ledger.
+    pub payouts: Vec<PayoutInFlight>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PayoutInFlight {
+    pub id: PayoutId,
+    pub asset: AssetId,
+    pub amount: Amount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -46,8 +55,10 @@ pub struct LienWhereabouts {
 pub struct InFlight {
     /// Seized by the venue, with no result yet.
     pub seizing: Amount,
-    /// Locked and on its way to the venue, or released and on its way back.
-    pub other: Amount,
+    /// Locked, and on its way to the venue.
+    pub locking: Amount,
+    /// Released by the venue, and on its way back.
+    pub releasing: Amount,
     /// Whether a later expiry is on its way to the venue.
     pub extension: bool,
 }
@@ -55,29 +66,68 @@ pub struct InFlight {
 /// Reads every ledger at once, and waits at most `within` for them.
 pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whereabouts {
     let (venue, homes) = (client.venue(), &client.ledgers()[1..]);
-    let ((reading, at_venue), (_, overview), at_homes) = join3(
-        read(venue, within, venue.account(account)),
+    let ((_, overview), (reading, at_venue), at_homes) = join3(
         read(venue, within, venue.overview()),
-        join_all(homes.iter().map(|home| read(home, within, home.holdings(account)))),
+        read(venue, within, venue.account(account)),
+        join_all(homes.iter().map(|home| ask_home(venue, home, account, within))),
     )
     .await;
     let margin = at_venue.as_ref().map(|account| account.margin);
-    let mut all =
-        Whereabouts { account, margin, ledgers: vec![reading], free: vec![], liens: vec![] };
-    for (reading, holdings) in at_homes {
+    let (free, liens, payouts) = Default::default();
+    let mut all = Whereabouts { account, margin, ledgers: vec![reading], free, liens, payouts };
+    for Home { reading, holdings, locks, payouts } in at_homes {
+        let link = overview.as_deref().and_then(|view| link_to(view, reading.ledger));
+        let locks = unapplied(locks, link);
         let sides = Sides {
             ledger: reading.ledger,
             protocol: client.deployment().protocol,
             height: reading.at.map(|at| at.height),
             holdings: holdings.as_ref(),
-            bound: overview.as_deref().and_then(|view| link_to(view, reading.ledger)?.bound),
+            bound: link.and_then(|link| link.bound),
             account: at_venue.as_deref(),
+            locks: locks.as_deref(),
         };
         all.liens.extend(sides.liens());
         all.free.extend(holdings.into_iter().flat_map(|holdings| holdings.balances));
+        all.payouts.extend(payouts);
         all.ledgers.push(reading);
     }
     all
+}
+
+/// What one collateral ledger holds of a trader's, and what is on its link.
+struct Home {
+    reading: Reading,
+    holdings: Option<Holdings>,
+    locks: Option<Vec<Queued>>,
+    payouts: Vec<PayoutInFlight>,
+}
+
+async fn ask_home(venue: &Ledger, home: &Ledger, account: Key, within: Duration) -> Home {
+    let ((_, overview), (reading, holdings), (_, locks), (_, payouts)) = join4(
+        read(home, within, home.overview()),
+        read(home, within, home.holdings(account)),
+        read(home, within, home.unacknowledged(LedgerId::VENUE, account)),
+        read(venue, within, venue.unacknowledged(home.id(), account)),
+    )
+    .await;
+    let link = overview.as_deref().and_then(|view| link_to(view, LedgerId::VENUE));
+    let payouts = unapplied(payouts, link).into_iter().flatten().filter_map(|it| match it {
+        Message::Payout { payout: id, asset, amount, .. } => {
+            Some(PayoutInFlight { id, asset, amount })
+        }
+        _ => None,
+    });
+    Home { reading, holdings, locks, payouts: payouts.collect() }
+}
+
+/// The messages that their receiver has not applied, by its own account of the link.
+fn unapplied(sent: Option<Vec<Queued>>, receiver: Option<&LinkView>) -> Option<Vec<Message>> {
+    let cursors = &receiver?.inbound;
+    let is_ahead = |it: &Queued| {
+        cursors.get(usize::from(it.message.lane())).is_some_and(|cursor| it.position >= cursor.size)
+    };
+    Some(sent?.into_iter().filter(is_ahead).map(|it| it.message).collect())
 }
 
 /// What one collateral ledger and the venue each said, if they did.
@@ -88,6 +138,8 @@ struct Sides<'a> {
     holdings: Option<&'a Holdings>,
     bound: Option<Bound>,
     account: Option<&'a Account>,
+    /// The trader's locks that the venue has not applied.
+    locks: Option<&'a [Message]>,
 }
 
 /// What they said of one lien.
@@ -96,6 +148,7 @@ struct Parts {
     lien: Option<Lien>,
     claim: Option<Claim>,
     seizing: Amount,
+    locking: Amount,
 }
 
 impl Sides<'_> {
@@ -110,6 +163,13 @@ impl Sides<'_> {
         }
         for seizure in self.account.iter().flat_map(|account| &account.seizures) {
             liens.entry(seizure.lien).and_modify(|parts| parts.seizing += seizure.amount);
+        }
+        for message in self.locks.into_iter().flatten() {
+            if let Message::Locked { lien, added, .. } = *message {
+                liens.entry(lien).and_modify(|parts| {
+                    parts.locking = Amount(parts.locking.0.saturating_add(added.0))
+                });
+            }
         }
         liens.into_values().filter_map(|parts| self.join(parts)).collect()
     }
@@ -130,7 +190,7 @@ impl Sides<'_> {
             link_fresh: self.bound.map(|bound| bound.fresh),
             time_left: self.height.or(upper).map(|now| self.seconds_between(now, expiry)),
             renew_within: upper.or(self.height).map(|now| self.seconds_between(now, backing_ends)),
-            in_flight: self.holdings.and(self.account).map(|_| in_flight(parts)),
+            in_flight: self.holdings.and(self.account).and(self.locks).map(|_| in_flight(parts)),
         })
     }
 
@@ -140,11 +200,14 @@ impl Sides<'_> {
 }
 
 /// What remains of a lien is its claim plus the locks, seizures and drops not yet applied.
-fn in_flight(Parts { lien, claim, seizing }: Parts) -> InFlight {
-    let explained = claim.map_or(seizing, |claim| claim.amount + seizing);
+fn in_flight(Parts { lien, claim, seizing, locking }: Parts) -> InFlight {
+    let unclaimed =
+        lien.map_or(0, |lien| lien.remaining.0.saturating_sub(claim.map_or(0, |it| it.amount.0)));
+    let locking = locking.min(Amount(unclaimed));
     InFlight {
         seizing,
-        other: Amount(lien.map_or(0, |lien| lien.remaining.0.saturating_sub(explained.0))),
+        locking,
+        releasing: Amount((unclaimed - locking.0).saturating_sub(seizing.0)),
         extension: lien.zip(claim).is_some_and(|(lien, claim)| lien.expiry > claim.expiry),
     }
 }
@@ -155,7 +218,7 @@ mod tests {
 
     const ID: LienId = LienId { ledger: LedgerId(1), serial: 42 };
 
-    /// At height 1,000, of 1,200 locked: the venue is seizing 50, and has not yet heard of a top-up
+    /// At height 1,000, of 1,200 locked: the venue is seizing 50, has released 30, and has not yet heard of a top-up
     /// of 200 that also extended the lien.
     fn seen_by(home: bool, venue: bool) -> LienWhereabouts {
         let (asset, whole, none) = (AssetId(0), Amount::whole(1_200), Amount::ZERO);
@@ -172,7 +235,7 @@ mod tests {
         let claim = Claim {
             lien: ID,
             asset,
-            amount: Amount::whole(950),
+            amount: Amount::whole(920),
             expiry: Height(37_000),
             stage: Stage::Backing,
             credit: Usd::whole(931),
@@ -188,7 +251,10 @@ mod tests {
         let holdings = Holdings { balances: vec![], liens: vec![lien] };
         let account =
             Account { claims: vec![claim], seizures: vec![seizure], ..Account::default() };
+        let (owner, expiry) = (lien.owner, lien.expiry);
+        let locks = [Message::Locked { lien: ID, owner, asset, added: Amount::whole(200), expiry }];
         let sides = Sides {
+            locks: (home && venue).then_some(&locks),
             ledger: ID.ledger,
             protocol: Protocol::default(),
             height: home.then_some(Height(1_000)),
@@ -206,8 +272,8 @@ mod tests {
     #[test]
     fn the_difference_between_lien_and_claim_is_in_flight() {
         let lien = seen_by(true, true);
-        let expected =
-            InFlight { seizing: Amount::whole(50), other: Amount::whole(200), extension: true };
+        let [seizing, locking, releasing] = [50, 200, 30].map(Amount::whole);
+        let expected = InFlight { seizing, locking, releasing, extension: true };
         assert_eq!(lien.in_flight, Some(expected));
         assert_eq!(lien.time_left, Some(Span::hours(2)));
         assert_eq!(lien.renew_within, Some(Span::seconds(75 * 60 - 1)));

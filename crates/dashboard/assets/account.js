@@ -65,10 +65,11 @@ function liens(collateral, name) {
   return withSilentLedgers(collateral, lines);
 }
 
-function inFlight({ seizing, other, extension }) {
+function inFlight({ seizing, locking, releasing, extension }) {
   const parts = [
     seizing !== "0" && `seizing ${amount(seizing)}`,
-    other !== "0" && `${amount(other)} being locked or released`,
+    locking !== "0" && `${amount(locking)} being locked`,
+    releasing !== "0" && `${amount(releasing)} being released`,
     extension && "an extension",
   ];
   return parts.filter(Boolean).join(", ") || quiet("nothing");
@@ -76,7 +77,9 @@ function inFlight({ seizing, other, extension }) {
 
 function free(collateral, name) {
   const columns = { Asset: (it) => name.asset(it.asset), Free: (it) => amount(it.free) };
-  return withSilentLedgers(collateral, table(collateral.free, columns));
+  const payouts = collateral.payouts.map((it) =>
+    element("p", {}, `A payout of ${amount(it.amount)} ${name.asset(it.asset)} is on its way.`));
+  return withSilentLedgers(collateral, element("div", {}, table(collateral.free, columns), ...payouts));
 }
 
 function withSilentLedgers(collateral, content) {

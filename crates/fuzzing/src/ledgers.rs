@@ -138,6 +138,7 @@ pub(crate) fn queries() -> Vec<Query> {
     let account = signer(LONG).public();
     vec![
         Query::Ledger,
+        Query::Unacknowledged { peer: HOME, owner: account },
         Query::SentFrontier { peer: HOME, lane: 0, size: 0 },
         Query::Account { account },
         Query::Book { market: MARKET, depth: 5 },

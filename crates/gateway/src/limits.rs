@@ -24,6 +24,8 @@ pub const QUERIES_MAX: usize = 1_024;
 
 /// Subscriptions on one connection.
 pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = 4_096;
+/// Of those, streams of records and of proofs, each of which may need a connection to a replica.
+pub const CONNECTION_STREAMS_MAX: usize = 4;
 /// Subscriptions that a gateway holds at one ledger's follower.
 pub const TOPICS_MAX: usize = 200_000;
 /// How long a topic's updates are kept for readers that are behind.
@@ -32,9 +34,11 @@ pub const UPDATES_KEPT: Duration = Duration::from_secs(5);
 pub const UPDATE_BYTES_KEPT: usize = 1 << 20;
 /// How long a snapshot serves further subscribers.
 pub const SNAPSHOT_KEPT: Duration = Duration::from_millis(100);
-/// Connections to one ledger that are opened for a single client: for records, for proofs that
-/// are catching up, and for delivering proofs.
-pub const OWN_CONNECTIONS_MAX: usize = 256;
+/// Connections to one ledger that are opened for a single relay: for proofs that are catching up,
+/// and for delivering proofs.
+pub const RELAY_CONNECTIONS_MAX: usize = 256;
+/// The same for readers of records, who thus take none from relays.
+pub const RECORD_CONNECTIONS_MAX: usize = 64;
 
 /// What a connection waits, once its credit is spent, for each subscription that it opens.
 pub const SUBSCRIPTION_COST: Duration = Duration::from_micros(250);

@@ -81,7 +81,7 @@ impl Upstream {
     }
 
     pub(crate) fn courier(self: &Arc<Self>) -> Result<Arc<Courier>, Refusal> {
-        let (_room, leader) = (self.own_connection()?, self.leader.separate());
+        let (_room, leader) = (self.relay_connection()?, self.leader.separate());
         Ok(Arc::new(Courier { upstream: self.clone(), leader, _room }))
     }
 }
@@ -132,7 +132,7 @@ impl ProofReader {
 
     fn catch_up(&mut self) -> Result<(), Refusal> {
         if self.catching_up.is_none() {
-            let (room, (destination, lane)) = (self.upstream.own_connection()?, self.lane);
+            let (room, (destination, lane)) = (self.upstream.relay_connection()?, self.lane);
             self.catching_up =
                 Some((self.upstream.follower.proofs(destination, lane, self.cursor), room));
         }

@@ -33,7 +33,8 @@ pub struct Upstream {
     pub(crate) metrics: Arc<Metrics>,
     command_bytes: Semaphore,
     queries: Semaphore,
-    own_connections: Arc<Semaphore>,
+    relay_connections: Arc<Semaphore>,
+    record_connections: Arc<Semaphore>,
     pulse: watch::Receiver<Option<Pulse>>,
     _listening: AbortOnDropHandle<()>,
 }
@@ -57,7 +58,8 @@ impl Upstream {
             lanes: Lanes::default(),
             command_bytes: Semaphore::new(COMMAND_BYTES_MAX),
             queries: Semaphore::new(QUERIES_MAX),
-            own_connections: Arc::new(Semaphore::new(OWN_CONNECTIONS_MAX)),
+            relay_connections: Arc::new(Semaphore::new(RELAY_CONNECTIONS_MAX)),
+            record_connections: Arc::new(Semaphore::new(RECORD_CONNECTIONS_MAX)),
             _listening: AbortOnDropHandle::new(tokio::spawn(listen(
                 follower.clone(),
                 pulses,
@@ -124,9 +126,14 @@ impl Upstream {
         self.pulse().await.status
     }
 
-    /// Leave to open a connection to this ledger for one client.
-    pub(crate) fn own_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        self.own_connections.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)
+    /// Leave to open a connection to this ledger for one relay.
+    pub(crate) fn relay_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        self.relay_connections.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)
+    }
+
+    /// The same for one reader of records.
+    pub(crate) fn record_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        self.record_connections.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)
     }
 
     fn silent(&self) -> Refusal {

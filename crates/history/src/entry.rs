@@ -96,7 +96,8 @@ impl Paging {
         Refusal::unless(sound, format_args!("limit must be from 1 to {PAGE_MAX}")).map(|()| self)
     }
 
-    pub(crate) fn size(self) -> u32 {
+    /// How many items were asked for.
+    pub fn size(self) -> u32 {
         self.limit.unwrap_or(100)
     }
 }

@@ -5,8 +5,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
 use wire::{
-    Action, BlockInfo, Bound, Delivery, Deployment, Done, Effects, Event, KeySet, LedgerId,
-    LedgerView, Message, Operation, Outcome, Payload, Protocol, Query, Receipt, Refusal,
+    Action, BlockInfo, Bound, Delivery, Deployment, Done, Effects, Event, Key, KeySet, LedgerId,
+    LedgerView, Message, Operation, Outcome, Payload, Protocol, Query, Queued, Receipt, Refusal,
     ReplicaInfo, Sent, Verified, View,
 };
 
@@ -177,6 +177,11 @@ impl<R: Rules> Ledger<R> {
                 let tree = tree.ok_or_else(|| Refusal::out_of_range("lane or position"))?;
                 Ok(View::Frontier(tree.frontier().clone()))
             }
+            Query::Unacknowledged { peer, owner } => {
+                let outbox = outbox(peer)?;
+                let lanes = (0..).map_while(|lane| outbox.lane(lane));
+                Ok(View::Unacknowledged(lanes.flat_map(|lane| funds_queued(lane, owner)).collect()))
+            }
             _ => self.rules.query(self.context(), query),
         }
     }
@@ -304,4 +309,16 @@ fn receipts_of(verdicts: Vec<Verdict>, outcomes: Vec<Outcome>, now: &BlockInfo) 
         });
     }
     receipts
+}
+
+/// The locks and payouts of `owner` that `lane` has not pruned.
+fn funds_queued(lane: &link::Lane, owner: Key) -> impl Iterator<Item = Queued> {
+    (lane.pruned()..).zip(lane.messages()).filter_map(move |(position, payload)| {
+        let message = wire::decode(&payload.0).ok()?;
+        let (Message::Locked { owner: whose, .. } | Message::Payout { to: whose, .. }) = message
+        else {
+            return None;
+        };
+        (whose == owner).then_some(Queued { position, message })
+    })
 }

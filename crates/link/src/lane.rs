@@ -96,7 +96,7 @@ impl Lane {
     }
 
     /// The messages that are not pruned.
-    pub(crate) fn messages(&self) -> impl Iterator<Item = &Payload> {
+    pub fn messages(&self) -> impl Iterator<Item = &Payload> {
         self.entries.iter().map(|entry| &entry.message)
     }
 

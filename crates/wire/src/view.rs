@@ -31,6 +31,8 @@ pub enum Query {
     Risk,
     /// Venue: what `action` would do to the account, without doing it.
     Preview { account: Key, action: Action },
+    /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.
+    Unacknowledged { peer: LedgerId, owner: Key },
 }
 
 /// The answer to a [`Query`].
@@ -50,6 +52,15 @@ pub enum View {
     Listings(Listings),
     Risk(Box<Risk>),
     Preview(Box<Preview>),
+    Unacknowledged(Vec<Queued>),
+}
+
+/// A message, and its position in its lane.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Queued {
+    pub position: u64,
+    pub message: Message,
 }
 
 /// Collateral locked for the venue. `locked` = `remaining` + `seized` + `dropped`, while it lives.

@@ -101,7 +101,7 @@ class AsyncClient:
                     and it.claim
                     and it.claim.stage != "pending"
                     and it.in_flight
-                    and not (it.in_flight.other or it.in_flight.extension)
+                    and not (it.in_flight.locking or it.in_flight.extension)
                 ):
                     return it.claim
             await asyncio.sleep(next(waits))

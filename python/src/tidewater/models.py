@@ -187,8 +187,15 @@ class Preview(Model):
 
 class InFlight(Model):
     seizing: Decimal
-    other: Decimal
+    locking: Decimal
+    releasing: Decimal
     extension: bool
+
+
+class PayoutInFlight(Model):
+    id: int
+    asset: int
+    amount: Decimal
 
 
 class LienWhereabouts(Model):
@@ -215,6 +222,7 @@ class Collateral(Model):
     ledgers: list[LedgerRead]
     free: list[Balance]
     liens: list[LienWhereabouts]
+    payouts: list[PayoutInFlight]
 
 
 class HistoryItem(Model):

@@ -12,6 +12,7 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use host::Host;
 use host::frame::{FrameReader, FrameWriter};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 use wire::stream::{Call, Request, Response};
 use wire::{ProofFault, Refusal, Signed, Verified, decode, encode};
@@ -60,6 +61,7 @@ pub(super) struct Session {
     checking: FuturesOrdered<BoxFuture<'static, Checked>>,
     calls: FuturesUnordered<BoxFuture<'static, Answered>>,
     streams: Streams,
+    stream_seats: Arc<Semaphore>,
     courier: Option<Arc<Courier>>,
 }
 
@@ -71,7 +73,20 @@ impl Session {
         writer: FrameWriter,
     ) -> Self {
         let (allowance, load, checking, calls, streams, courier) = Default::default();
-        Self { host, upstream, reader, writer, allowance, load, checking, calls, streams, courier }
+        let stream_seats = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
+        Self {
+            host,
+            upstream,
+            reader,
+            writer,
+            allowance,
+            load,
+            checking,
+            calls,
+            streams,
+            stream_seats,
+            courier,
+        }
     }
 
     pub async fn run(&mut self) -> io::Result<()> {
@@ -174,15 +189,13 @@ impl Session {
             }
             Request::Proofs { destination, lane, from } => {
                 self.allowance.charge(JUNK_COST);
-                self.streams.add_proofs(id, upstream.proofs((destination, lane), from)?)?;
+                let seat = self.stream_seat()?;
+                self.streams.add_proofs(id, upstream.proofs((destination, lane), from)?, seat)?;
             }
             Request::Records { after } => {
                 self.allowance.charge(JUNK_COST);
-                self.streams.add_records(
-                    id,
-                    upstream.follower.records(after),
-                    upstream.own_connection()?,
-                )?;
+                let seats = [self.stream_seat()?, upstream.record_connection()?];
+                self.streams.add_records(id, upstream.follower.records(after), seats)?;
             }
             Request::Unsubscribe => self.streams.remove(id),
         }
@@ -196,6 +209,12 @@ impl Session {
                 async move { upstream.submit(verified?, bytes).await.map(Response::Receipt) };
             self.call(id, Share::Command { bytes }, receipt);
         }
+    }
+
+    fn stream_seat(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        let limit = CONNECTION_STREAMS_MAX as u64;
+        let seat = self.stream_seats.clone().try_acquire_owned();
+        seat.map_err(|_| Refusal::PastLimit { what: "streams".into(), limit })
     }
 
     fn courier(&mut self) -> Result<Arc<Courier>, Refusal> {

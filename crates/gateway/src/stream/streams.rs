@@ -37,10 +37,15 @@ impl Subscriptions<Item> {
         )
     }
 
-    pub(super) fn add_proofs(&mut self, id: u64, reader: ProofReader) -> Result<(), Refusal> {
-        let proofs = stream::try_unfold(reader, async |mut reader| {
+    pub(super) fn add_proofs(
+        &mut self,
+        id: u64,
+        reader: ProofReader,
+        seat: OwnedSemaphorePermit,
+    ) -> Result<(), Refusal> {
+        let proofs = stream::try_unfold((reader, seat), async |(mut reader, seat)| {
             let response = Response::Proof(Proof::clone(&*reader.next().await?));
-            Ok(Some((Item::Encoded(encode(&response)), reader)))
+            Ok(Some((Item::Encoded(encode(&response)), (reader, seat))))
         });
         self.add(id, proofs.boxed())
     }
@@ -49,11 +54,11 @@ impl Subscriptions<Item> {
         &mut self,
         id: u64,
         records: Records,
-        room: OwnedSemaphorePermit,
+        seats: [OwnedSemaphorePermit; 2],
     ) -> Result<(), Refusal> {
-        let records = stream::try_unfold((records, room), async |(mut records, room)| {
+        let records = stream::try_unfold((records, seats), async |(mut records, seats)| {
             let (_, bytes) = records.next_with_bytes().await.map_err(refusal_for)?;
-            Ok(Some((Item::Encoded(encode(&Response::Record(bytes))), (records, room))))
+            Ok(Some((Item::Encoded(encode(&Response::Record(bytes))), (records, seats))))
         });
         self.add(id, records.boxed())
     }

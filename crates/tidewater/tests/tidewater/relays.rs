@@ -100,6 +100,8 @@ async fn a_late_seizure_in_a_run_is_answered_and_the_next_one_runs() {
     becomes(Amount(802_250_000), pool).await;
     becomes(0, async || late.account().await.unwrap().seizures.len()).await;
     assert_eq!(free(&late).await, Amount::whole(1_000));
+    let lien = in_time.holdings(SALTMARSH).await.unwrap().liens[0];
+    assert_eq!((lien.seized, lien.remaining), (Amount(802_250_000), Amount(197_750_000)));
     assert_eq!(rig.finish().await.late_seizures, 1);
 }
 

@@ -102,7 +102,13 @@ pub fn whereabouts(all: &Whereabouts, catalog: &Catalog) -> String {
     ];
     let liens = all.liens.iter().map(|lien| lien_cells(lien, catalog));
     let liens = (!all.liens.is_empty()).then(|| table(headings, liens));
-    let sections: Vec<_> = free.into_iter().chain(liens).collect();
+    let payouts = all
+        .payouts
+        .iter()
+        .map(|it| [it.id.to_string(), catalog.asset_name(it.asset), it.amount.to_string()]);
+    let payouts =
+        (!all.payouts.is_empty()).then(|| table(["PAYOUT", "ASSET", "IN FLIGHT"], payouts));
+    let sections: Vec<_> = free.into_iter().chain(liens).chain(payouts).collect();
     if sections.is_empty() {
         "No funds or liens were found.".to_owned()
     } else {
@@ -125,10 +131,11 @@ fn lien_cells(lien: &LienWhereabouts, catalog: &Catalog) -> [String; 9] {
     ]
 }
 
-fn in_flight(InFlight { seizing, other, extension }: InFlight) -> String {
+fn in_flight(InFlight { seizing, locking, releasing, extension }: InFlight) -> String {
     let parts = [
         (seizing > Amount::ZERO).then(|| format!("{seizing} being seized")),
-        (other > Amount::ZERO).then(|| format!("{other} being locked or released")),
+        (locking > Amount::ZERO).then(|| format!("{locking} being locked")),
+        (releasing > Amount::ZERO).then(|| format!("{releasing} being released")),
         extension.then(|| "an extension".to_owned()),
     ];
     or_dash(parts.into_iter().flatten().reduce(|all, part| format!("{all}, {part}")))

@@ -126,7 +126,10 @@ async fn what_is_in_flight_stale_or_unreachable_is_shown_as_such() {
     becomes(json!([null, null]), async || each(&web.peek(&route).await["ledgers"], "/error")).await;
     let shown = web.get(&route).await["liens"][0].take();
     assert_eq!([&shown["lien"]["remaining"], &shown["claim"]["amount"]], ["1200", "1000"]);
-    assert_eq!(shown["in_flight"], json!({"seizing": "0", "other": "200", "extension": false}));
+    assert_eq!(
+        shown["in_flight"],
+        json!({"seizing": "0", "locking": "200", "releasing": "0", "extension": false})
+    );
     let link = async |web: &Web| {
         let link = web.peek("/v1/status").await["links"][0].take();
         json!([link["state"], link["backlog_to_venue"].as_u64().map(|backlog| backlog > 0)])
@@ -160,5 +163,68 @@ async fn what_is_in_flight_stale_or_unreachable_is_shown_as_such() {
 
     majority.into_iter().chain([RELAY]).for_each(|process| rig.cluster.start(process).unwrap());
     becomes(json!(["fresh", false]), || link(&web)).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_top_up_a_release_and_a_payout_in_flight_together_are_told_apart() {
+    let (rig, mut web) = open().await;
+    let ((alice, lien), (bob, _)) =
+        (rig.margined("alice", 1_000).await, rig.margined("bob", 1_000).await);
+    rig.funded("donor", 100).await.fund_pool(SALT, Amount::whole(100)).await.unwrap();
+    trade(&alice, &bob, limit(Side::Buy, 10, 99)).await;
+    trade(&alice, &bob, limit(Side::Sell, 10, 102)).await;
+    let pool = async || rig.ledger(VENUE).risk().await.unwrap().value.assets[0].pool;
+    becomes(Amount::whole(100), pool).await;
+
+    rig.cluster.kill(RELAY);
+    let payout = alice.payout(SALT, Usd::whole(20), Rate::ZERO).await.unwrap();
+    alice.release(lien, Some(Amount::whole(30))).await.unwrap();
+    rig.funded("alice", 200).await.top_up(lien, Amount::whole(200), None).await.unwrap();
+    let route = format!("/v1/accounts/{}/collateral", alice.key());
+    becomes(json!([null, null]), async || each(&web.peek(&route).await["ledgers"], "/error")).await;
+    let shown = web.get(&route).await;
+    let moving = json!({"seizing": "0", "locking": "200", "releasing": "30", "extension": false});
+    assert_eq!(shown["liens"][0]["in_flight"], moving);
+    assert_eq!(shown["payouts"], json!([{"id": payout.id, "asset": 0, "amount": payout.amount}]));
+
+    rig.cluster.start(RELAY).unwrap();
+    becomes(Amount::whole(30) + payout.amount, || free(&alice)).await;
+    assert_eq!(web.get(&route).await["payouts"], json!([]));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn orders_claims_and_liens_come_in_pages_that_a_change_does_not_shift() {
+    let (rig, mut web) = open().await;
+    let (alice, _) = rig.margined("alice", 1_000).await;
+    rig.funded("alice", 2).await;
+    for _ in 0..2 {
+        alice.lock(SALT, Amount::whole(1), DAY).await.unwrap();
+    }
+    becomes(Amount::whole(1_002), || claimed(&alice)).await;
+    let mut orders = vec![];
+    for _ in 0..3 {
+        orders.push(persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap().order);
+    }
+    let mut page = async |route: String, id: &str| {
+        let page = web.get(&route).await["value"].take();
+        json!([each(&page["items"], id), page["next"]])
+    };
+    let (account, holdings) = (
+        format!("/v1/accounts/{}", alice.key()),
+        format!("/v1/ledgers/1/holdings/{}", alice.key()),
+    );
+    for (list, id) in [(format!("{account}/claims"), "/lien"), (format!("{holdings}/liens"), "/id")]
+    {
+        assert_eq!(page(format!("{list}?limit=2"), id).await, json!([["1-3", "1-2"], "1-2"]));
+        assert_eq!(page(format!("{list}?limit=1&before=1-2"), id).await, json!([["1-1"], null]));
+    }
+    let first = page(format!("{account}/orders?limit=2"), "/id").await;
+    assert_eq!(first, json!([[orders[2], orders[1]], orders[1]]));
+    alice.cancel(OrderRef::Id(orders[1])).await.unwrap();
+    let second = page(format!("{account}/orders?before={}", first[1]), "/id").await;
+    assert_eq!(second, json!([[orders[0]], null]));
+    assert_eq!(web.json("GET", &format!("{account}/orders?limit=0"), "").await.0, 400);
     rig.finish().await;
 }

@@ -164,3 +164,16 @@ async fn a_reader_that_stops_delays_nobody_and_later_carries_on_without_a_gap() 
     assert_eq!(web.metric("topics").await, 1.0);
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn one_connection_cannot_take_every_stream() {
+    let (rig, _) = open().await;
+    let (mut reader, mut writer) = raw(&rig).await;
+    for id in 1..=5 {
+        writer.queue(&encode(&Call { id, request: Request::Records { after: u64::MAX } }));
+    }
+    writer.flush().await.unwrap();
+    let refusal = Refusal::PastLimit { what: "streams".into(), limit: 4 };
+    assert_eq!(read(&mut reader).await, Answer { id: 5, response: Response::Refused(refusal) });
+    rig.finish().await;
+}
