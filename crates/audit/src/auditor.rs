@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use crate::bounds::Knowledge;
@@ -26,8 +27,10 @@ pub struct Auditor {
 }
 
 /// One ledger, apart from its money.
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Followed {
     chain: Chain,
+    #[borsh(skip)]
     commands: Commands,
     signers: Signers,
     /// What the venue knows of this ledger.
@@ -38,8 +41,13 @@ struct Followed {
     queue: VecDeque<(Record, Moment)>,
     executed: u64,
     /// Other observations, by the block that each waits for.
+    #[borsh(skip)]
     early: BTreeMap<u64, Vec<Observation>>,
 }
+
+/// What [`Auditor::model`] encodes.
+#[derive(BorshDeserialize)]
+pub(crate) struct Model(Vec<Followed>, Money);
 
 impl Auditor {
     /// An auditor of a sound deployment, as it was founded.
@@ -61,6 +69,24 @@ impl Auditor {
             findings: Findings::new(deployment.ledgers.iter().map(|it| it.name.clone()).collect()),
             causes: vec![],
         }
+    }
+
+    /// The newest block that has been received of each ledger, or zero.
+    pub fn received(&self) -> Vec<u64> {
+        self.ledgers.iter().map(|ledger| ledger.chain.head()).collect()
+    }
+
+    /// The model, for a later audit to go on from. There is none once a promise is broken or money
+    /// has gone unchecked, so an audit that resumes and is clean speaks for all that came before.
+    pub(crate) fn model(&self) -> Option<impl BorshSerialize> {
+        let money = self.money.as_ref().filter(|_| self.report().is_clean())?;
+        Some((&self.ledgers, money))
+    }
+
+    pub(crate) fn resume(deployment: &Deployment, Model(mut ledgers, money): Model) -> Self {
+        let waiting = ledgers.iter_mut().flat_map(|ledger| &mut ledger.queue);
+        waiting.for_each(|(_, seen)| *seen = Moment::default());
+        Self { ledgers, money: Some(money), ..Self::new(deployment) }
     }
 
     /// Checks all that this observation makes checkable, and returns the causes of the seizures

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use crate::report::{Findings, require};
@@ -15,7 +16,7 @@ use crate::report::{Findings, require};
 const HISTORY_MAX: usize = 4_096;
 
 /// A height, and the venue's stamp that its checkpoint echoed.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Pair {
     height: Height,
     echo: Stamp,
@@ -36,7 +37,7 @@ impl Pair {
 }
 
 /// The venue's upper bound from one block on.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Upper {
     height: Option<Height>,
     /// Whether its echo is from the same term, and so from the same clock.
@@ -44,7 +45,7 @@ struct Upper {
 }
 
 /// What the venue may know, and says that it knows, of one collateral ledger.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Knowledge {
     declared: Bound,
     proven: Height,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use crate::observation::Fingerprint;
@@ -14,10 +15,12 @@ const KEPT_FOR: Duration = Duration::from_secs(120);
 const KEPT_BLOCKS_MIN: usize = 1 << 15;
 
 /// What is remembered of a block.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub info: BlockInfo,
-    /// When it was first seen. This never falls from one block to the next.
+    /// When it was first seen. This never falls from one block to the next. An audit that resumes
+    /// may be on another clock, and takes what it had seen before as seen at that clock's origin.
+    #[borsh(skip)]
     pub seen: Moment,
     /// The newest echo that this block's checkpoint may carry.
     pub echo: Option<Echo>,
@@ -33,6 +36,7 @@ pub enum Known<'a> {
     NotYet,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Chain {
     ledger: LedgerId,
     pace: Span,
@@ -55,7 +59,7 @@ impl Chain {
     }
 
     /// The number of the newest block received.
-    fn head(&self) -> u64 {
+    pub fn head(&self) -> u64 {
         self.blocks.back().map_or(0, |block| block.info.number)
     }
 

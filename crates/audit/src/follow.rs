@@ -25,15 +25,20 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const TRADERS_SAMPLED: usize = 200;
 
 /// Sends `sink` all that an [`Auditor`](crate::Auditor) needs to check the deployment up to now,
-/// and then on until `stop`. It starts from founding, or from the oldest records that are kept.
-/// It also ends early if `sink` closes.
+/// and then on until `stop`. It also ends early if `sink` closes.
+///
+/// It starts after the blocks that the auditor has `received`, and fails if what follows them has
+/// been pruned. With none, it starts from founding or from the oldest records that are kept.
 pub async fn follow(
     host: &Host,
     client: &Client,
+    received: &[u64],
     sink: Sender<Observation>,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let progress = try_join_all(client.ledgers().iter().map(Progress::start)).await?;
+    let starts =
+        client.ledgers().iter().zip(received).map(|(it, after)| Progress::start(it, *after));
+    let progress = try_join_all(starts).await?;
     let mut follower = Follower { host, client, sink, progress };
     follower.keep_up(stop).await?;
     follower.read_views().await?;
@@ -56,14 +61,16 @@ struct Progress {
 }
 
 impl Progress {
-    async fn start(ledger: &Ledger) -> Result<Self> {
+    async fn start(ledger: &Ledger, received: u64) -> Result<Self> {
         let needed = ledger.overview().await?.at.number;
-        let mut newest = 0;
+        let mut newest = received;
         loop {
             match ledger.records(newest).next().await {
                 Ok(_) => return Ok(Self { newest, needed, traders: VecDeque::new() }),
                 // The oldest records are about to be pruned too, so start well clear of them.
-                Err(Error::Refused(Refusal::RecordsGone { oldest })) if oldest > newest => {
+                Err(Error::Refused(Refusal::RecordsGone { oldest }))
+                    if received == 0 && oldest > newest =>
+                {
                     newest = oldest.midpoint(needed.max(oldest));
                 }
                 Err(error) => return Err(error),

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use crate::Check;
@@ -12,7 +13,7 @@ use crate::report::{Findings, require};
 /// A lane's source, destination and number.
 type LaneId = (LedgerId, LedgerId, u8);
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Lane {
     sent: u64,
     /// The receiver's cursor.
@@ -22,7 +23,7 @@ struct Lane {
 }
 
 /// Every lane of the deployment.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Lanes(BTreeMap<LaneId, Lane>);
 
 /// A message that a block applied, and the ledger that it came from.

@@ -1,5 +1,6 @@
 //! The model of all the money: each collateral ledger, the venue, and the messages between them.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use crate::collateral::Collateral;
@@ -20,6 +21,7 @@ pub struct Executed<'a> {
     pub bounds: Vec<Bound>,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Money {
     pub lanes: Lanes,
     venue: Venue,

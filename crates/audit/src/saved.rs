@@ -3,15 +3,18 @@
 //! After the magic bytes and a version come frames, each a length, a CRC-32 and that many bytes.
 //! The first holds the deployment, each later one an observation, and an empty one marks the end.
 //! All integers are little-endian `u32`s. A damaged file is an error, and never a verdict.
+//!
+//! A saved state is framed in the same way. In place of observations it holds the auditor's model.
 
 use std::io::{self, Read, Write};
 
 use borsh::BorshDeserialize;
 use wire::{Deployment, decode, encode};
 
-use crate::Observation;
+use crate::{Auditor, Observation};
 
 const MAGIC: &[u8; 16] = b"tidewater audit\n";
+const STATE_MAGIC: &[u8; 16] = b"tidewater state\n";
 /// The version of the format, which covers the encoding of records too.
 pub const VERSION: u32 = 1;
 
@@ -20,6 +23,8 @@ pub const VERSION: u32 = 1;
 pub enum Error {
     #[error("it is not a record saved by `tidewater audit --save`")]
     NotARecord,
+    #[error("it is not a state saved by `tidewater audit --state` for this deployment")]
+    NotAState,
     #[error("its format is version {0}, and this program reads version {VERSION}")]
     Version(u32),
     #[error("it is damaged at byte {offset}: {cause}")]
@@ -37,6 +42,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::NotARecord => "not_a_record",
+            Self::NotAState => "not_a_state",
             Self::Version(_) => "record_version",
             Self::Damaged { .. } => "record_damaged",
             Self::CutShort { .. } => "record_cut_short",
@@ -49,8 +55,12 @@ impl Error {
 pub struct Writer<W>(W);
 
 impl<W: Write> Writer<W> {
-    pub fn start(mut file: W, deployment: &Deployment) -> io::Result<Self> {
-        file.write_all(MAGIC)?;
+    pub fn start(file: W, deployment: &Deployment) -> io::Result<Self> {
+        Self::start_as(MAGIC, file, deployment)
+    }
+
+    fn start_as(magic: &[u8; 16], mut file: W, deployment: &Deployment) -> io::Result<Self> {
+        file.write_all(magic)?;
         file.write_all(&VERSION.to_le_bytes())?;
         let mut writer = Self(file);
         writer.frame(&encode(deployment))?;
@@ -85,11 +95,15 @@ pub struct Reader<R> {
 
 impl<R: Read> Reader<R> {
     pub fn open(file: R) -> Result<(Deployment, Self), Error> {
+        Self::open_as(MAGIC, Error::NotARecord, file)
+    }
+
+    fn open_as(magic: &[u8; 16], otherwise: Error, file: R) -> Result<(Deployment, Self), Error> {
         let mut reader = Self { file, offset: 0 };
         match reader.array() {
-            Ok(magic) if magic == *MAGIC => {}
+            Ok(found) if found == *magic => {}
             Err(Error::Io(error)) => return Err(error.into()),
-            _ => return Err(Error::NotARecord),
+            _ => return Err(otherwise),
         }
         match u32::from_le_bytes(reader.array()?) {
             VERSION => reader.offset = (MAGIC.len() + size_of_val(&VERSION)) as u64,
@@ -137,6 +151,24 @@ impl<R: Read> Reader<R> {
     fn damaged(&self, cause: impl ToString) -> Error {
         Error::Damaged { offset: self.offset, cause: cause.to_string() }
     }
+}
+
+/// The bytes from which [`resume`] goes on, unless the audit is partial or has found a violation.
+pub fn state(auditor: &Auditor, deployment: &Deployment) -> io::Result<Option<Vec<u8>>> {
+    let Some(model) = auditor.model() else { return Ok(None) };
+    let mut writer = Writer::start_as(STATE_MAGIC, vec![], deployment)?;
+    writer.frame(&encode(&model))?;
+    Ok(Some(writer.0))
+}
+
+/// An auditor of `deployment` that goes on from a saved [`state`], with an empty report.
+pub fn resume(file: impl Read, deployment: &Deployment) -> Result<Auditor, Error> {
+    let (founded, mut reader) = Reader::open_as(STATE_MAGIC, Error::NotAState, file)?;
+    if founded.id != deployment.id {
+        return Err(Error::NotAState);
+    }
+    let model = reader.frame()?.ok_or_else(|| reader.damaged("it has no model"))?;
+    Ok(Auditor::resume(&founded, model))
 }
 
 fn checksum(length: [u8; 4], bytes: &[u8]) -> [u8; 4] {

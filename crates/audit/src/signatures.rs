@@ -1,6 +1,7 @@
 //! Who signed what. Checking every signature would cost the audit as many cores as a replica, so
 //! it checks every operator command and a steady sample of the other commands and certificates.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use crate::commands::Accepted;
@@ -10,6 +11,7 @@ use crate::report::{Findings, require};
 const SAMPLED_PER_SECOND: u32 = 50;
 
 /// One ledger's keys.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Signers {
     deployment: DeploymentId,
     ledger: LedgerId,
@@ -20,7 +22,7 @@ pub struct Signers {
     certificates: Sample,
 }
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Sample {
     second: u64,
     taken: u32,

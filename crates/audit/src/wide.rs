@@ -2,10 +2,22 @@
 
 use std::{fmt, ops};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 /// A signed count of millionths.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize
+)]
 pub struct Wide(pub i128);
 
 pub const ZERO: Wide = Wide(0);

@@ -5,6 +5,7 @@ mod compare;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use crate::money::Executed;
@@ -15,6 +16,7 @@ use crate::{Check, Map};
 /// An expired lien must be returned within this many heights of the last one that was.
 const RETURN_HEIGHTS_MAX: u64 = 10;
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Collateral {
     id: LedgerId,
     protocol: Protocol,
@@ -26,11 +28,12 @@ pub struct Collateral {
     by_expiry: BTreeSet<(Height, LienId)>,
     newest_lien: Option<LienId>,
     last_return: Height,
+    #[borsh(skip)]
     changed: Changed,
 }
 
 /// Where one asset's supply is.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Stock {
     issuer: Option<Key>,
     minted: Wide,

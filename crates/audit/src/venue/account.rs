@@ -1,5 +1,6 @@
 //! What one account holds.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use crate::wide::{Wide, ZERO, wide};
@@ -7,7 +8,7 @@ use crate::wide::{Wide, ZERO, wide};
 pub static EMPTY: Book =
     Book { cash: ZERO, holdings: vec![], claims: vec![], seizures: vec![], changed_in: 0 };
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Book {
     pub cash: Wide,
     /// By market.
@@ -21,7 +22,7 @@ pub struct Book {
 }
 
 /// A position and the resting orders in its market.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Holding {
     pub market: MarketId,
     pub size: Size,
@@ -33,7 +34,7 @@ pub struct Holding {
 }
 
 /// A claim.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Held {
     pub lien: LienId,
     pub asset: AssetId,

@@ -9,6 +9,16 @@ use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 
+/// A payout, or a draw on the fund, that was accepted and whose event has not come yet.
+pub struct Asked {
+    pub account: Key,
+    pub to: Key,
+    pub asset: AssetId,
+    /// The most that it may cost.
+    pub value: Usd,
+    pub cut_max: Rate,
+}
+
 impl Venue {
     /// Notes that this block's events must move an account's cash by `change`.
     pub(super) fn expect_cash(&mut self, account: Key, change: Wide) {
@@ -97,10 +107,11 @@ impl Venue {
         let Payout { id, to, asset, amount, .. } = *payout;
         let (value, cut) = (wide(payout.value), wide(payout.cut));
         out.count().payouts += 1;
-        let asked = take_first(&mut self.block.payouts, |&(from, recipient, paid_as, most)| {
-            (from, recipient, paid_as) == (account, to, asset) && value + cut <= wide(most)
+        let asked = take_first(&mut self.block.payouts, |it| {
+            (it.account, it.to, it.asset) == (account, to, asset) && value + cut <= wide(it.value)
         });
         require!(out, asked.is_some(), UnbackedPayout, "{account} did not ask for {payout:?}");
+        asked.inspect(|asked| self.check_cut(asked, payout, out));
         let worth = self.world.scene.worth(asset, amount);
         require!(
             out,

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::account::Held;
@@ -17,7 +18,7 @@ use crate::wide::{ZERO, wide};
 const IDLE_BLOCKS_MAX: u64 = 20;
 
 /// What the passing of time must and must not do to claims.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Watch {
     /// For each ledger, the claims that were last announced as giving credit.
     credited: BTreeMap<LedgerId, BTreeSet<(Height, LienId)>>,

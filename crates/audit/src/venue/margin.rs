@@ -1,5 +1,6 @@
 //! The margin rules: what a claim counts for, what an account owes, and what it must have.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::account::{Book, Held, Holding};
@@ -7,6 +8,7 @@ use crate::Map;
 use crate::wide::{ONE, Wide, ZERO, wide};
 
 /// The terms and conditions that every account is judged under.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct World {
     pub protocol: Protocol,
     pub terms: VenueTerms,
@@ -15,6 +17,7 @@ pub struct World {
     pub scene: Scene,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Listed {
     terms: Market,
     /// What one lot that was always long has owed in funding.
@@ -22,7 +25,7 @@ struct Listed {
 }
 
 /// Prices and bounds at one block. A price that is not known is zero.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Scene {
     pub marks: Vec<Price>,
     pub prices: Vec<Price>,

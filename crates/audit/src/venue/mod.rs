@@ -2,9 +2,11 @@
 //! liquidate. It checks that each thing that the venue did was called for, allowed, and adds up.
 
 mod account;
+mod agents;
 mod cash;
 mod causes;
 mod claims;
+mod fund;
 mod margin;
 mod patrol;
 mod prices;
@@ -13,9 +15,12 @@ mod views;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use self::account::Book;
+use self::agents::Agents;
+use self::cash::Asked;
 use self::causes::Past;
 pub use self::causes::SeizureCause;
 use self::claims::Watch;
@@ -28,10 +33,13 @@ use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 use crate::{Check, Map};
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Venue {
     now: BlockInfo,
     world: World,
     reports: Reports,
+    agents: Agents,
+    #[borsh(skip)]
     past: Past,
     accounts: Map<Key, Book>,
     orders: Map<OrderId, Resting>,
@@ -41,7 +49,11 @@ pub struct Venue {
     /// What is proven to be in the pool, less the payouts issued.
     pool: BTreeMap<AssetId, Wide>,
     watch: Watch,
+    /// The stamp from which the next payout is checked against the fund's value.
+    next_valuation: Stamp,
+    #[borsh(skip)]
     patrol: Patrol,
+    #[borsh(skip)]
     block: Open,
 }
 
@@ -56,8 +68,7 @@ struct Open {
     operations: Vec<Operation>,
     /// For each owner and lien, how much may be released.
     releases: Map<(Key, LienId), Wide>,
-    /// For each payout asked for: the account, the recipient, the asset and the most that it costs.
-    payouts: Vec<(Key, Key, AssetId, Usd)>,
+    payouts: Vec<Asked>,
     /// A seizure whose claim has not been cut yet.
     seizing: Option<(Key, Seizure)>,
     /// The fills that the last trade still needs.
@@ -78,6 +89,7 @@ impl Venue {
             now: BlockInfo::default(),
             world: World::new(deployment),
             reports: Reports::default(),
+            agents: Agents::default(),
             past: Past::default(),
             accounts: Map::default(),
             orders: Map::default(),
@@ -85,6 +97,7 @@ impl Venue {
             newest_seizure: None,
             pool: BTreeMap::new(),
             watch: Watch::default(),
+            next_valuation: Stamp(0),
             patrol: Patrol::default(),
             block: Open::default(),
         }
@@ -166,17 +179,27 @@ impl Venue {
         let signer = command.signer;
         match &command.action {
             &Action::Release { lien, amount } => self.allow_release(signer, lien, amount),
-            &Action::Payout { asset, value, .. } => {
-                self.block.payouts.push((signer, signer, asset, value))
-            }
+            &Action::Payout { asset, value, cut_max } => self.block.payouts.push(Asked {
+                account: signer,
+                to: signer,
+                asset,
+                value,
+                cut_max,
+            }),
             Action::Report { markets, assets } => self.reports.take(signer, markets, assets),
             Action::Operate { operation } => {
                 if let Operation::DrawFund { asset, value, to } = **operation {
-                    self.block.payouts.push((Key::FUND, to, asset, value));
+                    let (account, cut_max) = (Key::FUND, Rate::ZERO);
+                    self.block.payouts.push(Asked { account, to, asset, value, cut_max });
                 }
                 self.block.operations.push((**operation).clone());
             }
-            Action::Trade { .. } | Action::DeadMansSwitch { .. } | Action::ApproveAgent { .. } => {}
+            &Action::Trade { account, .. } | &Action::DeadMansSwitch { account, .. } => {
+                self.agents.check(signer, account, self.now.stamp, out)
+            }
+            &Action::ApproveAgent { agent, life } => {
+                self.agents.approve(signer, agent, life, self.now.stamp)
+            }
             other => {
                 out.violate(Check::MalformedRecord, format_args!("the venue accepted {other:?}"))
             }

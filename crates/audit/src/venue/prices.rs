@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
@@ -10,13 +11,14 @@ use crate::Map;
 use crate::report::{Findings, require};
 
 /// Something that has a price.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Priced {
     Market(MarketId),
     Asset(AssetId),
 }
 
 /// One reporter's word on one price.
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Quote {
     reporter: Key,
     stamp: Stamp,
@@ -26,7 +28,7 @@ struct Quote {
 }
 
 /// The reports that the venue has accepted.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Reports {
     now: Stamp,
     quotes: Map<Priced, Vec<Quote>>,

@@ -1,5 +1,6 @@
 //! Orders and fills: trades add up, new risk is covered, and only a breach or a lapse forces one.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
@@ -10,7 +11,7 @@ use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
 
 /// An order on the book that could add to a position, and so has margin reserved.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Resting {
     side: Side,
     size: Size,

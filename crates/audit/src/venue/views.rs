@@ -21,7 +21,10 @@ impl Venue {
             (Query::Margin { account }, View::Margin(said)) => {
                 self.check_margin(*account, said, out)
             }
-            (Query::Risk, View::Risk(said)) => self.check_risk(said, out),
+            (Query::Risk, View::Risk(said)) => {
+                self.check_risk(said, out);
+                self.check_fund(said, out)
+            }
             _ => return false,
         }
         true
@@ -63,6 +66,29 @@ impl Venue {
                 "{account}'s {what} is shown as ${said}, and is ${model}"
             );
         }
+    }
+
+    fn check_fund(&self, said: &Risk, out: &mut Findings) {
+        let Risk { fund_value, deficit, .. } = *said;
+        let (whole, fresh) = (self.value_fund(|_| true), self.value_fund_on_fresh_links());
+        let right = wide(fund_value).is_near(whole.value, whole.rounding.0);
+        require!(
+            out,
+            right,
+            WrongView,
+            "the fund is shown as worth ${fund_value}, and is worth ${}",
+            whole.value
+        );
+        let excess = wide(deficit) - fresh.deficit();
+        let right =
+            excess >= -fresh.rounding && (excess <= fresh.rounding || !self.is_deficit_exact());
+        require!(
+            out,
+            right,
+            WrongView,
+            "the deficit is shown as ${deficit}, and is ${}",
+            fresh.deficit()
+        );
     }
 
     fn check_risk(&self, said: &Risk, out: &mut Findings) {

@@ -437,3 +437,40 @@ fn a_view_that_differs_from_the_records() {
         });
     }
 }
+
+#[test]
+fn an_order_from_a_key_that_is_not_the_accounts_agent() {
+    let found = caught(Check::Unauthorised, |tape| {
+        let signed = &mut tape.record_with(VENUE, is_trade).block.commands[0];
+        let Action::Trade { account, .. } = &mut signed.command.action else { panic!() };
+        *account = Some(trader("idler").public());
+        let mut signers = ["loser", "winner"].map(trader).into_iter();
+        let key = signers.find(|key| key.public() == signed.command.signer).unwrap();
+        signed.signature = key.sign(&signed.command.signing_bytes());
+    });
+    assert!(found.detail.ends_with("is not its agent"), "{found}");
+}
+
+#[test]
+fn a_payout_that_is_cut_when_there_is_no_deficit() {
+    let found = caught(Check::Overcharged, |tape| {
+        let record = tape.record_with(VENUE, |event| matches!(event, Event::Payout { .. }));
+        let Action::Payout { cut_max, .. } = &mut record.block.commands[0].command.action else {
+            panic!()
+        };
+        *cut_max = Rate::ONE;
+        change!(tape, VENUE, Event::Payout { payout, .. } => {
+            (payout.value, payout.cut) = (Usd::whole(200), Usd::whole(100))
+        });
+    });
+    assert_eq!(found.detail, "payout 1 pays $200, and $300 was due");
+}
+
+#[test]
+fn a_fund_that_is_shown_as_worth_a_cent_more() {
+    let found = caught(Check::WrongView, |tape| {
+        let View::Risk(risk) = &mut reading(tape, Query::Risk).view else { panic!() };
+        risk.fund_value += Usd(10_000);
+    });
+    assert!(found.detail.starts_with("the fund is shown"), "{found}");
+}

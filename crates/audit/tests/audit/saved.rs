@@ -1,10 +1,12 @@
 //! Saved records read back exactly, and a damaged one is refused with its cause.
 
-use tidewater_audit::saved::{Error, Reader, Writer};
-use tidewater_audit::{Moment, Observation};
+use tidewater_audit::saved::{self, Error, Reader, Writer};
+use tidewater_audit::{Auditor, Check, Moment, Observation};
 use wire::*;
 
 use crate::story::story;
+use crate::tape::Tape;
+use crate::world::VENUE;
 
 fn save(deployment: &Deployment, observations: &[Observation]) -> Vec<u8> {
     let mut writer = Writer::start(vec![], deployment).unwrap();
@@ -57,4 +59,53 @@ fn another_version_and_trailing_bytes_are_named() {
     let message = load(&newer).unwrap_err().to_string();
     assert_eq!(message, "its format is version 2, and this program reads version 1");
     assert_eq!(load(&[small(), small()].concat()).unwrap_err().code(), "record_damaged");
+}
+
+/// The state after the first `count` records, if there is one.
+fn state_after(tape: &Tape, count: usize) -> Option<Vec<u8>> {
+    let mut auditor = Auditor::new(&tape.deployment);
+    for (id, at, record) in &tape.records[..count] {
+        auditor.observe(Observation::record(*id, *at, record));
+    }
+    saved::state(&auditor, &tape.deployment).unwrap()
+}
+
+fn resume_after(tape: &Tape, count: usize) -> tidewater_audit::Report {
+    let state = state_after(tape, count).unwrap();
+    let mut auditor = saved::resume(&state[..], &tape.deployment).unwrap();
+    let mut rest = tape.clone();
+    rest.records.drain(..count);
+    rest.told.retain(|it| matches!(it, Observation::Read(_)));
+    rest.observations().into_iter().for_each(|it| _ = auditor.observe(it));
+    auditor.finish()
+}
+
+#[test]
+fn an_audit_goes_on_from_its_state_at_any_point_and_still_checks_money() {
+    let mut tape = story();
+    for count in (0..120).step_by(7) {
+        let report = resume_after(&tape, count);
+        assert_eq!((report.violations, report.partial), (vec![], vec![]), "after {count}");
+        assert_eq!(report.coverage.views, 13);
+    }
+    let is_payout = |event: &Event| matches!(event, Event::Payout { .. });
+    let paid = tape.records.iter().position(|it| it.2.effects.events.iter().any(is_payout));
+    let Some(Event::Payout { payout, .. }) = tape.events(VENUE).find(|it| is_payout(it)) else {
+        unreachable!()
+    };
+    payout.amount = Amount::whole(100_000);
+    assert!(resume_after(&tape, paid.unwrap()).counts.contains_key(&Check::UnbackedPayout));
+    assert_eq!(state_after(&tape, paid.unwrap() + 1), None, "a violation is never left behind");
+}
+
+#[test]
+fn a_state_is_refused_if_it_is_damaged_or_for_another_deployment() {
+    let tape = story();
+    let state = state_after(&tape, 40).unwrap();
+    let refusal = |bytes: &[u8], deployment| saved::resume(bytes, deployment).err().unwrap().code();
+    let other =
+        Deployment { id: DeploymentId(tape.deployment.id.0.map(|it| !it)), ..story().deployment };
+    assert_eq!(refusal(&state, &other), "not_a_state");
+    assert_eq!(refusal(&small(), &tape.deployment), "not_a_state");
+    assert_eq!(refusal(&state[..state.len() - 1], &tape.deployment), "record_cut_short");
 }

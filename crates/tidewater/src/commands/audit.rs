@@ -1,14 +1,15 @@
 //! `tidewater audit`.
 
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter};
+use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use audit::saved::{self, Reader, Writer};
 use audit::{Auditor, Observation, Report};
 use host::Host;
 use tokio::sync::mpsc;
-use wire::Span;
+use wire::{Deployment, Span};
 
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
@@ -17,15 +18,17 @@ use crate::target::Target;
 
 /// How many observations may wait for the auditor's thread.
 const QUEUE_MAX: usize = 1_024;
+/// How often a running audit writes its state.
+const KEEP_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Recheck every promise from the ledgers' records, with a second model. It needs no keys
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  tidewater audit\n  tidewater audit --follow --save today.audit\n  tidewater audit today.audit --json"
+    after_help = "Examples:\n  tidewater audit\n  tidewater audit --follow --state audit.state\n  tidewater audit --save today.audit\n  tidewater audit today.audit --json"
 )]
 pub struct Audit {
     /// A saved record to audit, in place of a live cluster
-    #[arg(value_name = "RECORD", conflicts_with_all = ["follow", "duration", "save"])]
+    #[arg(value_name = "RECORD", conflicts_with_all = ["follow", "duration", "save", "state"])]
     record: Option<PathBuf>,
     /// Keep following the cluster until Ctrl-C, and log each violation as it is found
     #[arg(long)]
@@ -36,6 +39,9 @@ pub struct Audit {
     /// Also write all that is observed to this new file
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    /// Go on from this file if it exists, and keep the audit's model in it for the next run
+    #[arg(long, value_name = "FILE", conflicts_with = "save")]
+    state: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
 }
@@ -55,7 +61,7 @@ impl Audit {
         }
         ended?;
         let advice = "the cluster has pruned its first records, so money was not checked; \
-                      a whole audit follows it from founding";
+                      a whole audit starts at founding, and goes on from there with --state";
         if report.partial.is_empty() { Ok(()) } else { Err(Failure::new("audit_partial", advice)) }
     }
 
@@ -68,12 +74,14 @@ impl Audit {
         };
         let writer = self.save.as_deref().map(create).transpose()?;
         let (sink, queue) = mpsc::channel(QUEUE_MAX);
-        let auditor = Auditor::new(client.deployment());
-        let checking = tokio::task::spawn_blocking(move || check(auditor, writer, queue));
-        let followed = audit::follow(&Host::real(), &client, sink, self.stop()?).await;
+        let state = State { path: self.state.clone(), deployment: client.deployment().clone() };
+        let auditor = state.resume()?;
+        let (received, kept) = (auditor.received(), state.clone());
+        let checking = tokio::task::spawn_blocking(move || check(auditor, writer, &kept, queue));
+        let followed = audit::follow(&Host::real(), &client, &received, sink, self.stop()?).await;
         let (auditor, writer) = checking.await.map_err(io::Error::other)?;
         let ended = followed.map_err(Failure::from).and_then(|()| {
-            let Some(writer) = writer? else { return Ok(()) };
+            let Some(writer) = writer? else { return Ok(state.keep(&auditor)?) };
             Ok(writer.finish()?.get_ref().sync_all()?)
         });
         Ok(conclude(auditor, ended))
@@ -95,17 +103,54 @@ impl Audit {
     }
 }
 
+/// Where the model is kept between runs, if anywhere.
+#[derive(Clone)]
+struct State {
+    path: Option<PathBuf>,
+    deployment: Deployment,
+}
+
+impl State {
+    fn resume(&self) -> Outcome<Auditor> {
+        let Some(path) = self.path.as_deref().filter(|path| path.exists()) else {
+            return Ok(Auditor::new(&self.deployment));
+        };
+        let file = File::open(path).map_err(saved::Error::from);
+        let auditor = file.and_then(|file| saved::resume(BufReader::new(file), &self.deployment));
+        auditor.map_err(|error| unusable(path, error))
+    }
+
+    /// Replaces the file in one step, so that a crash leaves the old state or the new.
+    fn keep(&self, auditor: &Auditor) -> io::Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        let Some(bytes) = saved::state(auditor, &self.deployment)? else { return Ok(()) };
+        let draft = path.with_added_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&bytes)?;
+        file.sync_all()?;
+        std::fs::rename(draft, path)
+    }
+}
+
 type Saving = Option<Writer<BufWriter<File>>>;
 
 /// Checks and saves observations until there are no more, or the file cannot be written.
 fn check(
     mut auditor: Auditor,
     mut writer: Saving,
+    state: &State,
     mut queue: mpsc::Receiver<Observation>,
 ) -> (Auditor, io::Result<Saving>) {
+    let mut kept = Instant::now();
     while let Some(observation) = queue.blocking_recv() {
         if let Some(Err(error)) = writer.as_mut().map(|writer| writer.write(&observation)) {
             return (auditor, Err(error));
+        }
+        if kept.elapsed() > KEEP_INTERVAL {
+            if let Err(error) = state.keep(&auditor) {
+                return (auditor, Err(error));
+            }
+            kept = Instant::now();
         }
         let logged = auditor.report().violations.len();
         auditor.observe(observation);

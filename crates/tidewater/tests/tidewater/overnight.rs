@@ -103,6 +103,9 @@ async fn a_cluster_stopped_for_a_day_comes_back_with_its_traders_as_they_were() 
     assert!(client.venue().overview().await.unwrap().at.stamp.since(stopped_at) >= DAY);
     assert_eq!(join_all(traders.iter().map(standing)).await, before);
     persist(|| traders[1].place(limit(Side::Sell, 1, 103))).await.unwrap();
-    shell.text("audit").await;
+    let whole = shell.json("audit --state audit.state").await;
+    let resumed = shell.json("audit --state audit.state").await;
+    let fills = |report: &serde_json::Value| report["coverage"]["fills"].as_u64().unwrap();
+    assert_eq!((fills(&whole) > 0, fills(&resumed)), (true, 0));
     assert_eq!(up.end(Signal::INT).await, Some(0));
 }

@@ -1,0 +1,26 @@
+//! Agents: only its owner, or a key that the owner has approved, acts for an account.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::*;
+
+use crate::Map;
+use crate::report::{Findings, require};
+
+/// For each owner, its agents and when their approval ends.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Agents(Map<Key, Vec<Agent>>);
+
+impl Agents {
+    pub fn approve(&mut self, owner: Key, key: Key, life: Option<Span>, now: Stamp) {
+        let agents = self.0.entry(owner).or_default();
+        agents.retain(|agent| agent.key != key && now < agent.until);
+        agents.extend(life.map(|life| Agent { key, until: now.after(life) }));
+    }
+
+    pub fn check(&self, signer: Key, account: Option<Key>, now: Stamp, out: &mut Findings) {
+        let Some(owner) = account.filter(|owner| *owner != signer) else { return };
+        let mut agents = self.0.get(&owner).into_iter().flatten();
+        let approved = agents.any(|agent| agent.key == signer && now < agent.until);
+        require!(out, approved, Unauthorised, "{signer} acted for {owner}, and is not its agent");
+    }
+}
