@@ -52,7 +52,9 @@ pub(crate) struct Counts {
     pub breaches: u64,
     pub seizures: u64,
     pub late_seizures: u64,
-    pub payouts: u64,
+    /// The ids last given out, which a restore from a backup moves on.
+    pub last_seizure: u64,
+    pub last_payout: u64,
 }
 
 impl Rules for Venue {
@@ -158,12 +160,24 @@ impl Venue {
         }
         let elapsed = context.block.stamp.since(self.now);
         self.now = context.block.stamp;
+        if context.restored {
+            self.skip_lost_ids();
+        }
         self.links.advance(&context.peers, elapsed);
         if self.links.is_jump(elapsed) {
             self.listings.feeds().for_each(Feed::forget);
             self.settlement.skip(elapsed);
         }
         elapsed
+    }
+
+    /// Other ledgers and traders may know ids that a backup does not, and the result of a forgotten
+    /// seizure must never settle a new one. Fewer than one a microsecond were ever handed out.
+    fn skip_lost_ids(&mut self) {
+        let Counts { last_seizure, last_payout, .. } = &mut self.counts;
+        for last in [last_seizure, last_payout, &mut self.orders.count] {
+            *last = self.now.0.max(*last);
+        }
     }
 
     fn warm(&self, commands: &[&Command]) {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use audit::saved::{self, Reader, Writer};
@@ -107,7 +108,7 @@ impl Audit {
 #[derive(Clone)]
 struct State {
     path: Option<PathBuf>,
-    deployment: Deployment,
+    deployment: Arc<Deployment>,
 }
 
 impl State {

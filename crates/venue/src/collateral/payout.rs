@@ -116,7 +116,7 @@ impl Venue {
             amount > Amount::ZERO,
             "the payout is worth less than a millionth of a unit",
         )?;
-        let id = PayoutId(self.counts.payouts + 1);
+        let id = PayoutId(self.counts.last_payout + 1);
         Ok(Payout { id, to, asset, amount, value: listed.worth(amount), cut: Usd::ZERO })
     }
 
@@ -133,7 +133,7 @@ impl Venue {
             false => amount,
         };
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
-        self.counts.payouts += 1;
+        self.counts.last_payout += 1;
         self.fund.booked -= value;
         context.emit(Event::Payout { account: self.accounts[from].key, payout });
         self.move_cash(context, from, -value, CashReason::Payout { payout: id });

@@ -79,7 +79,7 @@ impl Venue {
     ) -> Seizure {
         let asset = &self.listings[place.asset];
         let amount = amount_ceil(owed, asset.feed.price, asset.terms.conversion_fee).min(claimed);
-        let id = SeizureId(self.counts.seizures + 1 + planned as u64);
+        let id = SeizureId(self.counts.last_seizure + 1 + planned as u64);
         Seizure {
             id,
             lien: place.lien(),
@@ -104,6 +104,7 @@ impl Venue {
             self.move_cash(context, id, value, CashReason::Seizure { seizure: number });
             self.fund.booked += value;
             self.counts.seizures += 1;
+            self.counts.last_seizure = number.0;
             context.send(lien.ledger, Message::Seize { seizure: number, lien, amount });
         }
         if !plan.is_empty() {

@@ -52,7 +52,7 @@ pub(crate) struct Orders {
     cells: Pages<Cell, 16>,
     vacant: Option<Slot>,
     /// The last number given out.
-    count: u64,
+    pub count: u64,
     /// A tree and not a hash, so that recent orders, which most cancels are for, lie together.
     #[borsh(skip)]
     by_id: Sorted<OrderId, Slot>,

@@ -68,6 +68,8 @@ pub struct Desk {
     /// Whether each ledger's echoes are arriving.
     pub fresh: Vec<bool>,
     pub backlogged: bool,
+    /// Whether blocks say that they are the first after a restore from a backup.
+    pub restored: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
     pub stalled: Span,
     pub peers: Vec<Peer>,
@@ -110,6 +112,7 @@ impl Desk {
             now: START,
             fresh: vec![true; 4],
             backlogged: false,
+            restored: false,
             stalled: Span(0),
             peers: deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
             marks: vec![n("100"); deployment.markets.len()],
@@ -133,7 +136,7 @@ impl Desk {
 
     fn context(&self) -> Context {
         let block = BlockInfo { stamp: self.now, ..BlockInfo::default() };
-        Context { block, peers: self.peers.clone(), ..Context::default() }
+        Context { block, restored: self.restored, peers: self.peers.clone(), ..Context::default() }
     }
 
     pub fn report(&self) -> Action {

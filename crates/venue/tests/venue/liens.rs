@@ -234,3 +234,21 @@ fn thousands_of_claims_lapse_over_several_blocks_and_none_counts_meanwhile() {
     desk.finish_work();
     assert_eq!((desk.claimed('A'), desk.sent.len()), (n("0"), 3_000));
 }
+
+#[test]
+fn a_venue_restored_from_a_backup_reuses_no_id() {
+    let mut backup = Desk::long(ALT, "10000", "1000");
+    let mut lost = backup.clone();
+    let (lost_order, ..) = lost.place('B', limit(Buy, "1", "50")).unwrap();
+    lost.mark("95.4");
+    let seizure = lost.account('A').seizures[0].id;
+
+    backup.restored = true;
+    backup.tick();
+    backup.restored = false;
+    assert!(backup.place('B', limit(Buy, "1", "50")).unwrap().0 > lost_order);
+    backup.mark("95");
+    backup.inbox.push((ledger_of(ALT), Message::SeizureResult { seizure, executed: true }));
+    backup.tick();
+    assert_eq!((backup.account('A').seizures.len(), backup.risk().assets[2].pool), (1, n("0")));
+}
