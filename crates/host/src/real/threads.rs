@@ -12,9 +12,12 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Executor, Job, Threads};
 
+/// The pool has bulk work, which gives way to the threads that every block waits for.
+const POOL_NICENESS: i32 = 5;
+
 static CORES: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
-static POOL: LazyLock<Queue> = LazyLock::new(|| Queue::served_by(*CORES, "compute"));
+static POOL: LazyLock<Queue> = LazyLock::new(|| Queue::served_by(*CORES, "compute", POOL_NICENESS));
 
 pub(crate) struct SystemThreads;
 
@@ -28,7 +31,7 @@ impl Threads for SystemThreads {
     }
 
     fn dedicated(&self, name: &str) -> Arc<dyn Executor> {
-        Arc::new(Queue::served_by(1, name))
+        Arc::new(Queue::served_by(1, name, 0))
     }
 }
 
@@ -42,13 +45,17 @@ struct Backlog {
 }
 
 impl Queue {
-    fn served_by(threads: usize, name: &str) -> Self {
+    fn served_by(threads: usize, name: &str, niceness: i32) -> Self {
         let backlog = Arc::<Mutex<Backlog>>::default();
         for _ in 0..threads {
             let backlog = backlog.clone();
             thread::Builder::new()
                 .name(name.to_owned())
-                .spawn(move || serve(&backlog))
+                .spawn(move || {
+                    // On Linux this is the thread's own. Without it the thread is only less polite.
+                    _ = rustix::process::nice(niceness);
+                    serve(&backlog);
+                })
                 .expect("the system lets this process start a thread");
         }
         Self(backlog)

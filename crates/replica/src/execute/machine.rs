@@ -82,6 +82,9 @@ impl<R: Rules> Machine<R> {
                 continue;
             };
             let weight = (bytes.len() + BLOCK_OVERHEAD_BYTES) as u32;
+            if self.room.available_permits() < weight as usize {
+                _ = self.outputs.lead.send(lead::News::Clogged);
+            }
             let room = self.room.clone().acquire_many_owned(weight).await.ok();
             let block = checking.finish().await;
             let committed = Committed { position, bytes, block, committed_at, room };

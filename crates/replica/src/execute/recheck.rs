@@ -16,9 +16,9 @@ use wire::{Block, Refusal, Verified};
 use super::Head;
 
 /// A batch of this size costs little more for each signature than a larger one.
-const BATCH_COMMANDS_MIN: usize = 64;
+const BATCH_COMMANDS_MIN: usize = 96;
 /// The most jobs for one block.
-const JOBS_MAX: usize = 8;
+const JOBS_MAX: usize = 3;
 /// Blocks that are further ahead of execution than this are checked when their turn comes.
 const EARLY_BYTES_MAX: usize = 8 << 20;
 

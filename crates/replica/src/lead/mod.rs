@@ -35,6 +35,8 @@ pub enum News {
     /// The entry there, which has a block, has committed.
     Committed(Position),
     Executed(Arc<Executed>),
+    /// Execution has to wait for those who hear of its blocks, such as a slow disk for the records.
+    Clogged,
     /// For a planted bug only.
     Uncommitted(Arc<Executed>),
     Handover(Box<Certificate>),

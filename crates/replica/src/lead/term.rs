@@ -1,8 +1,8 @@
 //! One term of leadership: when to cut a block, what goes in it, and who hears its receipts.
 //!
-//! There is no batching timer. When nothing awaits its commit, whatever is ready is proposed at
-//! once. While something does, further blocks follow at a bounded rate, so that a distant quorum
-//! is kept busy and a near one is not flooded with tiny blocks.
+//! Whatever is ready is proposed at once, unless blocks have been coming too fast. Every block
+//! costs five processes a sync and a dozen wake-ups each, whatever it holds, so under sustained
+//! load those that are not full are spaced out.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use consensus::Seat;
 use ledger::CheckedBlock;
 use link::CheckedProof;
 use tokio::time::{Instant, sleep};
@@ -26,14 +27,21 @@ use crate::monitor::Stage;
 use crate::node::Node;
 use crate::serve::Reply;
 
-/// Microseconds between blocks that are not full, while an earlier one awaits its commit.
-const SPACING: u64 = 2_000;
+/// Microseconds between blocks under sustained load. Orders are in more of a hurry than locks.
+const VENUE_SPACING: u64 = 2_000;
+const COLLATERAL_SPACING: u64 = 5_000;
+/// How many blocks may each follow the last one's commit at once, after a lull.
+const BURST_BLOCKS: u64 = 16;
 /// Bounds on what awaits its commit.
 const UNCOMMITTED_BLOCKS_MAX: usize = 256;
 const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 /// With this many committed blocks not yet executed, the next would only wait in a queue where
 /// proofs and prices cannot overtake it.
 const UNEXECUTED_BLOCKS_MAX: usize = 2;
+/// Up to this many blocks in flight, a full one is not spaced out.
+const FULL_BLOCKS_MAX: usize = 4;
+/// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
+const TENURE_MIN: u64 = 10_000_000;
 /// How many commands are admitted between two looks at everything else.
 const ADMIT_AT_ONCE: usize = 256;
 
@@ -51,12 +59,16 @@ pub struct Term {
     committed: usize,
     blocks_cut: u64,
     last_cut_at: u64,
+    spacing: u64,
+    /// When the blocks so far will have had their spacing.
+    rested_at: u64,
     /// When the oldest proof that waits for a block was checked.
     proof_checked_at: Option<u64>,
     /// Links that were fresh under the last leader. Until they are again, orders would be refused
     /// for no good reason, so they are held for a moment.
     awaited: Vec<LedgerId>,
     hold_until: u64,
+    stay_until: u64,
 }
 
 struct Flight {
@@ -79,6 +91,7 @@ impl Term {
         Self {
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
+            stay_until: node.now() + TENURE_MIN,
             intake: Intake::new(node.clone()),
             inboxes: Inboxes::new(&head.links),
             handovers: vec![],
@@ -86,6 +99,8 @@ impl Term {
             committed: 0,
             blocks_cut: 0,
             last_cut_at: 0,
+            spacing: if at_venue { VENUE_SPACING } else { COLLATERAL_SPACING },
+            rested_at: 0,
             proof_checked_at: None,
             node,
             rechecks,
@@ -155,18 +170,16 @@ impl Term {
             return None;
         }
         let ready = self.intake.ready_bytes(self.is_holding(now)) + self.inboxes.waiting_bytes();
-        let is_wanted = ready > 0
-            || !self.handovers.is_empty()
-            || self.blocks_cut == 0
-            || (self.head.has_work && self.flights.is_empty());
-        if !is_wanted {
-            self.pacing.raise_due()
-        } else if uncommitted.len() == 0
-            || (ready >= BLOCK_COMMAND_BYTES_MAX && self.flights.len() < 2)
-        {
+        let is_full = ready >= BLOCK_COMMAND_BYTES_MAX && self.flights.len() < FULL_BLOCKS_MAX;
+        let is_needed = self.blocks_cut == 0 || self.head.has_work || !self.handovers.is_empty();
+        if is_full || (is_needed && self.flights.is_empty()) {
             Some(now)
+        } else if ready == 0 {
+            self.pacing.raise_due()
+        } else if uncommitted.len() == 0 {
+            Some(self.rested_at.saturating_sub(BURST_BLOCKS * self.spacing))
         } else {
-            Some(self.last_cut_at + SPACING)
+            Some(self.last_cut_at + self.spacing)
         }
     }
 
@@ -185,6 +198,8 @@ impl Term {
         let bytes = encode(&block);
         self.flights.push_back(Flight { replies, height, bytes: bytes.len(), proposed_at: now });
         self.last_cut_at = now;
+        self.rested_at =
+            self.rested_at.clamp(now, now + BURST_BLOCKS * self.spacing) + self.spacing;
         self.rechecks.expect_own(bytes.clone(), block);
         self.node.consensus.propose(self.number, bytes)
     }
@@ -219,6 +234,10 @@ impl Term {
                     send_receipts(std::mem::take(&mut flight.replies), &block);
                 }
             }
+            News::Clogged if self.node.now() >= self.stay_until => {
+                self.stay_until = self.node.now() + TENURE_MIN;
+                self.hand_over(None, "this replica cannot keep up");
+            }
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }
@@ -242,13 +261,17 @@ impl Term {
             if let Operation::HandOver { to } = *operation
                 && to != self.node.config.replica
             {
-                let consensus = self.node.consensus.clone();
-                tokio::spawn(async move {
-                    let outcome = consensus.hand_over(Some(to.0)).await;
-                    tracing::info!(?outcome, "handing over for the operators");
-                });
+                self.hand_over(Some(to.0), "the operators asked");
             }
         }
+    }
+
+    fn hand_over(&self, to: Option<Seat>, cause: &'static str) {
+        let consensus = self.node.consensus.clone();
+        tokio::spawn(async move {
+            let outcome = consensus.hand_over(to).await;
+            tracing::info!(cause, ?outcome, "handing over");
+        });
     }
 }
 

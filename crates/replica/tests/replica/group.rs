@@ -45,8 +45,12 @@ pub struct Group {
 
 impl Seat {
     pub fn start(&mut self) {
+        self.start_on(self.machine.start());
+    }
+
+    pub fn start_on(&mut self, host: Host) {
         let (stop, stopped) = oneshot::channel();
-        let replica = run::<Notebook>(self.machine.start(), self.config.clone(), async {
+        let replica = run::<Notebook>(host, self.config.clone(), async {
             _ = stopped.await;
         });
         self.running = Some((tokio::spawn(replica), stop));

@@ -1,15 +1,18 @@
 //! Records on disk.
 
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 
 use host::simulated::World;
+use host::{Executor, Job, Threads};
 use tidewater_replica::Options;
 use wire::stream::{Request, Response};
-use wire::{Record, Refusal, decode};
+use wire::{Operation, Record, Refusal, ReplicaId, decode};
 
 use crate::group::{Group, Seat, next};
 use crate::notebook::add;
-use crate::{HOME, alice, pass};
+use crate::overload::bulky;
+use crate::{HOME, alice, pass, until};
 
 /// A ledger that takes a snapshot every few dozen commands, and has run 300.
 async fn busy_ledger(records_bytes_max: u64) -> Group {
@@ -78,4 +81,52 @@ async fn a_wiped_replica_serves_records_from_the_snapshot_that_it_was_sent() {
         panic!()
     };
     assert_eq!(first_after(&group, wiped, oldest).await.unwrap().effects.previous, oldest);
+}
+
+/// Threads of which the one that writes records never gets anywhere.
+struct StuckRecords(Arc<dyn Threads>);
+
+#[derive(Default)]
+struct Stuck(Mutex<Vec<Job>>);
+
+impl Executor for Stuck {
+    fn execute(&self, job: Job) {
+        self.0.lock().unwrap().push(job);
+    }
+}
+
+impl Threads for StuckRecords {
+    fn pool(&self) -> &dyn Executor {
+        self.0.pool()
+    }
+
+    fn parallelism(&self) -> usize {
+        self.0.parallelism()
+    }
+
+    fn dedicated(&self, name: &str) -> Arc<dyn Executor> {
+        if name == "record-write" { Arc::new(Stuck::default()) } else { self.0.dedicated(name) }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_records_cannot_keep_up_hands_over() {
+    let mut options = Options::default();
+    options.tuning.snapshot_after_bytes = 1 << 30;
+    let mut group = Group::start(&World::new(2), HOME, options).await;
+    let [_, slow, ..] = group.ranks().await;
+    group.seats[slow].kill();
+    let mut host = group.seats[slow].machine.start();
+    host.threads = Arc::new(StuckRecords(host.threads));
+    group.seats[slow].start_on(host);
+    group.serving(slow).await;
+    group.operate(Operation::HandOver { to: ReplicaId(slow as u8) }).await.unwrap();
+    until("the slow one leads", async || (group.leader().await == slow).then_some(())).await;
+    pass(10_000).await;
+
+    let command = group.sign(&alice(), bulky()).await;
+    for _ in 0..900 {
+        group.client.submit(command.clone()).await.unwrap().outcome.unwrap();
+    }
+    assert_ne!(group.leader().await, slow);
 }
