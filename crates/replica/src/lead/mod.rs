@@ -2,6 +2,7 @@
 
 mod inboxes;
 mod intake;
+mod laggards;
 mod pacing;
 mod term;
 
@@ -16,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, KEYS, LedgerId, Proof, QUORUM, Signed, Stamp};
 
+pub use laggards::REPORT_EVERY;
 use pacing::Pacing;
 use term::Term;
 
@@ -44,6 +46,11 @@ pub enum News {
         term: u64,
         from: Seat,
         wall: Stamp,
+    },
+    /// A follower has executed the block with this stamp.
+    Reached {
+        from: Seat,
+        stamp: Stamp,
     },
 }
 

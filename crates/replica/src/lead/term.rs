@@ -15,10 +15,11 @@ use ledger::CheckedBlock;
 use link::CheckedProof;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Certificate, Height, LedgerId, Operation, Verified};
+use wire::{Certificate, Height, LedgerId, Operation, Span, Verified};
 
 use super::inboxes::Inboxes;
 use super::intake::Intake;
+use super::laggards::Laggards;
 use super::pacing::Pacing;
 use super::{Inputs, News, RelayCall};
 use crate::execute::{Executed, Head, Rechecks};
@@ -53,6 +54,7 @@ pub struct Term {
     pacing: Pacing,
     intake: Intake,
     inboxes: Inboxes,
+    laggards: Laggards,
     handovers: Vec<Certificate>,
     /// Blocks that are proposed and not executed, of which the first `committed` have committed.
     flights: VecDeque<Flight>,
@@ -88,7 +90,9 @@ impl Term {
     ) -> Self {
         let at_venue = node.config.ledger == LedgerId::VENUE;
         let fresh = head.links.iter().filter(|link| at_venue && link.bound(&head.block).fresh);
+        let lag_max = Span::from(node.config.options.tuning.silence).0 + node.protocol().pace.0;
         Self {
+            laggards: Laggards::new(pacing.stamp(node.now()), Span(lag_max)),
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
             stay_until: node.now() + TENURE_MIN,
@@ -155,8 +159,12 @@ impl Term {
         proposed.chain(self.intake.into_replies()).for_each(|it| it.refuse(refusal.clone()));
     }
 
+    /// Whether traders' commands must wait. While the followers lag, only the blocks that raise the
+    /// height take any: enough to cancel by, and few enough for the followers to catch up.
     fn is_holding(&self, now: u64) -> bool {
-        !self.awaited.is_empty() && now < self.hold_until
+        let raises = self.pacing.raise_due().is_some_and(|due| due <= now);
+        (!self.awaited.is_empty() && now < self.hold_until)
+            || (!raises && self.laggards.are_too_many(self.head.block.stamp))
     }
 
     /// When the next block is due, unless it must wait for a commit or an execution.
@@ -238,6 +246,7 @@ impl Term {
                 self.stay_until = self.node.now() + TENURE_MIN;
                 self.hand_over(None, "this replica cannot keep up");
             }
+            News::Reached { from, stamp } => self.laggards.hear(from, stamp),
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }

@@ -44,6 +44,8 @@ pub enum Note {
         term: u64,
         wall: Stamp,
     },
+    /// To the leader: the stamp of the newest block that the sender has executed.
+    Reached(Stamp),
 }
 
 impl Note {
@@ -63,7 +65,7 @@ pub fn start(
     let notary = Notary::new(node.clone(), lead.clone());
     let finals = notary.finals();
     let comparison = Comparison::new(node.config.replica);
-    let mut signer = Signer { node: node.clone(), notary, comparison, lead };
+    let mut signer = Signer { node: node.clone(), notary, comparison, lead, reported: Stamp(0) };
     tasks.spawn(async move {
         loop {
             tokio::select! {
@@ -81,12 +83,17 @@ struct Signer {
     notary: Notary,
     comparison: Comparison,
     lead: UnboundedSender<lead::News>,
+    /// What the leader was last told that this replica has reached.
+    reported: Stamp,
 }
 
 impl Signer {
     async fn learn(&mut self, news: News) {
         match news {
-            News::Block(block) => self.notary.sign(&block).await,
+            News::Block(block) => {
+                self.notary.sign(&block).await;
+                self.report(block.head.block.stamp);
+            }
             News::Fingerprint(own) if self.node.require_sound().is_ok() => {
                 Note::Fingerprint(own).broadcast(&self.node);
                 self.compare(self.node.config.replica, own);
@@ -96,6 +103,15 @@ impl Signer {
                 self.notary.forget();
                 self.comparison = Comparison::new(self.node.config.replica);
             }
+        }
+    }
+
+    fn report(&mut self, reached: Stamp) {
+        let leader = self.node.leader().filter(|leader| *leader != self.node.config.replica);
+        if let Some(leader) = leader.filter(|_| reached.since(self.reported) >= lead::REPORT_EVERY)
+        {
+            self.reported = reached;
+            self.node.consensus.send(leader.0, wire::encode(&Note::Reached(reached)).into());
         }
     }
 
@@ -112,6 +128,7 @@ impl Signer {
             Ok(Note::Clock { term, wall }) => {
                 _ = self.lead.send(lead::News::Clock { term, from, wall });
             }
+            Ok(Note::Reached(stamp)) => _ = self.lead.send(lead::News::Reached { from, stamp }),
             Err(error) => tracing::debug!(from, %error, "ignoring a note"),
         }
     }

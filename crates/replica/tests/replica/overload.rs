@@ -179,3 +179,23 @@ async fn idle_connections_to_the_metrics_port_are_not_kept() {
     pass(10_000).await;
     assert!(has_ended(199).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_leader_waits_for_followers_that_execute_more_slowly() {
+    let group = Group::home().await;
+    let [leader, followers @ ..] = group.ranks().await;
+    followers.iter().for_each(|&seat| slow_down(&group, seat));
+    let connection = group.connect(leader).await;
+    let mut calls = vec![];
+    for amount in 0..2_000 {
+        let signed = group.sign(&alice(), add(alice().public(), amount)).await;
+        calls.push(tokio::spawn(connection.call(&Request::Submit(signed))));
+        pass(2).await;
+    }
+    let behind = group.serving(followers[0]).await.executed.stamp;
+    let lag = group.serving(leader).await.executed.stamp.since(behind);
+    assert!(lag < Span::seconds(1), "checkpoints are signed {lag} late");
+    for call in calls {
+        assert!(block_of(&call.await.unwrap()).is_some());
+    }
+}
