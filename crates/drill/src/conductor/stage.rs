@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
-use wire::{KEYS, LedgerId, ReplicaId, ReplicaStatus, Role, Span};
+use wire::{KEYS, LedgerId, QUORUM, ReplicaId, ReplicaStatus, Role, Span};
 
 use super::wiring::{InForce, Wiring, absent};
 use super::{Ground, disks};
@@ -43,6 +43,7 @@ pub struct Stage {
     client: Client,
     /// By their places in the scenario. It is held while processes are brought in line with it.
     in_force: tokio::sync::Mutex<BTreeMap<usize, InForce>>,
+    last_leaders: Mutex<BTreeMap<LedgerId, Process>>,
     staged: Mutex<Staged>,
 }
 
@@ -62,7 +63,7 @@ impl Stage {
             }
         };
         let client = Client::new(Host::real(), site.deployment().clone());
-        let (in_force, staged) = Default::default();
+        let (in_force, last_leaders, staged) = Default::default();
         let stage = Self {
             scenario: scenario.clone(),
             site,
@@ -70,6 +71,7 @@ impl Stage {
             founded: Instant::now(),
             client,
             in_force,
+            last_leaders,
             staged,
         };
         if let Some(wiring) = &stage.wiring {
@@ -178,7 +180,7 @@ impl Stage {
         let wiring = self.wiring.as_ref().ok_or_else(unfounded)?;
         let copies = self.copy_disks(place, event, start).await?;
         sleep_until(start + event.at).await;
-        let victims = self.choose(place, event, start + event.until).await?;
+        let victims = self.choose(place, event, start + (event.at + event.until) / 2).await;
         let in_force = InForce { what: event.what.clone(), victims: victims.clone() };
         self.change(wiring, start, |all| drop(all.insert(place, in_force))).await?;
         let disk = match event.what {
@@ -227,35 +229,47 @@ impl Stage {
     }
 
     /// The replicas that an event names. Followers that nothing else holds are taken first.
-    async fn choose(&self, place: usize, event: &Event, deadline: Instant) -> Result<Vec<Process>> {
+    async fn choose(&self, place: usize, event: &Event, deadline: Instant) -> Vec<Process> {
         let Happening::Replicas { ledger, replicas: Replicas { leader, followers }, .. } =
             event.what
         else {
-            return Ok(vec![]);
+            return vec![];
         };
         let mut others: Vec<_> = seats(ledger).collect();
         if usize::from(leader) + followers == KEYS {
-            return Ok(others);
+            return others;
         }
-        let leading = loop {
+        let leading = self.leader(ledger, deadline).await;
+        let absent = self.absent().await;
+        others.shuffle(&mut SmallRng::seed_from_u64(self.scenario.seed.wrapping_add(place as u64)));
+        others.sort_by_key(|replica| absent.contains(replica));
+        let leading = leading.unwrap_or(others[0]);
+        others.retain(|replica| *replica != leading);
+        others.truncate(followers);
+        leader.then_some(leading).into_iter().chain(others).collect()
+    }
+
+    /// Who leads `ledger`. If nobody can, or nobody does by `deadline`, who was last seen to.
+    async fn leader(&self, ledger: LedgerId, deadline: Instant) -> Option<Process> {
+        loop {
             let leaders =
                 self.statuses(ledger).await.into_iter().filter(|it| it.role == Role::Leader);
-            match leaders.max_by_key(|it| it.term) {
-                Some(status) => break Some(Process::Replica(ledger, status.replica)),
-                None if Instant::now() < deadline => sleep(POLL / 4).await,
-                None if leader => return Err(Error::Stopped("the ledger had no leader".into())),
-                None => break None,
+            if let Some(status) = leaders.max_by_key(|it| it.term) {
+                let leader = Process::Replica(ledger, status.replica);
+                self.last_leaders.lock().insert(ledger, leader);
+                return Some(leader);
             }
-        };
-        let absent = absent(&self.in_force.lock().await.values().cloned().collect::<Vec<_>>());
-        others.shuffle(&mut SmallRng::seed_from_u64(self.scenario.seed.wrapping_add(place as u64)));
-        others.retain(|replica| Some(*replica) != leading);
-        others.sort_by_key(|replica| absent.contains(replica));
-        Ok(leading
-            .filter(|_| leader)
-            .into_iter()
-            .chain(others.into_iter().take(followers))
-            .collect())
+            let absent = self.absent().await;
+            let present = seats(ledger).filter(|replica| !absent.contains(replica)).count();
+            if present < QUORUM || Instant::now() >= deadline {
+                return self.last_leaders.lock().get(&ledger).copied();
+            }
+            sleep(POLL / 4).await;
+        }
+    }
+
+    async fn absent(&self) -> BTreeSet<Process> {
+        absent(&self.in_force.lock().await.values().cloned().collect::<Vec<_>>())
     }
 
     async fn statuses(&self, ledger: LedgerId) -> Vec<ReplicaStatus> {
@@ -289,7 +303,7 @@ impl Stage {
         let young = (start + event.at).checked_sub(OLD).unwrap_or(self.founded);
         if self.old_disks().any(|(old, _)| old == place) {
             sleep_until(young.checked_sub(COPY_AHEAD - OLD).unwrap_or(young)).await;
-            for replica in self.choose(place, event, young).await.unwrap_or_default() {
+            for replica in self.choose(place, event, young).await {
                 let (from, to) = (
                     self.site.data(replica),
                     disks::copy_path(&self.site, replica, &format!("old-{place}")),

@@ -4,6 +4,7 @@
 //! are fuller than at the start and shrink when they are emptier, which keeps them level.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -13,7 +14,7 @@ use wire::*;
 use super::crowd::Crowd;
 use super::pace::Mix;
 use super::plan::CREDIT_MEAN;
-use super::trader::{Quote, Standing};
+use super::trader::{Exposure, Quote, Standing};
 use crate::measure::{Count, NEVER, Wait};
 use crate::units::{on_tick, plain, size_for};
 
@@ -44,6 +45,8 @@ pub struct Orders {
     resting: usize,
     numbered: u64,
     dry_until: HashMap<(MarketId, Side), Duration>,
+    /// How much of each trader's position the reduce-only orders on their way would close.
+    reducing: HashMap<(usize, MarketId), Size>,
 }
 
 struct Order {
@@ -147,13 +150,19 @@ impl Orders {
         let popular = Some(crowd.markets.draw(&mut crowd.random))
             .and_then(|market| exposures.iter().find(|it| it.market.index() == market));
         let any = exposures.get(crowd.random.random_range(0..exposures.len().max(1)));
-        let held = popular.into_iter().chain(any).find(|it| it.size != Size::ZERO)?;
+        let unclosed = |held: &Exposure| {
+            let reducing = self.reducing.get(&(trader, held.market)).copied();
+            Size(held.size.0.abs()) - reducing.unwrap_or_default()
+        };
+        let held = popular.into_iter().chain(any).find(|it| unclosed(it) > Size::ZERO)?;
         let Quote { terms, mark } = &crowd.quotes.markets[held.market.index()];
-        let size = size_for(terms, self.taker_worth(), *mark).min(Size(held.size.0.abs()));
+        let size = size_for(terms, self.taker_worth(), *mark).min(unclosed(held));
         let order = self.taker(held.market, closing(held.size), size, crowd.now)?;
         // Near a breach, the position may be closed before the order arrives.
-        let safe = standing.backing > 0.6 * standing.used;
-        safe.then_some(Instruction::Place { order: NewOrder { reduce_only: true, ..order } })
+        (standing.backing > 0.6 * standing.used).then(|| {
+            *self.reducing.entry((trader, order.market)).or_default() += size;
+            Instruction::Place { order: NewOrder { reduce_only: true, ..order } }
+        })
     }
 
     fn taker(&self, market: MarketId, side: Side, size: Size, now: Duration) -> Option<NewOrder> {
@@ -181,6 +190,7 @@ impl Orders {
     pub fn answered(
         &mut self,
         crowd: &mut Crowd,
+        trader: usize,
         sent: &[Instruction],
         due: Duration,
         result: &client::Result<Outcome>,
@@ -207,6 +217,18 @@ impl Orders {
         for (place, instruction) in sent.iter().enumerate() {
             count_result(crowd, instruction, results.get(place));
             self.learn(crowd, instruction, results.get(place));
+            self.forget_reducing(trader, instruction);
+        }
+    }
+
+    fn forget_reducing(&mut self, trader: usize, sent: &Instruction) {
+        if let Instruction::Place { order: order @ NewOrder { reduce_only: true, .. } } = sent
+            && let Entry::Occupied(mut reducing) = self.reducing.entry((trader, order.market))
+        {
+            *reducing.get_mut() -= order.size;
+            if *reducing.get() == Size::ZERO {
+                reducing.remove();
+            }
         }
     }
 

@@ -321,8 +321,8 @@ impl<'a> Traffic<'a> {
         crowd.now = self.start.elapsed();
         self.wires.in_flight -= usize::from(!matches!(input, Input::Feed { .. }));
         match input {
-            Input::Answer { due, action: Action::Trade { instructions, .. }, result, .. } => {
-                orders.answered(crowd, &instructions, due, &result);
+            Input::Answer { trader, due, action: Action::Trade { instructions, .. }, result } => {
+                orders.answered(crowd, trader, &instructions, due, &result);
             }
             Input::Answer { trader, due, action, result } => {
                 liens.answered(crowd, trader, &action, due, &result)

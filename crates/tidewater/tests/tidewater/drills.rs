@@ -162,3 +162,26 @@ async fn a_bad_file_or_call_exits_with_two_and_starts_nothing() {
     assert_eq!(shell.run("drill it.toml --scale 0").await.status.code(), Some(2));
     assert_eq!(std::fs::read_dir(shell.path()).unwrap().count(), 1);
 }
+
+#[tokio::test]
+async fn the_leader_of_a_stalled_ledger_can_be_killed() {
+    let _turn = turn().await;
+    let shell = shell_with(
+        r#"
+        [[event]]
+        at = "500ms"
+        kind = "stall"
+        ledger = "saltmarsh"
+        for = "4s"
+        [[event]]
+        at = "2s"
+        kind = "kill"
+        ledger = "saltmarsh"
+        replicas = "leader"
+        for = "1s"
+        "#,
+    );
+    let (status, report) = drill(&shell, "--untimed").await;
+    assert_eq!((status, &report["troubles"]), (0, &json!([])), "{report}");
+    assert!(report["measured"]["rejoin_max_ms"].is_number(), "{report}");
+}
