@@ -16,4 +16,4 @@ pub use error::{Error, Result};
 pub use plan::{Plan, ledger_name};
 pub use ports::GatewayAddresses;
 pub use site::{Site, bad_config, read_config, read_deployment};
-pub use supervisor::{Cluster, Process};
+pub use supervisor::{Cluster, Process, REPLACED};

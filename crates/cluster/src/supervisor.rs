@@ -17,6 +17,9 @@ use wire::{LedgerId, ReplicaId, Role};
 use crate::child::Child;
 use crate::{Error, GatewayAddresses, Plan, Result, Site, ports};
 
+/// The exit status of a replica whose seat has a new holder. That is no death.
+pub const REPLACED: u8 = 5;
+
 const POLL: Duration = Duration::from_millis(20);
 /// How long a process has to stop by itself before it is killed.
 const STOP_GRACE: Duration = Duration::from_secs(5);
@@ -120,14 +123,16 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts every replica and `relays` relays, unless a replica's port is taken.
+    /// Starts `relays` relays and every replica, unless one's port is taken. A replica that has
+    /// replaced a founder is left to whoever holds its keys.
     pub fn start_core(&self, relays: usize) -> Result<()> {
-        let replicas = self.site.deployment().ledgers.iter().flat_map(|ledger| &ledger.replicas);
-        replicas
-            .flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address])
+        let listed = self.site.deployment().ledgers.iter().flat_map(|ledger| &ledger.replicas);
+        let founders = self.site.replicas().zip(listed).filter(|(_, it)| it.generation == 0);
+        let (replicas, listed): (Vec<_>, Vec<_>) = founders.unzip();
+        (listed.iter().flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address]))
             .try_for_each(|address| ports::await_free(address))?;
-        self.site
-            .replicas()
+        replicas
+            .into_iter()
             .chain((0..relays).map(Process::Relay))
             .try_for_each(|it| self.start(it))
     }
@@ -199,7 +204,8 @@ impl Cluster {
     pub fn dead(&self) -> Vec<(Process, Error)> {
         let mut children = self.children.lock();
         let ended = children.iter_mut().filter_map(|(it, child)| Some((*it, child.status()?)));
-        ended.map(|(process, status)| (process, self.obituary(process, status))).collect()
+        let dead = ended.filter(|(_, status)| status.code() != Some(REPLACED.into()));
+        dead.map(|(process, status)| (process, self.obituary(process, status))).collect()
     }
 
     /// Moves each log that has grown large to `NAME.log.1`, in place of the last one moved. Its

@@ -144,7 +144,9 @@ impl Consensus {
     /// Stops, and waits until the folder and the port are free.
     pub async fn stop(&self) {
         self.stop.token().cancel();
-        let stopped = |status: &Status| matches!(status.standing, Standing::Stopped { .. });
+        let stopped = |status: &Status| {
+            matches!(status.standing, Standing::Stopped { .. } | Standing::Replaced)
+        };
         drop(self.status().wait_for(stopped).await);
     }
 }

@@ -39,8 +39,10 @@ pub enum Standing {
     CatchingUp { floor: Position, waiting_for: Vec<Seat> },
     /// Its disk holds everything that it ever acknowledged.
     Sound,
-    /// It has stopped for good, as on a full disk, a failed sync or the loss of its seat.
+    /// It has stopped for good, as on a full disk or a failed sync.
     Stopped { reason: String },
+    /// It has stopped for good, because its seat has a new holder.
+    Replaced,
 }
 
 /// Counters that move with every block, for metrics.

@@ -58,7 +58,7 @@ impl Supervisor {
     /// Runs until it is stopped or cannot go on, and then frees the folder and the port.
     pub async fn run(mut self, mut listener: Box<dyn Listener>, mut opened: Opened) {
         let node = self.node.clone();
-        let reason = loop {
+        let last = loop {
             let Opened { store, standing, holders, .. } = opened;
             let service = Arc::new(Service::new(node.clone(), store.clone(), holders));
             let stop = self.stop.clone();
@@ -74,16 +74,16 @@ impl Supervisor {
                        };
             match self.reopen(&service, end).await {
                 Ok(reopened) => opened = reopened,
-                Err(reason) => break reason,
+                Err(last) => break last,
             }
         };
         drop(listener);
         let term = node.role.status().term;
-        node.role.reset(Standing::Stopped { reason }, term);
+        node.role.reset(last, term);
     }
 
     /// Shuts this start down, and begins the next or says why there is none.
-    async fn reopen(&self, service: &Service, end: End) -> Result<Opened, String> {
+    async fn reopen(&self, service: &Service, end: End) -> Result<Opened, Standing> {
         let node = &self.node;
         let term = node.role.status().term;
         node.role.reset(Standing::Starting, term);
@@ -101,13 +101,14 @@ impl Supervisor {
             End::Rebuild => service.store.close_and_discard().await,
             _ => service.store.close().await,
         };
+        let stopped = |error: &dyn ToString| Standing::Stopped { reason: error.to_string() };
         match end {
-            End::Stop(reason) => return Err(reason),
-            End::Unseated => return Err("its seat has a new holder".into()),
+            End::Stop(reason) => return Err(stopped(&reason)),
+            End::Unseated => return Err(Standing::Replaced),
             End::Heal(damage) => tracing::warn!(damage, "found damage while running"),
-            End::Rebuild => closed.map_err(|error| error.to_string())?,
+            End::Rebuild => closed.map_err(|error| stopped(&error))?,
         }
-        folder::open_own(&node.host, &node.config).await.map_err(|error| error.to_string())
+        folder::open_own(&node.host, &node.config).await.map_err(|error| stopped(&error))
     }
 
     async fn take_part(

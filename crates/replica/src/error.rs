@@ -13,6 +13,8 @@ pub enum Error {
     Io(#[from] io::Error),
     #[error("the replica stopped: {reason}")]
     Stopped { reason: String },
+    #[error("this replica has been replaced, and will never run again; retire its keys and data")]
+    Replaced,
 }
 
 impl Error {
@@ -23,6 +25,7 @@ impl Error {
             Self::Start(error) => error.code(),
             Self::Io(_) => "io",
             Self::Stopped { .. } => "stopped",
+            Self::Replaced => "replaced",
         }
     }
 }

@@ -39,8 +39,10 @@ pub async fn run<R: Rules>(
     let mut status = node.status.clone();
     let stopped = async {
         loop {
-            if let Standing::Stopped { reason } = &status.borrow_and_update().standing {
-                return Error::Stopped { reason: reason.clone() };
+            match &status.borrow_and_update().standing {
+                Standing::Stopped { reason } => return Error::Stopped { reason: reason.clone() },
+                Standing::Replaced => return Error::Replaced,
+                _ => {}
             }
             if status.changed().await.is_err() {
                 return Error::Stopped { reason: "replication ended".to_owned() };

@@ -88,6 +88,9 @@ impl From<replica::Error> for Failure {
     fn from(error: replica::Error) -> Self {
         match error {
             replica::Error::Io(error) => error.into(),
+            replica::Error::Replaced => {
+                Self { status: cluster::REPLACED, ..Self::new(error.code(), error) }
+            }
             _ => Self::new(error.code(), error),
         }
     }

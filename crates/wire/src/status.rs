@@ -53,6 +53,8 @@ pub struct ReplicaStatus {
     pub executed: BlockInfo,
     /// While it is in doubt: the replicas that it has not heard from.
     pub waiting_for: Vec<ReplicaId>,
+    /// It should sign with a link key that it does not hold.
+    pub lacks_link_key: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

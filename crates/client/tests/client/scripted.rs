@@ -166,6 +166,7 @@ impl Scripted {
                     leader: None,
                     executed: at,
                     waiting_for: vec![],
+                    lacks_link_key: false,
                 })
             }
             _ if is_cut_off => return None,

@@ -41,7 +41,7 @@ async fn a_replaced_leader_stops_and_its_successor_votes() {
     decide(&group, a);
     group.settle(&["first"]).await;
     let mut status = predecessor.consensus.status();
-    let stopped = Standing::Stopped { reason: "its seat has a new holder".into() };
+    let stopped = Standing::Replaced;
     group.until("the old holder stops", |_| status.borrow().standing == stopped).await;
     assert!(!status.borrow_and_update().is_sound());
 
@@ -55,7 +55,7 @@ async fn a_replaced_leader_stops_and_its_successor_votes() {
 async fn a_replaced_holder_stays_stopped_even_with_no_peer_to_remind_it() {
     let mut group = Group::new(5).await;
     let [_, b, ..] = group.cast().await;
-    let stopped = Standing::Stopped { reason: "its seat has a new holder".into() };
+    let stopped = Standing::Replaced;
     decide(&group, b);
     group.until("the old holder stops", |group| group.standing(b) == stopped).await;
     ALL.into_iter().for_each(|seat| group.power_off(seat));

@@ -104,6 +104,12 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
             format!("{who} is {} behind", whole_seconds(lag)),
             "give it a faster disk or more cores, if it does not catch up",
         ),
+        _ if status.lacks_link_key => Finding::warning(
+            "replica_not_signing",
+            format!("{who} votes, but lacks its link key and so signs nothing"),
+            "give its card to `tidewater operator propose rotate-keys`. If it has none, make one \
+             on its machine with `tidewater operator new-link-key`",
+        ),
         _ => return None,
     })
 }

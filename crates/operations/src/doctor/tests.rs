@@ -16,6 +16,7 @@ fn healthy() -> Facts {
             leader: Some(ReplicaId(0)),
             executed: BlockInfo { stamp: Stamp(60_000_000), ..BlockInfo::default() },
             waiting_for: vec![],
+            lacks_link_key: false,
         };
         let link = |peer| {
             let view = link::Link::new(&deployment, id, peer).view(&BlockInfo::default());

@@ -81,7 +81,7 @@ fn trouble(replica: &ReplicaSurvey) -> Option<String> {
     let Some(status) = &replica.status else { return replica.error.clone() };
     let seats: Vec<_> = status.waiting_for.iter().map(ToString::to_string).collect();
     match status.role {
-        Role::Leader | Role::Follower => None,
+        Role::Leader | Role::Follower => status.lacks_link_key.then(|| "lacks its link key".into()),
         _ if seats.is_empty() => Some(word(&status.role)),
         _ => Some(format!("{}, waiting for replicas {}", word(&status.role), seats.join(", "))),
     }

@@ -99,7 +99,7 @@ async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
     run(shell, section.next(), &new_machine).await;
     enact(&rig, SALTMARSH, section.next(), &new_machine).await;
     becomes(None, async || rig.cluster.pid(replica(SALTMARSH, seat))).await;
-    rig.cluster.kill(replica(SALTMARSH, seat));
+    rig.cluster.check().expect("a replica that was replaced has not died, and is not restarted");
 
     // Only the new machine's copy of the file is brought up to date.
     let own_copy = shell.path().join("deployment.toml");
@@ -109,8 +109,9 @@ async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
         "replica --deployment deployment.toml --ledger saltmarsh --replica {seat} --keys new-keys --data new-data"
     );
     let _newcomer = founding::Service::start(shell.command(&start), shell.path().join("new-data"));
-    let expected =
-        ["link_stale", "link_key_missing", "deployment_outdated"].map(String::from).to_vec();
+    let expected = ["link_stale", "link_key_missing", "replica_not_signing", "deployment_outdated"]
+        .map(String::from)
+        .to_vec();
     becomes(expected, || findings(shell, "--keys new-keys")).await;
     enact(&rig, SALTMARSH, section.next(), &[]).await;
     let handovers = async || rig.ledger(SALTMARSH).handovers(VENUE).await.unwrap().value.len();
