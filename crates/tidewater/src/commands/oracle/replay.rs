@@ -126,7 +126,10 @@ impl Columns {
         }
         let cell = |column| record.get(column).unwrap_or_default();
         let filled = self.prices.iter().filter(|(column, _)| !cell(*column).is_empty());
-        let prices = filled.map(|(column, name)| Ok((name.clone(), parse_price(cell(*column))?)));
+        let prices = filled.map(|(column, name)| match parse_price(cell(*column)) {
+            Ok(price) => Ok((name.clone(), price)),
+            Err(why) => Err(format!("{why}, in the column for {name:?}")),
+        });
         let (time, prices) =
             (parse_time(cell(self.time))?, prices.collect::<Result<Prices, String>>()?);
         if prices.is_empty() { Err("there is no price".to_owned()) } else { Ok((time, prices)) }
@@ -149,10 +152,13 @@ pub fn parse_price(text: &str) -> Result<Price, String> {
 fn parse_time(text: &str) -> Result<Duration, String> {
     let plain = text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
     let seconds = humantime::parse_duration(&format!("{text}s")).ok().filter(|_| plain);
-    let date = || humantime::parse_rfc3339_weak(text).ok()?.duration_since(UNIX_EPOCH).ok();
+    let date = || match text.parse::<jiff::Timestamp>() {
+        Ok(with_offset) => with_offset.as_duration().try_into().ok(),
+        Err(_) => humantime::parse_rfc3339_weak(text).ok()?.duration_since(UNIX_EPOCH).ok(),
+    };
     seconds.filter(|it| it.as_secs() < SECONDS_MAX).or_else(date).ok_or_else(|| {
         let text: String = text.chars().take(80).collect();
-        format!("{text:?} is not a time in Unix seconds, or in UTC like 2025-10-10T20:30:00Z")
+        format!("{text:?} is not a time in Unix seconds, or like 2025-10-10T20:30:00Z")
     })
 }
 
@@ -175,6 +181,7 @@ mod tests {
             "time,price\n1760128200,116955\n1760128260,116896.5\n",
             "\u{feff}time,price\r\n1760128200,116955\r\n\r\n,\r\n1760128260,116896.5",
             "Bitstamp, October\n\n\"Price\";\"Time\";volume\r116955;1760128200.0;3\r116896.50; 1760128260 ;4\r",
+            "time,BTC\n2025-10-11T02:00:00+05:30,116955\n2025-10-10T16:31:00-0400,116896.5\n",
             "time\tBTC\t\n2025-10-10 20:30:00\t116955\t\n2025-10-10T20:31:00Z\t116896.5\t\n",
         ] {
             assert_eq!(
