@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use client::{Client, Endpoint, Options};
+use cluster::Site;
 use host::Host;
 use wire::{Deployment, LedgerId, Span};
 
@@ -34,6 +35,13 @@ impl DeploymentFile {
     /// Where a local cluster would keep its keys.
     pub fn folder(&self) -> &Path {
         self.path.parent().unwrap_or(Path::new("."))
+    }
+
+    /// Reads keys that only a local cluster keeps beside its deployment file.
+    pub fn local_secret<T>(&self, read: impl FnOnce(Site) -> cluster::Result<T>) -> Outcome<T> {
+        Site::open(self.folder()).and_then(read).map_err(|error| {
+            Failure::new("not_local", format!("this works only on a local cluster: {error}"))
+        })
     }
 
     pub fn read(&self) -> Outcome<Deployment> {

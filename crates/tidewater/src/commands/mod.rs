@@ -44,6 +44,7 @@ commands! {
     Demo(demo::Demo),
     Up(up::Up),
     Faucet(trader::funds::Faucet),
+    SetPrice(oracle::set_price::SetPrice),
 
     // Trading
     Keys(trader::keys::Keys),

@@ -47,7 +47,9 @@ impl Up {
 /// On a busy machine a link or the prices may be stale for a moment. Such a refusal changes nothing
 /// and says to try again, so this does, as a user would.
 const PATIENT_USER: &str = r#"
+trap 'jobs -pr | xargs -r kill' EXIT
 tidewater() {
+    if [ "$1" = relay ]; then exec tidewater "$@"; fi
     for _ in $(seq 120); do
         command tidewater "$@" 2>refusal && return
         cat refusal >&2
@@ -58,11 +60,13 @@ tidewater() {
 }
 "#;
 
-async fn run_patiently(shell: &Shell, script: &str) {
+/// What the script prints.
+async fn run_patiently(shell: &Shell, script: &str) -> String {
     let script = [PATIENT_USER, script].concat();
     let output =
         shell.program("bash").args(["-euxo", "pipefail", "-c", &script]).output().await.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
 }
 
 fn send(id: i32, signal: Signal) {
@@ -81,13 +85,17 @@ async fn every_command_of_the_tutorial_runs() {
         tutorial.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     assert_eq!(blocks.next(), Some("tidewater up\n"));
     let up = Up::start(&shell, "").await;
-    run_patiently(&shell, &blocks.collect::<String>()).await;
+    let printed = run_patiently(&shell, &blocks.collect::<String>()).await;
     let account = shell.json("account").await["account"].take();
     assert_eq!(
         (&account["positions"], &account["claims"]),
         (&json!([]), &json!([])),
         "the trader has left"
     );
+    for expected in ["1500 SALT is on its way", ",payout,", ",seizure,", "Proven: seizure"] {
+        assert!(printed.contains(expected), "no {expected:?} in:\n{printed}");
+    }
+    shell.fails("set-price DOGE 1", 2, "unknown_market").await;
     assert_eq!(up.end(Signal::INT).await, Some(0));
 }
 

@@ -1,6 +1,7 @@
 //! `tidewater oracle`: reports prices from a simulated walk or a CSV file.
 
 mod replay;
+pub mod set_price;
 mod walk;
 
 use std::collections::BTreeMap;
@@ -72,6 +73,12 @@ fn named_price(text: &str) -> Result<(String, Price), String> {
     Ok((name.to_ascii_uppercase(), replay::parse_price(price)?))
 }
 
+fn listed_price(prices: &Prices, name: &str) -> Outcome<Price> {
+    let names = prices.keys().map(String::as_str);
+    let price = prices.get(name).copied();
+    price.ok_or_else(|| unknown("unknown_market", "market or asset", name, names))
+}
+
 /// Reports as several reporters at once.
 pub struct Reporters {
     pub client: Client,
@@ -92,20 +99,8 @@ impl Oracle {
             let listings = reporters.listings().await?;
             let mut prices = walk::opening_prices(&listings);
             let replayed = rows.iter().flatten().flat_map(|row| row.prices.keys());
-            if let Some(name) = self
-                .prices
-                .iter()
-                .map(|it| &it.0)
-                .chain(replayed)
-                .find(|it| !prices.contains_key(*it))
-            {
-                return Err(unknown(
-                    "unknown_market",
-                    "market or asset",
-                    name,
-                    prices.keys().map(String::as_str),
-                ));
-            }
+            let mut names = self.prices.iter().map(|it| &it.0).chain(replayed);
+            names.try_for_each(|name| listed_price(&prices, name).map(drop))?;
             prices.extend(self.prices.iter().cloned());
             match &rows {
                 Some(rows) => self.replay(&reporters, prices, rows, output).await,
@@ -120,9 +115,14 @@ impl Oracle {
         let mut ticks = tokio::time::interval(REPORT_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            reporters.report(&mut prices).await?;
             ticks.tick().await;
-            let listings = reporters.report(&mut prices).await?;
             if self.walk {
+                let listings = reporters.listings().await?;
+                if reporters.are_a_majority() {
+                    // The venue's prices are these, unless `set-price` has moved one.
+                    prices = walk::opening_prices(&listings);
+                }
                 walk::step(&mut prices, &listings, &random);
             }
         }
@@ -178,6 +178,10 @@ impl Reporters {
             wait_out(error).await?;
         }
         Ok(listings)
+    }
+
+    fn are_a_majority(&self) -> bool {
+        2 * self.keys.len() > self.client.deployment().venue.reporters.len()
     }
 
     async fn listings(&self) -> Outcome<Listings> {

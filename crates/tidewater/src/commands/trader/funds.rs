@@ -1,12 +1,11 @@
 //! Commands that move free funds: `faucet`, `mint`, `transfer`, `payout` and `fund-pool`.
 
 use client::Trader;
-use cluster::Site;
 use serde_json::json;
 use wire::{Amount, Asset, Key, Rate, Usd};
 
 use super::{Catalog, Signer};
-use crate::failure::{Failure, Outcome};
+use crate::failure::Outcome;
 use crate::output::Output;
 
 /// So much of one asset.
@@ -37,11 +36,7 @@ impl Faucet {
         let (to, client) = (key.account_or_own(self.to)?, target.connect()?);
         let catalog = Catalog::read(&client).await;
         let asset = catalog.asset(&self.funds.asset)?;
-        let issuer =
-            Site::open(target.deployment.folder()).and_then(|site| site.issuer(&asset.name));
-        let issuer = issuer.map_err(|error| {
-            Failure::new("no_faucet", format!("only a local cluster has a faucet: {error}"))
-        })?;
+        let issuer = target.deployment.local_secret(|site| site.issuer(&asset.name))?;
         mint(&client.trader(issuer), asset, self.funds.amount, to, output).await
     }
 }

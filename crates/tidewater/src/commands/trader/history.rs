@@ -9,7 +9,7 @@ use api::{Remote, RemoteError};
 use cluster::Site;
 use history::{Page, ProofFile, Proven};
 use serde_json::json;
-use wire::{KEYS, Key, KeySet, LienId, Message, Refusal};
+use wire::{Asset, KEYS, Key, KeySet, LienId, Message, Refusal};
 
 use super::KeyFile;
 use crate::failure::{Failure, Outcome};
@@ -132,7 +132,8 @@ impl Proof {
         match self.step {
             Step::List { lien, api } => {
                 let receipts = list(&api.connect()?, lien)?;
-                let row = |it: &Proven| [it.id.to_string(), describe(&it.message)];
+                let assets = api.deployment.read().map(|it| it.assets).unwrap_or_default();
+                let row = |it: &Proven| [it.id.to_string(), describe(&it.message, &assets)];
                 output.show(&receipts, table(["RECEIPT", "WHAT"], receipts.iter().map(row)))
             }
             Step::Export { receipt, api } => {
@@ -150,7 +151,7 @@ impl Verify {
         let keys = self.link_keys.map(|keys| KeySet(std::array::from_fn(|seat| keys[seat])));
         keys.iter().try_for_each(KeySet::check)?;
         file.verify(&deployment, self.epoch.zip(keys))?;
-        let (checkpoint, what) = (file.checkpoint(), describe(&file.message));
+        let (checkpoint, what) = (file.checkpoint(), describe(&file.message, &deployment.assets));
         let (source, block) = (&deployment.ledger(checkpoint.source)?.name, checkpoint.block);
         let data = json!({ "message": file.message, "source": source, "block": block });
         output.show(
@@ -192,17 +193,18 @@ fn read_proof(path: &Path) -> Outcome<ProofFile> {
         .map_err(|why| unusable(&why))
 }
 
-fn describe(message: &Message) -> String {
+/// An asset that is not among `assets`, having been listed later, goes by its number.
+fn describe(message: &Message, assets: &[Asset]) -> String {
     match message {
         Message::Locked { lien, owner, asset, added, expiry } => {
-            format!(
-                "{added} of asset {asset} locked by {owner} on lien {lien}, until height {expiry}"
-            )
+            let name = assets.get(asset.index()).map(|it| it.name.clone());
+            let asset = name.unwrap_or_else(|| format!("of asset {asset}"));
+            format!("lock of {added} {asset} on lien {lien}, until height {expiry}, by {owner}")
         }
         Message::Seize { seizure, lien, amount } => {
             format!("seizure {seizure}, of {amount} from lien {lien}")
         }
-        Message::Drop { lien, amount } => format!("the claim on {amount} of lien {lien} dropped"),
+        Message::Drop { lien, amount } => format!("drop of the claim on {amount} of lien {lien}"),
         other => json!(other).to_string(),
     }
 }

@@ -1,0 +1,78 @@
+//! `tidewater set-price`: stages a gain or a loss on a local cluster.
+
+use std::time::Duration;
+
+use client::Client;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use wire::{MarketId, Price};
+
+use super::{REPORT_EVERY, Reporters, listed_price, replay, walk};
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::target::Target;
+
+/// A report that the oracle had already drawn up can undo ours, but not this many times over.
+const TRIES_MAX: usize = 8;
+/// Meanwhile the walk moves the price by less than one part in this many.
+const NEAR: u64 = 1_000;
+/// How long a market's quotes are given to follow its price.
+const QUOTES_WAIT: Duration = Duration::from_secs(5);
+
+/// Move a price on a cluster that `up` started on this machine. It wanders on from there
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater set-price BTC 90000")]
+pub struct SetPrice {
+    /// A market or an asset
+    name: String,
+    /// Its new price, in dollars
+    #[arg(value_parser = replay::parse_price)]
+    price: Price,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl SetPrice {
+    pub async fn run(self, output: Output) -> Outcome {
+        let client = self.target.connect()?;
+        let keys = self.target.deployment.local_secret(|site| site.reporters())?;
+        // Unlike an oracle, this gives up on a venue that is silent.
+        let markets = client.venue().listings().await?.value.markets;
+        let (name, price) = (self.name.to_ascii_uppercase(), self.price);
+        impose(&Reporters { client: client.clone(), keys }, &name, price).await?;
+        if let Some(listed) = markets.iter().find(|it| it.market.name.eq_ignore_ascii_case(&name)) {
+            let followed = quotes_follow(&client, listed.market.id, price);
+            timeout(QUOTES_WAIT, followed).await.unwrap_or(Ok(()))?;
+        }
+        output.show(&json!({ "name": name, "price": price }), format!("{name} is at ${price}."))
+    }
+}
+
+/// Reports `price` until it has outlasted the oracle's next reports.
+async fn impose(reporters: &Reporters, name: &str, price: Price) -> Outcome {
+    let current = async || reporters.listings().await.map(|it| walk::opening_prices(&it));
+    for _ in 0..TRIES_MAX {
+        let mut prices = current().await?;
+        listed_price(&prices, name)?;
+        prices.insert(name.to_owned(), price);
+        reporters.report(&mut prices).await?;
+        sleep(REPORT_EVERY * 5 / 2).await;
+        if listed_price(&current().await?, name)?.0.abs_diff(price.0) <= price.0 / NEAR {
+            return Ok(());
+        }
+    }
+    let why = format!("an oracle keeps putting {name} back; run it without --still or --replay");
+    Err(Failure::new("price_held", why))
+}
+
+/// Waits until a market order would find quotes around `price`, unless the book is empty.
+async fn quotes_follow(client: &Client, market: MarketId, price: Price) -> client::Result<()> {
+    loop {
+        let book = client.venue().book(market, 1).await?.value;
+        let mut best = book.bids.iter().chain(&book.asks);
+        if best.all(|level| level.price.0.abs_diff(price.0) <= price.0 / 100) {
+            return Ok(());
+        }
+        sleep(REPORT_EVERY / 4).await;
+    }
+}
