@@ -216,7 +216,9 @@ impl Venue {
             self.fund_pool_late(context, asset);
         }
         self.listings.epoch += 1;
-        self.recheck();
+        // The watch is right only about accounts that have been reviewed since they changed.
+        self.review_touched(context);
+        self.recheck(true);
         self.review_touched(context);
         self.reckon();
         Ok(Done::Accepted)

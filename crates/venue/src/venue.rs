@@ -97,7 +97,7 @@ impl Rules for Venue {
         self.update_prices(context);
         self.settle(context);
         let changed = self.listings.epoch != epoch || self.links.in_grace() != was_in_grace;
-        let rechecked = self.recheck_if_due(changed);
+        let rechecked = self.recheck(changed);
         self.survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.

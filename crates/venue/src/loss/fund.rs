@@ -61,6 +61,12 @@ pub(crate) fn round_pace(elapsed: Span) -> u64 {
     (elapsed.0 / 4).clamp(64, 2_048)
 }
 
+impl BadDebt {
+    pub fn is_certain(&self) -> bool {
+        self.certain > Usd::ZERO
+    }
+}
+
 impl Fund {
     pub fn keep_unlisted(&mut self, ledger: LedgerId, asset: AssetId, amount: Amount) {
         if asset.index() < ASSETS_MAX {

@@ -1,14 +1,17 @@
-//! Finding breaches. Every account that changes, or that a price could have hurt, is reviewed in
-//! the same block, and queued if there is something to do about it.
+//! Finding breaches. Every account that changes, or that a price makes bankrupt, is reviewed in the
+//! same block, and queued if there is something to do about it.
 //!
-//! Once an account is in breach, a price brings it back at once only by making it bankrupt.
-//! Otherwise it is reviewed in turn after each move, so that a crowd cannot slow a block.
+//! So that a crowd cannot slow a block, the rest take turns after each move: a round of all
+//! accounts finds those newly in breach, and those in breach already are revisited.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{Event, MarketId, Stamp, Usd};
 
 use super::liquidation::Need;
+use super::watch::Line;
 use crate::Venue;
 use crate::account::{Account, AccountId, FUND, WARM_BATCH};
 use crate::budget::Budget;
@@ -17,6 +20,11 @@ use crate::margin::Standing;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
 const ROUNDING_ALLOWANCE: i128 = 8;
+/// A block takes a round through this share of the accounts, or this many if that is more...
+const ROUND_BLOCKS: u32 = 16;
+const ROUND_STRIDE_MIN: u32 = 4_096;
+/// ...but stops once it has found this many breaches.
+const BREACHES_PER_BLOCK: usize = 512;
 
 /// The accounts that the venue has work to do on.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -31,6 +39,9 @@ pub(crate) struct Trouble {
     /// How many accounts are in breach with something left to seize or close.
     pub in_breach: u64,
     rechecked: Stamp,
+    /// Where the round has got to, and how many accounts it has not seen since prices moved.
+    next: u32,
+    unseen: u32,
 }
 
 /// A set of accounts that are served in turn, so that none can hold up the others.
@@ -84,37 +95,62 @@ impl Venue {
     }
 
     /// Rechecks when something has `changed`, and once a `pace` for those who wait for the book.
-    pub(crate) fn recheck_if_due(&mut self, changed: bool) -> bool {
+    /// Returns whether it did. A round that is running goes on either way.
+    pub(crate) fn recheck(&mut self, changed: bool) -> bool {
         let due = changed || self.since(self.trouble.rechecked) >= self.links.protocol.pace;
         if due {
-            self.recheck();
+            self.trouble.rechecked = self.now;
+            self.trouble.due = self.trouble.watched.waiting.len() as u64;
+            self.find_past(Line::Bankruptcy, 0..self.accounts.len(), usize::MAX);
         }
+        if changed {
+            self.trouble.unseen = self.accounts.len();
+        }
+        self.continue_round();
         due
     }
 
-    /// Touches every account that these prices put in breach or leave bankrupt.
-    pub(crate) fn recheck(&mut self) {
-        self.trouble.rechecked = self.now;
-        self.trouble.due = self.trouble.watched.waiting.len() as u64;
-        let suspects = self.watch.suspects(self.accounts.len());
-        for batch in suspects.chunks(WARM_BATCH) {
-            self.accounts.warm(batch);
-            batch.iter().for_each(|id| self.recheck_one(*id));
+    fn continue_round(&mut self) {
+        let (accounts, before) = (self.accounts.len(), self.touched.len());
+        let mut stride = accounts.div_ceil(ROUND_BLOCKS).max(ROUND_STRIDE_MIN);
+        while let Trouble { next, unseen, .. } = self.trouble
+            && let most @ 1.. = BREACHES_PER_BLOCK - (self.touched.len() - before)
+            && let count @ 1.. = stride.min(unseen).min(accounts - next)
+        {
+            let reached = self.find_past(Line::Breach, next..next + count, most);
+            stride -= reached - next;
+            self.trouble.unseen -= reached - next;
+            self.trouble.next = reached % accounts;
         }
     }
 
-    fn recheck_one(&mut self, id: AccountId) {
-        let account = &self.accounts[id];
-        if id == FUND || !account.follows_prices() {
-            return self.watch.dismiss(id);
+    /// Touches up to `most` of the accounts `among` that are past `line`. Returns how far it got.
+    fn find_past(&mut self, line: Line, among: Range<u32>, most: usize) -> u32 {
+        let (end, mut found) = (among.end, 0);
+        for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
+            self.accounts.warm(batch);
+            for id in batch {
+                found += usize::from(self.touch_if_past(*id, line));
+                if found == most {
+                    return id.0 + 1;
+                }
+            }
         }
+        end
+    }
+
+    fn touch_if_past(&mut self, id: AccountId, line: Line) -> bool {
+        let account = &self.accounts[id];
         let standing = self.standing(account);
-        if account.bankrupt || slack(account, &standing) < Usd::ZERO {
+        let slack = slack(id, account, &standing, line);
+        let past = slack.is_some_and(|slack| slack < Usd::ZERO);
+        if past {
             self.count_bad_debt(id, &standing);
             self.touched.push(id);
         } else {
             self.arm(id, &standing);
         }
+        past
     }
 
     fn arm(&mut self, id: AccountId, standing: &Standing) {
@@ -122,7 +158,10 @@ impl Venue {
         let parts = (account.positions().len() + account.holdings.len()) as i128;
         let rounding = Usd(parts * ROUNDING_ALLOWANCE);
         let gross = exposure.notional + exposure.maintenance + standing.fetch;
-        self.watch.arm(id, slack(account, standing) - rounding, gross + rounding);
+        for line in [Line::Breach, Line::Bankruptcy] {
+            let slack = slack(id, account, standing, line).map(|slack| slack - rounding);
+            self.watch.arm(id, line, slack, gross + rounding);
+        }
     }
 
     /// Touches the next of the accounts that were in trouble when prices last moved.
@@ -138,8 +177,12 @@ impl Venue {
     }
 
     pub(crate) fn has_trouble(&self) -> bool {
-        let Trouble { seizing, closing, due, .. } = &self.trouble;
-        *due > 0 || !seizing.is_empty() || !closing.is_empty() || self.next_bankruptcy().is_some()
+        let Trouble { seizing, closing, due, unseen, .. } = &self.trouble;
+        *due > 0
+            || *unseen > 0
+            || !seizing.is_empty()
+            || !closing.is_empty()
+            || self.next_bankruptcy().is_some()
     }
 
     pub(crate) fn review_touched(&mut self, context: &mut Context) {
@@ -183,10 +226,14 @@ impl Venue {
     }
 }
 
-/// How far an account is from the next line that a price must not carry it over unseen.
-fn slack(account: &Account, standing: &Standing) -> Usd {
-    match account.breached {
-        true => standing.solvency(),
-        false => standing.equity() - standing.exposure.maintenance,
+/// How far an account is above `line`, if a price could change that. One that owed more than it has
+/// stays below until it is reviewed, because every price changes the fund's loss on it.
+fn slack(id: AccountId, account: &Account, standing: &Standing, line: Line) -> Option<Usd> {
+    match line {
+        _ if id == FUND || !account.follows_prices() => None,
+        Line::Bankruptcy if account.bankrupt || account.bad_debt.is_certain() => Some(Usd(-1)),
+        Line::Bankruptcy => Some(standing.solvency()),
+        Line::Breach if account.breached => None,
+        Line::Breach => Some(standing.equity() - standing.exposure.maintenance),
     }
 }

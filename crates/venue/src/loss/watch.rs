@@ -1,12 +1,14 @@
-//! Which accounts a price could have put in breach.
+//! Which accounts a price could have put in breach, or made bankrupt.
 //!
 //! An odometer adds up each block's largest relative move. An account that was last seen with
-//! `slack` above maintenance, and with `gross` of value that follows prices, cannot be in breach
+//! `slack` above a line, and with `gross` of value that follows prices, cannot have crossed it
 //! before the odometer has run `slack / (gross + slack)` further: moves that sum to `t` change its
 //! slack by at most `gross × (eᵗ − 1)`.
 //!
 //! It only saves time. An empty watch suspects everyone and leads to the same blocks, so it is no
 //! part of a snapshot, and a clone starts empty.
+
+use std::ops::Range;
 
 use wire::{MarketId, Price, Rate, Usd};
 
@@ -22,11 +24,18 @@ const OUTLIER_RATIO: u64 = 4;
 /// ...at least this far.
 const OUTLIER_MIN: u64 = WHOLE / 400;
 
+/// What an account must not be carried past unseen.
+#[derive(Clone, Copy)]
+pub(crate) enum Line {
+    Breach,
+    Bankruptcy,
+}
+
 #[derive(Default)]
 pub(crate) struct Watch {
     odometer: u64,
-    /// For each account, the reading at which it must be looked at again.
-    alarms: Vec<u64>,
+    /// For each line and account, the reading at which it must be looked at again.
+    alarms: [Vec<u64>; 2],
 }
 
 /// One block's relative moves.
@@ -73,7 +82,7 @@ impl Watch {
 
     fn charge_holders(&mut self, holders: &Holders, step: u64) {
         for id in holders.all() {
-            if let Some(alarm) = self.alarms.get_mut(id.0 as usize) {
+            for alarm in self.alarms.iter_mut().filter_map(|it| it.get_mut(id.0 as usize)) {
                 *alarm = alarm.saturating_sub(step);
             }
         }
@@ -89,35 +98,26 @@ impl Watch {
     }
 
     pub fn suspect_all(&mut self) {
-        self.alarms.fill(0);
+        self.alarms = Default::default();
     }
 
-    /// Those of the first `accounts` whose slack may be used up, in order.
-    pub fn suspects(&mut self, accounts: u32) -> Vec<AccountId> {
-        self.alarms.resize(accounts as usize, 0);
-        let due = self.alarms.iter().zip(0..).filter(|(alarm, _)| **alarm <= self.odometer);
-        due.map(|(_, id)| AccountId(id)).collect()
+    /// Those `among` some accounts whose slack above `line` may be used up, in order.
+    pub fn suspects(&mut self, line: Line, among: Range<u32>) -> Vec<AccountId> {
+        let (alarms, end) = (&mut self.alarms[line as usize], among.end as usize);
+        alarms.resize(alarms.len().max(end), 0);
+        let alarms = alarms[among.start as usize..end].iter().zip(among);
+        alarms.filter(|(alarm, _)| **alarm <= self.odometer).map(|(_, id)| AccountId(id)).collect()
     }
 
-    /// Leaves an account alone until prices could have cost it `slack`.
-    pub fn arm(&mut self, id: AccountId, slack: Usd, gross: Usd) {
-        let tolerance = match slack > Usd::ZERO {
+    /// Leaves an account alone until prices could have cost it `slack`, or with `None`, until it
+    /// is armed again.
+    pub fn arm(&mut self, id: AccountId, line: Line, slack: Option<Usd>, gross: Usd) {
+        let tolerance = |slack: Usd| match slack > Usd::ZERO {
             true => clamp_unsigned(mul_div_floor(slack.0, WHOLE.into(), (gross + slack).0)),
             false => 0,
         };
-        self.set(id, self.odometer + tolerance);
-    }
-
-    /// Leaves an account alone until it is armed again.
-    pub fn dismiss(&mut self, id: AccountId) {
-        self.set(id, u64::MAX);
-    }
-
-    fn set(&mut self, id: AccountId, reading: u64) {
-        if id.0 as usize == self.alarms.len() {
-            self.alarms.push(reading);
-        } else if let Some(alarm) = self.alarms.get_mut(id.0 as usize) {
-            *alarm = reading;
-        }
+        let (alarms, place) = (&mut self.alarms[line as usize], id.0 as usize);
+        alarms.resize(alarms.len().max(place + 1), 0);
+        alarms[place] = slack.map_or(u64::MAX, |slack| self.odometer + tolerance(slack));
     }
 }

@@ -238,3 +238,14 @@ fn a_payout_must_leave_a_tenth_of_notional() {
     assert_eq!(desk.payout('A', USD, "581", "0"), Err(refusal));
     assert_eq!(desk.payout('A', USD, "580", "0").unwrap().amount, n("580"));
 }
+
+#[test]
+fn a_crowd_in_breach_is_found_over_several_blocks_and_can_add_no_risk_meanwhile() {
+    let mut desk = crowd(USD);
+    desk.marks[0] = n("92.75");
+    let last = key(char::from_u32(0x1000 + 999).unwrap());
+    assert_eq!(code(placed(desk.run_as(last, place(limit(Buy, "1", "90"))))), "margin_short");
+    assert_eq!(desk.risk().breaches, 512);
+    desk.block_after(Span::millis(1), vec![]);
+    assert_eq!(desk.risk().breaches, 1_000);
+}
