@@ -137,7 +137,7 @@ impl Claims {
         Some((place, *self.seized.get(&(place, id))?))
     }
 
-    fn remember(&mut self, place: Place) {
+    pub(super) fn remember(&mut self, place: Place) {
         if self.places.insert(place.lien(), place).is_none() {
             self.by_expiry.add((place.ledger, place.expiry, place.serial));
         }
@@ -206,12 +206,12 @@ impl Venue {
         }
     }
 
+    /// The lien at `place` must be remembered.
     pub(super) fn add_seizure(&mut self, place: Place, seizure: Seizure) {
         self.retally_account(place, Tally::seizure(&seizure), Tally::default());
         self.listings[place.asset].in_flight += seizure.amount;
         self.claims.seized.insert((place, seizure.id), seizure);
         self.claims.seized_liens.insert(seizure.id, seizure.lien);
-        self.claims.remember(place);
     }
 
     pub(super) fn remove_seizure(&mut self, place: Place, seizure: &Seizure) {

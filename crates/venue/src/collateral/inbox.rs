@@ -80,6 +80,7 @@ impl Venue {
         seizures.iter().for_each(|seizure| self.remove_seizure(old, seizure));
         self.set_claim(old, Amount::ZERO);
         self.set_claim(new, amount);
+        self.claims.remember(new);
         seizures.iter().for_each(|seizure| self.add_seizure(new, *seizure));
         self.sweeps.admit(&new);
         self.touch(new.account);

@@ -88,15 +88,19 @@ pub(crate) fn limit_of(kind: OrderKind) -> Option<Price> {
 
 impl Orders {
     fn index_ids(&mut self) {
+        let taken = |(cell, slot): (&Cell, u32)| match cell {
+            Cell::Taken(order) => Some((order.id, Slot(slot))),
+            Cell::Vacant { .. } => None,
+        };
+        self.by_id = self.cells.iter().zip(0..).filter_map(taken).collect();
         for slot in (0..self.cells.len()).map(Slot) {
             if let Cell::Taken(order) = self.cells[slot.0] {
-                self.index_order(&order, slot);
+                self.index_client_id(&order, slot);
             }
         }
     }
 
-    fn index_order(&mut self, order: &Order, slot: Slot) {
-        self.by_id.insert(order.id, slot);
+    fn index_client_id(&mut self, order: &Order, slot: Slot) {
         if let Some(client_id) = order.terms.client_id {
             self.by_client_id.insert((order.account, client_id), slot);
         }
@@ -145,7 +149,8 @@ impl Orders {
             unreachable!("the list of vacant cells holds no order")
         };
         self.vacant = next;
-        self.index_order(&order, slot);
+        self.by_id.insert(order.id, slot);
+        self.index_client_id(&order, slot);
         slot
     }
 
