@@ -17,26 +17,11 @@ fn quote(desk: &mut Desk, after: Span, marks: &[(usize, &str)]) {
     desk.block_after(after, reports);
 }
 
-/// One block in which the reporters leave out `SOL` and `ETH`.
-fn report_without_sol_and_eth(
-    desk: &mut Desk,
-    after: Span,
-    mut actions: Vec<(Key, Action)>,
-) -> Vec<Outcome> {
-    desk.reporting = false;
-    let Action::Report { mut markets, mut assets } = desk.report() else { panic!() };
-    markets.retain(|it| it.market != SOL);
-    assets.retain(|it| it.asset != ETH);
-    let report = Action::Report { markets, assets };
-    actions.extend(desk.deployment.venue.reporters.iter().map(|it| (*it, report.clone())));
-    desk.block_after(after, actions)
-}
-
 /// `BTC` goes to `mark` while the prices of `SOL` and `ETH` are too old.
 fn mark_with_dead_feeds(desk: &mut Desk, mark: &str) {
-    report_without_sol_and_eth(desk, Span::seconds(11), vec![]);
-    desk.marks[BTC.index()] = n(mark);
-    report_without_sol_and_eth(desk, PACE, vec![]);
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(11));
+    desk.mark(mark);
 }
 
 #[test]
@@ -78,7 +63,7 @@ fn a_hedged_trader_is_not_called_bankrupt_on_half_its_prices() {
     desk.marks[SOL.index()] = n("85");
     mark_with_dead_feeds(&mut desk, "85");
     assert_eq!((desk.trades(), desk.claimed('A')), (vec![], n("11000")));
-    desk.reporting = true;
+    desk.dead_feeds = false;
     desk.tick();
     assert_eq!((desk.position('A'), desk.margin('A').equity), (n("1000"), n("10780")));
 }
@@ -91,15 +76,11 @@ fn dust_in_the_pool_with_a_dead_price_does_not_stop_payouts() {
     desk.lock('A', USD, "5000");
     desk.lose('A', 1_000);
     mark_with_dead_feeds(&mut desk, "100");
-    let payout = Action::Payout { asset: USD, value: n("1000"), cut_max: Rate::ZERO };
-    let pay = |desk: &Desk| {
-        let ask = vec![(key('B'), payout.clone())];
-        code(report_without_sol_and_eth(&mut desk.clone(), PACE, ask).remove(0))
-    };
+    let pay = |desk: &Desk| code(desk.clone().payout('B', USD, "1000", "0"));
     assert_eq!(pay(&desk), "ok");
 
     // Once that asset is all that keeps the fund above zero, its price matters.
-    desk.reporting = true;
+    desk.dead_feeds = false;
     desk.fund_pool(ETH, "10");
     let to = SecretKey::from_phrase("operator").public();
     // The debtor's lien expires unseized, which costs the fund 1,000.

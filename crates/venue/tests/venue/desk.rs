@@ -77,6 +77,8 @@ pub struct Desk {
     pub marks: Vec<Price>,
     pub prices: Vec<Price>,
     pub reporting: bool,
+    /// Whether they leave out `SOL` and `ETH`.
+    pub dead_feeds: bool,
     /// Arrives with the next block.
     pub inbox: Vec<(LedgerId, Message)>,
     /// Of the last block.
@@ -118,6 +120,7 @@ impl Desk {
             marks: vec![n("100"); deployment.markets.len()],
             prices: ["1", "2000", "1", "1"].map(n).to_vec(),
             reporting: true,
+            dead_feeds: false,
             inbox: vec![],
             events: vec![],
             sent: vec![],
@@ -143,9 +146,11 @@ impl Desk {
         let market =
             |(id, price): (u16, &Price)| MarketPrice { market: MarketId(id), price: *price };
         let asset = |(id, price): (u16, &Price)| AssetPrice { asset: AssetId(id), price: *price };
+        let (markets, assets) =
+            ((0..).zip(&self.marks).map(market), (0..).zip(&self.prices).map(asset));
         Action::Report {
-            markets: (0..).zip(&self.marks).map(market).collect(),
-            assets: (0..).zip(&self.prices).map(asset).collect(),
+            markets: markets.filter(|it| !self.dead_feeds || it.market != SOL).collect(),
+            assets: assets.filter(|it| !self.dead_feeds || it.asset != ETH).collect(),
         }
     }
 

@@ -61,6 +61,7 @@ impl History {
             self.desk.fresh[link] ^= self.one_in(if fresh { 150 } else { 15 });
         }
         self.desk.reporting ^= self.one_in(if self.desk.reporting { 100 } else { 10 });
+        self.desk.dead_feeds ^= self.one_in(if self.desk.dead_feeds { 60 } else { 120 });
         self.deliver();
         self.deliver();
         let actions = (0..6).filter_map(|_| self.act()).collect();
@@ -255,4 +256,27 @@ fn a_frozen_clone_does_not_change_while_blocks_go_on() {
         frozen.push((history.desk.venue.clone(), encode(&history.desk.venue)));
     }
     assert!(frozen.iter().all(|(clone, bytes)| encode(clone) == *bytes));
+}
+
+/// With so many accounts and breaches, each round of them takes several blocks.
+#[test]
+fn a_round_of_a_large_crowd_goes_the_same_way_with_or_without_the_watch() {
+    let (mut desk, mut random) = (Desk::new(), ChaCha8Rng::seed_from_u64(1));
+    desk.shadow = None;
+    let crowd = ('\u{1000}'..).take(9_000).map(key);
+    for trader in crowd.clone() {
+        desk.queue_lock(trader, ALT, Amount(random.random_range(80_000_000..140_000_000)), DAY);
+    }
+    desk.lock('B', USD, "10000000");
+    desk.place('B', limit(Side::Sell, "90000", "100")).unwrap();
+    desk.block_after(PACE, crowd.map(|it| (it, place(market_order(Side::Buy, "10")))).collect());
+    for block in 0..60 {
+        desk.marks[0] -= n("0.1");
+        let (mut scanning, after) =
+            (desk.clone(), Span::millis(if block % 4 == 0 { 100 } else { 1 }));
+        scanning.block_after(after, vec![]);
+        desk.block_after(after, vec![]);
+        assert!(scanning.events == desk.events && encode(&scanning.venue) == encode(&desk.venue));
+    }
+    assert!(desk.risk().breaches > 9_000);
 }
