@@ -169,3 +169,9 @@ def test_the_keeper_renews_a_lien_and_tops_up_margin_once(cluster, tmp_path):
     [lien] = client.collateral().liens
     assert lien.lien.locked == Decimal("153.520409")
     assert lien.time_left > timedelta(hours=23)
+
+
+@pytest.mark.parametrize("url", ["http://gateway.example", "http://localhost:1@gateway.example"])
+def test_a_gateway_off_loopback_is_never_reached_in_the_clear(url):
+    with pytest.raises(ValueError, match="needs https://"):
+        Client(url)

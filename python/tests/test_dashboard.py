@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+from decimal import Decimal
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -50,7 +51,9 @@ def test_every_panel_draws_and_a_liquidation_leads_to_its_account(cluster, page)
 
     panel(page, "Liquidations").get_by_title(key.public).first.click()
     expect(panel(page, "Liens")).to_contain_text(re.compile(r"SALT19\.5519\.55\$19\.16backing"))
-    expect(panel(page, "History")).to_contain_text("SOL at $90.00")
+    opening, *closing = reversed([it.event["fill"] for it in loser.history("fill")])
+    assert (opening["size"], sum(Decimal(it["size"]) for it in closing)) == ("10", -10)
+    expect(panel(page, "History")).to_contain_text(f"{closing[-1]['size']} SOL at $90.00")
     expect(page.locator("section.stale")).to_have_count(0)
 
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join_all, join3, join4};
+use futures::future::{join, join_all, join4};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
@@ -63,15 +63,14 @@ pub struct InFlight {
     pub extension: bool,
 }
 
-/// Reads every ledger at once, and waits at most `within` for them.
+/// Reads the collateral ledgers and then the venue, and waits at most `within` each time.
 pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whereabouts {
     let (venue, homes) = (client.venue(), &client.ledgers()[1..]);
-    let ((_, overview), (reading, at_venue), at_homes) = join3(
-        read(venue, within, venue.overview()),
-        read(venue, within, venue.account(account)),
-        join_all(homes.iter().map(|home| ask_home(venue, home, account, within))),
-    )
-    .await;
+    let at_homes = join_all(homes.iter().map(|home| ask_home(venue, home, account, within))).await;
+    // The venue comes second, so that a lock which its ledger no longer lists is in the claim.
+    let ((_, overview), (reading, at_venue)) =
+        join(read(venue, within, venue.overview()), read(venue, within, venue.account(account)))
+            .await;
     let margin = at_venue.as_ref().map(|account| account.margin);
     let (free, liens, payouts) = Default::default();
     let mut all = Whereabouts { account, margin, ledgers: vec![reading], free, liens, payouts };

@@ -34,7 +34,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     store.install_snapshot(snapshot.join().expect("the snapshot's thread does not panic")?).await?;
     store.close().await?;
 
-    let (began, log_mib) = (Instant::now(), store.log_bytes() >> 20);
+    let (began, log_mib) = (Instant::now(), store.bytes_from(0) >> 20);
     Store::open(&host, folder.path(), Options::default()).await?.0.close().await?;
     println!("reopening that snapshot and {log_mib} MiB of log: {:.0?}", began.elapsed());
     Ok(host.disk.remove_witness_folder(folder.path())?)

@@ -130,11 +130,6 @@ impl Store {
         self.shared.view.lock().index.id_at(index)
     }
 
-    /// The payload bytes of all entries.
-    pub fn log_bytes(&self) -> u64 {
-        self.bytes_from(0)
-    }
-
     /// The payload bytes of the entries from `index` on.
     pub fn bytes_from(&self, index: u64) -> u64 {
         self.shared.view.lock().index.bytes_from(index)

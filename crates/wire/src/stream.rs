@@ -31,6 +31,13 @@ pub struct Call {
     pub request: Request,
 }
 
+impl Call {
+    /// The id of an encoded call, which can be read even when the rest cannot.
+    pub fn id_in(frame: &[u8]) -> u64 {
+        frame.first_chunk().copied().map_or(0, u64::from_le_bytes)
+    }
+}
+
 /// A response to the call with the same `id`. A subscription has many, until it is refused.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Answer {
@@ -62,6 +69,18 @@ pub enum Request {
     Deliver(Proof),
     /// Ends the subscription that has this call's id. It has no answer.
     Unsubscribe,
+}
+
+impl Request {
+    /// The ledger that a connection's first call asks for, if a server of `own` may welcome it.
+    pub fn greeted_ledger(&self, own: DeploymentId) -> Result<LedgerId, Refusal> {
+        let Request::Hello { version, deployment, ledger } = *self else {
+            return Err(Refusal::invalid("the first call must be Hello"));
+        };
+        let cause = format_args!("this server speaks version {VERSION} of the stream");
+        Refusal::unless(version == VERSION, cause)?;
+        if deployment == own { Ok(ledger) } else { Err(Refusal::WrongDeployment) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

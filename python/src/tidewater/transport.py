@@ -5,7 +5,9 @@ import json
 import random
 import time
 from collections.abc import Iterator, Sequence
+from ipaddress import ip_address
 from ssl import SSLContext
+from urllib.parse import urlsplit
 
 import aiohttp
 
@@ -24,10 +26,23 @@ def pauses() -> Iterator[float]:
         pause = min(2 * pause, 1.0)
 
 
+def is_private(url: str) -> bool:
+    """Whether nobody on the way can forge an answer, such as that a command was refused."""
+    parts = urlsplit(url)
+    if parts.scheme == "https" or parts.hostname == "localhost":
+        return True
+    try:
+        return ip_address(parts.hostname or "").is_loopback
+    except ValueError:
+        return False
+
+
 class Transport:
     def __init__(self, urls: Sequence[str], patience: float, tls: SSLContext | None) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"expected gateway addresses such as http://127.0.0.1:8080: {urls!r}")
+        if exposed := [url for url in urls if not is_private(url)]:
+            raise ValueError(f"off loopback a gateway needs https://: {exposed!r}")
         self._urls = [url.rstrip("/") for url in urls]
         self._tls = tls
         self._session: aiohttp.ClientSession | None = None
@@ -78,9 +93,9 @@ class Transport:
 
     async def _attempt(self, url: str, body: Json | None) -> str:
         method = "GET" if body is None else "POST"
-        async with self.session.request(method, url, json=body) as response:
+        async with self.session.request(method, url, json=body, allow_redirects=False) as response:
             text = await response.text()
-        if response.ok:
+        if response.status == 200:
             return text
         # Anything but the API's own refusal, such as a proxy's error page, settles nothing.
         answer = json.loads(text) if response.content_type == "application/json" else {}

@@ -10,7 +10,7 @@ use host::frame::{self, FrameReader, FrameWriter};
 use host::tls::Identity;
 use host::{Listener, Stream};
 use tokio::time::timeout;
-use wire::stream::{Answer, CALL_BYTES_MAX, Call, Request, Response, VERSION};
+use wire::stream::{Answer, CALL_BYTES_MAX, Call, Response};
 use wire::{Refusal, decode, encode};
 
 use crate::limits::GREETING_TIME_MAX;
@@ -49,25 +49,13 @@ async fn greet(
     let response = welcomed
         .as_ref()
         .map_or_else(|refusal| Response::Refused(refusal.clone()), |(_, welcome)| welcome.clone());
-    writer.send(&encode(&Answer { id: id_of(&frame), response })).await?;
+    writer.send(&encode(&Answer { id: Call::id_in(&frame), response })).await?;
     Ok((welcomed.map_err(io::Error::other)?.0, reader, writer))
 }
 
 async fn welcome(gateway: &Gateway, frame: &[u8]) -> Result<(Arc<Upstream>, Response), Refusal> {
-    let Call { request: Request::Hello { version, deployment, ledger }, .. } = decode(frame)?
-    else {
-        return Err(Refusal::invalid("the first call must be Hello"));
-    };
-    Refusal::unless(version == VERSION, format_args!("this gateway speaks version {VERSION}"))?;
-    if deployment != gateway.deployment().id {
-        return Err(Refusal::WrongDeployment);
-    }
+    let ledger = decode::<Call>(frame)?.request.greeted_ledger(gateway.deployment().id)?;
     let upstream = gateway.upstream(ledger)?;
     let now = upstream.now().await?;
     Ok((upstream.clone(), Response::Welcome { leader: upstream.status().await.leader, now }))
-}
-
-/// A call's id, which can be read even when the rest cannot.
-fn id_of(frame: &[u8]) -> u64 {
-    frame.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }

@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 use wire::stream::{Call, Request, Response};
 use wire::{ProofFault, Refusal, Signed, Verified, decode, encode};
 
-use super::id_of;
 use super::streams::{Item, Streams};
 use crate::limits::*;
 use crate::proofs::Courier;
@@ -145,7 +144,7 @@ impl Session {
                 Ok(Call { id, request }) => {
                     self.start(id, request).unwrap_or_else(|refusal| self.refuse(id, refusal))
                 }
-                Err(refusal) => self.refuse(id_of(&frame), refusal),
+                Err(refusal) => self.refuse(Call::id_in(&frame), refusal),
             }
             let more = commands.len() < BATCH_MAX && self.may_read() && !self.allowance.is_spent();
             next = if more { self.reader.buffered()? } else { None };

@@ -14,7 +14,7 @@ use host::tls::Identity;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
-use wire::stream::{CALL_BYTES_MAX, Call, Request, Response, VERSION};
+use wire::stream::{CALL_BYTES_MAX, Call, Request, Response};
 use wire::{LedgerId, Proof, Refusal};
 
 use super::connection::{Connection, Reply};
@@ -120,21 +120,12 @@ impl Session {
     }
 
     fn decode(&self, frame: &[u8]) -> Option<Call> {
-        let id = frame.first_chunk().map_or(0, |id| u64::from_le_bytes(*id));
-        wire::decode(frame).map_err(|refusal| self.reply(id).refuse(refusal)).ok()
+        wire::decode(frame).map_err(|refusal| self.reply(Call::id_in(frame)).refuse(refusal)).ok()
     }
 
     fn greet(&self, request: &Request) -> Result<Response, Refusal> {
         let node = &self.services.node;
-        let Request::Hello { version, deployment, ledger } = *request else {
-            return Err(Refusal::invalid("the first call must be Hello"));
-        };
-        let cause = format_args!("this replica speaks version {VERSION} of the stream");
-        Refusal::unless(version == VERSION, cause)?;
-        if deployment != node.config.deployment.id {
-            return Err(Refusal::WrongDeployment);
-        }
-        if ledger != node.config.ledger {
+        if request.greeted_ledger(node.config.deployment.id)? != node.config.ledger {
             return Err(Refusal::WrongLedger);
         }
         Ok(Response::Welcome { leader: node.leader(), now: node.likely_stamp() })

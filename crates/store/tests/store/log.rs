@@ -59,7 +59,7 @@ async fn changes_that_wait_together_share_one_sync() {
 async fn a_read_stops_at_its_byte_limit_but_returns_at_least_one_entry() {
     let store = found(&machine(1)).await;
     append(&store, entries(1, 0..5)).await.unwrap();
-    assert_eq!((store.log_bytes(), store.bytes_from(3)), (15 * 19, 9 * 19));
+    assert_eq!((store.bytes_from(0), store.bytes_from(3)), (15 * 19, 9 * 19));
     assert_eq!(store.read(1..5, 5 * 19).await.unwrap(), entries(1, 1..3));
     assert_eq!(store.read(1..5, 0).await.unwrap(), entries(1, 1..2));
     assert_eq!(store.read(5..9, 1000).await.unwrap(), []);
