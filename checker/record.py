@@ -99,5 +99,10 @@ def is_final(send: Exchange) -> bool:
     return send.status == 200 or (send.status != 0 and send.body["retry"] != "resend")
 
 
+def is_verdict(send: Exchange) -> bool:
+    """Whether the answer says that the command ran, or that it never will."""
+    return is_final(send) and send.body.get("retry") != "check"
+
+
 def code(send: Exchange) -> str | None:
     return None if send.status in (0, 200) else str(send.body["error"]["code"])

@@ -1,6 +1,7 @@
 """What every answer promises, whatever the command: resends, deadlines, and one order of blocks."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from itertools import pairwise
 
@@ -30,16 +31,27 @@ def resends_agree(facts: Facts) -> Findings:
 
 def deadlines_hold(facts: Facts) -> Findings:
     """Nothing runs after its deadline, and nothing is called late or forgotten too soon."""
+    clocks = {
+        ledger: sorted(
+            (read.sent, read.body["at"]["stamp"])
+            for read in facts.record.reads
+            if read.linearizable and read.ledger == ledger
+        )
+        for ledger in facts.ledgers
+    }
     for command in facts.record.commands:
-        deadline = command.command["deadline"]
+        deadline, clock = command.command["deadline"], clocks[command.command["ledger"]]
         for send in filter(is_final, command.sends):
-            stamp = send.body.get("stamp")
             facts.judged["passed deadlines"] += code(send) == "deadline_passed"
-            if send.status == 200 and stamp > deadline:
-                yield f"{command.command} ran at {stamp}, after its deadline"
-            least = {"deadline_passed": deadline, "outcome_forgotten": deadline + RESULTS_KEPT}
-            if stamp is not None and stamp < least.get(code(send) or "", 0):
-                yield f"{command.command} was answered {code(send)} at {stamp}, which is too soon"
+            if send.status == 200 and send.body["stamp"] > deadline:
+                yield f"{command.command} ran after its deadline: {send.body}"
+            if code(send) == "deadline_passed" and send.body["stamp"] <= deadline:
+                yield f"{command.command} was called late too soon: {send.body}"
+            if code(send) == "outcome_forgotten":
+                facts.judged["forgotten outcomes"] += 1
+                following = bisect_right(clock, (send.received, 0))
+                if following < len(clock) and clock[following][1] < deadline + RESULTS_KEPT:
+                    yield f"{command.command} was forgotten before {clock[following][1]}"
 
 
 def flawed_commands_refused(facts: Facts) -> Findings:

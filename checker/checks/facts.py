@@ -8,7 +8,7 @@ from functools import cached_property
 from itertools import accumulate
 from typing import Generic, TypeVar
 
-from checker.record import Command, Exchange, Read, Record, code, is_final
+from checker.record import Command, Exchange, Read, Record, is_verdict
 from checker.units import VENUE, Json, span
 
 T = TypeVar("T")
@@ -76,8 +76,7 @@ class Sighting:
 
 
 def verdicts(command: Command) -> list[Exchange]:
-    final = (s for s in command.sends if is_final(s) and code(s) != "outcome_forgotten")
-    return sorted(final, key=lambda send: send.received)
+    return sorted(filter(is_verdict, command.sends), key=lambda send: send.received)
 
 
 class Facts:

@@ -55,10 +55,11 @@ async fn clock(State(gateway): State<Gateway>, Path(ledger): Path<LedgerId>) -> 
 /// Run a signed command
 ///
 /// It runs at most once, and never after its deadline. The same body sent again, to any gateway,
-/// gets the first result.
+/// gets the first result, which is kept until five seconds past the deadline.
 #[utoipa::path(post, path = "/v1/commands", request_body = Signed, responses(
     (status = OK, body = Accepted),
     (status = CONFLICT, body = Problem, description = "The ledger refused it, for good"),
+    (status = GONE, body = Problem, description = "Its deadline is too old to say whether it ran"),
 ))]
 async fn submit(
     State(gateway): State<Gateway>,

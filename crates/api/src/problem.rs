@@ -46,12 +46,18 @@ enum Retry {
     Resend,
     /// The command never ran and never will. A new one may succeed.
     SignAgain,
+    /// The command may have run, and the ledger can no longer say. Look at the account first.
+    Check,
     No,
 }
 
 impl Problem {
     /// A ledger's final refusal of a command.
     pub fn decided(refusal: Refusal, block: u64, stamp: Stamp) -> Self {
+        // This decides nothing: a caller that took it for a refusal might run the command twice.
+        if refusal == Refusal::OutcomeForgotten {
+            return refusal.into();
+        }
         let retry = if refusal.is_retryable() { Retry::SignAgain } else { Retry::No };
         Self {
             error: Box::new(Cause::Refusal(refusal)),
@@ -72,6 +78,7 @@ impl Problem {
             Cause::Refusal(Refusal::UnknownLedger { .. } | Refusal::UnknownMarket { .. }) => {
                 StatusCode::NOT_FOUND
             }
+            Cause::Refusal(Refusal::OutcomeForgotten) => StatusCode::GONE,
             Cause::Refusal(Refusal::Overloaded) => StatusCode::TOO_MANY_REQUESTS,
             Cause::Refusal(refusal) if refusal.is_retryable() => StatusCode::SERVICE_UNAVAILABLE,
             Cause::Refusal(_) => StatusCode::BAD_REQUEST,
@@ -125,7 +132,11 @@ impl From<Fault> for Problem {
 
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
-        let retry = if refusal.is_retryable() { Retry::Resend } else { Retry::No };
+        let retry = match &refusal {
+            Refusal::OutcomeForgotten => Retry::Check,
+            refusal if refusal.is_retryable() => Retry::Resend,
+            _ => Retry::No,
+        };
         Self { error: Box::new(Cause::Refusal(refusal)), retry, block: None, stamp: None }
     }
 }

@@ -99,6 +99,6 @@ class Transport:
             return text
         # Anything but the API's own refusal, such as a proxy's error page, settles nothing.
         answer = json.loads(text) if response.content_type == "application/json" else {}
-        if answer.get("retry") in ("no", "sign_again"):
+        if answer.get("retry") in ("no", "sign_again", "check"):
             raise Refused(answer["error"], retryable=answer["retry"] == "sign_again")
         raise Unreachable(f"HTTP {response.status}: {text[:200]}")

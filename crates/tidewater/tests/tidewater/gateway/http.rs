@@ -41,6 +41,29 @@ async fn a_command_runs_once_however_often_and_wherever_it_is_resent() {
 }
 
 #[tokio::test]
+async fn a_result_that_is_forgotten_is_never_reported_as_a_refusal() {
+    let (rig, mut web) = open().await;
+    rig.funded("alice", 100).await;
+    let lock = json!({"type": "lock", "asset": 0, "amount": "40", "life": "1day"});
+    let lock = signed(&rig, &mut web, "alice", SALTMARSH, lock).await;
+    let first = web.json("POST", COMMANDS, &lock).await;
+    assert_eq!(first.0, 200);
+
+    let mut answer = first.clone();
+    for _ in 0..1_000 {
+        answer = web.json("POST", COMMANDS, &lock).await;
+        if answer != first {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+    let (status, problem) = answer;
+    assert_eq!((status, &problem["error"]["code"]), (410, &json!("outcome_forgotten")));
+    assert_eq!((&problem["retry"], problem.get("block")), (&json!("check"), None));
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_query_shows_what_was_just_acknowledged_and_a_preview_changes_nothing() {
     let (rig, mut web) = open().await;
     let alice = rig.margined("alice", 10_000).await.0;
