@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
 use crate::raft::{Block, Raft};
+use crate::rejoin::Report;
 use crate::{Member, Position, Refusal, Seat, rejoin};
 
 /// How long a handover may take before its caller is told that it failed.
@@ -84,6 +85,43 @@ pub(crate) async fn watch_majority(node: &Node, raft: &Raft) {
     }
 }
 
+/// Steps down for a replica that is ready, while this one is still executing earlier terms.
+///
+/// Votes go by the log, so the winner may be far behind in executing it, as after a restart. A
+/// successor has already executed into this term, so the leadership cannot go round in circles.
+pub(crate) async fn yield_while_behind(node: &Node, raft: &Raft) {
+    let mut status = node.role.watch();
+    let behind_in = || node.role.won().filter(|_| node.role.status().leading.is_none());
+    loop {
+        let Some(term) = behind_in() else {
+            drop(status.changed().await);
+            continue;
+        };
+        sleep(node.config.tuning.silence).await;
+        let ready = |report: &Report| report.applied_term == term;
+        if behind_in() == Some(term)
+            && let Some(successor) = best_successor(node, node.peers.seats(), ready).await
+            && behind_in() == Some(term)
+        {
+            step_down(node, raft, term, successor).await;
+        }
+    }
+}
+
+/// The one of `seats` with the longest log, among those that answer and are sound and `fit`.
+async fn best_successor(
+    node: &Node,
+    seats: impl Iterator<Item = Seat>,
+    fit: impl Fn(&Report) -> bool,
+) -> Option<Seat> {
+    let fit = &fit;
+    let asked = seats.map(|seat| async move {
+        let report = timeout(node.config.tuning.silence, rejoin::ask(node, seat)).await.ok()??;
+        (report.sound && fit(&report)).then_some((report.last, seat))
+    });
+    join_all(asked).await.into_iter().flatten().max().map(|(_, seat)| seat)
+}
+
 /// Writes each seat's new holder into the log, which is what lets that holder get a floor.
 pub(crate) async fn record_replacements(node: &Node, raft: &Raft) {
     let (mut status, mut roster) = (node.role.watch(), node.roster.watch());
@@ -123,13 +161,9 @@ pub(crate) async fn hand_over(
     if to == Some(node.config.seat) {
         return Ok(node.config.seat);
     }
-    let wanted = node.peers.seats().filter(|&seat| to.is_none_or(|to| to == seat));
-    let asked = wanted.map(|seat| async move {
-        let report = timeout(node.config.tuning.silence, rejoin::ask(node, seat)).await.ok()??;
-        (report.sound && report.term == term).then_some((report.last, seat))
-    });
-    let best = join_all(asked).await.into_iter().flatten().max();
-    let (_, successor) = best.ok_or(Refusal::NoSuccessor)?;
+    let seats = node.peers.seats().filter(|&seat| to.is_none_or(|to| to == seat));
+    let successor = best_successor(node, seats, |report| report.term == term).await;
+    let successor = successor.ok_or(Refusal::NoSuccessor)?;
     drop(orders.send(Order::StepDown { term, successor }));
     let mut status = node.role.watch();
     let elected = status.wait_for(|status| status.term > term && status.leader.is_some());

@@ -51,6 +51,8 @@ pub(crate) struct Report {
     /// The end of its real log, unsynced entries included. Never its floor.
     pub last: Option<Position>,
     pub sound: bool,
+    /// The term of the last entry that its state machine has taken.
+    pub applied_term: u64,
     /// Whether its configuration or log names the asker as the holder of its seat. Until all four
     /// do, a restart could make them listen to the asker's predecessor again.
     pub knows_asker: bool,

@@ -1,5 +1,7 @@
 //! Keeps the published [`Status`] in step with this replica's votes.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -11,11 +13,17 @@ pub(crate) struct Role {
     status: watch::Sender<Status>,
     /// The term that this replica won and has not given up. Held while `status` changes.
     won: Mutex<Option<u64>>,
+    applied_term: AtomicU64,
 }
 
 impl Role {
     pub fn new(seat: Seat) -> Self {
-        Self { seat, status: watch::Sender::default(), won: Mutex::default() }
+        Self {
+            seat,
+            status: watch::Sender::default(),
+            won: Mutex::default(),
+            applied_term: 0.into(),
+        }
     }
 
     pub fn watch(&self) -> watch::Receiver<Status> {
@@ -28,6 +36,11 @@ impl Role {
 
     pub fn won(&self) -> Option<u64> {
         *self.won.lock()
+    }
+
+    /// The term of the last entry that went to the state machine since Raft started.
+    pub fn applied_term(&self) -> u64 {
+        self.applied_term.load(Ordering::Relaxed)
     }
 
     /// Raft is about to save this vote.
@@ -44,6 +57,7 @@ impl Role {
 
     /// An entry of `term` went to the state machine.
     pub fn applied(&self, term: u64) {
+        self.applied_term.store(term, Ordering::Relaxed);
         self.change(|status, won| {
             if *won == Some(term) {
                 status.leading = Some(term);
@@ -82,6 +96,7 @@ impl Role {
 
     /// Raft is not running: this replica knows only the term on its disk.
     pub fn reset(&self, standing: Standing, term: u64) {
+        self.applied_term.store(0, Ordering::Relaxed);
         self.change(|status, won| {
             *won = None;
             *status = Status { standing, term, leader: None, leading: None };

@@ -163,6 +163,7 @@ impl Service {
             term: folder::ballot(&self.store)?.map_or(0, |ballot| ballot.term),
             last: folder::last(&self.store),
             sound: self.node.role.status().is_sound(),
+            applied_term: self.node.role.applied_term(),
             knows_asker,
         })
     }

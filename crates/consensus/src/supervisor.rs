@@ -170,6 +170,7 @@ async fn upkeep(service: Arc<Service>, floor: Option<Floor>) -> io::Result<End> 
         tokio::join!(
             election::run(node, raft),
             leader::watch_majority(node, raft),
+            leader::yield_while_behind(node, raft),
             leader::record_replacements(node, raft),
             compaction::run(node, raft, &service.store),
         )

@@ -52,6 +52,38 @@ async fn a_leader_that_hears_nobody_steps_aside() {
     assert!(slowest_failover(ms(0), deafen).await < ms(450));
 }
 
+/// The time from the leader's death until another leads, if the next `busy` seats have 20 s of
+/// executing to do. Also gives the number of elections.
+async fn failover_while_busy(busy: usize) -> (Duration, u64) {
+    let mut group = Group::new(3).await;
+    let [leader, rest @ ..] = group.cast().await;
+    let (term, failed) = (group.status(leader).term, Instant::now());
+    for &seat in &rest[..busy] {
+        group.replica(seat).list.0.lock().busy_until = Some(failed + ms(20_000));
+    }
+    group.commit("slow").await;
+    group.kill(leader);
+    let (_, last) = group.until_some("another leads", |group| group.leading(&rest)).await;
+    let waited = failed.elapsed();
+    group.commit("next").await;
+    group.settle(&["first", "slow", "next"]).await;
+    (waited, last - term)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_winner_that_is_far_behind_in_executing_yields_to_one_that_is_ready() {
+    for busy in 1..=3 {
+        let (waited, elections) = failover_while_busy(busy).await;
+        assert!(waited < ms(1000), "{waited:?} with {busy} busy");
+        assert_eq!(elections, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_all_are_behind_the_winner_stays() {
+    assert_eq!(failover_while_busy(4).await.1, 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn long_round_trips_and_slow_disks_cause_no_election() {
     let group = Group::new(1).await;

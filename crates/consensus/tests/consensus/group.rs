@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tidewater_consensus::{self as consensus, Config, Consensus, Entry, Frozen, Member, Note};
 use tidewater_consensus::{Position, Seat, Standing, StateMachine, Status, Thawing, Tuning};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub const ALL: [Seat; 5] = [0, 1, 2, 3, 4];
 pub const FOLDER: &str = "data";
@@ -29,6 +29,8 @@ pub struct Delivered {
     pub blocks: Vec<String>,
     pub position: Position,
     pub restores: u32,
+    /// Until then it is too busy to take more.
+    pub busy_until: Option<Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -46,7 +48,7 @@ impl StateMachine for List {
             list.position = entry.position;
             list.blocks.extend(entry.block.map(|block| String::from_utf8(block.into()).unwrap()));
         }
-        future::ready(()).boxed()
+        list.busy_until.map_or(future::ready(()).boxed(), |time| sleep_until(time).boxed())
     }
 
     fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
