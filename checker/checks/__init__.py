@@ -54,6 +54,7 @@ MUST_HAPPEN = (
     "resends",
     "passed deadlines",
     "unknown outcomes",
+    "forgotten outcomes",
     "feed resumes",
     "order fills",
     "releases",
