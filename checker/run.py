@@ -158,7 +158,8 @@ class _Run:
             await self._until_history_is_current()
             with self._fault("power cut"):
                 await self._kill(*REPLICAS, "relay")
-                self._site.forget_witnesses()
+                if self._site.forget_witnesses() != len(REPLICAS):
+                    self._record.troubles.append("not every witness was found and removed")
                 for old, empty in map(self._victims, LEDGERS):
                     await asyncio.to_thread(self._site.restore_disk, old)
                     await asyncio.to_thread(self._site.empty_disk, empty)

@@ -91,11 +91,15 @@ class Site:
             if process.returncode:
                 raise RuntimeError(f"operator {arguments[0]} failed: {errors.decode()}")
 
-    def forget_witnesses(self) -> None:
-        """Does to this cluster's witnesses what a reboot would (docs/storage.md)."""
+    def forget_witnesses(self) -> int:
+        """Does to this cluster's witnesses what a reboot would (docs/storage.md). Counts them."""
+        found = 0
         for name in REPLICAS:
             digest = hashlib.sha256(bytes(self._data(name).resolve())).hexdigest()[:32]
-            shutil.rmtree(f"/dev/shm/tidewater-{os.getuid()}/{digest}", ignore_errors=True)
+            folder = Path(f"/dev/shm/tidewater-{os.getuid()}/{digest}")
+            found += (folder / "witness").exists()
+            shutil.rmtree(folder, ignore_errors=True)
+        return found
 
     def copy_disk(self, name: str) -> None:
         without_records = shutil.ignore_patterns("records", "blank-*")

@@ -95,7 +95,20 @@ def real_time_order(facts: Facts) -> Findings:
 
 
 def heights_paced(facts: Facts) -> Findings:
-    """By the checker's own clock, a collateral ledger's height rises at most once a `pace`."""
+    """A height rises at most once a `pace`, by its ledger's stamps and by the checker's clock."""
+    for ledger in facts.assets:
+        blocks = {
+            (s.at["stamp"], s.at["height"]) for s in facts.sightings[ledger] if "height" in s.at
+        }
+        lag = -math.inf
+        for stamp, height in sorted(blocks):
+            lag = max(lag, stamp - height * facts.pace)
+            if stamp - height * facts.pace < lag - facts.pace:
+                yield f"ledger {ledger} rose to height {height} too fast, at the stamp {stamp}"
+    yield from _paced_by_our_clock(facts)
+
+
+def _paced_by_our_clock(facts: Facts) -> Findings:
     rate = 1.001 / facts.pace
     reads = defaultdict(list)
     for read in facts.record.reads:
