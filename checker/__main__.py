@@ -71,7 +71,7 @@ def _show_extent(record: Record, verdict: Verdict) -> None:
     print(
         f"\n{len(record.commands)} commands, {len(record.reads)} reads, {len(record.faults)} faults"
     )
-    if record.drill:
+    if record.drill and record.traders:
         load = record.drill["measured"]
         print(
             f"Beside {load['positions']} positions, {load['orders_per_s']:.0f} orders/s "

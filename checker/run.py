@@ -98,9 +98,9 @@ class _Run:
         finally:
             with contextlib.suppress(ProcessLookupError):
                 drill.kill()
-        if not self._playing.is_set():
-            raise RuntimeError(f"the drill ended with status {status} before it began")
-        self._record.drill = json.loads(await result)
+        self._record.drill = json.loads(await result or "null")
+        if not self._playing.is_set() or not self._record.drill:
+            raise RuntimeError(f"the drill ended early, with status {status}")
         for event in self._plan.events:
             start = self._origin + int(event["at"] * SECOND)
             what = " ".join(str(v) for k, v in event.items() if k not in ("at", "for"))
