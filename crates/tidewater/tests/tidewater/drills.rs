@@ -32,8 +32,9 @@ fn shell_with(more: &str) -> Shell {
 /// The exit status and the one object printed.
 async fn drill(shell: &Shell, options: &str) -> (i32, Value) {
     let output = shell.run(&format!("drill it.toml --json {options}")).await;
-    let report = serde_json::from_slice(&output.stdout);
-    (output.status.code().unwrap(), report.expect(&String::from_utf8_lossy(&output.stderr)))
+    let (report, log) =
+        (serde_json::from_slice(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    (output.status.code().unwrap(), report.expect(&log))
 }
 
 /// A running cluster with one collateral ledger, a relay and no prices.
