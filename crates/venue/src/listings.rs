@@ -1,22 +1,19 @@
-//! Markets and assets, and the operators' changes to them.
+//! Markets and assets: their terms, prices and totals.
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
 use planted::Bug;
 use wire::{
-    Amount, Asset, AssetId, Done, Event, MICRO, Market, MarketId, Operation, Outcome, Price, Rate,
-    Refusal, Side, Size, Trade, Usd, VenueTerms,
+    Amount, Asset, AssetId, MICRO, Market, MarketId, Price, Rate, Refusal, Side, Size, Trade, Usd,
 };
 
-use crate::Venue;
 use crate::collections::Sorted;
+use crate::funding::Funding;
 use crate::loss::holders::Holders;
 use crate::math::{clamp_unsigned, mul_div_ceil, worth_floor};
 use crate::oracle::Feed;
-use crate::settlement::Funding;
 use crate::trading::book::Book;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -80,7 +77,7 @@ impl Listings {
 }
 
 impl MarketState {
-    fn new(terms: &Market) -> Self {
+    pub fn new(terms: &Market) -> Self {
         Self {
             terms: terms.clone(),
             feed: Feed::default(),
@@ -127,7 +124,7 @@ pub(crate) fn is_within(side: Side, price: Price, limit: Price) -> bool {
 }
 
 impl AssetState {
-    fn new(terms: &Asset) -> Self {
+    pub fn new(terms: &Asset) -> Self {
         Self {
             terms: terms.clone(),
             feed: Feed::default(),
@@ -196,90 +193,3 @@ macro_rules! indexed_by {
 
 indexed_by!(MarketId, markets, MarketState);
 indexed_by!(AssetId, assets, AssetState);
-
-impl Venue {
-    pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
-        let operated = Event::Operated { operation: Box::new(operation.clone()) };
-        match operation {
-            Operation::SetMarket { market } => self.set_market(market)?,
-            Operation::SetAsset { asset } => self.set_asset(asset)?,
-            Operation::SetTerms { terms } => self.set_terms(terms)?,
-            Operation::DrawFund { asset, value, to } => {
-                let payout = self.plan_draw(context, *asset, *value, *to)?;
-                context.emit(operated);
-                return Ok(self.issue_payout(context, crate::account::FUND, payout));
-            }
-            _ => return Err(Refusal::WrongLedger),
-        }
-        context.emit(operated);
-        if let Operation::SetAsset { asset } = operation {
-            self.fund_pool_late(context, asset);
-        }
-        self.listings.epoch += 1;
-        // The watch is right only about accounts that have been reviewed since they changed.
-        self.review_touched(context);
-        self.recheck(true);
-        self.review_touched(context);
-        self.reckon();
-        Ok(Done::Accepted)
-    }
-
-    fn set_market(&mut self, terms: &Market) -> Result<(), Refusal> {
-        terms.check()?;
-        let markets = &mut self.listings.markets;
-        check_place(terms.id.index(), &terms.name, markets.iter().map(|it| &it.terms.name))?;
-        let Some(market) = markets.get_mut(terms.id.index()) else {
-            markets.push(MarketState::new(terms));
-            return Ok(());
-        };
-        let unused = market.open_interest == Size::ZERO && market.book.is_empty();
-        Refusal::unless(
-            unused || terms.lot == market.terms.lot,
-            "the lot can change only while the market has no positions or orders",
-        )?;
-        if terms.maintenance_margin != market.terms.maintenance_margin {
-            self.watch.suspect_holders(&market.holders);
-        }
-        market.terms = terms.clone();
-        Ok(())
-    }
-
-    fn set_asset(&mut self, terms: &Asset) -> Result<(), Refusal> {
-        terms.check()?;
-        if !self.links.ledgers().any(|ledger| ledger == terms.ledger) {
-            return Err(Refusal::UnknownLedger { ledger: terms.ledger });
-        }
-        let assets = &mut self.listings.assets;
-        check_place(terms.id.index(), &terms.name, assets.iter().map(|it| &it.terms.name))?;
-        let Some(asset) = assets.get_mut(terms.id.index()) else {
-            assets.push(AssetState::new(terms));
-            return Ok(());
-        };
-        Refusal::unless(terms.ledger == asset.terms.ledger, "an asset cannot change its ledger")?;
-        asset.terms = terms.clone();
-        self.watch.suspect_all();
-        self.fund.survey.restart();
-        Ok(())
-    }
-
-    fn set_terms(&mut self, terms: &VenueTerms) -> Result<(), Refusal> {
-        terms.check()?;
-        if terms.reporters != self.terms.reporters {
-            self.listings.feeds().for_each(Feed::forget);
-        }
-        self.terms = terms.clone();
-        Ok(())
-    }
-}
-
-/// Refuses a listing that would leave a gap in the ids, or take another's name.
-fn check_place<'a>(
-    id: usize,
-    name: &str,
-    names: impl ExactSizeIterator<Item = &'a String>,
-) -> Result<(), Refusal> {
-    let next = names.len();
-    Refusal::unless(id <= next, format_args!("a new listing must have the id {next}"))?;
-    let taken = names.enumerate().any(|(other, it)| other != id && it.eq_ignore_ascii_case(name));
-    Refusal::unless(!taken, format_args!("the name {name} is in use"))
-}

@@ -77,6 +77,9 @@ impl Venue {
             return Err(Refusal::LinkStale { ledger });
         }
         check_backlog(context, ledger)?;
+        if self.expired_unswept() > self.fund.reckoning.drawable() {
+            return Err(Refusal::Backlogged);
+        }
         // Nobody is cut by a deficit that is only the worst case.
         let guessed = self.fund.survey.is_blind() && self.fund.reckoning.deficit() > Usd::ZERO;
         match self.links.first_stale() {

@@ -58,7 +58,8 @@ impl Venue {
                 let backing = self.backing(&holdings, cash, engaged);
                 let spare = backing.cover(required)?;
                 if !engaged && backing.cash < cash.min(Usd::ZERO) {
-                    return Err(Refusal::unavailable("a seizure that may be late is unconfirmed"));
+                    // A seizure that may be late is unconfirmed, so what is spare is not known yet.
+                    return Err(Refusal::Backlogged);
                 }
                 // Asking for the least there is makes the check below say why nothing is spare.
                 self.spare_amount(&holdings, place, spare).max(Amount(1)).min(left)

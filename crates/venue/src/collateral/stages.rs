@@ -5,13 +5,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Amount, ClaimChange, Height, LedgerId, LienId};
+use wire::{Amount, ClaimChange, Height, LedgerId, LienId, Usd};
 
-use super::claims::Place;
+use super::claims::{EXPIRY_STEP, Place};
 use super::holding::{Holding, Tally};
 use crate::Venue;
 use crate::account::AccountId;
 use crate::budget::Budget;
+use crate::listings::AssetState;
 
 /// A point in one ledger's liens, ordered by expiry and serial. Those before it have been swept.
 type Cursor = (Height, u64);
@@ -107,6 +108,15 @@ impl Venue {
                 self.sweeps.behind |= cursor != target;
             }
         }
+    }
+
+    /// At least what the claims would fetch that are proven expired, and not written off yet.
+    pub(super) fn expired_unswept(&self) -> Usd {
+        let expired = |asset: &AssetState| {
+            let step = self.links.bound(asset.terms.ledger).proven.0 / EXPIRY_STEP;
+            asset.fetch(asset.expiries.range(..=step).map(|(_, amount)| *amount).sum())
+        };
+        if self.sweeps.behind { self.listings.assets.iter().map(expired).sum() } else { Usd::ZERO }
     }
 
     /// The expiries below which liens are lapsed, overdue, expired, expiring, and not pending.

@@ -178,3 +178,20 @@ fn a_ledger_that_proves_the_last_height_stops_nobody_else() {
     desk.finish_work();
     assert_eq!((desk.claimed('A'), desk.dropped(lien)), (n("0"), n("100")));
 }
+
+#[test]
+fn nobody_is_paid_in_full_against_liens_that_are_about_to_be_written_off() {
+    let mut desk = Desk::new();
+    desk.shadow = None;
+    desk.fund_pool(USD, "1000");
+    for _ in 0..2_000 {
+        desk.queue_lock(key('C'), USD2, n("1"), Span::hours(1));
+    }
+    desk.lock_for('A', USD2, "20000", Span::hours(1));
+    desk.lose('A', 4_000);
+    let payout = Action::Payout { asset: USD, value: n("1000"), cut_max: Rate::ZERO };
+    let raced = desk.block_after(Span::hours(2), vec![(key('B'), payout)]).remove(0);
+    assert_eq!(code(raced), "backlogged");
+    desk.finish_work();
+    assert_eq!(desk.payout('B', USD, "1000", "0"), Err(Refusal::CutTooLarge { cut: n("0.75") }));
+}

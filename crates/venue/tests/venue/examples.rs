@@ -139,7 +139,8 @@ fn j_nothing_is_released_against_a_seizure_that_may_be_late() {
         desk.set_link(USD, false);
         desk.block_after(Span::seconds(3_598), vec![]);
         assert_eq!(desk.account('A').seizures[0].amount, n("800"));
-        assert!(desk.release('A', other, ask).is_err());
+        let refusal = if ask.is_some() { "margin_short" } else { "backlogged" };
+        assert_eq!(code(desk.release('A', other, ask)), refusal);
 
         desk.wait(Span::seconds(2));
         desk.set_link(USD, true);
