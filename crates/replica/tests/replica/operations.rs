@@ -52,7 +52,7 @@ async fn a_replica_is_replaced_on_a_new_address_and_the_old_one_stops() {
 
     let seat = &mut group.seats[place];
     let (old, _keep_running) = seat.running.take().unwrap();
-    assert_eq!(old.await.unwrap().unwrap_err().code(), "stopped");
+    assert_eq!(old.await.unwrap().unwrap_err().code(), "replaced");
     Arc::make_mut(&mut seat.config.deployment).ledgers[HOME.index()].replicas[place] = with;
     (seat.config.identity, seat.machine) = (identity, group.world.machine("new"));
     seat.start();
