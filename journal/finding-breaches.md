@@ -26,7 +26,7 @@ holders alone, or one thin market would have everyone rechecked. Two finer schem
 trip price for each position (2.4 million index entries, all of an account's rewritten by a fill), and reference prices
 for each cohort of accounts (work on each move that grows with the number of cohorts).
 
-Suspects are all rechecked in the block that moves the price, and not under a budget. That makes the alarms a pure cache:
+Which accounts a block looks at never depends on the alarms, which only say whom it may skip. That makes them a pure cache:
 they are in no snapshot, and a test runs every history beside a twin that scans everything. The price is that a gap which
 uses up everyone's slack, or the first block after a restore, costs one whole scan.
 
@@ -39,8 +39,23 @@ uses up everyone's slack, or the first block after a restore, costs one whole sc
 - **A cache that was not pure.** The twins test found that a debtor with no claims or positions had its held orders
   cancelled only by a replica that had just been restored. That would have split the replicas.
 
+## Only bankruptcies at once
+
+The last row above held up every order and lock behind it, five times a second. But only a bankruptcy has to be known before
+orders fill: an account in breach is refused new risk whether or not it has been found. So each account has two alarms, and breaches
+are found by a round that covers a sixteenth of the accounts in a block, or stops at the 512th breach. Two runs of each, side by side:
+
+| Price blocks, median (worst) | All at once (`4caafeb`) | A round (`9f1f23f`) |
+| --- | --- | --- |
+| First half of the slide | 2.9 (5.1) and 2.3 (4.5) ms | 1.4 (2.2) and 1.2 (2.2) ms |
+| 20,000 breaches in a second | 6.4 (21) and 7.3 (24) ms | 1.4 (2.1) and 1.7 (2.2) ms |
+| Second half of the slide | 26 (47) and 25 (50) ms | 7.0 (9.7) and 6.2 (15) ms |
+| p99 of all blocks in that half | 7.3 and 6.3 ms | 8.4 and 7.9 ms |
+
+The work is spread and not saved, and a seizure may start a round later.
+
 ## Still short
 
-The last row misses the aim of 2 or 3 ms. Liquidation stops as soon as a breach is cured, so in a steady slide accounts
-sit just above the line, where they have no slack and breach again and again. Closing a little more than is needed would
-thin that crowd, at the trader's expense; it has not been tried.
+The second half of the slide misses the aim of 2 or 3 ms, and fills the thread. Liquidation stops as soon as a breach is cured, so in a
+steady slide accounts sit just above the line, where they have no slack and breach again and again. Closing a little more than is needed
+would thin that crowd, at the trader's expense; it has not been tried.
