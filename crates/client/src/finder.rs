@@ -68,11 +68,17 @@ struct Known {
 struct Roster {
     block: u64,
     endpoints: Vec<Endpoint>,
+    /// As among replicas, a seat never goes back to an earlier holder.
+    generations: Vec<u64>,
 }
 
 impl Finder {
     pub fn new(dialer: Dialer, replicas: &[ReplicaInfo]) -> Self {
-        let roster = Roster { block: 0, endpoints: replicas.iter().map(Endpoint::from).collect() };
+        let roster = Roster {
+            block: 0,
+            endpoints: replicas.iter().map(Endpoint::from).collect(),
+            generations: replicas.iter().map(|replica| replica.generation).collect(),
+        };
         let known = Known {
             dialer,
             leader: watch::Sender::new(None),
@@ -199,13 +205,17 @@ impl Known {
     fn note_roster(&self, answer: Option<Response>) {
         let Some(Response::View { at, view: View::Ledger(view) }) = answer else { return };
         self.roster.send_if_modified(|roster| {
-            let endpoints: Vec<_> = view.replicas.iter().map(Endpoint::from).collect();
-            let newer = at.number > roster.block;
-            let moved =
-                newer && endpoints != roster.endpoints && check_replicas(&view.replicas).is_ok();
-            roster.block = roster.block.max(at.number);
-            if moved {
-                roster.endpoints = endpoints;
+            if at.number <= roster.block || check_replicas(&view.replicas).is_err() {
+                return false;
+            }
+            roster.block = at.number;
+            let mut moved = false;
+            for (seat, listed) in view.replicas.iter().enumerate() {
+                if listed.generation >= roster.generations[seat] {
+                    moved |= roster.endpoints[seat] != listed.into();
+                    roster.endpoints[seat] = listed.into();
+                    roster.generations[seat] = listed.generation;
+                }
             }
             moved
         });

@@ -57,6 +57,23 @@ async fn replicas_that_were_replaced_are_found_at_their_new_addresses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_seat_never_goes_back_to_an_earlier_holder() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    let founder = replicas.script().roster[4].clone();
+    let successor =
+        ReplicaInfo { generation: 1, client_address: "newcomer:2".into(), ..founder.clone() };
+    for (leader, listed) in [(1, successor), (2, founder)] {
+        replicas.script().roster[4] = listed;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        replicas.elect(leader);
+        venue.execute(&trader(), ACTION).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        assert_eq!(venue.endpoints()[4].address, "newcomer:2");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn off_loopback_a_server_must_prove_the_pinned_identity() {
     let replicas = Scripted::start().await;
     let ReplicaInfo { identity, client_address, .. } = replicas.script().roster[0].clone();
