@@ -2,6 +2,7 @@
 //!
 //! `cargo run -p tidewater-sim --features planted-bugs --example planted`
 
+use std::collections::BTreeMap;
 use std::env;
 use std::process::{Command, ExitCode};
 
@@ -27,7 +28,7 @@ fn main() -> std::io::Result<ExitCode> {
         let caught = found.split_once(' ').and_then(|(seed, why)| Some((seed.parse().ok()?, why)));
         match caught.map(|(seed, why)| (seed, why, run(seed).failure)) {
             Some((seed, why, None)) => {
-                println!("{bug:?}: caught by seed {seed} {why}");
+                println!("{bug:?}: caught by seed {seed}, {why}");
                 continue;
             }
             Some((seed, _, Some(why))) => {
@@ -40,11 +41,14 @@ fn main() -> std::io::Result<ExitCode> {
     Ok(if all_caught { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Prints the first seed that fails, and why.
+/// Prints the first seed in which the audit finds a broken promise. Merely getting stuck does not count.
 fn hunt() {
-    let cores = host::Host::real().threads.parallelism();
-    let summary = run_many(0..SEEDS_MAX, cores, |outcome| outcome.failure.is_none());
-    if let Some((seed, why)) = summary.failures.first_key_value() {
-        print!("{seed} {}", why.lines().next().unwrap_or_default());
+    let mut broken = BTreeMap::new();
+    run_many(0..SEEDS_MAX, host::Host::real().threads.parallelism(), |outcome| {
+        broken.extend(outcome.broken_promise().map(|why| (outcome.seed, why.to_owned())));
+        broken.is_empty()
+    });
+    if let Some((seed, why)) = broken.first_key_value() {
+        print!("{seed} {why}");
     }
 }

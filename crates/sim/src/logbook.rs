@@ -11,6 +11,8 @@ use host::simulated::World;
 use parking_lot::Mutex;
 use wire::*;
 
+pub(crate) const AUDIT_FOUND: &str = "the audit found";
+
 pub(crate) type Seat = (LedgerId, ReplicaId);
 
 /// Cheap to clone.
@@ -85,7 +87,7 @@ impl Logbook {
 
     fn judge(&self, report: &Report) {
         if let Some(violation) = report.violations.first() {
-            self.fail(violation);
+            self.fail(format_args!("{AUDIT_FOUND} {violation}"));
         }
     }
 
@@ -122,6 +124,15 @@ impl Logbook {
 
     pub(crate) fn holder(&self, seat: Seat) -> ReplicaInfo {
         self.pages.lock().holders[&seat].clone()
+    }
+
+    /// The `founding` deployment file, with the present holder of every seat.
+    pub(crate) fn updated(&self, founding: &Deployment) -> Arc<Deployment> {
+        let mut deployment = founding.clone();
+        for ((ledger, replica), holder) in &self.pages.lock().holders {
+            deployment.ledgers[ledger.index()].replicas[replica.index()] = holder.clone();
+        }
+        Arc::new(deployment)
     }
 
     pub(crate) fn generation(&self, seat: Seat) -> u64 {

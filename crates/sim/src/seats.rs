@@ -10,7 +10,7 @@ use ledger::Rules;
 use ledger::testing::key;
 use tokio::sync::Notify;
 use venue::Venue;
-use wire::{Deployment, KEYS, LedgerId, ReplicaId, Role};
+use wire::{KEYS, LedgerId, ReplicaId, Role};
 
 use crate::cluster::{Cluster, Job, Node};
 use crate::logbook::Seat;
@@ -106,13 +106,10 @@ impl Cluster {
 
     /// With a deployment file that lists the present holders of its ledger's seats.
     fn replica_config(&self, seat @ (ledger, replica): Seat) -> replica::Config {
-        let mut deployment = Deployment::clone(&self.setup.deployment);
-        let holders = (0..KEYS as u8).map(|other| self.logbook.holder((ledger, ReplicaId(other))));
-        deployment.ledgers[ledger.index()].replicas = holders.collect();
         let mut options = replica::Options { monitoring: false, ..replica::Options::default() };
         options.tuning.snapshot_after_bytes = self.setup.snapshot_after_bytes;
         replica::Config {
-            deployment: Arc::new(deployment),
+            deployment: self.logbook.updated(&self.setup.deployment),
             ledger,
             replica,
             identity: holder(seat, self.logbook.generation(seat)).0,

@@ -3,21 +3,21 @@
 
 use std::time::Duration;
 
-use client::At;
 use host::{Host, Random};
 use ledger::testing::{key, key_set};
 use wire::*;
 
 use super::user::User;
 use super::{Stage, dawdle};
-use crate::logbook::variant_name;
+use crate::logbook::{Seat, variant_name};
 use crate::setup::{LINK_KEY_SETS, holder, reporter};
 
 const REPORT_EVERY: Duration = Duration::from_millis(300);
+const REPLACEMENT_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) async fn office(host: Host, stage: Stage) {
-    let user = User::new(host, stage);
-    tokio::join!(report(&user), operate(&user), replace_replicas(&user));
+    let user = User::new(host.clone(), stage);
+    tokio::join!(report(&user), operate(&user), replace_replicas(&host, &user));
 }
 
 /// Carries on after the traders stop, with prices that no longer move.
@@ -66,22 +66,33 @@ async fn operate(user: &User) {
     }
 }
 
-async fn replace_replicas(user: &User) {
+async fn replace_replicas(host: &Host, user: &User) {
     while user.stage.is_open() {
-        for seat @ (ledger, replica) in std::mem::take(&mut *user.stage.seats_to_replace.lock()) {
-            let (user, generation) = (user.clone(), user.stage.logbook.generation(seat) + 1);
-            let operation = Operation::ReplaceReplica { replica, with: holder(seat, generation).1 };
-            user.clone().begin(async move {
-                let listed = |view: At<Box<LedgerView>>| {
-                    view.value.replicas[replica.index()].generation >= generation
-                };
-                while !user.ledger(ledger).overview().await.is_ok_and(listed) {
-                    send(user.clone(), ledger, operation.clone()).await;
-                    dawdle(&user.random, 100).await;
-                }
-            });
+        for seat in std::mem::take(&mut *user.stage.seats_to_replace.lock()) {
+            let successor = holder(seat, user.stage.logbook.generation(seat) + 1).1;
+            user.begin(replace(host.clone(), user.stage.clone(), seat, successor));
         }
         dawdle(&user.random, 100).await;
+    }
+}
+
+/// Keeps trying until the ledger lists the successor, each time with the operators' newest file.
+async fn replace(host: Host, stage: Stage, (ledger, replica): Seat, with: ReplicaInfo) {
+    loop {
+        let deployment = stage.logbook.updated(&stage.deployment);
+        let user = User::new(host.clone(), Stage { deployment, ..stage.clone() });
+        let attempt = async {
+            let listed = user.ledger(ledger).overview().await.ok()?.value.replicas;
+            if listed[replica.index()].generation >= with.generation {
+                return Some(());
+            }
+            let operation = Operation::ReplaceReplica { replica, with: with.clone() };
+            send(user.clone(), ledger, operation).await
+        };
+        if let Ok(Some(())) = tokio::time::timeout(REPLACEMENT_PATIENCE, attempt).await {
+            return;
+        }
+        dawdle(&host.random, 100).await;
     }
 }
 
