@@ -4,7 +4,7 @@
    the checker kills and pauses its own relay and gateways.
 2. The drill leaves. The checker starts the twenty replicas from their folders, kills them all at
    once, and brings them back without witnesses and with an empty and an old disk on each ledger.
-   Then it kills the only relay, for longer than the seizure window.
+   Then it kills the only relay, until liens have expired with their drops undelivered.
 3. The traders leave, the links empty, and the checker reads the final state and the histories.
 """
 
@@ -28,8 +28,6 @@ from checker.units import SECOND, VENUE, Json, now
 MARKET = "CHECK"
 #: How long any one wait may last before the run is given up.
 STUCK_S = 300
-#: Long enough for every short lien to expire, with its seizures and drops undelivered.
-BLACKOUT_S = 15
 FEEDS_CATCH_UP_S = 2
 COLLATERAL_LEDGERS = range(1, len(LEDGERS))
 
@@ -71,7 +69,7 @@ class _Run:
 
         await self._take_over(traders)
         await self._cut_power()
-        await self._black_out()
+        await self._black_out(traders)
 
         async with _stage_of("the traders leave"):
             traders.trading = False
@@ -167,11 +165,12 @@ class _Run:
                 await self._until_whole()
             await asyncio.sleep(3)
 
-    async def _black_out(self) -> None:
+    async def _black_out(self, traders: Traders) -> None:
         async with _stage_of("the only relay is killed"):
+            await traders.lock_and_forget()
             await self._kill("relay")
             with self._fault("blackout"):
-                await asyncio.sleep(BLACKOUT_S)
+                await traders.until_forgotten_liens_end()
             await self._site.start("relay")
             await asyncio.sleep(3)
 

@@ -1,7 +1,7 @@
 """The checker's traders. Between them they take every path by which money moves.
 
-Each collateral ledger has three bank keys, a saver, a bidder and three gamblers. A house quotes the
-checker's own market, whose mark jumps between two prices, so that gamblers win and breach by turns.
+Each collateral ledger has three bank keys, two savers, a bidder and three gamblers. A house quotes
+the checker's own market, whose mark jumps between two prices, so gamblers win and breach by turns.
 """
 
 import asyncio
@@ -33,6 +33,7 @@ class Traders:
         self._pause_s = pause_s
         self._assets = {a["ledger"]: a["id"] for a in self._record.deployment["asset"]}
         self._keys: dict[str, Key] = {}
+        self._forgetful: list[Key] = []
         self._steps: list[tuple[Step, float]] = []
         self._mark = MARKS[0]
         #: Once the drill has gone, nobody else reports these.
@@ -79,6 +80,14 @@ class Traders:
 
         await asyncio.gather(swing(), *map(report, self._reporters))
 
+    async def lock_and_forget(self) -> None:
+        await asyncio.gather(*(self._lock(key, 500 * ONE, SHORT_LIFE) for key in self._forgetful))
+
+    async def until_forgotten_liens_end(self) -> None:
+        for key in self._forgetful:
+            while await self._liens(key):
+                await asyncio.sleep(0.3)
+
     async def leave(self) -> None:
         """Savers and bidders ask for all their collateral back."""
 
@@ -96,6 +105,7 @@ class Traders:
         self._steps += [(partial(self._bank, bank), 0.0)] * CLERKS
         self._steps.append((partial(self._save, self._key("saver", ledger)), 0.1))
         self._steps.append((partial(self._bid, self._key("bidder", ledger)), 0.15))
+        self._forgetful.append(self._key("saver", ledger))
         for life in (LONG_LIFE, LONG_LIFE, SHORT_LIFE):
             self._steps.append((partial(self._gamble, self._key("gambler", ledger), life), 0.4))
 

@@ -1,0 +1,57 @@
+# Checking the promises from outside
+
+## The problem
+
+The audit reads the ledgers' records with the product's own types and client, so it cannot see a fault in what a user is
+told. `checker/` was written from the docs and `/openapi.json` alone. The product's source was read only afterwards, to
+find causes.
+
+## Choices
+
+- **The drill supplies the load and the replicas' faults.** Cutting a replica off needs the drill's hook in its network.
+  The checker owns the gateways and one relay, and takes the folders over for a power cut and a blackout.
+- **Linearizability is checked twice:** by block numbers, which is cheap and covers every read, and by a search for an
+  order, which trusts no block number. The search is tested against trying every permutation.
+- **Altered records are made from a fresh run.** A true record is 1.6 MB compressed, and a committed one would go stale.
+
+## What it found
+
+| Fault | How it showed | Fix |
+| --- | --- | --- |
+| Over HTTP, `outcome_forgotten` came as a 409 with a block, which the API defined as a final refusal. A client that believed it could sign again and pay twice | The checker had made an exception for that code, from docs/protocol.md. Held to docs/api.md alone, `resends_agree` objected 158 times in one small run | It is a 410 whose `retry` is `check`: `a_result_that_is_forgotten_is_never_reported_as_a_refusal` |
+| A replica that was still replaying its log could win an election, and nothing deposed it | At full size a 1.5 s stall became 20 s without a working leader, while another replica was up to date | It hands over to one that has executed into its term: `a_winner_that_is_far_behind_in_executing_yields_to_one_that_is_ready`, which waits 20 s without the fix |
+| `deadline_too_far` is not a definite refusal: another copy of the same bytes can run once the deadline is within 60 s | By reading the gate, after the first fault | Only in the docs. A definite answer would need a "not before" time in the signed command |
+
+The signing page was enough as it stood: the first command that the checker sent was accepted. The API's page did not say
+how long results are kept.
+
+## Runs
+
+All on one shared 32-core machine, with a load average of 110 to 190 from other work.
+
+| Run | Load that was answered | Result |
+| --- | --- | --- |
+| Full size, seed 1, before the fixes | 12,135 of 40,000 orders/s | No check objected. One fault could not be staged, for want of a leader |
+| Full size, seed 1, after them | 7,604 of 40,000 orders/s | 26,683 commands and 28,214 reads passed every check but `proofs_land_in_time`: one of 35 proofs took 3.8 s. It was sent 16 s after all five were restarted, when the starved venue was still replaying |
+| Scale 0.05, seed 4, timed | 2,000 of 2,000 orders/s | Clean. The slowest of 76 proofs took 106 ms |
+| Scale 0.002 on two cores, seeds 1 to 3 | 80 of 80 orders/s | Clean, in 120 to 124 s |
+
+| Planted bug | The checker's own checks that objected |
+| --- | --- |
+| Credit without the haircut | `credit_within_haircut`, `margin_covered` |
+| Credit from the last seen height | `credit_ends_before_expiry` |
+| A release without a proof; a seizure run twice | `claims_backed`, `released_only_when_dropped`, `seizures_execute_once`, `ledgers_agree` |
+| An acknowledgement before the commit | `one_chain`, `real_time_order`, `balances_linearizable` |
+| New risk on a stale link | `no_new_risk_in_a_blackout` |
+| Heights that race after a stall | `heights_paced` |
+| A payout from an unconfirmed seizure; no rejoin rule | None, and nor did the drill's audit in these runs |
+
+## Wrong guesses
+
+- `heights_paced` at first used only the checker's clock, and missed its planted bug. It now compares stamps as well.
+- The first run reported events on a feed that the history lacked. They had happened after the history was fetched, so the
+  story now ends at each ledger's last read.
+- Stopping relays in one direction for 11 s was meant to make liens expire, and none did. The blackout now lasts until
+  chosen liens have expired.
+- Faults were first in any order. On two busy cores, restarting all five took 6 s, and the next fault found no leader to
+  kill. That restart now comes last.
