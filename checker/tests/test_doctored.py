@@ -122,7 +122,10 @@ def a_balance_is_off_by_a_millionth(facts: Facts) -> None:
 @caught_by(feeds.feeds_gapless, feeds.feeds_match_history)
 def a_feed_skips_an_update(facts: Facts) -> None:
     saver, home = facts.traders("saver")[0]
-    del next(f for f in facts.record.feeds if (f.owner, f.ledger) == (saver, home)).messages[2]
+    feed = next(f for f in facts.record.feeds if (f.owner, f.ledger) == (saver, home))
+    feed.messages.remove(
+        next(m for m in feed.messages if any("lien" in event for event in m.get("events", [])))
+    )
 
 
 @caught_by(books.orders_saved)
@@ -138,7 +141,9 @@ def the_pool_gains_from_nowhere(facts: Facts) -> None:
 
 @caught_by(books.lien_commands_ran_once, books.holdings_add_up, links.locks_credited_once)
 def an_acknowledged_lock_is_lost(facts: Facts) -> None:
-    drop(facts, "lien", "locked")
+    lock = accepted(facts, "lock")[0]
+    history = facts.record.histories[lock.signer]
+    history.remove(next(item for item in history if item["event"].get("lien") == lock.done["lien"]))
 
 
 @caught_by(books.lien_commands_ran_once)
@@ -151,9 +156,18 @@ def a_lock_is_credited_twice(facts: Facts) -> None:
     repeat(facts, "claim", "locked")
 
 
-@caught_by(books.fills_saved, books.accounts_add_up, books.positions_net_out)
-def a_fill_is_lost(facts: Facts) -> None:
-    drop(facts, "fill")
+@caught_by(books.fills_saved, books.accounts_add_up)
+def an_acknowledged_fill_is_lost(facts: Facts) -> None:
+    results = (trade.done["results"][0] for trade in accepted(facts, "trade"))
+    order = next(result["order"] for result in results if result.get("filled", "0") != "0")
+    item, history = next(x for x in items(facts, "fill") if x[0]["event"]["fill"]["order"] == order)
+    history.remove(item)
+
+
+@caught_by(books.positions_net_out)
+def a_long_has_no_short(facts: Facts) -> None:
+    for listed in facts.final_reads("listings")[0].body["value"]["markets"]:
+        bump(listed, "open_interest")
 
 
 @caught_by(books.statements_add_up)
