@@ -2,6 +2,7 @@
 //! the same however many it has.
 
 use std::hint::black_box;
+use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -156,12 +157,19 @@ impl Account {
 }
 
 /// Every account there has ever been. Only a proven lock opens one.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-#[borsh(init = index_keys)]
+#[derive(Clone, BorshSerialize)]
 pub(crate) struct Accounts {
     list: Pages<Account, 4>,
     #[borsh(skip)]
     ids: Lookup<Key, AccountId>,
+}
+
+impl BorshDeserialize for Accounts {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (list, mut ids) = (Pages::<Account, _>::deserialize_reader(reader)?, Lookup::default());
+        (0..list.len()).try_for_each(|id| ids.restore(list[id].key, AccountId(id)))?;
+        Ok(Self { list, ids })
+    }
 }
 
 impl Accounts {
@@ -169,10 +177,6 @@ impl Accounts {
         let mut accounts = Self { list: Pages::default(), ids: Lookup::default() };
         accounts.open(Key::FUND);
         accounts
-    }
-
-    fn index_keys(&mut self) {
-        (0..self.len()).for_each(|id| self.ids.insert(self.list[id].key, AccountId(id)));
     }
 
     pub fn len(&self) -> u32 {

@@ -6,6 +6,7 @@
 
 use std::hash::{BuildHasher, Hash};
 use std::hint::black_box;
+use std::io;
 
 use smallvec::SmallVec;
 
@@ -50,6 +51,15 @@ impl<K: Copy + Eq + Hash, V: Copy> Lookup<K, V> {
         if self.len > KEYS_PER_BUCKET * self.buckets.len() as usize {
             self.split();
         }
+    }
+
+    /// Adds a key from a stored state, which must not name it twice.
+    pub fn restore(&mut self, key: K, value: V) -> io::Result<()> {
+        if self.get(&key).is_some() {
+            return Err(io::Error::other("the stored state has a repeated key"));
+        }
+        self.insert(key, value);
+        Ok(())
     }
 
     pub fn remove(&mut self, key: &K) {

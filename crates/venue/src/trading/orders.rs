@@ -3,6 +3,7 @@
 //! Adding or removing one takes constant time, however long the lists are.
 
 use std::hint::black_box;
+use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -46,8 +47,7 @@ enum Cell {
     Vacant { next: Option<Slot> },
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-#[borsh(init = index_ids)]
+#[derive(Clone, Default, BorshSerialize)]
 pub(crate) struct Orders {
     cells: Pages<Cell, 16>,
     vacant: Option<Slot>,
@@ -86,20 +86,22 @@ pub(crate) fn limit_of(kind: OrderKind) -> Option<Price> {
     }
 }
 
-impl Orders {
-    fn index_ids(&mut self) {
-        let taken = |(cell, slot): (&Cell, u32)| match cell {
-            Cell::Taken(order) => Some((order.id, Slot(slot))),
-            Cell::Vacant { .. } => None,
-        };
-        self.by_id = self.cells.iter().zip(0..).filter_map(taken).collect();
-        for slot in (0..self.cells.len()).map(Slot) {
-            if let Cell::Taken(order) = self.cells[slot.0] {
-                self.index_client_id(&order, slot);
+impl BorshDeserialize for Orders {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (cells, vacant, count) = <(Pages<Cell, _>, _, _)>::deserialize_reader(reader)?;
+        let (mut ids, mut by_client_id) = (Vec::new(), Lookup::default());
+        for (cell, slot) in cells.iter().zip((0..).map(Slot)) {
+            let Cell::Taken(order) = cell else { continue };
+            ids.push((order.id, slot));
+            if let Some(client_id) = order.terms.client_id {
+                by_client_id.restore((order.account, client_id), slot)?;
             }
         }
+        Ok(Self { cells, vacant, count, by_id: ids.into_iter().collect(), by_client_id })
     }
+}
 
+impl Orders {
     fn index_client_id(&mut self, order: &Order, slot: Slot) {
         if let Some(client_id) = order.terms.client_id {
             self.by_client_id.insert((order.account, client_id), slot);
