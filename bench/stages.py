@@ -11,6 +11,7 @@ cores and wake-ups a second. Then it prints the cores that each role used.
 
 import collections
 import contextlib
+import itertools
 import pathlib
 import re
 import sys
@@ -18,7 +19,8 @@ import time
 import tomllib
 import urllib.request
 
-STAGES = "queue signature_check proof_check block_wait replication execution_wait execution signing feed query"
+STAGES = """queue signature_check proof_check block_wait replication execution_wait execution
+    signing feed query"""
 
 
 def scrape(address):
@@ -38,7 +40,7 @@ def processes(folder):
         with contextlib.suppress(OSError):
             words = re.split("[\0=]", (process / "cmdline").read_text())
             if words[0].endswith("tidewater") and any(folder in word for word in words):
-                options = dict(zip(words, words[1:]))
+                options = dict(itertools.pairwise(words))
                 role = options.get("--ledger", words[1])
                 found[f"{role} {options.get('--replica', process.name)}"] = process
     return found
