@@ -69,5 +69,5 @@ These were found by reading, and their tests were written with the fix.
 - The public can fill a gateway, so one relay should reach the replicas directly.
 - A gateway that lies can have a command signed, and so run, twice.
 
-One is in the runbook: a resend of the command that replaced a ledger's operators is refused as `quorum_short`,
-although its first copy ran.
+One more was fixed afterwards: a resend of the command that replaced a ledger's operators was refused as `quorum_short`,
+although its first copy ran. Any operator command with three signers now reaches the ledger's receipts, as ordinary traffic.

@@ -41,8 +41,6 @@ receipt, which tells a client that it may have run.
   lies can have that done to any trader who is between the two margins, by inventing a lien for them.
 - The deposit for orders is checked at placing and withdrawing. It can still be moved to another account by trading at a loss.
 - An agent can lose an account's margin to itself. [orders.md](../docs/orders.md) says so.
-- A resend of the command that replaced the operators is refused as `quorum_short`. Remembering the old operators would fix that,
-  and would let retired keys put commands in the log.
 
 ## The audit
 

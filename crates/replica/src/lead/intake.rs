@@ -73,12 +73,17 @@ impl Intake {
     /// Queues a command, or refuses it.
     pub fn admit(&mut self, call: Submission, head: &Head, now: Stamp) {
         let (gate, command) = (&head.gate, &call.signed.command);
-        if let Err(refusal) = gate.check(&call.signed, now).and(gate.check_quorum(&call.signed)) {
+        let quorum = gate.check_quorum(&call.signed);
+        // Three signers who are not the operators may once have been, so the command may have run.
+        // Only the ledger's receipts can say, and it waits its turn like any trader's.
+        let may_have_run = call.signed.signers().count() >= wire::QUORUM;
+        let signers = if may_have_run { Ok(()) } else { quorum.clone() };
+        if let Err(refusal) = gate.check(&call.signed, now).and(signers) {
             return call.reply.refuse(refusal);
         }
         let is_urgent = match command.action {
             Action::Report { .. } => head.privileged.contains(&command.signer),
-            Action::Operate { .. } => true,
+            Action::Operate { .. } => quorum.is_ok(),
             _ => false,
         };
         match is_urgent {

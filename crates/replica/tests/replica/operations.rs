@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledger::testing::{key, key_set};
 use wire::stream::Consistency;
 use wire::*;
 
@@ -103,4 +104,18 @@ async fn a_taken_port_and_a_second_founding_are_named() {
     let host = seat.machine.start();
     let founded = tidewater_replica::found::<crate::notebook::Notebook>(&host, &seat.config).await;
     assert_eq!(founded.unwrap_err().code(), "already_founded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_gets_its_first_receipt_after_its_signers_have_been_replaced() {
+    let group = Group::home().await;
+    let [first, second, third] = [0, 1, 2].map(|index| key("operator", HOME, index));
+    let operation = Box::new(Operation::SetOperators { operators: key_set("heirs", HOME) });
+    let signed = group.sign(&first, Action::Operate { operation }).await;
+    let signed = signed.cosign(&second).cosign(&third);
+    let receipt = group.client.submit(signed.clone()).await.unwrap();
+    assert_eq!(receipt.outcome, Ok(Done::Accepted));
+    assert_eq!(group.client.submit(signed).await.unwrap(), receipt);
+    let anew = group.operate(Operation::HandOver { to: ReplicaId(0) }).await;
+    assert_eq!(anew, Err(Refusal::QuorumShort { signed: 0 }));
 }
