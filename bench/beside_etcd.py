@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs five etcd members and Tidewater in turn on this machine, and sets their figures side by side.
+"""Runs five etcd members and Tidewater in turn on this machine, and compares their figures.
 
     bench/beside_etcd.py SCENARIOS --etcd PROGRAM
 

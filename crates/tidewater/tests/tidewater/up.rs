@@ -47,7 +47,7 @@ impl Up {
 /// On a busy machine a link or the prices may be stale for a moment. Such a refusal changes nothing
 /// and says to try again, so this does, as a user would.
 const PATIENT_USER: &str = r#"
-trap 'jobs -pr | xargs -r kill' EXIT
+trap 'jobs -pr | xargs -r kill 2>/dev/null || true' EXIT
 tidewater() {
     if [ "$1" = relay ]; then exec tidewater "$@"; fi
     for _ in $(seq 120); do
