@@ -32,6 +32,8 @@ const SLIPPAGE: Rate = Rate(30_000);
 const LEANS_AT: f64 = 0.6;
 /// How long takers keep away from a side of a book that one of them found empty.
 const DRY_FOR: Duration = Duration::from_millis(250);
+/// Liquidations may go on emptying it, so for this long they come only for orders that they know of.
+const WARY_FOR: Duration = Duration::from_secs(5);
 
 /// One sender's orders.
 #[derive(Default)]
@@ -44,7 +46,10 @@ pub struct Orders {
     by_age: VecDeque<u64>,
     resting: usize,
     numbered: u64,
-    dry_until: HashMap<(MarketId, Side), Duration>,
+    /// How many of the resting orders a taker on each side could meet.
+    facing: HashMap<(MarketId, Side), usize>,
+    /// When a taker on each side last met none.
+    found_dry: HashMap<(MarketId, Side), Duration>,
     /// How much of each trader's position the reduce-only orders on their way would close.
     reducing: HashMap<(usize, MarketId), Size>,
 }
@@ -166,7 +171,9 @@ impl Orders {
     }
 
     fn taker(&self, market: MarketId, side: Side, size: Size, now: Duration) -> Option<NewOrder> {
-        let dry = self.dry_until.get(&(market, side)).is_some_and(|until| now < *until);
+        let is_quoted = self.facing.get(&(market, side)).is_some_and(|orders| *orders > 0);
+        let away = if is_quoted { DRY_FOR } else { WARY_FOR };
+        let dry = self.found_dry.get(&(market, side)).is_some_and(|found| now < *found + away);
         (!dry).then(|| NewOrder::new(market, side, size, OrderKind::Market { slippage: SLIPPAGE }))
     }
 
@@ -242,7 +249,7 @@ impl Orders {
                 _ => self.shrink(crowd, id, Size::ZERO),
             },
             (Instruction::Place { order }, Some(Refused { refusal: Refusal::NoLiquidity })) => {
-                self.dry_until.insert((order.market, order.side), crowd.now + DRY_FOR);
+                self.found_dry.insert((order.market, order.side), crowd.now);
             }
             (Instruction::Cancel { order: OrderRef::ClientId(id) }, Some(_)) => {
                 self.shrink(crowd, id, Size::ZERO);
@@ -282,7 +289,10 @@ impl Orders {
 
     fn set_rests(&mut self, number: u64, rests: bool) {
         let Some(order) = self.open.get_mut(&number) else { return };
-        self.resting = self.resting + usize::from(rests) - usize::from(order.rests);
+        let facing = self.facing.entry((order.market, order.side.opposite())).or_default();
+        for count in [&mut self.resting, facing] {
+            *count = *count + usize::from(rests) - usize::from(order.rests);
+        }
         order.rests = rests;
         self.by_age.extend(rests.then_some(number));
     }
