@@ -112,7 +112,7 @@ impl<R: Rules> StateMachine for Machine<R> {
             let ledger = copy.await.expect("a state is restored first");
             Box::new(move |writer: &mut dyn Write| {
                 // After a restart, only the records that follow the snapshot can be made again.
-                archive.sync();
+                archive.sync()?;
                 let mut writer = io::BufWriter::with_capacity(BUFFER_BYTES, writer);
                 ledger.save(&mut writer)?;
                 writer.flush()

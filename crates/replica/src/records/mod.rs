@@ -30,6 +30,8 @@ use crate::{Config, sign};
 
 /// The rest between two writes, so that a busy ledger's blocks share one.
 const WRITE_REST: Duration = Duration::from_millis(10);
+/// How much is held back for another try while writes fail. Past that, the chain starts again.
+const RETRY_BYTES_MAX: usize = 64 << 20;
 const READ_BYTES: u64 = 256 << 10;
 
 pub struct Archive {
@@ -52,6 +54,8 @@ struct Scribe {
     closed: bool,
     hasher: EffectsHasher,
     buffer: Vec<u8>,
+    /// While `buffer` is not yet written: the block before its first record, and its last.
+    buffered: Option<(u64, u64)>,
 }
 
 impl Archive {
@@ -68,7 +72,13 @@ impl Archive {
             bytes_max: config.options.records_bytes_max,
             unwritten: Mutex::default(),
             added: Notify::new(),
-            scribe: Mutex::new(Scribe { shelf: None, closed: false, hasher, buffer: vec![] }),
+            scribe: Mutex::new(Scribe {
+                shelf: None,
+                closed: false,
+                hasher,
+                buffer: vec![],
+                buffered: None,
+            }),
             contents: watch::Sender::new(None),
             writer: host.worker("record-write", ()),
             reader: host.worker("record-read", ()),
@@ -86,28 +96,29 @@ impl Archive {
         loop {
             self.added.notified().await;
             let archive = self.clone();
-            self.writer.run(move |()| archive.write(|_| Ok(()))).await;
+            self.writer.run(move |()| drop(archive.write(|_| Ok(())))).await;
             tokio::time::sleep(WRITE_REST).await;
         }
     }
 
     /// Makes every block added so far durable. It blocks.
-    pub fn sync(&self) {
-        self.write(Shelf::sync);
+    pub fn sync(&self) -> io::Result<()> {
+        self.write(Shelf::sync)
     }
 
     /// Continues from a state that was loaded at block `last`, with the records up to there if
     /// they are to be `trusted`. It blocks.
     pub fn reopen(&self, last: u64, trusted: bool) {
-        self.sync();
+        drop(self.sync());
         let mut scribe = self.scribe.lock();
+        scribe.buffered = None;
         scribe.hasher.forget();
         if !scribe.closed {
             let opened = self.open(last).and_then(|mut shelf| match trusted {
                 true => Ok(shelf),
                 false => shelf.restart(last).map(|()| shelf),
             });
-            self.publish(&mut scribe, opened);
+            drop(self.publish(&mut scribe, opened));
         }
     }
 
@@ -116,7 +127,7 @@ impl Archive {
         let archive = self.clone();
         self.writer
             .run(move |()| {
-                archive.sync();
+                drop(archive.sync());
                 archive.scribe.lock().closed = true;
             })
             .await;
@@ -139,42 +150,47 @@ impl Archive {
         Shelf::open(self.disk.folder(&self.path)?, self.bytes_max, last)
     }
 
-    fn write(&self, then: impl FnOnce(&mut Shelf) -> io::Result<()>) {
+    fn write(&self, then: impl FnOnce(&mut Shelf) -> io::Result<()>) -> io::Result<()> {
         let scribe = &mut *self.scribe.lock();
         let blocks = std::mem::take(&mut *self.unwritten.lock());
         if scribe.closed {
-            return;
+            return Ok(());
         }
-        scribe.buffer.shrink_to(2 * scribe.buffer.len());
-        scribe.buffer.clear();
+        if scribe.buffered.is_none() || scribe.buffer.len() > RETRY_BYTES_MAX {
+            scribe.buffer.shrink_to(2 * scribe.buffer.len());
+            scribe.buffer.clear();
+            scribe.buffered = None;
+        }
         for block in &blocks {
             let at = block.head.block;
             let checksum = segment::put(&mut scribe.buffer, at.number, |it| encode(block, it));
             scribe.hasher.add(at, checksum);
+            scribe.buffered.get_or_insert((block.effects.previous, 0)).1 = at.number;
         }
-        let shelf = match blocks.first().zip(blocks.last()) {
-            Some((first, last)) => {
-                let (previous, last) = (first.effects.previous, last.head.block.number);
-                let shelf = scribe.shelf.take().map_or_else(|| self.open(previous), Ok);
+        let shelf = match (scribe.buffered, scribe.shelf.take()) {
+            (Some((previous, last)), shelf) => {
+                let shelf = shelf.map_or_else(|| self.open(previous), Ok);
                 shelf.and_then(|mut it| it.append(previous, last, &scribe.buffer).map(|()| it))
             }
-            None => match scribe.shelf.take() {
-                Some(shelf) => Ok(shelf),
-                None => return,
-            },
+            (None, Some(shelf)) => Ok(shelf),
+            (None, None) => return Ok(()),
         };
-        self.publish(scribe, shelf.and_then(|mut shelf| then(&mut shelf).map(|()| shelf)));
+        self.publish(scribe, shelf.and_then(|mut shelf| then(&mut shelf).map(|()| shelf)))?;
+        scribe.buffered = None;
+        Ok(())
     }
 
-    fn publish(&self, scribe: &mut Scribe, shelf: io::Result<Shelf>) {
+    fn publish(&self, scribe: &mut Scribe, shelf: io::Result<Shelf>) -> io::Result<()> {
         if let Err(error) = &shelf {
             self.metrics.record_failures.inc();
             if self.contents.borrow().is_some() {
                 tracing::error!(%error, "cannot keep records; readers must ask another replica");
             }
         }
-        scribe.shelf = shelf.ok();
+        scribe.shelf = None;
+        let kept = shelf.map(|shelf| scribe.shelf = Some(shelf));
         self.contents.send_replace(scribe.shelf.as_ref().map(|shelf| Arc::new(shelf.contents())));
+        kept
     }
 }
 
