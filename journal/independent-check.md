@@ -27,12 +27,13 @@ how long results are kept.
 
 ## Runs
 
-All on one shared 32-core machine, with a load average of 110 to 190 from other work.
+All on one shared 32-core machine, with a load average of 80 to 190 from other work.
 
 | Run | Load that was answered | Result |
 | --- | --- | --- |
 | Full size, seed 1, before the fixes | 12,135 of 40,000 orders/s | No check objected. One fault could not be staged, for want of a leader |
 | Full size, seed 1, after them | 7,604 of 40,000 orders/s | 26,683 commands and 28,214 reads passed every check but `proofs_land_in_time`: one of 35 proofs took 3.8 s. It was sent 16 s after all five were restarted, when the starved venue was still replaying |
+| Full size, seed 2, at e7ae04c | 13,062 of 40,000 orders/s | Clean, over 24,950 commands and 25,807 reads. The slowest of 62 proofs took 1.5 s. The venue again answered no order for about 20 s after all five were restarted |
 | Scale 0.05, seed 4, timed | 2,000 of 2,000 orders/s | Clean. The slowest of 76 proofs took 106 ms |
 | Scale 0.002 on two cores, seeds 1 to 3 | 80 of 80 orders/s | Clean, in 120 to 124 s |
 
