@@ -50,9 +50,9 @@ The refusals in those runs suggested that the traders were not always sensible, 
 | --- | --- | --- | --- |
 | Half of the orders reduce-only, 20 to a signature | 89.5% accepted | 99.5% | A batch closed the same position many times |
 | `drills/slide.toml` | 71.7% accepted, so **missed `traffic`**; 56% of market orders filled | 89.6%; 85% | Takers kept coming back to books that liquidations had just emptied |
-| All five replicas back on old disks | exit 3, `acknowledgement_lost` | the same | Right: the promise assumes at most two, and the audit says so |
-| `long_share = 1.0` | refused | the same | Every position needs a counterparty |
-| 600 positions in 300 markets | 413 were opened | the same | A market that draws only one side is left out. The report gives the true count |
-| Round trips of 300 ms | 10% of orders not served, nearly all `link_stale` | the same | Probably the echo, which takes several round trips, nearing `stale_after` |
+| All five replicas back on old disks | exit 3, `acknowledgement_lost` | left alone | Right: the promise assumes at most two, and the audit says so |
+| `long_share = 1.0` | refused | left alone | Every position needs a counterparty |
+| 600 positions in 300 markets | 413 were opened | left alone | A market that draws only one side is left out. The report gives the true count |
+| Round trips of 300 ms | 10% of orders not served, nearly all `link_stale` | left alone | Probably the echo, which takes several round trips, nearing `stale_after` |
 
 The rest passed.
