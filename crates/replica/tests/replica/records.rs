@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use host::simulated::World;
+use host::simulated::{DiskFault, World};
 use host::{Executor, Job, Threads};
 use tidewater_replica::Options;
 use wire::stream::{Request, Response};
@@ -129,4 +129,28 @@ async fn a_leader_whose_records_cannot_keep_up_hands_over() {
         group.client.submit(command.clone()).await.unwrap().outcome.unwrap();
     }
     assert_ne!(group.leader().await, slow);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_full_for_a_moment_costs_no_record() {
+    let mut survived = 0;
+    for changes in 0..8 {
+        let group = Group::home().await;
+        let follower = group.ranks().await[1];
+        group.run(&alice(), add(alice().public(), 1)).await;
+        pass(30).await;
+        group.seats[follower].machine.fail_disk_after(changes, DiskFault::Full);
+        group.run(&alice(), add(alice().public(), 1)).await;
+        pass(20).await;
+        group.seats[follower].machine.mend_disk();
+        pass(500).await;
+        // A replica stops if it was the log that met the full disk.
+        if group.status(follower).await.is_some()
+            && group.metric(follower, "record_failures_total").await > 0.0
+        {
+            assert_eq!(first_after(&group, follower, 0).await.unwrap().effects.previous, 0);
+            survived += 1;
+        }
+    }
+    assert!(survived > 0, "the fault never struck the records alone");
 }

@@ -1,0 +1,41 @@
+# The simulator: a runtime for each process, and what it found
+
+**Problem.** The real code uses `tokio::spawn` and `tokio::time` freely, as does `openraft`. A crash has to end every
+task of one process and no other, and a pause has to hold its timers.
+
+**Choice.** Each simulated process gets a paused tokio runtime of its own, and all are stepped a millisecond at a time.
+A crash drops the runtime. One shared runtime would need every task to be spawned through the host, and a single
+forgotten one would outlive its crash. That was not built.
+
+The guess was that stepping 26 mostly idle runtimes would dominate the cost. In a profile of three seeds the only
+symbols above 3% were Ed25519 arithmetic, and the rest was flat, so nothing was tuned. Signatures are really checked.
+
+The observer is an ordinary client of each replica's record stream, so the product has no hook for the simulator.
+
+**Determinism.** It held from the first run between processes. Comparing two runs inside one process found a leak: tokio
+drops a runtime's tasks in an order that depends on process-wide task ids, and their sockets closed in that order. A
+process's sockets now die before its tasks.
+
+**What failed.** Seeds change meaning as the code changes, so each fault in the product also has a test of its own
+(8393 shares its neighbour's). Four runs of about 10,000 seeds had 6, 3, 3 and 1 failures, in that order.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 25, 45, 52, 69, 96 | A key handover's checkpoint was cut in the middle of its block, and left out that block's messages | It is completed at the end of the block |
+| 47, 87, 92 | A leader with a wrong wall clock greeted a client, which then set every deadline too far ahead for good | The client reads the clock again after a refused deadline |
+| 8393 | The same after a long jump forward, where the refusal is `outcome_forgotten` | The same |
+| 5816, 3842 | **A fork that lost acknowledged writes.** Three replaced replicas were still being restarted, and forgot each time that they were replaced. When two current replicas lost their disks, the five formed the old group again and elected a leader | A replica keeps the roster on disk, and a replaced one never runs again |
+| 3842 | After rebuilding its state, a follower never named its leader again | The leader is news again when Raft restarts |
+| 3939, 6844, 7250, 1839, 2532, 8428 | A successor that was seated through the deployment files became leader before the ledger listed it, and no client could find it. Even a client with the new file went back to the ledger's older list | A client never goes back to an earlier holder, and the operators resend the change with their new file |
+| 7337 | Three disks were full for a moment, and the other two replicas were behind. A failed write of records dropped them, so some committed blocks had no record anywhere, and the audit could not go on | Records are held back and written again, and no snapshot is taken over them until they are |
+
+The fork showed in 2 of 10,016 seeds, and needs replacements, which the first version of the simulator did not draw.
+
+Other failures were the simulator asking for more than is promised. Each narrowed the faults or changed the model:
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 236 | Most of the venue's clocks went back by more than the seizure window across an outage. The next leader undercounted the time, and its bound fell below the real height | The promise assumes that clock error stays below the window, and no replica can see this. Four of the venue's clocks now keep to it |
+| 98, 174, 190, 215, 228, 258 | The ledgers were healthy, but clients could not find one. In the two seeds that were read, all five of its seats had been replaced | One seat is never replaced |
+| 46, 175, 212, 263, 275 | Replicas stayed in doubt. In the seed that was read, they lost their witnesses while a replacement was half recorded, and waited for that seat | A real wait, and a safe one. The runbook has the remedy, and the simulated operators apply it |
+| 4519, 5035, 5857 | A process that had lost power finished its millisecond, and saw the boot clock restart | Each boot has its own clock |
