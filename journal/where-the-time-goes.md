@@ -32,8 +32,8 @@ Of the 26 cores, checking the venue's signatures took 9.5, the three collateral 
 | Execution | 0.2 ms | 8.6 to 9.5 ms |
 | Signing | 1.2 to 1.6 ms | 21 to 36 ms |
 
-A signature cost about 30 µs of thread time there, against 11 to 13 µs on an idle core of a similar machine. The
-likely cause is that the 32 threads share half as many cores.
+A signature cost about 30 µs of thread time there, against 11 to 13 µs on an idle core of a similar machine. A later
+machine of this kind turned out to lack AVX-512 IFMA, and its threads may share cores.
 
 ## What was changed for it
 
@@ -46,12 +46,23 @@ likely cause is that the 32 threads share half as many cores.
 - **The log is zero-filled in small writes.** Linux had cached it in large units, and each sync walked a whole one.
 - **Results for resends** moved out of a persistent trie (`resends.md`).
 
+## The next limit is the disk
+
+With those changes, and the followers' signature checks taken out as an experiment (`checking-signatures-once.md`),
+a collateral ledger cut 190 to 205 blocks a second in place of 410 to 440. The three together used 5.1 to 6.1 cores
+in place of 6.7 to 7.3, and a lock's wait for its block rose from 1.4 to 4.3 ms.
+
+The headline was still missed, with a fifth of the processors' time idle. The 20 replicas wrote 425 to 555 MB a
+second to one virtual disk, and the venue's replication took 10 to 41 ms on average. By estimate most of those bytes
+are five copies of the venue's records and snapshots, and not its log. Compressing both is the next thing to try.
+The venue's execution thread was 70 to 77% busy, so it is the limit after that.
+
 ## Wrong guesses, and what was not tried
 
 - Overflow checks in release builds do not slow the curve arithmetic: 15.0 µs a signature with them and 14.5
   without, in batches of 96, best of 200.
 - `ring` signs more slowly than `ed25519-zebra` here (33 against 22 µs on a busy machine), so it would not have
   lightened the load generator.
-- `commonware-cryptography-curve25519` is reported to check a signature in a third of the time, which would free
-  about six cores. It was not tried: it calls itself alpha, and it frames every message in its own way, so each
-  client's signed bytes would change. It is the largest gain still open.
+- `commonware-cryptography-curve25519` is reported to check a signature in a third of the time, but only with
+  IFMA, and is slower without. It was not tried: it calls itself alpha, and it frames every message in its own way, so each
+  client's signed bytes would change.
