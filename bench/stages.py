@@ -18,12 +18,17 @@ import sys
 import time
 import tomllib
 import urllib.request
+from collections.abc import Iterator
+from typing import Any
+
+# Counters subtract and default to zero, which suits fractions too.
+Tally = Any
 
 STAGES = """queue signature_check proof_check block_wait replication execution_wait execution
     signing feed query"""
 
 
-def scrape(address):
+def scrape(address: str) -> Tally:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         text = opener.open(f"http://{address}/metrics", timeout=5).read().decode()
@@ -33,7 +38,7 @@ def scrape(address):
     return collections.Counter({name: float(value) for name, value in samples})
 
 
-def processes(folder):
+def processes(folder: str) -> dict[str, pathlib.Path]:
     """Each process of the cluster, by a name such as "relay 123" or "ferrow 2"."""
     found = {}
     for process in pathlib.Path("/proc").glob("[0-9]*"):
@@ -46,9 +51,9 @@ def processes(folder):
     return found
 
 
-def threads(process):
+def threads(process: pathlib.Path) -> Tally:
     """Seconds on a core, and times put on one, by thread name."""
-    used = collections.Counter()
+    used: Tally = collections.Counter()
     for thread in process.glob("task/*"):
         with contextlib.suppress(OSError):
             name = (thread / "comm").read_text().strip()
@@ -57,24 +62,24 @@ def threads(process):
     return used
 
 
-def stage_times(metrics):
+def stage_times(metrics: Tally) -> Iterator[str]:
     for stage in STAGES.split():
         label = f'stage="{stage}"'
         if count := metrics[f"stage_seconds_count{{{label}}}"]:
             buckets = [name for name in metrics if "bucket" in name and label in name]
-            bounds = {float(re.search('le="(.*?)"', name)[1]): metrics[name] for name in buckets}
+            bounds = {float(re.findall('le="(.*?)"', name)[0]): metrics[name] for name in buckets}
             p99, most = (min(b for b, n in bounds.items() if n >= q * count) for q in (0.99, 1))
             mean = metrics[f"stage_seconds_sum{{{label}}}"] / count
             yield f"{stage} {mean * 1e3:.2f}/{p99 * 1e3:.1f}/{most * 1e3:.0f}"
 
 
-def thread_use(used, seconds):
+def thread_use(used: Tally, seconds: float) -> Iterator[str]:
     for (name, unit), amount in used.most_common():
         if unit == "seconds" and amount / seconds >= 0.02:
             yield f"{name} {amount / seconds:.2f}/{used[name, 'runs'] / seconds:.0f}"
 
 
-def main(folder, seconds):
+def main(folder: str, seconds: float) -> None:
     ledgers = tomllib.loads((pathlib.Path(folder) / "deployment.toml").read_text())["ledger"]
     addresses = {
         f"{ledger['name']} {seat}": replica["metrics_address"]
@@ -83,7 +88,7 @@ def main(folder, seconds):
     }
     running = processes(folder)
 
-    def sample():
+    def sample() -> tuple[dict[str, Tally], dict[str, Tally]]:
         metrics = {name: scrape(address) for name, address in addresses.items()}
         return metrics, {name: threads(process) for name, process in running.items()}
 
@@ -97,7 +102,7 @@ def main(folder, seconds):
             grown = metrics[name] - metrics_before[name]
             print(f"{name}: {grown['blocks_total'] / seconds:.0f} blocks/s", *stage_times(grown))
             print(" ", *thread_use(used.get(name, collections.Counter()), seconds))
-    cores = collections.Counter()
+    cores: Tally = collections.Counter()
     for name, counts in used.items():
         cores[name.split()[0]] += sum(n for (_, unit), n in counts.items() if unit == "seconds")
     print("cores:", *(f"{role} {total / seconds:.1f}" for role, total in cores.items()))
