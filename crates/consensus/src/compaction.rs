@@ -31,7 +31,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
         let Some(previous) = store.snapshot() else { continue };
         let (index, size) = (previous.last().index, previous.size());
         drop(previous);
-        let interval = node.config.tuning.snapshot_after_bytes.max(size / 2);
+        let interval = node.config.tuning.snapshot_after_bytes.max(size);
         let since_own = store.bytes_from(index + 1);
         let since_peer = store.bytes_from(node.peer_snapshot.load(Relaxed) + 1);
         let is_turn = since_peer >= interval / GAPS_PER_INTERVAL || since_own >= 2 * interval;

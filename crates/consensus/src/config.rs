@@ -57,7 +57,7 @@ pub struct Tuning {
     /// How long a leader may be silent before it is replaced. Keep it above the round trip between
     /// replicas. A leader whose process dies is replaced at once, because its connections close.
     pub silence: Duration,
-    /// The least log between two snapshots. A large state stretches it to half a snapshot's size.
+    /// The least log between two snapshots. A large state stretches it to a snapshot's size.
     pub snapshot_after_bytes: u64,
 }
 

@@ -36,9 +36,10 @@ const BURST_BLOCKS: u64 = 16;
 /// Bounds on what awaits its commit.
 const UNCOMMITTED_BLOCKS_MAX: usize = 256;
 const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
-/// With this many committed blocks not yet executed, the next would only wait in a queue where
-/// proofs and prices cannot overtake it.
-const UNEXECUTED_BLOCKS_MAX: usize = 2;
+/// Bounds on what has committed and waits for execution, where proofs and prices cannot overtake it.
+/// It must outlast a slow commit, or execution runs dry while the next block is being synced.
+const UNEXECUTED_BLOCKS_MAX: usize = 32;
+const UNEXECUTED_BYTES_MAX: usize = 5 * BLOCK_COMMAND_BYTES_MAX;
 /// Up to this many blocks in flight, a full one is not spaced out.
 const FULL_BLOCKS_MAX: usize = 4;
 /// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
@@ -171,9 +172,9 @@ impl Term {
     fn next_cut(&self, now: u64) -> Option<u64> {
         let uncommitted = self.flights.range(self.committed..);
         if self.committed >= UNEXECUTED_BLOCKS_MAX
+            || bytes_of(self.flights.range(..self.committed)) >= UNEXECUTED_BYTES_MAX
             || uncommitted.len() >= UNCOMMITTED_BLOCKS_MAX
-            || uncommitted.clone().map(|flight| flight.bytes).sum::<usize>()
-                >= UNCOMMITTED_BYTES_MAX
+            || bytes_of(uncommitted.clone()) >= UNCOMMITTED_BYTES_MAX
         {
             return None;
         }
@@ -282,6 +283,10 @@ impl Term {
             tracing::info!(cause, ?outcome, "handing over");
         });
     }
+}
+
+fn bytes_of<'a>(flights: impl Iterator<Item = &'a Flight>) -> usize {
+    flights.map(|flight| flight.bytes).sum()
 }
 
 fn send_receipts(replies: Vec<Reply>, block: &Executed) {
