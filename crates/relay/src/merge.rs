@@ -2,27 +2,47 @@
 //!
 //! Nothing is ever held back to be joined: a run that is alone leaves at once.
 
-use futures::{FutureExt, Stream, StreamExt, stream};
+use std::collections::VecDeque;
+
+use futures::{Stream, StreamExt, stream};
+use tokio::sync::mpsc;
 use wire::{Proof, RUN_MESSAGES_MIN};
 
 use crate::ProofStream;
 
+/// How many joined runs may wait before the source is made to.
+const WAITING_MAX: usize = 64;
+
+/// Reads ahead of its consumer. Left in a socket's buffer, each block's run would come out alone.
 pub(crate) fn merged(proofs: impl Stream<Item = Proof> + Send + 'static) -> ProofStream {
-    let state = (proofs.fuse().boxed(), None);
-    let merged = stream::unfold(state, async |(mut proofs, held): (ProofStream, Option<Proof>)| {
-        let mut first = match held {
-            Some(held) => held,
-            None => proofs.next().await?,
-        };
-        while let Some(Some(next)) = proofs.next().now_or_never() {
-            if !continues(&first, &next) {
-                return Some((first, (proofs, Some(next))));
+    let (sender, mut joined) = mpsc::channel(1);
+    tokio::spawn(read_ahead(proofs.boxed(), sender));
+    stream::poll_fn(move |context| joined.poll_recv(context)).boxed()
+}
+
+async fn read_ahead(mut proofs: ProofStream, joined: mpsc::Sender<Proof>) {
+    let (mut waiting, mut ended) = (VecDeque::new(), false);
+    while !(ended && waiting.is_empty()) {
+        tokio::select! {
+            biased;
+            () = joined.closed() => return,
+            proof = proofs.next(), if !ended && waiting.len() < WAITING_MAX => match proof {
+                Some(proof) => enqueue(&mut waiting, proof),
+                None => ended = true,
+            },
+            Ok(room) = joined.reserve(), if !waiting.is_empty() => {
+                room.send(waiting.pop_front().expect("one is waiting"));
             }
-            join(&mut first, next);
         }
-        Some((first, (proofs, None)))
-    });
-    merged.boxed()
+    }
+}
+
+/// Adds `next` to runs that are waiting to be sent, joined to the last of them if it can be.
+pub fn enqueue(waiting: &mut VecDeque<Proof>, next: Proof) {
+    match waiting.back_mut().filter(|last| continues(last, &next)) {
+        Some(last) => join(last, next),
+        None => waiting.push_back(next),
+    }
 }
 
 /// The size of the run's lane at the proof's checkpoint.

@@ -16,7 +16,7 @@ use crate::scenario::Scenario;
 use crate::units::{on_tick, plain};
 use crate::{Error, Result};
 
-/// How many commands all senders together keep in flight, and the least for one.
+/// How many calls all senders together keep in flight when near, and the least for one.
 const WINDOW: usize = 4_096;
 const WINDOW_MIN: usize = 16;
 /// A lien must back new risk until its owner's positions are open. That is taken to need this
@@ -31,8 +31,7 @@ const LIFE_ERROR_MAX: f64 = 0.02;
 const PROVEN_WITHIN: Duration = Duration::from_secs(120);
 /// Orders that still rest are given up when none has filled for this long.
 const UNMATCHED_AFTER: Duration = Duration::from_secs(15);
-/// How many accounts one sender asks about at once.
-const LOOKS_MAX: usize = 128;
+
 const POLL: Duration = Duration::from_millis(25);
 
 /// An account that has been loaded.
@@ -209,7 +208,7 @@ impl<'a> Loader<'a> {
                 Ok::<_, client::Error>((trader, missing, account.orders.len()))
             };
             let mut found: Vec<_> =
-                stream::iter(&open).map(look).buffered(LOOKS_MAX).try_collect().await?;
+                stream::iter(&open).map(look).buffered(self.window()).try_collect().await?;
             found.retain(|(_, missing, resting)| missing.len() + resting > 0);
             open = found.iter().map(|(trader, ..)| *trader).collect();
             wanted = found.into_iter().map(|(trader, missing, _)| (trader, missing)).collect();
@@ -255,6 +254,11 @@ impl<'a> Loader<'a> {
         Ok(unfilled.map(|((trader, _), _)| trader).collect())
     }
 
+    fn window(&self) -> usize {
+        let window = WINDOW + (self.scenario.rtt.as_secs_f64() * OPERATIONS_PER_S * 4.0) as usize;
+        (window.min(4 * WINDOW) / self.part.of as usize).max(WINDOW_MIN)
+    }
+
     /// Carries out every job, and says when each was sent and what it did.
     async fn all<'k>(
         &self,
@@ -269,17 +273,15 @@ impl<'a> Loader<'a> {
                 (Instant::now(), caller.insist(&ledger, &key, action).await)
             }))
         };
-        let window = (WINDOW / self.part.of as usize).max(WINDOW_MIN);
-        let ended = stream::iter(jobs).map(start).buffered(window).map(|ended| {
-            match ended.map_err(std::io::Error::from)? {
-                (sent, Ok(done)) => Ok((sent, done)),
-                (sent, Err(client::Error::Refused(why))) if harmless(&why) => {
-                    Ok((sent, Done::Accepted))
-                }
-                (_, Err(why)) => {
-                    Err(Error::Stopped(format!("while loading, a {what} failed: {why}")))
-                }
+
+        let ended = stream::iter(jobs).map(start).buffered(self.window()).map(|ended| match ended
+            .map_err(std::io::Error::from)?
+        {
+            (sent, Ok(done)) => Ok((sent, done)),
+            (sent, Err(client::Error::Refused(why))) if harmless(&why) => {
+                Ok((sent, Done::Accepted))
             }
+            (_, Err(why)) => Err(Error::Stopped(format!("while loading, a {what} failed: {why}"))),
         });
         ended.try_collect().await
     }
