@@ -54,3 +54,19 @@ Partitions and distance are applied by whoever opens a connection, in both direc
 both ends. A proxy between processes would have needed the addresses rewritten, and an extra hop in every run. Hostile
 relays do not use the honest relay's loop: it drops what the receiver already has and backs off after a refusal, which
 would have made `replay` and `flood` polite.
+
+## The first full-size runs
+
+Commit `1f3cc4d`, `tidewater drill` on each scenario once, on an otherwise idle AMD EPYC with 32 virtual cores. Every
+audit was clean. The whole drill process, senders and audit together, took 3.0 to 4.6 cores, and the senders' own delay
+was 3 to 18 ms at the 99th percentile.
+
+| Scenario | Loaded in | Result |
+| --- | --- | --- |
+| `steady` | 18 s | Passed. Orders 47 ms and lock to credit 65 ms at p99 |
+| `failover` | 21 s | Passed. Outage 234 ms, and the slowest replica back in 14.8 s |
+| `distance` | 68 s | Passed. Orders 170 ms, lock to credit 334 ms. Loading's window has since been widened with the round trip |
+| `cascade` | 26 s | Missed: 56% served, as the venue took about 38,000 commands a second. It passed at `--scale 0.5` |
+| `fivefold` | 21 s | Missed: 71% served, at 141,000 orders a second |
+| `short-stall` | 22 s | Missed `proof_p99` at 5.0 s, behind a drain of 5.6 s |
+| `mass-breach`, `lagging-relays` | 21 s, 18 s | Missed; see [the relay's notes](relay.md) |

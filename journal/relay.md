@@ -16,3 +16,16 @@ second of the last, where one at a time they would need a minute.
 quiet spell stayed lost. A test that drops every fifth run showed it. An empty run now counts as a statement that its
 checkpoint's messages came before it. The ordinary lane has no empty runs, so there a run that vanishes inside an open
 connection waits for the next message or another relay.
+
+## What full-size drills found
+
+At `1f3cc4d`, two scenarios missed because of the relay. Each was then cut down to 4,000 traders, keeping its events,
+and run once before and after a change, on a busy machine.
+
+- **`lagging-relays`** took 33.5 s to drain at full size. A minute of lag is one certificate for each block of that
+  minute, and nothing joined them: only runs in a queue of 64 ever were. The relay now reads ahead and joins as it goes,
+  and the drill's lag joins what it lets go in the same way. Small copy: 7.4 s before, 0.8 s after.
+- **`mass-breach`** took 16.6 s to its last seizure. The guess was those same certificates, and it was wrong: the small
+  copy went from 15.4 s to 17.8 s. The 6,000 accounts cause about 20,000 seizures, since each further fall is seized
+  again, and most are on one ledger whose lane had a sixth of the megabit. Ordinary lanes now give way while any lane of
+  seizures is behind and moving, which gave 6.9 s.

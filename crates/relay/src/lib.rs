@@ -6,6 +6,7 @@
 
 mod carrier;
 mod merge;
+mod precedence;
 mod recent;
 
 use std::sync::Arc;
@@ -67,8 +68,11 @@ pub async fn run(host: Host, config: Config) -> client::Result<()> {
     let options = client::Options { gateway: config.gateway.clone(), ..Default::default() };
     let client = Client::with_options(host, config.deployment.clone(), options);
     let mut carriers = JoinSet::new();
+    let (precedence, onward) = (precedence::Precedence::default(), config.passage.clone());
+    let passage: Passage =
+        Arc::new(move |route, proofs| onward(route, precedence.over(route, proofs)));
     for route in config.routes() {
-        carriers.spawn(carrier::Carrier::new(&client, route, config.passage.clone())?.run());
+        carriers.spawn(carrier::Carrier::new(&client, route, passage.clone())?.run());
     }
     carriers.join_all().await;
     Ok(())

@@ -63,6 +63,18 @@ async fn seizures_overtake_a_backlog_of_releases() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn on_a_thin_path_releases_wait_until_the_seizures_are_through() {
+    let ledgers = Ledgers::start().await;
+    ledgers.send(Flow::Drops, 100_000).await;
+    ledgers.send(Flow::Seizures, 50_000).await;
+    ledgers.relay(slow(100 * MS, &Arc::default()));
+    ledgers.wait_for(Flow::Seizures, 50_000).await;
+    // At most the two runs that left before the path was known to be slow.
+    assert!(ledgers.received(Flow::Drops).await <= 2 * RUN_MESSAGES_MAX as u64);
+    ledgers.wait_for(Flow::Drops, 100_000).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn rival_relays_and_dying_replicas_cost_under_a_second_and_no_message() {
     let ledgers = Ledgers::start().await;
     (0..3).for_each(|_| _ = ledgers.relay(Arc::new(|_, proofs| proofs)));
