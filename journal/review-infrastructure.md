@@ -70,4 +70,6 @@ These were found by reading, and their tests were written with the fix.
 - A gateway that lies can have a command signed, and so run, twice.
 
 One more was fixed afterwards: a resend of the command that replaced a ledger's operators was refused as `quorum_short`,
-although its first copy ran. Any operator command with three signers now reaches the ledger's receipts, as ordinary traffic.
+although its first copy ran. The first fix let any command with three signers into the log, and the audit objected at
+once: a short quorum then got a receipt, which is final, and the same command ran later with more signatures. Now the ledger
+remembers its previous operators, and only their quorum reaches the receipts, as ordinary traffic.

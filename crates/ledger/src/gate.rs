@@ -15,6 +15,8 @@ pub struct Gate {
     pub deployment: DeploymentId,
     pub ledger: LedgerId,
     pub operators: KeySet,
+    /// Who the operators were before their last change, or at founding.
+    pub former_operators: KeySet,
 }
 
 impl Gate {
@@ -37,11 +39,20 @@ impl Gate {
 
     /// Requires three different operators among the signers of an operator command.
     pub fn check_quorum(&self, signed: &Signed) -> Result<(), Refusal> {
-        if !matches!(signed.command.action, Action::Operate { .. }) {
-            return Ok(());
-        }
-        let operators = self.operators.0.iter();
-        let count = operators.filter(|key| signed.signers().any(|(by, _)| by == **key)).count();
-        if count >= QUORUM { Ok(()) } else { Err(Refusal::QuorumShort { signed: count as u8 }) }
+        require_quorum(&self.operators, signed)
     }
+
+    /// Whether the command had its quorum before the operators changed, and so may have a receipt.
+    pub fn may_have_run(&self, signed: &Signed) -> bool {
+        require_quorum(&self.former_operators, signed).is_ok()
+    }
+}
+
+fn require_quorum(operators: &KeySet, signed: &Signed) -> Result<(), Refusal> {
+    if !matches!(signed.command.action, Action::Operate { .. }) {
+        return Ok(());
+    }
+    let count =
+        operators.0.iter().filter(|key| signed.signers().any(|(by, _)| by == **key)).count();
+    if count >= QUORUM { Ok(()) } else { Err(Refusal::QuorumShort { signed: count as u8 }) }
 }

@@ -62,7 +62,12 @@ impl<R: Rules> Ledger<R> {
         deployment.check()?;
         let info = deployment.ledger(ledger)?;
         Ok(Self {
-            gate: Gate { deployment: deployment.id, ledger, operators: info.operators },
+            gate: Gate {
+                deployment: deployment.id,
+                ledger,
+                operators: info.operators,
+                former_operators: info.operators,
+            },
             protocol: deployment.protocol,
             replicas: info.replicas.clone(),
             last: BlockInfo::default(),
@@ -258,9 +263,10 @@ impl<R: Rules> Ledger<R> {
         };
         Some(match operation {
             Operation::RotateKeys { keys } => self.rotate(keys),
-            Operation::SetOperators { operators } => {
-                operators.check().map(|()| self.gate.operators = *operators)
-            }
+            Operation::SetOperators { operators } => operators.check().map(|()| {
+                self.gate.former_operators =
+                    std::mem::replace(&mut self.gate.operators, *operators);
+            }),
             Operation::ReplaceReplica { replica, with } => seat(replica).and_then(|()| {
                 let last = self.replicas[replica.index()].generation;
                 let cause = format_args!("the generation must be above {last}");

@@ -25,7 +25,7 @@ fn signed_and_stored_bytes_are_pinned() {
             .map(|bytes| hex::encode(&Hash::of(&[&bytes]).0[..8]));
     assert_eq!(
         digests.join(" "),
-        "0fe462f3dbc1fba9 bc87d1c686fdcfab 0fb302af6697956d d4fa17c6e64e4f94 3d4c3369a8b331a6"
+        "0fe462f3dbc1fba9 bc87d1c686fdcfab 0fb302af6697956d a7bffb58a4bab022 b7e3ddc342bac504"
     );
 }
 

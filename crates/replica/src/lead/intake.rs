@@ -74,10 +74,8 @@ impl Intake {
     pub fn admit(&mut self, call: Submission, head: &Head, now: Stamp) {
         let (gate, command) = (&head.gate, &call.signed.command);
         let quorum = gate.check_quorum(&call.signed);
-        // Three signers who are not the operators may once have been, so the command may have run.
-        // Only the ledger's receipts can say, and it waits its turn like any trader's.
-        let may_have_run = call.signed.signers().count() >= wire::QUORUM;
-        let signers = if may_have_run { Ok(()) } else { quorum.clone() };
+        // Only the ledger's receipts can answer a resend, which waits its turn like any trader's.
+        let signers = if gate.may_have_run(&call.signed) { Ok(()) } else { quorum.clone() };
         if let Err(refusal) = gate.check(&call.signed, now).and(signers) {
             return call.reply.refuse(refusal);
         }
