@@ -25,7 +25,8 @@ EPYC threads.
 This is not a clean pair. The runs were meant to alternate `880767e` with `ccddadc`, but the two shared a build
 folder and all six used the first binary. The left column is therefore an earlier commit, without the spacing of
 blocks, on another machine of the same kind. The right was built without LTO, and its host took 6 to 17% of
-the processors' time. Only the first row is due to the choice alone.
+the processors' time. Only the first row is due to the choice alone. A later commit with the spacing and five
+checks, `5fd6ef3`, served 76 to 84%.
 
 ## The choice
 

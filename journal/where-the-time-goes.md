@@ -57,6 +57,26 @@ second to one virtual disk, and the venue's replication took 10 to 41 ms on aver
 are five copies of the venue's records and snapshots, and not its log. Compressing both is the next thing to try.
 The venue's execution thread was 70 to 77% busy, so it is the limit after that.
 
+## A bubble in the pipeline
+
+Execution was idle 40% of the time while orders were being shed. The leader stopped cutting at two unexecuted blocks,
+so after a burst of commits nothing was being replicated, and execution then waited out a whole commit. `73eadf6` allows
+640 KiB there and twelve batches of signature checks in place of six, and takes snapshots half as often.
+
+| Every replica checking | `5fd6ef3` | `73eadf6` |
+| --- | --- | --- |
+| Orders served | 76 to 84% | 91 to 99% (98.96% at best) |
+| Lock to credit, p99 | 0.38 to 0.57 s | 1.3 to 8.1 s |
+| Proofs, p99 | 0.22 to 0.35 s | 0.45 to 0.71 s |
+| A follower's wait for execution, mean | 34 to 53 ms | 67 to 111 ms |
+| Cores in use | 25 to 26 | 26 to 27 |
+
+This is a trade, and both sides miss. More orders get through, but 50 to 90 threads are then waiting to run, and the
+followers, which serve the feeds, fall behind. Lock to credit is far above the proofs' time, probably because a feed
+stays on a follower that lags: the leader slows down for a lagging quorum, but not for one replica. The deeper
+pipeline stays, because the bubble would also cost throughput where processors are not short. Moving feeds off a
+lagging follower has not been built.
+
 ## Wrong guesses, and what was not tried
 
 - Overflow checks in release builds do not slow the curve arithmetic: 15.0 µs a signature with them and 14.5
