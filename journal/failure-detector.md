@@ -14,7 +14,7 @@ the same lease would have an idle leader refuse writes. That is from the source,
 
 ## What was chosen
 
-openraft's timers are set to four times the silence, as a backstop. `election.rs` decides when a leader
+openraft's timers are set to four times the silence. `election.rs` decides when a leader
 has failed, and releases openraft's lease with a handover to nobody. Reads use no lease, so nothing
 depends on it for safety.
 
@@ -42,3 +42,13 @@ after the old one's connections closed, in six runs.
 - A leader in openraft cannot simply step down. It hands over instead, which also stops its heartbeats.
 - A write that is refused for an expired lease can be followed by one that is accepted, which would
   leave a gap in a term's blocks. The leader now resigns the term at the first refusal.
+
+## A backstop that stopped everything
+
+openraft's own election timer was first left on, as a backstop, with a range of one value so that it drew no
+randomness. `drills/pile-up.toml` then left a ledger without a leader for good. Four followers woke from a stall in the
+same millisecond, so their backstops fired together every round, and at a 120 ms round trip each had voted for itself
+before it heard the others. Our own randomised timer never got a turn, because every granted pre-vote put it off.
+
+`drills/split-vote.toml` is that case alone. With the backstop on, one of four runs never elected anybody and the other
+three needed two terms. With it off, eight of eight passed. Thousands of simulator seeds had missed it.

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use crate::net::Lane;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
-use crate::raft::{Ballot, Raft, encode};
+use crate::raft::{Ballot, encode};
 use crate::service::Service;
 use crate::{Position, Seat, Standing, folder};
 
@@ -169,11 +169,7 @@ async fn witness(service: &Service, floor: Floor) -> io::Result<()> {
 }
 
 /// Waits until this replica's synced log reaches its floor, and then lets it stand.
-pub(crate) async fn catch_up(
-    service: &Service,
-    raft: &Raft,
-    floor: Option<Floor>,
-) -> io::Result<()> {
+pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Result<()> {
     if let Some(floor) = floor {
         let reached = async {
             while folder::last(&service.store) < service.floor() {
@@ -190,7 +186,6 @@ pub(crate) async fn catch_up(
         service.set_floor(None);
     }
     service.node.role.stand(Standing::Sound);
-    raft.runtime_config().elect(true);
     Ok(())
 }
 

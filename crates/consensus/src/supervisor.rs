@@ -176,7 +176,7 @@ async fn upkeep(service: Arc<Service>, floor: Option<Floor>) -> io::Result<End> 
         )
     };
     tokio::select! {
-        Err(error) = rejoin::catch_up(&service, raft, floor) => Err(error),
+        Err(error) = rejoin::catch_up(&service, floor) => Err(error),
         _ = duties => unreachable!("duties never end"),
         why = halted(raft) => Ok(End::Stop(why)),
     }

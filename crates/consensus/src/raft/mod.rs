@@ -47,23 +47,24 @@ pub(crate) const NOBODY: u64 = u64::MAX;
 const HEARTBEATS_PER_SILENCE: u64 = 5;
 /// `openraft` ties a follower's patience to the leader's right to write, so no one setting suits
 /// both a quick failover and a long round trip. Its timers are set this many times slower than
-/// those of [`crate::election`], and act only as a backstop.
-const BACKSTOP_SILENCES: u64 = 4;
+/// those of [`crate::election`], and only bound its leases and calls.
+const LEASE_SILENCES: u64 = 4;
 
 pub(crate) fn settings(tuning: &Tuning) -> Arc<openraft::Config> {
     let silence_ms = (tuning.silence.as_millis() as u64).max(HEARTBEATS_PER_SILENCE);
     let heartbeat_ms = silence_ms / HEARTBEATS_PER_SILENCE;
-    let backstop_ms = silence_ms * BACKSTOP_SILENCES;
+    let lease_ms = silence_ms * LEASE_SILENCES;
     let config = openraft::Config {
         heartbeat_interval: heartbeat_ms,
         // A range of one value, so that `openraft` draws no randomness that matters.
-        election_timeout_min: backstop_ms - 1,
-        election_timeout_max: backstop_ms,
-        quorum_loss_probe_interval: Some(2 * backstop_ms),
+        election_timeout_min: lease_ms - 1,
+        election_timeout_max: lease_ms,
+        quorum_loss_probe_interval: Some(2 * lease_ms),
         backoff: Some(format!("{heartbeat_ms}ms {heartbeat_ms}ms {heartbeat_ms}ms")),
         enable_pre_vote: Some(true),
-        // The rejoin rule: a follower's log may go back, and only a sound replica stands.
+        // The rejoin rule: a follower's log may go back.
         allow_log_reversion: Some(true),
+        // Only `crate::election` starts one. This timer would fire on every replica at once.
         enable_elect: false,
         enable_leader_restore: Some(false),
         // Bytes, not entries, bound requests and schedule snapshots and purges.
