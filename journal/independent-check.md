@@ -56,7 +56,7 @@ Each was judged by reading the change and the code around it. None was run for t
 | --- | --- | --- |
 | The simulator never replaces one seat of each ledger (a2b47b4) | **No: fewer faults.** It avoids a real limit | A client whose file lists only replaced replicas cannot find the ledger. No seed now replaces all five, so safety after that is not simulated either. Only two of the six failing seeds were read |
 | Its operators step in 8 s after healing (a2b47b4) | **For safety, yes. For recovery, no** | The audit and the 30 s to recover are unchanged, but a ledger need no longer recover unaided. The step is taken if any seat was ever replaced and any replica is in doubt, and it restarts all five, so it could hide another wait. Only one of the five failing seeds was read |
-| `relay_lag` joins what it releases (8c14c5f) | **No: an easier load,** changed after `lagging-relays` missed | Every message is as late as before and all arrive, as a scenario asks. It is a fair model, since a real relay has at most 32 proofs unanswered and joins the rest. But the hook comes after the relay's own joining and never makes it wait, so the shorter drain is the hook's doing and no evidence of a faster product. The old form's miss was not shown to be fixed |
+| `relay_lag` joins what it releases (8c14c5f) | **No: an easier load,** changed after `lagging-relays` missed | Every message is as late as before and all arrive, as a scenario asks. It is a fair model, since a real relay has at most 32 proofs unanswered and joins the rest. But the hook comes after the relay's own joining and never makes it wait, so the shorter drain is the hook's doing and no evidence of a faster product. The old form's miss was not shown to be fixed, so the change was reverted |
 | The round-trip test of the drill's network (583a34a) | Yes | It required two round trips to differ by exactly 40 ms. It now requires one to take exactly 40 ms, on a network with no delay, which also rules out a fixed overhead |
 | The tutorial test's clean-up ignores a failed `kill` (869eed9) | Yes | Only the trap's status is ignored. A failed command still fails the script, and the assertions are the same |
 | A replaced replica ends with `replaced`, not `stopped` (506bab8) | Yes, and stricter | 67a7eb2 gave that end a code of its own, so stopping for any other reason no longer passes |

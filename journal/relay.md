@@ -23,8 +23,9 @@ At `1f3cc4d`, two scenarios missed because of the relay. Each was then cut down 
 and run once before and after a change, on a busy machine.
 
 - **`lagging-relays`** took 33.5 s to drain at full size. A minute of lag is one certificate for each block of that
-  minute, and nothing joined them: only runs in a queue of 64 ever were. The relay now reads ahead and joins as it goes,
-  and the drill's lag joins what it lets go in the same way. Small copy: 7.4 s before, 0.8 s after.
+  minute, and nothing joined them: only runs in a queue of 64 ever were. The relay now reads ahead and joins as it goes.
+  Making the drill's lag join what it lets go as well took the small copy from 7.4 s to 0.8 s, but that eased the fault
+  and not the product, so it was taken out again. **The miss stands:** a receiver still checks every certificate that reaches it.
 - **`mass-breach`** took 16.6 s to its last seizure. The guess was those same certificates, and it was wrong: the small
   copy went from 15.4 s to 17.8 s. The 6,000 accounts cause about 20,000 seizures, since each further fall is seized
   again, and most are on one ledger whose lane had a sixth of the megabit. Ordinary lanes now give way while any lane of

@@ -109,16 +109,12 @@ fn capped(way: Way, proofs: ProofStream) -> ProofStream {
     stream::unfold((way, proofs), next).fuse().boxed()
 }
 
-/// Runs that come due together are joined, as a relay joins any that are waiting to be sent.
 fn delayed(way: Way, proofs: ProofStream) -> ProofStream {
     type Held = VecDeque<(Instant, Proof)>;
     let next = async |(mut way, mut proofs, mut held): (Way, ProofStream, Held)| loop {
-        let (lag, now, mut free) = (way.lag(), Instant::now(), VecDeque::new());
-        while let Some((_, proof)) = held.pop_front_if(|(taken, _)| *taken + lag <= now) {
-            relay::enqueue(&mut free, proof);
-        }
-        if !free.is_empty() {
-            return Some((stream::iter(free), (way, proofs, held)));
+        let (lag, now) = (way.lag(), Instant::now());
+        if let Some((_, proof)) = held.pop_front_if(|(taken, _)| *taken + lag <= now) {
+            return Some((proof, (way, proofs, held)));
         }
         let due = held.front().map(|(taken, _)| *taken + lag);
         tokio::select! {
@@ -127,7 +123,7 @@ fn delayed(way: Way, proofs: ProofStream) -> ProofStream {
             () = changed(&mut way.conditions) => {}
         }
     };
-    stream::unfold((way, proofs, Held::new()), next).flatten().boxed()
+    stream::unfold((way, proofs, Held::new()), next).boxed()
 }
 
 fn gated(way: Way, proofs: ProofStream) -> ProofStream {

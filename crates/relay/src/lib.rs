@@ -17,8 +17,6 @@ use host::Host;
 use tokio::task::JoinSet;
 use wire::{Deployment, LedgerId, Proof, lanes_from};
 
-pub use merge::enqueue;
-
 /// One lane of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Route {

@@ -38,7 +38,7 @@ async fn read_ahead(mut proofs: ProofStream, joined: mpsc::Sender<Proof>) {
 }
 
 /// Adds `next` to runs that are waiting to be sent, joined to the last of them if it can be.
-pub fn enqueue(waiting: &mut VecDeque<Proof>, next: Proof) {
+fn enqueue(waiting: &mut VecDeque<Proof>, next: Proof) {
     match waiting.back_mut().filter(|last| continues(last, &next)) {
         Some(last) => join(last, next),
         None => waiting.push_back(next),
