@@ -47,6 +47,26 @@ All on one shared 32-core machine, with a load average of 80 to 190 from other w
 | Heights that race after a stall | `heights_paced` |
 | A payout from an unconfirmed seizure; no rejoin rule | None, and nor did the drill's audit in these runs |
 
+## A second check, by someone who wrote none of it
+
+Full size, seed 1, once for each commit, with a limit of 480 s. The machine was not quiet: a build ran beside it.
+
+| Commit | Load that was answered | Result |
+| --- | --- | --- |
+| 6252ecd | 28,128 of 40,000 orders/s, and all 3,000 lien operations/s | **No verdict from the command,** which was still judging at the limit. Judged afterwards, 49,318 commands and 48,547 reads over 41 faults drew no objection, and the drill's audit was clean. The slowest of 103 proofs took 84 ms |
+
+**The checker's search did not end.** The record was saved after 278 s, and `balances_linearizable` used the other 200 s.
+It keeps every possible order, and up to 35 transfers were open at once. Every other check was then run unchanged on the
+saved record. A throwaway depth-first search over the same operations found an order for each of the three ledgers, in
+16 s altogether. It agreed with the checker's search on 20,000 small random histories. The checker is not yet fixed.
+
+**The venue served about 6,900 orders/s for long after three faults:** 7 s after a partition, about 20 s after two
+replicas came back with old disks (a stall fell in that time), and the last 14 s of the load, after all five had restarted.
+In all, 1.48 million commands were refused as `overloaded`. The likely cause, from reading and not from a trace, is
+that a leader takes few commands while too few followers have caught up in executing (07cad12). No promise covers that rate.
+The longest gap between answered orders was 8.2 s, after all five were killed. Two of the drill's 46,001 seizures were late,
+as P4 allows after an outage longer than the seizure window, here 8 s. They were not traced.
+
 ## Fault tests that their authors changed
 
 Each was judged by reading the change and the code around it. None was run for this. All 43 tests that
@@ -61,7 +81,7 @@ Each was judged by reading the change and the code around it. None was run for t
 | The tutorial test's clean-up ignores a failed `kill` (869eed9) | Yes | Only the trap's status is ignored. A failed command still fails the script, and the assertions are the same |
 | A replaced replica ends with `replaced`, not `stopped` (506bab8) | Yes, and stricter | 67a7eb2 gave that end a code of its own, so stopping for any other reason no longer passes |
 
-The first two limits are now under P1 in `docs/guarantees.md`, and the third is in `docs/drills.md`.
+The first two limits are now under P1 in `docs/guarantees.md`.
 
 ## Wrong guesses
 
