@@ -17,3 +17,20 @@ buffer on the stack.
 
 JSON still costs seven or eight times what the stream does for a large answer. Reading is the next gap: a command of 99
 orders took 1,770 µs over HTTP and 366 µs on the stream, and its text is parsed twice to hold it to the schema.
+
+## Through the Python client
+
+`python/bench.py` against `tidewater up` at `bd0d753`, in one run on a 32-core machine with a load average of 10:
+
+| Call | Calls a second | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| One order | 283 | 3.5 | 5.8 |
+| One order, 64 at once | 3,691 | 16 | 33 |
+| 100 orders to a call | 158 | 6.2 | 13 |
+| One order, until its feed update | 307 | 3.1 | 5.6 |
+| A lock, until its credit | 82 | 11 | 38 |
+| An account with no orders | 562 | 1.7 | 3.1 |
+| An account with 8,200 orders | 5 | 194 | 269 |
+
+The last is the widest gap. The guess was the dictionaries between the text and the models, but validating straight from
+the text gave 172 ms, which is within the noise, so it was not kept. `margin` and the paged lists avoid that read.
