@@ -27,3 +27,23 @@ EPYC threads and no AVX-512 IFMA. Runs are listed in order.
 
 The ranges of the three p99s, the cores and the memory do not overlap. Those of the order median and loading do, through
 the third run, when the host was busiest.
+
+## Against `first-drill`
+
+`tidewater drill ../shared/scenarios/cascade.toml --json`, as written. Every run had a clean audit and no missed seizure,
+and **every run missed the headline**.
+
+| | `first-drill` | `e001944` | Ratio of medians |
+| --- | --- | --- | --- |
+| Orders served, % | 46.9, 56.7, 55.7 | 71.0, 85.4, 85.3 | 1.53 |
+| Lock to credit p99, s | 22.2, 16.6, 5.6 | 37.7, 14.8, 9.0 | 0.89 |
+| Lock to credit median, ms | 500, 377, 319 | 440, 188, 81 | 0.50 |
+| Order p99, s | 23.5, 21.2, 25.6 | 18.2, 12.0, 10.4 | 0.51 |
+| Slowest seizure, s | 8.59, 7.54, 6.98 | 1.95, 2.75, 1.48 | 0.26 |
+| Proof p99, ms | 1,262, 664, 881 | 811, 659, 578 | 0.75 |
+| Cores, all processes | 22.3, 24.2, 25.2 | 23.2, 23.7, 23.6 | 0.98 |
+| Threads' wait for the host, s in all | 392, 60, 2 | 140, 1, 0 | |
+
+Orders served, the order p99 and the slowest seizure improved, with ranges that do not overlap. **The headline's own
+figure, the p99 from lock to credit, did not**: its ranges overlap, and the new version lost two of the three pairs.
+The drill also missed `traffic`, for too few accepted orders, in all three old runs and the first new one.
