@@ -49,23 +49,26 @@ All on one shared 32-core machine, with a load average of 80 to 190 from other w
 
 ## A second check, by someone who wrote none of it
 
-Full size, seed 1, once for each commit, with a limit of 480 s. The machine was not quiet: a build ran beside it.
+Full size, seed 1, once for each build, with a limit of 480 s. The machine was not quiet: a build ran beside the first,
+and the second began at a load average of 64.
 
-| Commit | Load that was answered | Result |
+| Build | Load that was answered | Result |
 | --- | --- | --- |
 | 6252ecd | 28,128 of 40,000 orders/s, and all 3,000 lien operations/s | **No verdict from the command,** which was still judging at the limit. Judged afterwards, 49,318 commands and 48,547 reads over 41 faults drew no objection, and the drill's audit was clean. The slowest of 103 proofs took 84 ms |
+| With the changes of 177e703 and bd0d753, built just before they were committed | 34,897 of 40,000 orders/s, and all 3,000 lien operations/s | **No verdict from the command,** which was ended after about a minute of judging. Judged in the same way, 47,752 commands and 46,367 reads over 41 faults drew no objection, and the drill's audit was clean. The slowest of 165 proofs took 290 ms, and no seizure was late |
 
-**The checker's search did not end.** The record was saved after 278 s, and `balances_linearizable` used the other 200 s.
+**The checker's search did not end.** In the first run, the record was saved after 278 s, and `balances_linearizable` used the other 200 s.
 It keeps every possible order, and up to 35 transfers were open at once. Every other check was then run unchanged on the
 saved record. A throwaway depth-first search over the same operations found an order for each of the three ledgers, in
-16 s altogether. It agreed with the checker's search on 20,000 small random histories. The checker is not yet fixed.
+16 s altogether (17 s in the second run). It agreed with the checker's search on 20,000 small random histories. The checker is not yet fixed.
 
-**The venue served about 6,900 orders/s for long after three faults:** 7 s after a partition, about 20 s after two
+**In the first run, the venue served about 6,900 orders/s for long after three faults:** 7 s after a partition, about 20 s after two
 replicas came back with old disks (a stall fell in that time), and the last 14 s of the load, after all five had restarted.
 In all, 1.48 million commands were refused as `overloaded`. The likely cause, from reading and not from a trace, is
 that a leader takes few commands while too few followers have caught up in executing (07cad12). No promise covers that rate.
 The longest gap between answered orders was 8.2 s, after all five were killed. Two of the drill's 46,001 seizures were late,
 as P4 allows after an outage longer than the seizure window, here 8 s. They were not traced.
+The second run fell to that rate twice, for 4 s and 9 s, refused 668,496 commands as `overloaded`, and had a gap of 9.0 s.
 
 ## Fault tests that their authors changed
 
