@@ -12,7 +12,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use wire::stream::{Request, Response};
 use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
 
-use crate::merge::{checkpoint_size, merged};
+use crate::merge::merged;
 use crate::recent::{Recent, implied};
 use crate::{Passage, ProofStream, Route};
 
@@ -182,5 +182,5 @@ fn without_applied(mut proof: Proof, known: Cursor) -> Option<Proof> {
         return Some(proof);
     }
     proof.run = Run { lane: proof.run.lane, start: 0, messages: vec![], boundary: vec![] };
-    checkpoint_size(&proof).is_some_and(|size| size <= known.applied).then_some(proof)
+    proof.lane_size().is_some_and(|size| size <= known.applied).then_some(proof)
 }

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::mpsc;
-use wire::{Proof, RUN_MESSAGES_MIN};
+use wire::Proof;
 
 use crate::ProofStream;
 
@@ -39,41 +39,8 @@ async fn read_ahead(mut proofs: ProofStream, joined: mpsc::Sender<Proof>) {
 
 /// Adds `next` to runs that are waiting to be sent, joined to the last of them if it can be.
 fn enqueue(waiting: &mut VecDeque<Proof>, next: Proof) {
-    match waiting.back_mut().filter(|last| continues(last, &next)) {
-        Some(last) => join(last, next),
+    match waiting.back_mut().filter(|last| last.is_continued_by(&next)) {
+        Some(last) => last.join(next),
         None => waiting.push_back(next),
     }
-}
-
-/// The size of the run's lane at the proof's checkpoint.
-pub(crate) fn checkpoint_size(proof: &Proof) -> Option<u64> {
-    proof.certificate.checkpoint.lanes.get(usize::from(proof.run.lane)).map(|head| head.size)
-}
-
-/// Whether both runs together end at `next`'s checkpoint, which can then prove them as one.
-fn continues(first: &Proof, next: &Proof) -> bool {
-    let (earlier, later) = (&first.certificate.checkpoint, &next.certificate.checkpoint);
-    let same_keys =
-        earlier.epoch == later.epoch && earlier.next_keys.is_none() && later.next_keys.is_none();
-    let (before, after) = (first.run.messages.len(), next.run.messages.len());
-    let reaches = |end| checkpoint_size(next) == Some(end);
-    same_keys
-        && match (before, after) {
-            (0, _) => true,
-            (_, 0) => reaches(first.run.end()),
-            _ => {
-                first.run.end() == next.run.start
-                    && reaches(next.run.end())
-                    && before + after <= RUN_MESSAGES_MIN
-            }
-        }
-}
-
-fn join(first: &mut Proof, next: Proof) {
-    if first.run.messages.is_empty() {
-        first.run.start = next.run.start;
-    }
-    first.certificate = next.certificate;
-    first.run.messages.extend(next.run.messages);
-    first.run.boundary = next.run.boundary;
 }

@@ -5,8 +5,6 @@ use std::collections::VecDeque;
 
 use wire::{Cursor, Proof};
 
-use crate::merge::checkpoint_size;
-
 /// How much is kept, in messages. It is more than can be in flight.
 const WEIGHT_MAX: usize = 160_000;
 /// What a certificate counts for, in messages.
@@ -63,7 +61,7 @@ pub(crate) fn implied(cursor: Cursor, proof: &Proof) -> Cursor {
     let past = cursor.past(proof);
     let is_complete =
         proof.run.messages.is_empty() && proof.certificate.checkpoint.next_keys.is_none();
-    let size = checkpoint_size(proof).filter(|_| is_complete);
+    let size = proof.lane_size().filter(|_| is_complete);
     Cursor { applied: past.applied.max(size.unwrap_or_default()), ..past }
 }
 

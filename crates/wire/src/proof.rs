@@ -146,6 +146,46 @@ impl Checkpoint {
     }
 }
 
+impl Proof {
+    /// The size of the run's lane at the checkpoint.
+    pub fn lane_size(&self) -> Option<u64> {
+        self.certificate.checkpoint.lanes.get(usize::from(self.run.lane)).map(|head| head.size)
+    }
+
+    /// Whether both runs together end at `next`'s checkpoint, which can then prove them as one.
+    pub fn is_continued_by(&self, next: &Proof) -> bool {
+        let (earlier, later) = (&self.certificate.checkpoint, &next.certificate.checkpoint);
+        let way = |it: &Checkpoint| (it.deployment, it.source, it.destination, it.epoch);
+        let follows = way(earlier) == way(later)
+            && self.run.lane == next.run.lane
+            && earlier.block <= later.block
+            && earlier.next_keys.is_none()
+            && later.next_keys.is_none();
+        let reaches = |end| next.lane_size() == Some(end);
+        follows
+            && match (self.run.messages.len(), next.run.messages.len()) {
+                (0, 0) => self.lane_size().is_some_and(reaches),
+                (0, _) => reaches(next.run.end()),
+                (_, 0) => reaches(self.run.end()),
+                (before, after) => {
+                    self.run.end() == next.run.start
+                        && reaches(next.run.end())
+                        && before + after <= RUN_MESSAGES_MIN
+                }
+            }
+    }
+
+    /// Appends a proof that [continues](Self::is_continued_by) this one, and takes its certificate.
+    pub fn join(&mut self, next: Proof) {
+        if self.run.messages.is_empty() {
+            self.run.start = next.run.start;
+        }
+        self.certificate = next.certificate;
+        self.run.messages.extend(next.run.messages);
+        self.run.boundary = next.run.boundary;
+    }
+}
+
 impl Cursor {
     /// Where a receiver that stood here stands once it has accepted `proof`.
     pub fn past(self, proof: &Proof) -> Self {

@@ -15,7 +15,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
-use wire::{Certificate, KEYS, LedgerId, Proof, QUORUM, Signed, Stamp};
+use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Stamp};
 
 pub use laggards::REPORT_EVERY;
 use pacing::Pacing;
@@ -67,9 +67,14 @@ pub struct RelayCall {
     pub source: LedgerId,
     pub lane: u8,
     pub proof: Option<Box<Proof>>,
-    pub reply: Reply,
-    /// Dropped when the call has been useful, and otherwise told the microseconds that it wasted.
-    pub wasted: oneshot::Sender<u64>,
+    pub verdict: oneshot::Sender<Verdict>,
+}
+
+/// What came of a relay's call.
+pub struct Verdict {
+    pub cursor: Result<Cursor, Refusal>,
+    /// The microseconds that it took, if it brought nothing new.
+    pub wasted: Option<u64>,
 }
 
 /// The way in for connections.
@@ -119,7 +124,9 @@ async fn lead_when_elected(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs:
             biased;
             changed = status.changed() => if changed.is_err() { return },
             Some(_) = inputs.news.recv() => {}
-            Some(call) = inputs.relays.recv(), if !elected => call.reply.refuse(node.not_leader()),
+            Some(call) = inputs.relays.recv(), if !elected => {
+                _ = call.verdict.send(Verdict { cursor: Err(node.not_leader()), wasted: None });
+            }
             Some(call) = inputs.commands.recv(), if !elected => call.reply.refuse(node.not_leader()),
         }
     }

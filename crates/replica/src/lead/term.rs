@@ -21,7 +21,7 @@ use super::inboxes::Inboxes;
 use super::intake::Intake;
 use super::laggards::Laggards;
 use super::pacing::Pacing;
-use super::{Inputs, News, RelayCall};
+use super::{Inputs, News, RelayCall, Verdict};
 use crate::execute::{Executed, Head, Rechecks};
 use crate::limits::BLOCK_COMMAND_BYTES_MAX;
 use crate::monitor::Stage;
@@ -216,16 +216,14 @@ impl Term {
     fn answer_relay(&mut self, call: RelayCall) {
         let began = self.node.now();
         let admit = |proof: Box<_>| self.inboxes.admit(&self.head.links, *proof);
-        let verdict = call.proof.map_or(Ok(false), admit);
-        let now = self.node.now();
-        if verdict == Ok(true) {
+        let admitted = call.proof.map_or(Ok(false), admit);
+        let (now, is_news) = (self.node.now(), admitted == Ok(true));
+        if is_news {
             self.node.metrics.time(Stage::ProofCheck, began, now);
             self.proof_checked_at.get_or_insert(now);
-        } else {
-            _ = call.wasted.send(now - began);
         }
-        let cursor = verdict.and_then(|_| self.inboxes.cursor(call.source, call.lane));
-        call.reply.answer(cursor.map(Response::Cursor));
+        let cursor = admitted.and_then(|_| self.inboxes.cursor(call.source, call.lane));
+        _ = call.verdict.send(Verdict { cursor, wasted: (!is_news).then(|| now - began) });
     }
 
     fn learn(&mut self, news: News) {

@@ -1,6 +1,7 @@
 //! Serves the binary stream of [`wire::stream`].
 
 mod connection;
+mod deliveries;
 mod feeds;
 mod listener;
 mod outbox;

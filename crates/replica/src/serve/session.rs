@@ -6,25 +6,23 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use host::Stream;
 use host::frame::FrameReader;
 use host::tls::Identity;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
+use wire::Refusal;
 use wire::stream::{CALL_BYTES_MAX, Call, Request, Response};
-use wire::{LedgerId, Proof, Refusal};
 
 use super::connection::{Connection, Reply};
+use super::deliveries::Deliveries;
 use super::feeds::Opening;
 use super::{FeedNews, Services, streams};
-use crate::lead::{RelayCall, Submission};
-use crate::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX, QUESTIONS_MAX, WASTE_ONE_IN};
+use crate::lead::Submission;
+use crate::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX, QUESTIONS_MAX};
 
-/// How far a connection's wasted time may run ahead before it is made to wait, in microseconds.
-const WASTE_BURST: u64 = 100_000;
 /// A question counts once more for each this many bytes.
 const QUESTION_BYTES: usize = 1 << 10;
 
@@ -76,15 +74,15 @@ struct Session {
     questions: Arc<Semaphore>,
     streams: JoinSet<()>,
     by_call: BTreeMap<u64, AbortHandle>,
-    /// When the time that it has wasted will have been made up for.
-    forgiven_at: u64,
+    deliveries: Deliveries,
 }
 
 impl Session {
     fn new(connection: Arc<Connection>, services: Arc<Services>) -> Self {
         let questions = Arc::new(Semaphore::new(QUESTIONS_MAX));
         let (streams, by_call) = Default::default();
-        Self { connection, services, questions, streams, by_call, forgiven_at: 0 }
+        let deliveries = Deliveries::new(services.clone());
+        Self { connection, services, questions, streams, by_call, deliveries }
     }
 
     fn reply(&self, call: u64) -> Reply {
@@ -116,6 +114,7 @@ impl Session {
                 tokio::task::coop::consume_budget().await;
                 next = frames.buffered()?;
             }
+            self.deliveries.settle().await;
         }
     }
 
@@ -136,7 +135,7 @@ impl Session {
         let (node, bytes) = (&services.node, frame.len());
         let began = node.now();
         let Some(Call { id, request }) = self.decode(frame) else {
-            return self.make_up_for(node.now() - began).await;
+            return self.deliveries.make_up_for(node.now() - began).await;
         };
         let reply = self.reply(id);
         match request {
@@ -149,11 +148,8 @@ impl Session {
                     .send(Submission { signed, bytes, arrived_at, reply })
                     .await;
             }
-            Request::Cursor { source, lane } => self.relay(reply, source, lane, None, began).await,
-            Request::Deliver(proof) => {
-                let (source, lane) = (proof.certificate.checkpoint.source, proof.run.lane);
-                self.relay(reply, source, lane, Some(proof), began).await;
-            }
+            Request::Cursor { source, lane } => self.deliveries.cursor(reply, source, lane).await,
+            Request::Deliver(proof) => self.deliveries.add(reply, proof, node.now() - began).await,
             Request::Query { query, consistency } => {
                 services.reads.query(reply, query, consistency, self.question(bytes).await);
             }
@@ -182,32 +178,6 @@ impl Session {
     async fn question(&self, bytes: usize) -> OwnedSemaphorePermit {
         let weight = 1 + (bytes / QUESTION_BYTES) as u32;
         self.questions.clone().acquire_many_owned(weight).await.expect("it is never closed")
-    }
-
-    async fn relay(
-        &mut self,
-        reply: Reply,
-        source: LedgerId,
-        lane: u8,
-        proof: Option<Proof>,
-        began: u64,
-    ) {
-        let decoding = self.services.node.now() - began;
-        let (wasted, verdict) = oneshot::channel();
-        let call = RelayCall { source, lane, proof: proof.map(Box::new), reply, wasted };
-        _ = self.services.lead.relays.send(call).await;
-        if let Ok(checking) = verdict.await {
-            self.make_up_for(decoding + checking).await;
-        }
-    }
-
-    /// Slows a connection down if too much of its time goes on calls that achieve nothing.
-    async fn make_up_for(&mut self, wasted: u64) {
-        let now = self.services.node.now();
-        self.forgiven_at = self.forgiven_at.max(now) + wasted * WASTE_ONE_IN;
-        if let Some(excess) = self.forgiven_at.checked_sub(now + WASTE_BURST) {
-            sleep(Duration::from_micros(excess)).await;
-        }
     }
 
     /// Runs a stream until it is refused, unsubscribed, or loses its connection.

@@ -83,6 +83,57 @@ async fn forged_early_and_repeated_proofs_stay_out_of_the_log() {
     assert_eq!(logged.collect::<Vec<_>>(), [first, second]);
 }
 
+/// A proof for each of `count` blocks, with one message each, as a path that lags would hold them.
+async fn lagged_proofs(home: &Group, count: u64) -> Vec<Proof> {
+    let sending = async {
+        pass(100).await;
+        for _ in 0..count {
+            home.run(&alice(), send_urgent(1)).await;
+            pass(10).await;
+        }
+    };
+    let (proofs, ()) = tokio::join!(proofs(home, VENUE, 0, count), sending);
+    assert_eq!(proofs.len() as u64, count);
+    proofs
+}
+
+/// Sends `proofs` on a new connection without waiting between them.
+async fn deliver_at_once(venue: &Group, proofs: &[Proof]) -> Vec<Response> {
+    let connection = venue.connect(venue.leader().await).await;
+    let calls = proofs.iter().map(|proof| connection.call(&Request::Deliver(proof.clone())));
+    futures::future::join_all(calls).await.into_iter().flatten().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn proofs_that_arrive_together_are_logged_under_few_certificates() {
+    let (venue, home) = pair().await;
+    let lagged = lagged_proofs(&home, 300).await;
+    let answers = deliver_at_once(&venue, &lagged).await;
+    assert_eq!(answers.len(), 300);
+    for (answer, proof) in answers.iter().zip(&lagged) {
+        assert!(matches!(answer, Response::Cursor(at) if at.applied >= proof.run.end()));
+    }
+    has_received(&venue, 300).await;
+    let logged = venue.records().await.into_iter().flat_map(|record| record.block.proofs).count();
+    assert!(logged <= 20, "{logged} certificates");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_among_proofs_that_arrive_together_spoils_none_before_it_and_no_other_relay() {
+    let (venue, home) = pair().await;
+    let honest = lagged_proofs(&home, 40).await;
+    let mut hostile = honest.clone();
+    hostile[30].run.messages[0] = Payload(b"forged".to_vec().into());
+    let answers = deliver_at_once(&venue, &hostile).await;
+    assert_eq!(answers[29], Response::Cursor(Cursor { epoch: 0, applied: 30 }));
+    assert_eq!(answers[30], Response::Refused(ProofFault::WrongRoot.into()));
+    assert!(answers[31..].iter().all(|it| *it == Response::Refused(ProofFault::Gap.into())));
+
+    let answers = deliver_at_once(&venue, &honest).await;
+    assert!(answers.iter().all(|answer| matches!(answer, Response::Cursor(_))));
+    has_received(&venue, 40).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_seizure_and_an_order_overtake_a_backlog_of_releases() {
     let (venue, home) = pair().await;

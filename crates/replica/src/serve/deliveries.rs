@@ -1,0 +1,100 @@
+//! One connection's proofs, on their way to the leader's task.
+//!
+//! A path that lagged lets go a certificate for every block of its lag. Proofs that have arrived
+//! together and continue one another are joined, so only the newest certificate is checked and
+//! logged. Nothing waits to be joined, and no connection's proofs are ever joined to another's, so
+//! a relay can spoil only its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use wire::stream::Response;
+use wire::{Cursor, LedgerId, Proof, Refusal};
+
+use super::{Reply, Services};
+use crate::lead::{RelayCall, Verdict};
+use crate::limits::WASTE_ONE_IN;
+
+/// How far a connection's wasted time may run ahead before it is made to wait, in microseconds.
+const WASTE_BURST: u64 = 100_000;
+
+pub struct Deliveries {
+    services: Arc<Services>,
+    /// The proofs that have no answer yet. Each continues the one before.
+    parts: Vec<(Reply, Proof)>,
+    /// All of them as one, if there are several.
+    joined: Option<Proof>,
+    /// The microseconds that they took to decode.
+    decoding: u64,
+    /// When the time that the connection has wasted will have been made up for.
+    forgiven_at: u64,
+}
+
+impl Deliveries {
+    pub fn new(services: Arc<Services>) -> Self {
+        Self { services, parts: vec![], joined: None, decoding: 0, forgiven_at: 0 }
+    }
+
+    /// Takes a proof, which is answered by the next [`settle`](Self::settle) at the latest.
+    pub async fn add(&mut self, reply: Reply, proof: Proof, decoding: u64) {
+        match self.parts.first() {
+            Some((_, first)) if self.joined.as_ref().unwrap_or(first).is_continued_by(&proof) => {
+                self.joined.get_or_insert_with(|| first.clone()).join(proof.clone());
+            }
+            _ => self.settle().await,
+        }
+        self.parts.push((reply, proof));
+        self.decoding += decoding;
+    }
+
+    /// Answers every proof so far. If they are refused as one, each is judged alone.
+    pub async fn settle(&mut self) {
+        let parts = std::mem::take(&mut self.parts);
+        if let Some(joined) = self.joined.take()
+            && let Ok(cursor) = self.deliver(joined).await
+        {
+            return parts.iter().for_each(|(reply, _)| reply.send(Response::Cursor(cursor)));
+        }
+        for (reply, proof) in parts {
+            reply.answer(self.deliver(proof).await.map(Response::Cursor));
+        }
+    }
+
+    /// Tells where a lane stands, counting every proof so far.
+    pub async fn cursor(&mut self, reply: Reply, source: LedgerId, lane: u8) {
+        self.settle().await;
+        reply.answer(self.call(source, lane, None).await.map(Response::Cursor));
+    }
+
+    /// Slows the connection down if too much of its time goes on calls that achieve nothing.
+    pub async fn make_up_for(&mut self, wasted: u64) {
+        let now = self.services.node.now();
+        self.forgiven_at = self.forgiven_at.max(now) + wasted * WASTE_ONE_IN;
+        if let Some(excess) = self.forgiven_at.checked_sub(now + WASTE_BURST) {
+            sleep(Duration::from_micros(excess)).await;
+        }
+    }
+
+    async fn deliver(&mut self, proof: Proof) -> Result<Cursor, Refusal> {
+        self.call(proof.certificate.checkpoint.source, proof.run.lane, Some(Box::new(proof))).await
+    }
+
+    async fn call(
+        &mut self,
+        source: LedgerId,
+        lane: u8,
+        proof: Option<Box<Proof>>,
+    ) -> Result<Cursor, Refusal> {
+        let (verdict, answer) = oneshot::channel();
+        _ = self.services.lead.relays.send(RelayCall { source, lane, proof, verdict }).await;
+        let Verdict { cursor, wasted } =
+            answer.await.map_err(|_| Refusal::unavailable("this replica is stopping"))?;
+        let decoding = std::mem::take(&mut self.decoding);
+        if let Some(checking) = wasted {
+            self.make_up_for(decoding + checking).await;
+        }
+        cursor
+    }
+}
