@@ -16,7 +16,7 @@ use tokio_util::sync::DropGuard;
 use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
 use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, Stamp, decode, encode};
 
-use crate::driver::{Activity, Driver, OWN_CALL, Outgoing, Shared, Subscriber, Tagged};
+use crate::driver::{Activity, Delivery, Driver, OWN_CALL, Outgoing, Shared, Subscriber};
 
 /// How long connecting, TLS and the greeting may take together.
 const OPENING_MAX: Duration = Duration::from_secs(4);
@@ -117,9 +117,15 @@ impl Connection {
     /// Sends a request that has many responses. They carry `tag`.
     pub fn subscribe(&self, tag: u64, request: &Request, overflow: Overflow) -> Subscription {
         let (sender, responses) = mpsc::channel(overflow.queue_max());
-        let (connection, ids) = (self.clone(), vec![]);
-        let mut subscription =
-            Subscription { connection, ids, overflow, sender: sender.downgrade(), responses };
+        let mut subscription = Subscription {
+            connection: self.clone(),
+            ids: vec![],
+            overflow,
+            sender: sender.downgrade(),
+            responses,
+            marked_from: 0,
+            read_through: 0,
+        };
         subscription.add(tag, request);
         subscription
     }
@@ -143,12 +149,17 @@ impl Connection {
         self.0.welcomed_at
     }
 
+    /// Asks a replica how far this connection's feeds have come. They hear the answer themselves.
+    pub(crate) fn ask_for_mark(&self) {
+        self.send(Outgoing::Mark(self.new_id()));
+    }
+
     pub(crate) fn activity(&self) -> Activity {
         *self.0.shared.activity.lock()
     }
 
     fn new_id(&self) -> u64 {
-        self.0.next_id.fetch_add(1, Ordering::Relaxed)
+        self.0.next_id.fetch_add(1, Ordering::AcqRel)
     }
 
     /// After the end, this drops the sender inside `outgoing`, which tells whoever waits.
@@ -162,23 +173,38 @@ pub struct Subscription {
     connection: Connection,
     ids: Vec<u64>,
     overflow: Overflow,
-    sender: mpsc::WeakSender<Tagged>,
-    responses: mpsc::Receiver<Tagged>,
+    sender: mpsc::WeakSender<Delivery>,
+    responses: mpsc::Receiver<Delivery>,
+    /// A mark with this call id or a later one was asked for after all of its requests.
+    marked_from: u64,
+    read_through: u64,
 }
 
 impl Subscription {
     /// The next response and its tag, or `None` once the subscription has ended. Cancel-safe.
     pub async fn next(&mut self) -> Option<(u64, Response)> {
-        self.responses.recv().await.map(|(tag, response)| (tag, *response))
+        let Delivery { mark, response } = self.responses.recv().await?;
+        if mark.call >= self.marked_from {
+            self.read_through = mark.sent_through;
+        }
+        response.map(|(tag, response)| (tag, *response))
+    }
+
+    /// The block up to which every update of its feeds has been read, as far as is known.
+    pub(crate) fn read_through(&self) -> u64 {
+        self.read_through
     }
 
     /// Sends another request. With several, only [`Overflow::Wait`] keeps them all going.
     pub(crate) fn add(&mut self, tag: u64, request: &Request) {
+        self.marked_from = u64::MAX;
         let Some(responses) = self.sender.upgrade() else { return };
-        let id = self.connection.new_id();
-        let subscriber = Subscriber { tag, responses, overflow: self.overflow };
+        let (id, is_feed) =
+            (self.connection.new_id(), matches!(request, Request::Subscribe { .. }));
+        let subscriber = Subscriber { tag, responses, is_feed, overflow: self.overflow };
         self.connection.send(Outgoing::Subscribe(id, encode(request).into(), subscriber));
         self.ids.push(id);
+        self.marked_from = self.connection.new_id();
     }
 
     pub fn connection(&self) -> &Connection {
@@ -188,6 +214,9 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
+        if self.connection.is_closed() {
+            return;
+        }
         for id in &self.ids {
             self.connection.send(Outgoing::Unsubscribe(*id));
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wire::stream::{Answer, Request, Response};
+use wire::stream::{Answer, FeedMark, Request, Response};
 use wire::{decode, encode};
 
 use crate::Overflow;
@@ -39,20 +39,38 @@ pub(crate) struct Activity {
     pub subscriptions: usize,
     /// Answers so far that a replica cut off from its peers could not have kept giving.
     pub progress: u64,
+    /// How many of the subscriptions are feeds.
+    pub feeds: usize,
+    pub mark: Mark,
+}
+
+/// The server's last word on how far this connection's feeds have come.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    /// The call that it answered. It says nothing of feeds that were asked for after that.
+    pub call: u64,
+    pub sent_through: u64,
 }
 
 pub(crate) enum Outgoing {
     Call(u64, Bytes, oneshot::Sender<Response>),
     Subscribe(u64, Bytes, Subscriber),
     Unsubscribe(u64),
+    Mark(u64),
 }
 
-/// A response, and the tag of the request that it answers.
-pub(crate) type Tagged = (u64, Box<Response>);
+/// What a subscription's queue holds.
+pub(crate) struct Delivery {
+    /// The last mark that came before it.
+    pub mark: Mark,
+    /// A response and the tag of the request that it answers, or `None` at the connection's end.
+    pub response: Option<(u64, Box<Response>)>,
+}
 
 pub(crate) struct Subscriber {
     pub tag: u64,
-    pub responses: mpsc::Sender<Tagged>,
+    pub responses: mpsc::Sender<Delivery>,
+    pub is_feed: bool,
     pub overflow: Overflow,
 }
 
@@ -65,6 +83,8 @@ pub(crate) struct Driver {
     calls: BTreeMap<u64, oneshot::Sender<Response>>,
     subscribers: BTreeMap<u64, Subscriber>,
     progress: u64,
+    feeds: usize,
+    mark: Mark,
 }
 
 impl Driver {
@@ -74,9 +94,18 @@ impl Driver {
     ) -> (mpsc::UnboundedSender<Outgoing>, Arc<Shared>) {
         let (outgoing, queue) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared::default());
-        let (calls, subscribers) = Default::default();
-        let driver =
-            Self { reader, writer, queue, shared: shared.clone(), calls, subscribers, progress: 0 };
+        let (calls, subscribers, progress, feeds, mark) = Default::default();
+        let driver = Self {
+            reader,
+            writer,
+            queue,
+            shared: shared.clone(),
+            calls,
+            subscribers,
+            progress,
+            feeds,
+            mark,
+        };
         tokio::spawn(driver.run());
         (outgoing, shared)
     }
@@ -87,6 +116,9 @@ impl Driver {
             tracing::debug!(%error, "a connection ended");
         }
         closed.cancel();
+        for subscriber in self.subscribers.values().filter(|it| it.is_feed) {
+            let _ = subscriber.responses.try_send(Delivery { mark: self.mark, response: None });
+        }
     }
 
     async fn exchange(&mut self) -> io::Result<()> {
@@ -116,6 +148,8 @@ impl Driver {
                 calls: self.calls.len(),
                 subscriptions: self.subscribers.len(),
                 progress: self.progress,
+                feeds: self.feeds,
+                mark: self.mark,
             };
         }
     }
@@ -138,14 +172,17 @@ impl Driver {
             }
             Outgoing::Subscribe(id, request, subscriber) => {
                 self.write(id, &request);
+                self.feeds += usize::from(subscriber.is_feed);
                 self.subscribers.insert(id, subscriber);
             }
             Outgoing::Unsubscribe(id) => self.unsubscribe(id),
+            Outgoing::Mark(id) => self.write(id, &encode(&Request::Mark)),
         }
     }
 
     fn unsubscribe(&mut self, id: u64) {
-        if self.subscribers.remove(&id).is_some() {
+        if let Some(subscriber) = self.subscribers.remove(&id) {
+            self.feeds -= usize::from(subscriber.is_feed);
             self.write(id, &encode(&Request::Unsubscribe));
         }
     }
@@ -162,8 +199,13 @@ impl Driver {
         let mut next = Some(first);
         while let Some(frame) = next {
             let Answer { id, response } = decode(&frame).map_err(io::Error::other)?;
-            self.progress +=
-                u64::from(!matches!(response, Response::Refused(_) | Response::Status(_)));
+            self.progress += u64::from(!matches!(
+                response,
+                Response::Refused(_) | Response::Status(_) | Response::Mark(_)
+            ));
+            if let Response::Mark(FeedMark { sent_through, .. }) = response {
+                self.mark = Mark { call: id, sent_through };
+            }
             match self.calls.remove(&id) {
                 Some(answer) => drop(answer.send(response)),
                 None => self.publish(id, response).await,
@@ -174,12 +216,13 @@ impl Driver {
     }
 
     async fn publish(&mut self, id: u64, response: Response) {
-        let Some(Subscriber { tag, responses, overflow }) = self.subscribers.get(&id) else {
+        let Some(Subscriber { tag, responses, overflow, .. }) = self.subscribers.get(&id) else {
             return;
         };
+        let delivery = Delivery { mark: self.mark, response: Some((*tag, Box::new(response))) };
         let taken = match overflow {
-            Overflow::End => responses.try_send((*tag, Box::new(response))).is_ok(),
-            Overflow::Wait => responses.send((*tag, Box::new(response))).await.is_ok(),
+            Overflow::End => responses.try_send(delivery).is_ok(),
+            Overflow::Wait => responses.send(delivery).await.is_ok(),
         };
         if !taken {
             self.unsubscribe(id);

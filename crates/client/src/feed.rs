@@ -1,6 +1,7 @@
 //! Feeds that continue across failovers.
 //!
 //! A reader never misses an update unawares: each follows the last, or a new snapshot comes first.
+//! They resume from their connection's last mark, so even quiet ones move without a snapshot.
 
 use std::collections::BTreeMap;
 
@@ -58,8 +59,11 @@ impl Ledger {
 }
 
 impl Place {
-    fn request(&self) -> Request {
-        Request::Subscribe { topic: self.topic, resume: self.position }
+    /// Asks for what follows, given that nothing is missing up to block `read_through`.
+    fn request(&self, read_through: u64) -> Request {
+        let skip =
+            |last: FeedPosition| FeedPosition { block: last.block.max(read_through), ..last };
+        Request::Subscribe { topic: self.topic, resume: self.position.map(skip) }
     }
 
     /// Moves past `response`. After a gap there is no item, and the next must be a snapshot.
@@ -87,7 +91,7 @@ impl Feed {
     /// Waits through any outage, and fails only if the topic is refused. Cancel-safe.
     pub async fn next(&mut self) -> Result<FeedItem> {
         loop {
-            let (_, response) = self.source.next(|| [(0, self.place.request())]).await;
+            let (_, response) = self.source.next(|read| [(0, self.place.request(read))]).await;
             match self.place.advance(response).inspect_err(|_| self.source.restart())? {
                 Some(item) => return Ok(item),
                 None => self.source.restart(),
@@ -105,7 +109,7 @@ impl Feeds {
     /// Adds a feed whose items carry `tag`, in place of any other with that tag.
     pub fn add(&mut self, tag: u64, topic: Topic) {
         let place = Place { topic, position: None };
-        let request = place.request();
+        let request = place.request(0);
         match (self.places.insert(tag, place), &mut self.source.subscription) {
             (None, Some(subscription)) => subscription.add(tag, &request),
             _ => self.source.restart(),
@@ -115,7 +119,8 @@ impl Feeds {
     /// The next item of any feed. One whose topic is refused leaves the set. Cancel-safe.
     pub async fn next(&mut self) -> (u64, Result<FeedItem>) {
         loop {
-            let resume = || self.places.iter().map(|(tag, place)| (*tag, place.request()));
+            let resume =
+                |read| self.places.iter().map(move |(tag, place)| (*tag, place.request(read)));
             let (tag, response) = self.source.next(resume).await;
             match self.places.get_mut(&tag).map(|place| place.advance(response)) {
                 Some(Ok(Some(item))) => return (tag, Ok(item)),

@@ -24,9 +24,6 @@ const SURVEY_GAP: Duration = Duration::from_millis(15);
 /// The same for asking one where the others are.
 const ROSTER_GAP: Duration = Duration::from_secs(1);
 
-/// A replica whose newest block is this much older than another's is not keeping up.
-const LAG_MAX: Span = Span::millis(250);
-
 /// A replica that said it leads.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Leader {
@@ -62,6 +59,8 @@ struct Known {
     troubles: Mutex<[Option<String>; KEYS]>,
     /// What each replica last said of itself.
     statuses: Mutex<[Option<ReplicaStatus>; KEYS]>,
+    /// The connection on which each was asked.
+    connections: Mutex<[Option<Connection>; KEYS]>,
 }
 
 /// Where the replicas were at a block.
@@ -85,6 +84,7 @@ impl Finder {
             roster: watch::Sender::new(roster),
             troubles: Mutex::default(),
             statuses: Mutex::default(),
+            connections: Mutex::default(),
         };
         Self { known: Arc::new(known), surveys: watch::Sender::new(()), started: Once::new() }
     }
@@ -97,6 +97,11 @@ impl Finder {
     pub fn leads(&self, seat: usize) -> bool {
         let leader = self.known.leader.borrow();
         leader.as_ref().is_some_and(|it| it.endpoint == self.known.roster.borrow().endpoints[seat])
+    }
+
+    /// This machine's boot-time clock, in microseconds.
+    pub fn now(&self) -> u64 {
+        self.known.dialer.host.clock.boot_micros()
     }
 
     pub fn endpoints(&self) -> Vec<Endpoint> {
@@ -118,15 +123,20 @@ impl Finder {
         self.known.leader.send_if_modified(|known| known.take_if(|it| it == leader).is_some());
     }
 
-    /// The seats whose replicas last said that they have `role`, and were keeping up.
-    pub fn keeping_up(&self, role: Role) -> Vec<usize> {
+    /// The seats whose replicas last said that they have `role`, and were within `lag_max` of the best.
+    pub fn keeping_up(&self, role: Role, lag_max: Span) -> Vec<usize> {
         let statuses = self.known.statuses.lock();
         let newest =
             statuses.iter().flatten().map(|it| it.executed.stamp).max().unwrap_or_default();
         let sound = |status: &ReplicaStatus| {
-            status.role == role && newest.since(status.executed.stamp) <= LAG_MAX
+            status.role == role && newest.since(status.executed.stamp) <= lag_max
         };
         (0..KEYS).filter(|seat| statuses[*seat].as_ref().is_some_and(sound)).collect()
+    }
+
+    /// The connection on which `seat` was last surveyed, unless it has ended.
+    pub fn connection(&self, seat: usize) -> Option<Connection> {
+        self.known.connections.lock()[seat].clone().filter(|it| !it.is_closed())
     }
 
     /// Passes over a follower until it has answered another survey.
@@ -170,6 +180,7 @@ impl Known {
                 let opened = self.dialer.open(at).await;
                 self.troubles.lock()[seat] = opened.as_ref().err().map(ToString::to_string);
                 connection = opened.ok();
+                self.connections.lock()[seat].clone_from(&connection);
             }
             if let Some(connection) = &connection {
                 let roster = (Instant::now() >= roster_due).then(|| {

@@ -25,6 +25,7 @@ mod driver;
 mod error;
 mod feed;
 mod finder;
+mod lateness;
 mod ledger;
 mod line;
 mod proofs;

@@ -7,11 +7,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::{Refusal, Role};
+use wire::{Refusal, Role, Span};
 
 use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
 use crate::finder::{Dialer, Finder};
+use crate::lateness::{earlier_follower, mark_gap};
 use crate::{Connection, Endpoint};
 
 /// How often a replica's connection is looked at, and the least gap between surveys.
@@ -27,6 +28,12 @@ const LISTENING_GAP_MAX: Duration = Duration::from_secs(1);
 /// The gap while all is well, which keeps the roster current and connections ready.
 const CALM_GAP: Duration = Duration::from_secs(10);
 
+/// A replica whose newest block is this much older than another's is not keeping up.
+const LAG_MAX: Span = Span::millis(250);
+/// Leaving one that is too far behind for a replay costs a snapshot for each feed, so each feed
+/// allows it this much more, up to a limit.
+const LAG_PER_FEED: Span = Span(100);
+const LAG_WITH_FEEDS_MAX: Span = Span::seconds(2);
 /// A follower is left once it has been found behind this many times in a row.
 const STRIKES_MAX: u32 = 3;
 
@@ -81,13 +88,12 @@ impl Line {
     /// The open connection, however long it takes to have one.
     pub async fn connection(&self) -> Connection {
         self.keeper.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(self.state.clone().keep())));
-        let open = |current: &Option<Connection>| current.clone().filter(|it| !it.is_closed());
-        if let Some(connection) = open(&self.state.connection.borrow()) {
+        if let Some(connection) = self.state.current() {
             return connection;
         }
         let mut changes = self.state.connection.subscribe();
         loop {
-            if let Some(connection) = open(&changes.borrow_and_update()) {
+            if let Some(connection) = self.state.current() {
                 return connection;
             }
             changes.changed().await.expect("the line holds the sender");
@@ -134,9 +140,7 @@ impl State {
                 Route::Replicas(finder, wanted) => self.stay_with_follower(finder, *wanted).await,
                 Route::Gateway(gateway) => self.stay_with_gateway(gateway).await,
             }
-            if let Some(connection) = &*self.connection.borrow() {
-                connection.close();
-            }
+            self.hang_up();
             match began.elapsed() < CALLS_QUIET {
                 true => backoff.pause(&self.dialer.host.random).await,
                 false => backoff = Backoff::default(),
@@ -173,22 +177,35 @@ impl State {
     /// Picks a follower and serves calls through it, until it is lost or falls behind.
     async fn stay_with_follower(&self, finder: &Finder, wanted: Wanted) {
         let began = Instant::now();
-        let seat = loop {
+        let mut seat = loop {
             finder.survey();
-            let mut seats = finder.keeping_up(Role::Follower);
+            let mut seats = finder.keeping_up(Role::Follower, LAG_MAX);
             if seats.is_empty() && matches!(wanted, Wanted::Survivor) {
-                seats = finder.keeping_up(Role::Candidate);
+                seats = finder.keeping_up(Role::Candidate, LAG_MAX);
             }
             match seats.as_slice() {
                 [] => sleep(survey_gap(began.elapsed(), WAITING_GAP_MAX)).await,
                 seats => break *self.dialer.host.random.pick(seats),
             }
         };
-        let endpoint = finder.endpoints().swap_remove(seat);
-        tokio::select! {
-            () = self.stay_with(&endpoint, finder) => finder.doubt(seat),
-            () = outpaced(finder, seat) => {}
+        let activity = || self.current().map(|it| it.activity()).unwrap_or_default();
+        loop {
+            let endpoint = finder.endpoints().swap_remove(seat);
+            seat = tokio::select! {
+                () = self.stay_with(&endpoint, finder) => return finder.doubt(seat),
+                () = outpaced(finder, seat, || activity().feeds) => return,
+                earlier = earlier_follower(finder, seat, activity) => earlier,
+            };
+            self.hang_up();
         }
+    }
+
+    fn current(&self) -> Option<Connection> {
+        self.connection.borrow().clone().filter(|it| !it.is_closed())
+    }
+
+    fn hang_up(&self) {
+        self.current().iter().for_each(Connection::close);
     }
 
     /// Serves calls through one replica until its connection ends.
@@ -199,7 +216,7 @@ impl State {
         };
         if let Ok(connection) = opened {
             self.adopt(&connection);
-            survey_when_quiet(finder, &connection).await;
+            watch_over(finder, &connection).await;
         }
     }
 
@@ -222,11 +239,12 @@ async fn survey_meanwhile<T>(finder: &Finder) -> T {
 }
 
 /// Returns when other followers have been doing better than `seat` for a whole survey and more.
-async fn outpaced(finder: &Finder, seat: usize) {
+async fn outpaced(finder: &Finder, seat: usize, feeds: impl Fn() -> usize) {
     let mut strikes = 0;
     while strikes < STRIKES_MAX {
         sleep(CALLS_QUIET).await;
-        let sound = finder.keeping_up(Role::Follower);
+        let lag_max = Span(LAG_MAX.0 + LAG_PER_FEED.0 * feeds() as u64).min(LAG_WITH_FEEDS_MAX);
+        let sound = finder.keeping_up(Role::Follower, lag_max);
         strikes = if sound.is_empty() || sound.contains(&seat) { 0 } else { strikes + 1 };
         if strikes > 0 {
             finder.survey();
@@ -234,12 +252,17 @@ async fn outpaced(finder: &Finder, seat: usize) {
     }
 }
 
-/// Looks for a better replica whenever this one makes no progress, until `connection` ends.
-async fn survey_when_quiet(finder: &Finder, connection: &Connection) {
+/// Until `connection` ends, keeps its feeds' mark fresh, and looks for a better replica whenever
+/// this one makes no progress.
+async fn watch_over(finder: &Finder, connection: &Connection) {
     let (mut progress, mut progress_at, mut surveyed_at) = (0, Instant::now(), Instant::now());
-    let mut calls = 0;
+    let (mut calls, mut marked_at) = (0, Instant::now());
     while timeout(TICK, connection.closed()).await.is_err() {
         let activity = connection.activity();
+        if activity.feeds > 0 && marked_at.elapsed() >= mark_gap(activity.feeds) {
+            marked_at = Instant::now();
+            connection.ask_for_mark();
+        }
         if activity.progress != progress || (calls == 0 && activity.calls > 0) {
             progress_at = Instant::now();
         }

@@ -31,7 +31,7 @@ impl Proofs {
     /// Waits through any outage, and fails only if the source refuses. Cancel-safe.
     pub async fn next(&mut self) -> Result<Proof> {
         let Self { destination, lane, cursor: from, .. } = *self;
-        match self.source.next(|| [(0, Request::Proofs { destination, lane, from })]).await.1 {
+        match self.source.next(|_| [(0, Request::Proofs { destination, lane, from })]).await.1 {
             Response::Proof(proof) => {
                 self.cursor = from.past(&proof);
                 Ok(proof)

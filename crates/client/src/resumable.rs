@@ -21,6 +21,8 @@ pub(crate) struct Resumable {
     quiet_max: Option<Duration>,
     /// Servers left in a row for their silence. Each doubles the wait, for the sake of a slow path.
     silences: u32,
+    /// The block up to which earlier subscriptions left nothing of any feed unread.
+    read_through: u64,
 }
 
 impl Resumable {
@@ -32,6 +34,7 @@ impl Resumable {
             backoff: Backoff::default(),
             quiet_max: None,
             silences: 0,
+            read_through: 0,
         }
     }
 
@@ -41,15 +44,17 @@ impl Resumable {
     }
 
     /// The next response and its tag, after sending the tagged requests that `resume` gives
-    /// wherever that is needed. The only refusals that it returns are final. Cancel-safe.
-    pub async fn next<R>(&mut self, resume: impl Fn() -> R) -> (u64, Response)
+    /// wherever that is needed. It is told the block up to which every feed has been read. The only
+    /// refusals that this returns are final. Cancel-safe.
+    pub async fn next<R>(&mut self, resume: impl Fn(u64) -> R) -> (u64, Response)
     where
         R: IntoIterator<Item = (u64, Request)>,
     {
         loop {
             let Some(subscription) = &mut self.subscription else {
                 let connection = self.ledger.connection().await;
-                self.subscription = subscribe_all(&connection, resume(), self.overflow);
+                self.subscription =
+                    subscribe_all(&connection, resume(self.read_through), self.overflow);
                 if self.subscription.is_none() {
                     std::future::pending::<()>().await;
                 }
@@ -73,6 +78,10 @@ impl Resumable {
                     self.ledger.pause(&mut self.backoff).await;
                 }
                 Some(response) => {
+                    // Only a restore from a backup brings an earlier snapshot.
+                    if let (_, Response::Snapshot { at, .. }) = &response {
+                        self.read_through = self.read_through.min(at.number);
+                    }
                     (self.backoff, self.silences) = Default::default();
                     return response;
                 }
@@ -83,7 +92,9 @@ impl Resumable {
 
     /// Drops whatever is on its way, so that the next read subscribes again.
     pub fn restart(&mut self) {
-        self.subscription = None;
+        if let Some(ended) = self.subscription.take() {
+            self.read_through = self.read_through.max(ended.read_through());
+        }
     }
 }
 

@@ -69,6 +69,8 @@ pub enum Request {
     Deliver(Proof),
     /// Ends the subscription that has this call's id. It has no answer.
     Unsubscribe,
+    /// To a replica. Answered by `Mark`, in order with the updates on this connection.
+    Mark,
 }
 
 impl Request {
@@ -113,6 +115,7 @@ pub enum Response {
     /// This call failed or this subscription ended. For a command it says nothing about other
     /// copies that were sent: only a `Receipt` is final.
     Refused(Refusal),
+    Mark(FeedMark),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -132,4 +135,17 @@ pub enum Consistency {
 pub struct FeedPosition {
     pub sequence: u64,
     pub block: u64,
+}
+
+/// How far a replica's feeds have come. A quiet feed's last update may be far too old to replay
+/// from, so without a mark it could move to another replica only by a new snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedMark {
+    /// Each feed that this connection had asked for, and that is still open, has been sent every
+    /// update up to this block. It may resume from here.
+    pub sent_through: u64,
+    /// The stamp of the newest block that has gone out to feeds.
+    pub newest: Stamp,
+    /// A feed that resumes from this block, or a later one, needs no snapshot here.
+    pub replayable_after: u64,
 }

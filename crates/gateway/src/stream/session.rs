@@ -197,6 +197,7 @@ impl Session {
                 self.streams.add_records(id, upstream.follower.records(after), seats)?;
             }
             Request::Unsubscribe => self.streams.remove(id),
+            Request::Mark => return Err(Refusal::invalid("only a replica answers Mark")),
         }
         Ok(())
     }

@@ -5,13 +5,14 @@
 //! that stops executing ends its feeds, so that subscribers move on rather than trust the silence.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::MissedTickBehavior;
-use wire::stream::FeedPosition;
+use wire::stream::{FeedMark, FeedPosition, Response};
 use wire::{BlockInfo, Effects, Refusal, Span, Topic};
 
 use super::Reply;
@@ -31,6 +32,10 @@ const SILENT_TICKS_MAX: u32 = 4;
 const REPLAY_ONE_IN: u64 = 5;
 /// This many resumed feeds wait for no more to share their replay.
 const REPLAY_BATCH: usize = 4_096;
+/// A connection's feeds all resume from one block, batch by batch. For this many microseconds after
+/// a batch, this many times the usual events are kept, so that the last batch still finds it.
+const REPLAY_HOLD: u64 = 250_000;
+const REPLAY_HOLD_FACTOR: usize = 4;
 
 pub enum FeedNews {
     Block(Arc<Executed>),
@@ -42,6 +47,7 @@ pub enum FeedNews {
     /// This one could not be.
     Refused(Reply, Refusal),
     Leave(Reply, OwnedSemaphorePermit),
+    Mark(Reply, OwnedSemaphorePermit),
     /// The connection with this id has ended.
     Closed(u64),
 }
@@ -58,7 +64,6 @@ struct Feed {
     reply: Reply,
     /// What it counts for toward the limit.
     weight: usize,
-    is_live: bool,
 }
 
 struct Feeds {
@@ -66,9 +71,12 @@ struct Feeds {
     reads: Reads,
     /// Every feed, started or not.
     open: BTreeMap<FeedId, Feed>,
+    /// Those that are not live yet, each with the last block of which it needs nothing.
+    starting: BTreeMap<FeedId, u64>,
     live: Subscribers,
     resuming: Vec<Opening>,
     next_replay_at: u64,
+    held_until: u64,
     /// Every block after `replayable_after`.
     recent: VecDeque<(BlockInfo, Arc<Effects>)>,
     recent_weight: usize,
@@ -84,9 +92,11 @@ pub async fn run(node: Arc<Node>, reads: Reads, mut news: UnboundedReceiver<Feed
         node,
         reads,
         open: BTreeMap::new(),
+        starting: BTreeMap::new(),
         live: Subscribers::default(),
         resuming: vec![],
         next_replay_at: 0,
+        held_until: 0,
         recent: VecDeque::new(),
         recent_weight: 0,
         replayable_after: 0,
@@ -120,8 +130,9 @@ impl Feeds {
             FeedNews::Started(subscribers) => self.join(subscribers),
             FeedNews::Refused(reply, refusal) => self.end(id_of(&reply), Some(&refusal)),
             FeedNews::Leave(reply, _turn) => self.end(id_of(&reply), None),
+            FeedNews::Mark(reply, _turn) => reply.answer(self.mark(reply.connection.id)),
             FeedNews::Closed(connection) => {
-                let feeds = self.open.range((connection, 0)..=(connection, u64::MAX));
+                let feeds = self.open.range(feeds_of(connection));
                 let ids: Vec<_> = feeds.map(|(id, _)| *id).collect();
                 ids.into_iter().for_each(|id| self.end(id, None));
             }
@@ -143,6 +154,23 @@ impl Feeds {
         self.node.require_sound()
     }
 
+    /// The last block that was published or restored.
+    fn newest(&self) -> BlockInfo {
+        let restored = BlockInfo { number: self.replayable_after, ..BlockInfo::default() };
+        self.recent.back().map_or(restored, |(at, _)| *at)
+    }
+
+    fn mark(&self, connection: u64) -> Result<Response, Refusal> {
+        self.require_live()?;
+        let newest = self.newest();
+        let starting = self.starting.range(feeds_of(connection)).map(|(_, block)| *block);
+        Ok(Response::Mark(FeedMark {
+            sent_through: starting.fold(newest.number, u64::min),
+            newest: newest.stamp,
+            replayable_after: self.replayable_after,
+        }))
+    }
+
     fn publish(&mut self, block: &Executed) {
         let at = block.head.block;
         self.silent_ticks = 0;
@@ -153,8 +181,9 @@ impl Feeds {
             self.live.send(at, &block.effects.events);
             self.node.metrics.time(Stage::Feed, block.head.executed_at, self.node.now());
         }
+        let factor = if self.node.now() < self.held_until { REPLAY_HOLD_FACTOR } else { 1 };
         while let Some((oldest, effects)) = self.recent.pop_front_if(|(oldest, _)| {
-            self.recent_weight > REPLAY_EVENTS_MAX
+            self.recent_weight > factor * REPLAY_EVENTS_MAX
                 || at.stamp.since(oldest.stamp) > Span::from(REPLAY_TIME_MAX)
         }) {
             self.recent_weight -= replay_weight(&effects);
@@ -164,7 +193,7 @@ impl Feeds {
         self.recent.push_back((at, block.effects.clone()));
     }
 
-    fn register(&mut self, Opening { reply, topic, .. }: &Opening) -> Result<(), Refusal> {
+    fn register(&mut self, Opening { reply, topic, resume, .. }: &Opening) -> Result<(), Refusal> {
         self.require_live()?;
         let is_new = !self.open.contains_key(&id_of(reply));
         Refusal::unless(is_new, "a subscription already has this call's id")?;
@@ -174,10 +203,8 @@ impl Feeds {
         if !reply.connection.feeds.take(weight) {
             return Err(Refusal::PastLimit { what: "feeds".into(), limit: FEEDS_MAX as u64 });
         }
-        self.open.insert(
-            id_of(reply),
-            Feed { topic: *topic, reply: reply.clone(), weight, is_live: false },
-        );
+        self.open.insert(id_of(reply), Feed { topic: *topic, reply: reply.clone(), weight });
+        self.starting.insert(id_of(reply), resume.map_or(self.newest().number, |it| it.block));
         Ok(())
     }
 
@@ -205,6 +232,9 @@ impl Feeds {
                 None => self.ask_for_snapshot(opening),
             }
         }
+        if !subscribers.is_empty() {
+            self.held_until = began + REPLAY_HOLD;
+        }
         self.join(subscribers);
         self.next_replay_at = began + (self.node.now() - began) * REPLAY_ONE_IN;
     }
@@ -214,9 +244,9 @@ impl Feeds {
         let (mut joining, mut topics, mut oldest) = (Subscribers::default(), vec![], u64::MAX);
         for (topic, subscriber) in subscribers {
             let id = id_of(&subscriber.reply);
-            match self.open.get_mut(&id).filter(|feed| feed.topic == topic && !feed.is_live) {
-                Some(feed) => feed.is_live = true,
-                None => continue,
+            let is_open = self.open.get(&id).is_some_and(|feed| feed.topic == topic);
+            if !is_open || self.starting.remove(&id).is_none() {
+                continue;
             }
             if subscriber.seen < self.replayable_after {
                 self.end(id, Some(&Refusal::unavailable("the snapshot took too long")));
@@ -235,6 +265,7 @@ impl Feeds {
 
     fn end(&mut self, id: FeedId, refusal: Option<&Refusal>) {
         let Some(Feed { topic, reply, weight, .. }) = self.open.remove(&id) else { return };
+        self.starting.remove(&id);
         self.live.remove(&topic, id);
         reply.connection.feeds.give_back(weight);
         refusal.into_iter().for_each(|refusal| reply.refuse(refusal.clone()));
@@ -246,6 +277,10 @@ impl Feeds {
             self.end(id, Some(refusal));
         }
     }
+}
+
+fn feeds_of(connection: u64) -> RangeInclusive<FeedId> {
+    (connection, 0)..=(connection, u64::MAX)
 }
 
 fn replay_weight(effects: &Effects) -> usize {

@@ -157,6 +157,10 @@ impl Session {
                 let turn = self.question(bytes).await;
                 _ = services.feeds.send(FeedNews::Open(Opening { reply, topic, resume, turn }));
             }
+            Request::Mark => {
+                let turn = self.question(bytes).await;
+                _ = services.feeds.send(FeedNews::Mark(reply, turn));
+            }
             Request::Records { after } => {
                 self.stream(&reply, streams::records(services.clone(), reply.clone(), after));
             }

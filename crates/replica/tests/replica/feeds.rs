@@ -1,8 +1,12 @@
 //! Feeds: snapshots, numbering, and resuming elsewhere.
 
-use client::{FeedItem, Subscription};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use client::{FeedItem, Feeds, Overflow, Subscription};
+use tokio::time::Instant;
 use wire::stream::{FeedPosition, Request, Response};
-use wire::{Event, Key, Topic, View};
+use wire::{Event, KEYS, Key, SecretKey, Topic, View};
 
 use crate::group::{Group, next};
 use crate::notebook::{add, counted, counter};
@@ -86,7 +90,7 @@ async fn feeds_that_start_amid_traffic_each_add_up_and_are_freed_with_their_conn
         }
     };
     let following = async {
-        let (mut totals, mut updates) = (std::collections::BTreeMap::new(), 0);
+        let (mut totals, mut updates) = (BTreeMap::new(), 0);
         for tag in 10..60 {
             feeds.add(tag, Topic::Account { account: account(tag) });
             pass(1).await;
@@ -115,4 +119,111 @@ async fn feeds_that_start_amid_traffic_each_add_up_and_are_freed_with_their_conn
     until("the feeds are counted", async || (open().await == 50.0).then_some(())).await;
     drop(feeds);
     until("the feeds are freed", async || (open().await == 0.0).then_some(())).await;
+}
+
+/// Feeds of 400 accounts on a follower, all quiet for longer than any replica can replay.
+async fn quiet_feeds(group: &Group) -> (Feeds, usize) {
+    let mut feeds = group.client.follower().feeds();
+    (0..CROWD).for_each(|tag| feeds.add(tag, Topic::Account { account: member(tag) }));
+    for _ in 0..CROWD {
+        assert!(matches!(feeds.next().await.1, Ok(FeedItem::Snapshot { .. })));
+    }
+    pass(11_000).await;
+    (feeds, feeding(group).await)
+}
+
+const CROWD: u64 = 400;
+
+fn member(tag: u64) -> Key {
+    SecretKey::from_phrase(&format!("member {tag}")).public()
+}
+
+/// The one running replica that has feeds.
+async fn feeding(group: &Group) -> usize {
+    until("one replica has every feed", async || {
+        let mut seats = vec![];
+        for seat in (0..KEYS).filter(|seat| group.seats[*seat].running.is_some()) {
+            seats.extend((group.metric(seat, "feeds").await > 0.0).then_some(seat));
+        }
+        (seats.len() == 1).then(|| seats[0])
+    })
+    .await
+}
+
+/// Adds to each account in turn, and returns how long the last one's update took after its receipt.
+async fn touch_each(group: &Group, feeds: &mut Feeds) -> Duration {
+    let commands = async {
+        for tag in 0..CROWD {
+            group.run(&alice(), add(member(tag), 1)).await;
+        }
+        Instant::now()
+    };
+    let updates = async {
+        let mut tags = BTreeSet::new();
+        while tags.len() < CROWD as usize {
+            let (tag, item) = feeds.next().await;
+            let Ok(FeedItem::Update { sequence: 1, events, .. }) = item else { panic!("{item:?}") };
+            assert_eq!(events, [counted(member(tag), 1)]);
+            assert!(tags.insert(tag));
+        }
+        Instant::now()
+    };
+    let (answered, seen) = tokio::join!(commands, updates);
+    seen.saturating_duration_since(answered)
+}
+
+#[tokio::test(start_paused = true)]
+async fn feeds_leave_a_follower_that_lags_with_no_gap_and_no_snapshot() {
+    let group = Group::home().await;
+    let (mut feeds, slow) = quiet_feeds(&group).await;
+    group.seats[slow].machine.set_job_delay(Duration::from_millis(20)..Duration::from_millis(21));
+    assert!(touch_each(&group, &mut feeds).await < Duration::from_millis(25));
+    assert!(![slow, group.leader().await].contains(&feeding(&group).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn feeds_stay_on_a_follower_that_keeps_up() {
+    let group = Group::home().await;
+    let (mut feeds, first) = quiet_feeds(&group).await;
+    touch_each(&group, &mut feeds).await;
+    for _ in 0..20 {
+        assert_eq!(feeding(&group).await, first);
+        pass(250).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn quiet_feeds_need_no_snapshot_when_their_replica_dies_or_is_cut_off() {
+    for dies in [true, false] {
+        let mut group = Group::home().await;
+        let (mut feeds, lost) = quiet_feeds(&group).await;
+        if dies {
+            group.seats[lost].kill()
+        } else {
+            group.isolate(lost)
+        }
+        touch_each(&group, &mut feeds).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_never_passes_a_feed_that_still_waits_for_its_updates() {
+    let (group, me) = (Group::home().await, alice().public());
+    let block = group.run(&alice(), add(me, 1)).await.block;
+    let missed = group.run(&alice(), add(me, 2)).await.block;
+    pass(11_000).await;
+    let connection = group.connect(2).await;
+    let mark = async || match connection.call(&Request::Mark).await {
+        Some(Response::Mark(mark)) => mark,
+        other => panic!("{other:?} is not a mark"),
+    };
+    let (topic, resume) = (Topic::Account { account: me }, FeedPosition { sequence: 0, block });
+    let request = Request::Subscribe { topic, resume: Some(resume) };
+    let mut feed = connection.subscribe(0, &request, Overflow::End);
+    let waiting = mark().await;
+    assert_eq!(waiting.sent_through, block);
+    assert!(waiting.replayable_after >= missed);
+    snapshot(&mut feed).await;
+    pass(10).await;
+    assert!(mark().await.sent_through > waiting.replayable_after);
 }
