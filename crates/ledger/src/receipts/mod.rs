@@ -7,15 +7,16 @@
 //! Results are kept in pages of bytes that never change, so a snapshot shares and copies them
 //! whole. The index that finds a request's page is no part of the state.
 
+mod index;
+
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
 use wire::{BlockInfo, Hash, Receipt, Refusal, Span, Stamp, Verified};
 
+use self::index::Index;
 use crate::stored::{read_map, write_map};
 
 /// Deadlines are grouped, and running time is counted, in steps of this length.
@@ -24,8 +25,6 @@ const STEP: Span = Span::seconds(1);
 const STEPS_KEPT: usize = 5;
 /// How many more results a block may forget than it has commands, so that none pauses for long.
 const FORGET_PER_BLOCK: usize = 256;
-/// The index is in this many parts, so that growing it never pauses a block.
-const SHARDS: usize = 256;
 
 /// Half of a SHA-256 hash.
 type Digest = [u8; 16];
@@ -74,8 +73,10 @@ struct Fresh {
 impl Receipts {
     /// Moves on to a block of `commands` commands, and forgets some of what is old enough.
     pub fn advance(&mut self, now: Stamp, commands: usize) {
-        if self.index.shards.is_empty() {
-            self.index = Index::of(&self.pages);
+        if self.index.is_empty() {
+            for (id, page) in &self.pages {
+                entries(page).for_each(|entry| self.index.insert(&entry.request, *id));
+            }
         }
         if self.steps.is_empty() {
             self.steps.push_back(Stamp(0));
@@ -91,22 +92,22 @@ impl Receipts {
             && let Some(id) = self.pages.get_min().map(|(id, _)| *id).filter(|id| id.0 < oldest)
         {
             let page = self.pages.remove(&id).expect("the page was just found");
-            forgotten += entries(&page).map(|entry| self.index.remove(entry.request, id)).count();
+            forgotten += self.index.remove(id, entries(&page).map(|entry| entry.request));
         }
     }
 
     /// Fetches the index for many commands at once, which is quicker than waiting for each in turn.
-    pub fn warm<'a>(&mut self, commands: impl Iterator<Item = &'a Verified>) {
+    pub fn warm<'a>(&self, commands: impl Iterator<Item = &'a Verified>) {
         let requests: Vec<_> = commands.map(|command| half(command.request())).collect();
         for request in &requests {
-            black_box(self.index.shard(request).contains_key(request));
+            black_box(self.index.candidates(request).next());
         }
     }
 
     /// Says whether the same command has been seen, or refuses it.
     pub fn find(&mut self, command: &Verified, now: &BlockInfo) -> Result<Found, Refusal> {
         let (request, deadline) = (half(command.request()), command.command().deadline);
-        match self.look_up(request, now.number) {
+        match self.look_up(request) {
             Some(known) if known.command == half(command.digest()) => {
                 Ok(Found::Seen(known.receipt))
             }
@@ -154,16 +155,21 @@ impl Receipts {
     }
 
     fn add(&mut self, fresh: Fresh, block: u64) {
-        self.index.shard(&fresh.request).insert(fresh.request, (fresh.step, block));
+        self.index.insert(&fresh.request, (fresh.step, block));
         self.fresh.push(fresh);
     }
 
-    fn look_up(&mut self, request: Digest, current_block: u64) -> Option<Fresh> {
-        let id @ (step, block) = *self.index.shard(&request).get(&request)?;
-        if block == current_block {
+    /// The entry for `request` that will be kept longest.
+    fn look_up(&self, request: Digest) -> Option<Fresh> {
+        let known = self.index.candidates(&request).filter_map(|id| self.entry_in(id, request));
+        known.max_by_key(|known| known.step)
+    }
+
+    fn entry_in(&self, id @ (step, _): PageId, request: Digest) -> Option<Fresh> {
+        let Some(page) = self.pages.get(&id) else {
             return self.fresh.iter().rfind(|fresh| fresh.request == request).cloned();
-        }
-        let entry = entries(&self.pages[&id]).find(|entry| entry.request == request)?;
+        };
+        let entry = entries(page).find(|entry| entry.request == request)?;
         let receipt = wire::decode(entry.receipt).expect("a receipt decodes as it was encoded");
         Some(Fresh { step, request, command: entry.command, receipt: Seen::Earlier(receipt) })
     }
@@ -180,44 +186,6 @@ fn entries(mut page: &[u8]) -> impl Iterator<Item = Entry<'_>> {
         let (request, command, length) = <(Digest, Digest, u32)>::deserialize(&mut page).ok()?;
         Some(Entry { request, command, receipt: page.split_off(..length as usize)? })
     })
-}
-
-/// The last page that holds each request. A clone is empty, and is rebuilt if it ever executes.
-#[derive(Default)]
-struct Index {
-    shards: Vec<HashMap<Digest, PageId>>,
-    picker: foldhash::fast::RandomState,
-}
-
-impl Clone for Index {
-    fn clone(&self) -> Self {
-        Self::default()
-    }
-}
-
-impl Index {
-    fn of(pages: &imbl::OrdMap<PageId, Arc<[u8]>>) -> Self {
-        let shards = (0..SHARDS).map(|_| HashMap::default()).collect();
-        let mut index = Self { shards, ..Self::default() };
-        for (id, page) in pages {
-            for entry in entries(page) {
-                index.shard(&entry.request).insert(entry.request, *id);
-            }
-        }
-        index
-    }
-
-    fn shard(&mut self, request: &Digest) -> &mut HashMap<Digest, PageId> {
-        &mut self.shards[self.picker.hash_one(request) as usize % SHARDS]
-    }
-
-    /// Forgets `request`, unless a later page than `id` keeps it taken.
-    fn remove(&mut self, request: Digest, id: PageId) {
-        let shard = self.shard(&request);
-        if let Some(later) = shard.remove(&request).filter(|last| *last != id) {
-            shard.insert(request, later);
-        }
-    }
 }
 
 fn half(hash: Hash) -> Digest {

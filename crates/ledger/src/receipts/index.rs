@@ -1,0 +1,102 @@
+//! Finds the pages that may hold a request, in eight bytes for each.
+//!
+//! It keeps part of a request's hash and not the request, so the page has the last word. Its hash
+//! is keyed, and differs between replicas.
+
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use hashbrown::HashTable;
+use slab::Slab;
+
+use super::{Digest, PageId};
+
+/// It is in this many parts, so that growing it never pauses a block.
+const SHARDS: usize = 256;
+
+/// A clone is empty, and is filled again if it ever executes.
+pub(super) struct Index {
+    shards: Vec<HashTable<Slot>>,
+    /// Each page by a short number, and the reverse.
+    pages: Slab<PageId>,
+    numbers: HashMap<PageId, u32>,
+    hasher: foldhash::quality::RandomState,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Slot {
+    tag: u32,
+    page: u32,
+}
+
+impl Default for Index {
+    fn default() -> Self {
+        let (pages, numbers, hasher) = Default::default();
+        Self { shards: vec![HashTable::new(); SHARDS], pages, numbers, hasher }
+    }
+}
+
+impl Clone for Index {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl Index {
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    pub fn insert(&mut self, request: &Digest, id: PageId) {
+        let page = *self.numbers.entry(id).or_insert_with(|| self.pages.insert(id) as u32);
+        let (shard, tag) = self.locate(request);
+        self.shards[shard].insert_unique(spread(tag), Slot { tag, page }, |it| spread(it.tag));
+    }
+
+    /// Every page that holds `request`, and very rarely another.
+    pub fn candidates(&self, request: &Digest) -> impl Iterator<Item = PageId> {
+        let (shard, tag) = self.locate(request);
+        let slots = self.shards[shard].iter_hash(spread(tag)).filter(move |it| it.tag == tag);
+        slots.map(|it| self.pages[it.page as usize])
+    }
+
+    /// Forgets a page, given all the `requests` in it, and returns how many those are.
+    pub fn remove(&mut self, id: PageId, requests: impl Iterator<Item = Digest>) -> usize {
+        let page = self.numbers.remove(&id).expect("every page is in the index");
+        self.pages.remove(page as usize);
+        let places: Vec<_> = requests.map(|request| self.locate(&request)).collect();
+        for &(shard, tag) in &places {
+            let slot = self.shards[shard].find_entry(spread(tag), |it| *it == Slot { tag, page });
+            slot.ok().expect("every request is in the index").remove();
+        }
+        places.len()
+    }
+
+    fn locate(&self, request: &Digest) -> (usize, u32) {
+        let hash = self.hasher.hash_one(u128::from_le_bytes(*request));
+        (hash as usize % SHARDS, (hash >> 32) as u32)
+    }
+}
+
+/// A table takes its buckets from a hash's low bits, and filters on the high ones.
+fn spread(tag: u32) -> u64 {
+    u64::from(tag) << 32 | u64::from(tag)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_with_one_tag_are_found_and_forgotten_apart() {
+        let (mut index, mut seen) = (Index::default(), HashMap::default());
+        let mut requests = (0u128..).map(u128::to_le_bytes);
+        let twins = requests.find_map(|it| Some((seen.insert(index.locate(&it), it)?, it)));
+        let (first, second) = twins.unwrap();
+        index.insert(&first, (1, 7));
+        index.insert(&second, (2, 7));
+        assert_eq!(index.candidates(&first).count(), 2);
+        assert_eq!(index.remove((1, 7), [first].into_iter()), 1);
+        assert_eq!(Vec::from_iter(index.candidates(&second)), [(2, 7)]);
+    }
+}
