@@ -8,28 +8,39 @@ use host::File;
 
 use crate::{Error, Result};
 
-const VERSION: u32 = 1;
 const PREFIX_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 4;
 
-pub(crate) type Magic = [u8; 8];
+/// A kind of file, and the version of it that is written. Earlier versions are read too.
+#[derive(Clone, Copy)]
+pub(crate) struct Format {
+    pub(crate) magic: [u8; 8],
+    pub(crate) version: u32,
+}
 
-pub(crate) fn seal(magic: Magic, value: &impl BorshSerialize) -> Vec<u8> {
+pub(crate) struct Unsealed<T> {
+    pub(crate) value: T,
+    pub(crate) version: u32,
+    /// Where the envelope ends.
+    pub(crate) end: u64,
+}
+
+pub(crate) fn seal(format: Format, value: &impl BorshSerialize) -> Vec<u8> {
     let mut value_bytes = Vec::new();
     put(&mut value_bytes, value);
     let mut bytes = Vec::new();
-    put(&mut bytes, &(magic, VERSION, value_bytes));
+    put(&mut bytes, &(format.magic, format.version, value_bytes));
     let checksum = crc32fast::hash(&bytes);
     put(&mut bytes, &checksum);
     bytes
 }
 
-/// The value at the start of `file`, and the size of its envelope.
+/// The value at the start of `file`.
 pub(crate) fn unseal<T: BorshDeserialize>(
-    magic: Magic,
+    format: Format,
     name: &str,
     file: &dyn File,
-) -> Result<(T, u64)> {
+) -> Result<Unsealed<T>> {
     let damaged = || Error::Damaged(format!("the header of {name} is damaged"));
     let file_bytes = file.size()?;
     let read = |length: usize| {
@@ -41,17 +52,17 @@ pub(crate) fn unseal<T: BorshDeserialize>(
         Ok(bytes)
     };
 
-    let (found, version, length): (Magic, u32, u32) = borsh::from_slice(&read(PREFIX_BYTES)?)?;
+    let (found, version, length): ([u8; 8], u32, u32) = borsh::from_slice(&read(PREFIX_BYTES)?)?;
     let bytes = read(PREFIX_BYTES + length as usize + CHECKSUM_BYTES)?;
     let (sealed, checksum) = bytes.split_at(bytes.len() - CHECKSUM_BYTES);
-    if found != magic || checksum != crc32fast::hash(sealed).to_le_bytes() {
+    if found != format.magic || checksum != crc32fast::hash(sealed).to_le_bytes() {
         return Err(damaged());
     }
-    if version != VERSION {
+    if !(1..=format.version).contains(&version) {
         return Err(Error::UnknownVersion { file: name.to_owned(), found: version });
     }
     let value = borsh::from_slice(&sealed[PREFIX_BYTES..]).map_err(|_| damaged())?;
-    Ok((value, bytes.len() as u64))
+    Ok(Unsealed { value, version, end: bytes.len() as u64 })
 }
 
 /// Appends the borsh encoding of `value`.

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use host::{File, Folder};
 
 use crate::batch::Salt;
-use crate::sealed::{Magic, seal, unseal};
+use crate::sealed::{Format, Unsealed, seal, unseal};
 use crate::{Error, Result};
 
-const MAGIC: Magic = *b"TIDE-LOG";
+const FORMAT: Format = Format { magic: *b"TIDE-LOG", version: 1 };
 const NAME_PREFIX: &str = "log-";
 
 pub(crate) struct Segment {
@@ -40,7 +40,7 @@ impl Segment {
         salt: Salt,
     ) -> Result<Self> {
         let file = folder.open(blank)?;
-        let header = seal(MAGIC, &(number, salt));
+        let header = seal(FORMAT, &(number, salt));
         file.write_at(0, &header)?;
         file.sync()?;
         folder.rename(blank, &Self::name(number))?;
@@ -51,7 +51,8 @@ impl Segment {
     pub(crate) fn open(folder: &dyn Folder, number: u64) -> Result<Self> {
         let name = Self::name(number);
         let file = folder.open(&name)?;
-        let ((found, salt), start) = unseal::<(u64, Salt)>(MAGIC, &name, &*file)?;
+        let Unsealed { value: (found, salt), end: start, .. } =
+            unseal::<(u64, Salt)>(FORMAT, &name, &*file)?;
         if found != number {
             return Err(Error::Damaged(format!("{name} holds segment {found}")));
         }

@@ -1,4 +1,4 @@
-//! The snapshot file: a sealed header, then chunks that each end in a checksum.
+//! The snapshot file: a sealed header, then compressed chunks that each end in a checksum.
 //!
 //! It is written as a stream under a draft name and synced as it goes, so it needs little memory
 //! and never leaves the disk a backlog for the log to wait behind. Everything here blocks.
@@ -10,16 +10,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use host::{File, Folder};
 
-use crate::sealed::{Magic, seal, unseal};
+use crate::sealed::{Format, Unsealed, put, seal, unseal};
 use crate::shared::Shared;
 use crate::{Error, LogId, Result};
 
-const MAGIC: Magic = *b"TIDE-SNP";
+const FORMAT: Format = Format { magic: *b"TIDE-SNP", version: 2 };
 pub(crate) const NAME: &str = "snapshot";
 pub(crate) const DRAFT_PREFIX: &str = "snapshot-draft-";
 const CHUNK_BYTES: u64 = 1 << 20;
-const CHECKSUM_BYTES: u64 = 4;
-const CHUNKS_PER_SYNC: u64 = 4;
+const LENGTH_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 4;
+/// A sync of the log may have to wait for this many.
+const UNSYNCED_BYTES_MAX: u64 = 512 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
@@ -28,21 +30,65 @@ struct Header {
     meta: Vec<u8>,
 }
 
-/// A file with its header, and the offset of its first chunk.
+/// A file with its header.
 struct Layout {
     file: Arc<dyn File>,
     header: Header,
-    start: u64,
+    /// In version 1 a chunk was its plain bytes, with no length before them.
+    is_compressed: bool,
+    /// Where each chunk begins, and then where the last one ends.
+    offsets: Vec<u64>,
 }
 
 impl Layout {
-    fn offset(&self, chunk: u64) -> u64 {
-        self.start + chunk * (CHUNK_BYTES + CHECKSUM_BYTES)
+    fn chunks(&self) -> u64 {
+        self.offsets.len() as u64 - 1
+    }
+
+    fn end(&self) -> u64 {
+        *self.offsets.last().expect("the first offset is the end of the header")
+    }
+
+    fn plain_length(&self, chunk: u64) -> usize {
+        (self.header.size - chunk * CHUNK_BYTES).min(CHUNK_BYTES) as usize
+    }
+
+    /// Finds the end of one more chunk, and checks it.
+    fn discover(&mut self) -> Result<()> {
+        let (chunk, start) = (self.chunks(), self.end());
+        let mut length = self.plain_length(chunk);
+        if self.is_compressed {
+            let prefix = self.read(chunk, start, LENGTH_BYTES)?.get_u32_le() as usize;
+            let is_possible = prefix <= lz4_flex::block::get_maximum_output_size(length);
+            length = is_possible.then(|| LENGTH_BYTES + prefix).ok_or_else(|| damaged(chunk))?;
+        }
+        self.offsets.push(start + (length + CHECKSUM_BYTES) as u64);
+        self.stored(chunk).map(drop)
+    }
+
+    /// A chunk as it is on disk, checked, less its checksum.
+    fn stored(&self, chunk: u64) -> Result<Bytes> {
+        let (start, end) = (self.offsets[chunk as usize], self.offsets[chunk as usize + 1]);
+        let mut bytes = self.read(chunk, start, (end - start) as usize)?;
+        let sum = bytes.split_off(bytes.len() - CHECKSUM_BYTES);
+        (*sum == checksum(chunk, &bytes)).then_some(bytes).ok_or_else(|| damaged(chunk))
+    }
+
+    fn read(&self, chunk: u64, offset: u64, length: usize) -> Result<Bytes> {
+        let mut bytes = vec![0; length];
+        match self.file.read_at(offset, &mut bytes) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(damaged(chunk)),
+            read => Ok(read.map(|()| bytes.into())?),
+        }
     }
 }
 
+fn damaged(chunk: u64) -> Error {
+    Error::Damaged(format!("chunk {chunk} of the snapshot is damaged"))
+}
+
 /// Starts from the chunk's number, so that chunks cannot change places unnoticed.
-fn checksum(chunk: u64, data: &[u8]) -> [u8; 4] {
+fn checksum(chunk: u64, data: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&chunk.to_le_bytes());
     hasher.update(data);
@@ -62,10 +108,10 @@ impl Snapshot {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             opened => opened?,
         };
-        let (header, start) = unseal(MAGIC, NAME, &*file)?;
-        let snapshot = Self { layout: Arc::new(Layout { file, header, start }) };
-        (0..snapshot.chunks()).try_for_each(|chunk| snapshot.read_chunk(chunk).map(drop))?;
-        Ok(Some(snapshot))
+        let Unsealed { value: header, version, end } = unseal(FORMAT, NAME, &*file)?;
+        let mut layout = Layout { file, header, is_compressed: version > 1, offsets: vec![end] };
+        (0..layout.header.size.div_ceil(CHUNK_BYTES)).try_for_each(|_| layout.discover())?;
+        Ok(Some(Self { layout: Arc::new(layout) }))
     }
 
     /// The last entry whose effects it holds.
@@ -85,7 +131,7 @@ impl Snapshot {
 
     /// How many pieces of up to 1 MiB those bytes make.
     pub fn chunks(&self) -> u64 {
-        self.size().div_ceil(CHUNK_BYTES)
+        self.layout.chunks()
     }
 
     /// One piece, checked, or nothing past the last. Blocks.
@@ -93,15 +139,13 @@ impl Snapshot {
         if chunk >= self.chunks() {
             return Ok(Bytes::new());
         }
-        let length = (self.size() - chunk * CHUNK_BYTES).min(CHUNK_BYTES) as usize;
-        let mut bytes = vec![0; length + CHECKSUM_BYTES as usize];
-        match self.layout.file.read_at(self.layout.offset(chunk), &mut bytes) {
-            Ok(()) if bytes[length..] == checksum(chunk, &bytes[..length]) => {
-                Ok(Bytes::from(bytes).slice(..length))
-            }
-            Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
-            _ => Err(Error::Damaged(format!("chunk {chunk} of the snapshot is damaged"))),
+        let stored = self.layout.stored(chunk)?;
+        if !self.layout.is_compressed {
+            return Ok(stored);
         }
+        let mut plain = vec![0; self.layout.plain_length(chunk)];
+        let length = lz4_flex::block::decompress_into(&stored[LENGTH_BYTES..], &mut plain).ok();
+        (length == Some(plain.len())).then(|| plain.into()).ok_or_else(|| damaged(chunk))
     }
 
     /// The bytes from the start, buffered and checked. Reading blocks.
@@ -140,6 +184,8 @@ pub struct SnapshotWriter {
     name: DraftName,
     layout: Layout,
     chunk: Vec<u8>,
+    /// The file is synced up to here.
+    synced: u64,
 }
 
 impl SnapshotWriter {
@@ -152,9 +198,10 @@ impl SnapshotWriter {
         let name = format!("{DRAFT_PREFIX}{number}");
         let file = shared.guard(|| Ok(shared.folder.create(&name)?))?;
         let header = Header { last, size: 0, meta };
-        let start = seal(MAGIC, &header).len() as u64;
+        let offsets = vec![seal(FORMAT, &header).len() as u64];
         let name = DraftName { shared: shared.clone(), name: Some(name) };
-        Ok(Self { name, layout: Layout { file, header, start }, chunk: Vec::new() })
+        let layout = Layout { file, header, is_compressed: true, offsets };
+        Ok(Self { name, layout, chunk: Vec::new(), synced: 0 })
     }
 
     /// Completes and syncs the file, ready for [`Store::install_snapshot`](crate::Store::install_snapshot).
@@ -163,21 +210,24 @@ impl SnapshotWriter {
             if !self.chunk.is_empty() {
                 self.write_chunk()?;
             }
-            self.layout.file.write_at(0, &seal(MAGIC, &self.layout.header))?;
+            self.layout.file.write_at(0, &seal(FORMAT, &self.layout.header))?;
             Ok(self.layout.file.sync()?)
         })?;
         Ok(SnapshotDraft { name: self.name, snapshot: Snapshot { layout: Arc::new(self.layout) } })
     }
 
     fn write_chunk(&mut self) -> Result<()> {
-        let number = self.layout.header.size / CHUNK_BYTES;
+        let mut stored = Vec::new();
+        put(&mut stored, &lz4_flex::block::compress(&self.chunk));
+        stored.extend(checksum(self.layout.chunks(), &stored));
+        let (start, end) = (self.layout.end(), self.layout.end() + stored.len() as u64);
+        self.layout.file.write_at(start, &stored)?;
+        self.layout.offsets.push(end);
         self.layout.header.size += self.chunk.len() as u64;
-        self.chunk.extend(checksum(number, &self.chunk));
-        let written = self.layout.file.write_at(self.layout.offset(number), &self.chunk);
         self.chunk.clear();
-        written?;
-        if (number + 1).is_multiple_of(CHUNKS_PER_SYNC) {
+        if end - self.synced >= UNSYNCED_BYTES_MAX {
             self.layout.file.sync()?;
+            self.synced = end;
         }
         Ok(())
     }

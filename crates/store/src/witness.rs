@@ -11,10 +11,10 @@ use host::{Disk, File, Folder};
 use sha2::{Digest, Sha256};
 
 use crate::batch::Mark;
-use crate::sealed::{Magic, seal, unseal};
+use crate::sealed::{Format, Unsealed, seal, unseal};
 use crate::{Error, Floor, Result};
 
-const MAGIC: Magic = *b"TIDE-WIT";
+const FORMAT: Format = Format { magic: *b"TIDE-WIT", version: 1 };
 const NAME: &str = "witness";
 /// An empty file beside the witness, whose name says which replica it speaks for.
 const OWNER_PREFIX: &str = "owner-";
@@ -61,8 +61,8 @@ impl Witness {
     /// What an earlier process left. A damaged witness says nothing.
     pub(crate) fn read(&self) -> Result<Option<Testimony>> {
         let Some(file) = self.file()? else { return Ok(None) };
-        match unseal(MAGIC, NAME, &*file) {
-            Ok((testimony, _)) => Ok(Some(testimony)),
+        match unseal(FORMAT, NAME, &*file) {
+            Ok(Unsealed { value, .. }) => Ok(Some(value)),
             Err(Error::Damaged(_)) => Ok(None),
             Err(error) => Err(error),
         }
@@ -88,7 +88,7 @@ impl Witness {
     /// One small write, which the death of the process cannot tear.
     pub(crate) fn update(&self, mark: Mark) -> Result<()> {
         if let Some((file, floor)) = &self.vouching {
-            file.write_at(0, &seal(MAGIC, &Testimony { mark, floor: *floor }))?;
+            file.write_at(0, &seal(FORMAT, &Testimony { mark, floor: *floor }))?;
         }
         Ok(())
     }

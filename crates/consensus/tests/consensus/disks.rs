@@ -180,13 +180,19 @@ async fn replicas_that_an_override_went_without_cannot_undo_what_followed_it() {
     group.settle(&["first", "after"]).await;
 }
 
+/// Flips a bit in the middle of the file.
+fn damage_snapshot(group: &Group, seat: u8) {
+    let (machine, path) = (group.machine(seat), Path::new(FOLDER).join("snapshot"));
+    machine.flip_bit(&path, 8 * (machine.disk_image()[&path].len() as u64 / 2));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_damaged_snapshot_is_healed_from_peers() {
     let mut group = Group::tuned(8, frequent_snapshots()).await;
     let mut blocks = group.blocks(0);
     fill(&group, &mut blocks, 30).await;
     group.kill(2);
-    group.machine(2).flip_bit(&Path::new(FOLDER).join("snapshot"), 800_000);
+    damage_snapshot(&group, 2);
     group.start(2).await;
     group.settle(&blocks).await;
 }
@@ -198,7 +204,7 @@ async fn a_leader_that_finds_its_snapshot_damaged_heals_without_a_restart() {
     let mut blocks = group.blocks(a);
     fill(&group, &mut blocks, 30).await;
     sleep(ms(500)).await;
-    group.machine(a).flip_bit(&Path::new(FOLDER).join("snapshot"), 800_000);
+    damage_snapshot(&group, a);
     group.wipe(b).await;
     group.settle(&blocks).await;
     assert_eq!(group.replica(a).list.0.lock().restores, 2);

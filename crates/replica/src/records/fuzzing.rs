@@ -34,7 +34,7 @@ pub fn read_all(bytes: &[u8]) {
 pub fn examples() -> Vec<Vec<u8>> {
     let mut file = MAGIC.to_vec();
     for number in 1..=LAST + 1 {
-        segment::put(&mut file, number, |record| record.extend(b"a record"));
+        segment::put(&mut file, number, b"a record, a record, and a record");
     }
     vec![file, wire::encode(&Note::AskClock { term: 1 })]
 }

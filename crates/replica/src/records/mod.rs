@@ -161,9 +161,11 @@ impl Archive {
             scribe.buffer.clear();
             scribe.buffered = None;
         }
+        let mut record = Vec::new();
         for block in &blocks {
             let at = block.head.block;
-            let checksum = segment::put(&mut scribe.buffer, at.number, |it| encode(block, it));
+            encode(block, &mut record);
+            let checksum = segment::put(&mut scribe.buffer, at.number, &record);
             scribe.hasher.add(at, checksum);
             scribe.buffered.get_or_insert((block.effects.previous, 0)).1 = at.number;
         }
@@ -194,9 +196,10 @@ impl Archive {
     }
 }
 
-/// Appends the encoding of a [`wire::Record`], reusing the block's bytes from the log.
+/// Fills `buffer` with the encoding of a [`wire::Record`], reusing the block's bytes from the log.
 fn encode(block: &Executed, buffer: &mut Vec<u8>) {
     let at = block.head.block;
+    buffer.clear();
     (at.number, at.term).serialize(buffer).expect("writing to memory cannot fail");
     buffer.extend_from_slice(&block.bytes);
     block.effects.serialize(buffer).expect("writing to memory cannot fail");

@@ -1,7 +1,9 @@
 //! One file of records.
 //!
 //! It starts with [`MAGIC`] and is named after the block before its first record. Each record has a
-//! header of its block number, its length and a CRC-32 of both and of its bytes.
+//! header of its block number, its stored length and a checksum, then its length and its bytes in
+//! LZ4. The checksum covers the number and the plain bytes with their length, so replicas can
+//! compare it whatever compressed them.
 
 use std::io;
 
@@ -9,9 +11,42 @@ use bytes::{Buf, BufMut, Bytes};
 use host::File;
 
 /// Names the format and its version.
-pub const MAGIC: &[u8; 8] = b"TWRECS\0\x01";
+pub const MAGIC: &[u8; 8] = b"TWRECS\0\x02";
+/// In version 1, a header was followed by the plain bytes.
+const MAGIC_PLAIN: &[u8; 8] = b"TWRECS\0\x01";
 const HEADER_BYTES: usize = 16;
+/// LZ4 cannot shrink anything by more than this.
+const RATIO_MAX: usize = 255;
 const SUFFIX: &str = ".records";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    Plain,
+    Compressed,
+}
+
+impl Format {
+    /// `None` if the file's start is damaged, or names a later version.
+    pub fn of(file: &dyn File) -> Option<Self> {
+        let mut magic = [0; MAGIC.len()];
+        file.read_at(0, &mut magic).ok()?;
+        match &magic {
+            MAGIC => Some(Self::Compressed),
+            MAGIC_PLAIN => Some(Self::Plain),
+            _ => None,
+        }
+    }
+
+    fn unpack(self, stored: Bytes) -> Option<Bytes> {
+        if self == Self::Plain {
+            return Some(stored);
+        }
+        let (length, packed) = lz4_flex::block::uncompressed_size(&stored).ok()?;
+        let plain = (length <= RATIO_MAX * packed.len())
+            .then(|| lz4_flex::block::decompress(packed, length));
+        plain?.ok().map(Bytes::from)
+    }
+}
 
 /// The name of the file whose records follow block `after`.
 pub fn name(after: u64) -> String {
@@ -23,16 +58,13 @@ pub fn parse_name(name: &str) -> Option<u64> {
     name.strip_suffix(SUFFIX)?.parse().ok()
 }
 
-/// Appends the header of block `number`, and the record that `encode` writes. Returns its CRC.
-pub fn put(buffer: &mut Vec<u8>, number: u64, encode: impl FnOnce(&mut Vec<u8>)) -> u32 {
-    let start = buffer.len();
-    buffer.put_bytes(0, HEADER_BYTES);
-    encode(buffer);
-    let (mut header, record) = buffer[start..].split_at_mut(HEADER_BYTES);
-    header.put_u64_le(number);
-    header.put_u32_le(record.len() as u32);
-    let sum = checksum(number, record);
-    header.put_u32_le(sum);
+/// Appends the record of block `number`, and returns its checksum.
+pub fn put(buffer: &mut Vec<u8>, number: u64, record: &[u8]) -> u32 {
+    let (stored, sum) = (lz4_flex::block::compress_prepend_size(record), checksum(number, record));
+    buffer.put_u64_le(number);
+    buffer.put_u32_le(stored.len() as u32);
+    buffer.put_u32_le(sum);
+    buffer.put_slice(&stored);
     sum
 }
 
@@ -52,23 +84,29 @@ pub struct Stored {
     pub end: u64,
 }
 
-/// The whole records in about `wanted` bytes from `offset`, and at least one. Damage to the first
-/// is [`io::ErrorKind::InvalidData`]; later damage ends the list.
-pub fn read(file: &dyn File, offset: u64, size: u64, wanted: u64) -> io::Result<Vec<Stored>> {
+/// The whole records in about `wanted` stored bytes from `offset`, and at least one. Damage to the
+/// first is [`io::ErrorKind::InvalidData`]; later damage ends them.
+pub fn read(
+    file: &dyn File,
+    offset: u64,
+    size: u64,
+    wanted: u64,
+) -> io::Result<impl Iterator<Item = Stored> + use<>> {
     let damaged = || io::Error::new(io::ErrorKind::InvalidData, "a record is damaged");
+    let format = Format::of(file).ok_or_else(damaged)?;
     let mut header = [0; HEADER_BYTES];
     file.read_at(offset, &mut header)?;
     let first = HEADER_BYTES as u64 + u64::from((&header[8..]).get_u32_le());
     let mut bytes = vec![0; wanted.max(first).min(size.saturating_sub(offset)) as usize];
     file.read_at(offset, &mut bytes)?;
     let (mut rest, mut end) = (Bytes::from(bytes), offset);
-    let records = std::iter::from_fn(|| {
+    let mut records = std::iter::from_fn(move || {
         let number = rest.try_get_u64_le().ok()?;
         let length = rest.try_get_u32_le().ok()? as usize;
         let sum = rest.try_get_u32_le().ok()?;
-        let bytes = (length <= rest.len()).then(|| rest.split_to(length))?;
+        let bytes = format.unpack((length <= rest.len()).then(|| rest.split_to(length))?)?;
         end += (HEADER_BYTES + length) as u64;
         (sum == checksum(number, &bytes)).then_some(Stored { number, bytes, end })
     });
-    Some(records.collect::<Vec<_>>()).filter(|records| !records.is_empty()).ok_or_else(damaged)
+    Ok(std::iter::once(records.next().ok_or_else(damaged)?).chain(records))
 }

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use host::{File, Folder};
 
-use super::segment::{self, MAGIC};
+use super::segment::{self, Format, MAGIC};
 
 const SEGMENT_BYTES_MAX: u64 = 16 << 20;
 /// The bound is kept by dropping whole files, so there are at least this many.
 const SEGMENTS_MIN: u64 = 8;
 /// Syncing little and often keeps the log's own syncs from queueing behind a large one.
-const UNSYNCED_BYTES_MAX: u64 = 2 << 20;
+const UNSYNCED_BYTES_MAX: u64 = 512 << 10;
 const START: u64 = MAGIC.len() as u64;
 
 pub struct Shelf {
@@ -24,6 +24,8 @@ pub struct Shelf {
     segments: VecDeque<Segment>,
     /// The newest block that is held, or that the next record will follow.
     last: u64,
+    /// Whether the newest file is of an earlier version, and so takes no more records.
+    outdated: bool,
     unsynced: u64,
 }
 
@@ -44,7 +46,7 @@ impl Shelf {
             let file = folder.open(&segment::name(after))?;
             segments.push_back(Segment { after, size: file.size()?, file });
         }
-        let mut shelf = Self { folder, bytes_max, segments, last, unsynced: 0 };
+        let mut shelf = Self { folder, bytes_max, segments, last, outdated: false, unsynced: 0 };
         while let Some(ahead) = shelf.segments.pop_back_if(|segment| segment.after >= last) {
             shelf.remove(&ahead)?;
         }
@@ -53,6 +55,7 @@ impl Shelf {
                 newest.size = end;
                 newest.file.resize(end)?;
                 newest.file.sync()?;
+                shelf.outdated = Format::of(&*newest.file) != Some(Format::Compressed);
             }
             None => shelf.restart(last)?,
         }
@@ -75,7 +78,7 @@ impl Shelf {
             self.restart(previous)?;
         }
         let size_max = SEGMENT_BYTES_MAX.min(self.bytes_max / SEGMENTS_MIN);
-        if self.segments.back().is_none_or(|newest| newest.size >= size_max) {
+        if self.outdated || self.segments.back().is_none_or(|newest| newest.size >= size_max) {
             self.begin_segment()?;
         }
         let newest = self.segments.back_mut().expect("one was just begun");
@@ -109,6 +112,7 @@ impl Shelf {
         let file = self.folder.create(&segment::name(self.last))?;
         file.write_at(0, MAGIC)?;
         self.segments.push_back(Segment { after: self.last, file, size: START });
+        self.outdated = false;
         self.folder.sync()
     }
 
@@ -119,10 +123,8 @@ impl Shelf {
 
 /// Where block `number` ends in a segment, if that much of it is sound.
 fn end_of(segment: &Segment, number: u64) -> Option<u64> {
-    let mut magic = [0; MAGIC.len()];
-    segment.file.read_at(0, &mut magic).ok().filter(|()| magic == *MAGIC)?;
-    let records = segment::read(&*segment.file, START, segment.size, segment.size).ok()?;
-    records.iter().find(|record| record.number == number).map(|record| record.end)
+    let mut records = segment::read(&*segment.file, START, segment.size, segment.size).ok()?;
+    records.find(|record| record.number == number).map(|record| record.end)
 }
 
 /// What a shelf held at one moment.
@@ -165,14 +167,69 @@ impl Contents {
                 tracing::warn!(%error, file = segment::name(segment.after), "cannot read records");
                 self.segments.get(following).map_or(self.last, |next| next.after)
             })?;
-        let mut unseen = Vec::new();
+        let (mut unseen, mut taken) = (Vec::new(), 0);
         for record in records {
             bookmark.place = Some((segment.after, record.end));
+            taken += record.bytes.len() as u64;
             if record.number > bookmark.after {
                 bookmark.after = record.number;
                 unseen.push(record.bytes);
             }
+            if taken >= wanted {
+                break;
+            }
         }
         Ok(unseen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use host::simulated::World;
+
+    use super::*;
+
+    /// Known answers, worked out apart from this crate with Python's `zlib.crc32`.
+    const BLOCKS_1_TO_3_IN_VERSION_1: &str = "5457524543530001\
+        010000000000000005000000fb668d506669727374\
+        02000000000000000600000043640c687365636f6e64\
+        030000000000000004000000ebaa38206c6f7374";
+    const BLOCK_3_IN_VERSION_2: &str = "5457524543530002\
+        03000000000000000a0000000f38f23205000000507468697264";
+
+    fn folder() -> Arc<dyn Folder> {
+        World::stepped(1).machine("replica").start().disk.folder("records".as_ref()).unwrap()
+    }
+
+    fn append(shelf: &mut Shelf, number: u64, record: &[u8]) {
+        let mut buffer = vec![];
+        segment::put(&mut buffer, number, record);
+        shelf.append(number - 1, number, &buffer).unwrap();
+    }
+
+    #[test]
+    fn version_1_is_read_and_continued_in_version_2() {
+        let folder = folder();
+        let old = hex::decode(BLOCKS_1_TO_3_IN_VERSION_1).unwrap();
+        folder.replace(&segment::name(0), &old).unwrap();
+        append(&mut Shelf::open(folder.clone(), u64::MAX, 2).unwrap(), 3, b"third");
+        let new = folder.read(&segment::name(2)).unwrap().unwrap();
+        assert_eq!(hex::encode(new), BLOCK_3_IN_VERSION_2);
+
+        let contents = Shelf::open(folder, u64::MAX, 3).unwrap().contents();
+        let mut bookmark = Bookmark::new(0);
+        assert_eq!(contents.read(&mut bookmark, 100).unwrap(), ["first", "second"]);
+        assert_eq!(contents.read(&mut bookmark, 100).unwrap(), ["third"]);
+    }
+
+    #[test]
+    fn a_read_is_bounded_by_plain_bytes_however_well_they_compress() {
+        let mut shelf = Shelf::open(folder(), u64::MAX, 0).unwrap();
+        (1..=3).for_each(|number| append(&mut shelf, number, &[0; 1 << 20]));
+        let (contents, mut bookmark) = (shelf.contents(), Bookmark::new(0));
+        assert!(contents.segments[0].size < 20_000);
+        for _ in 0..3 {
+            assert!(contents.read(&mut bookmark, 20_000).unwrap() == [vec![0; 1 << 20]]);
+        }
     }
 }

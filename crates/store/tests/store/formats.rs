@@ -18,16 +18,20 @@ const SEGMENT: &str = "\
     00000000000000\
     9a45c67d3e96a7e50200000000000000d30dce21a8482c74a92af9f500f15eb52400000000000000b50409096c571a13\
     020104000000766f74650001020000000000000004000000000000000100000000000000";
-const SNAPSHOT: &str = "\
+const SNAPSHOT_1: &str = "\
     544944452d534e500100000020000000020000000000000004000000000000000500000000000000040000006d657461\
     11d4ba65\
     73746174656463c56a";
+const SNAPSHOT_2: &str = "\
+    544944452d534e500200000020000000020000000000000004000000000000000500000000000000040000006d657461\
+    9964064f\
+    060000005073746174651b923a03";
 const WITNESS: &str = "\
     544944452d574954010000003200000003000000000000009bd0d75a0e1c31d3e3f822547d6fa3c70103000000000000\
     000102000000000000000500000000000000571339ad";
 
 #[tokio::test(start_paused = true)]
-async fn version_1_is_written_byte_for_byte() {
+async fn files_are_written_byte_for_byte() {
     let machine = machine(1);
     let host = host::Host { random: Random::from_seed(1), ..machine.start() };
     let (store, _) = Store::open(&host, "data".as_ref(), TINY).await.unwrap();
@@ -41,12 +45,12 @@ async fn version_1_is_written_byte_for_byte() {
     let witness = host.disk.witness_folder("data".as_ref()).unwrap().read("witness").unwrap();
     let segment = hex::encode(&image[Path::new("data/log-000000000001")]);
     assert_eq!(segment, format!("{SEGMENT:0<1024}"));
-    assert_eq!(hex::encode(&image[Path::new("data/snapshot")]), SNAPSHOT);
+    assert_eq!(hex::encode(&image[Path::new("data/snapshot")]), SNAPSHOT_2);
     assert_eq!(hex::encode(witness.unwrap()), WITNESS);
 }
 
 fn version_1_disk() -> host::simulated::DiskImage {
-    let files = [("data/log-000000000001", SEGMENT), ("data/snapshot", SNAPSHOT)];
+    let files = [("data/log-000000000001", SEGMENT), ("data/snapshot", SNAPSHOT_1)];
     files.map(|(path, bytes)| (path.into(), hex::decode(bytes).unwrap())).into()
 }
 
@@ -61,6 +65,28 @@ async fn version_1_is_read() {
     assert_eq!(recovery.standing, tidewater_store::Standing::Sound { floor });
     assert_eq!(read_all(&store).await, [Entry { id: id(2, 5), payload: "block".into() }]);
     assert_eq!((store.vote().unwrap(), snapshot_bytes(&store)), (b"vote".into(), b"state".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_1_snapshot_of_several_chunks_is_read_and_shrinks_when_rewritten() {
+    let state = Vec::from_iter((0..(2 << 20) + 5).map(|byte: u32| (byte % 251) as u8));
+    let mut image = version_1_disk();
+    let file = image.get_mut(Path::new("data/snapshot")).unwrap();
+    file.truncate(48);
+    file[32..40].copy_from_slice(&(state.len() as u64).to_le_bytes());
+    file.extend(crc32fast::hash(file).to_le_bytes());
+    for (number, chunk) in (0u64..).zip(state.chunks(1 << 20)) {
+        file.extend(chunk);
+        file.extend(crc32fast::hash(&[&number.to_le_bytes(), chunk].concat()).to_le_bytes());
+    }
+    let machine = machine(1);
+    machine.restore_disk(&image);
+    let (store, recovery) = open(&machine).await;
+    assert!(recovery.damage.is_none() && snapshot_bytes(&store) == state);
+
+    save_snapshot(&store, id(2, 5), &state).await.unwrap();
+    assert!(machine.disk_image()[Path::new("data/snapshot")].len() < state.len() / 10);
+    assert!(snapshot_bytes(&open(&machine).await.0) == state);
 }
 
 #[tokio::test(start_paused = true)]
