@@ -13,8 +13,8 @@ import tempfile
 from pathlib import Path
 
 from checker.checks import Verdict, judge
-from checker.checks.credit import proof_delays
 from checker.checks.facts import Facts
+from checker.checks.timing import proof_delays
 from checker.plan import Plan
 from checker.record import Record
 from checker.run import record_a_run
@@ -77,9 +77,10 @@ def _show_extent(record: Record, verdict: Verdict) -> None:
             f"Beside {load['positions']} positions, {load['orders_per_s']:.0f} orders/s "
             f"and {load['lien_ops_per_s']:.0f} lien operations/s"
         )
-    if record.traders and (delays := proof_delays(Facts(record))):
-        median, slowest = delays[len(delays) // 2] // 1_000, delays[-1] // 1_000
-        print(f"Receipt to credit, away from faults: median {median} ms, slowest {slowest} ms")
+    for what, delays in (proof_delays(Facts(record)) if record.traders else {}).items():
+        if delays:
+            median, slowest = delays[len(delays) // 2] // 1_000, delays[-1] // 1_000
+            print(f"Proofs of {what}, away from faults: median {median} ms, slowest {slowest} ms")
     print("Judged: " + ", ".join(f"{n} {what}" for what, n in sorted(verdict.judged.items())))
 
 

@@ -110,6 +110,17 @@ class Client:
         entry.flaw = "forged"
         await self._send(entry, body | {"signature": thief.sign(entry.command)})
 
+    async def misaddress(self, key: Key, ledger: int, action: Json) -> None:
+        """Sends what the key might have signed for some other deployment."""
+        entry, _ = await self._sign(key, ledger, action, 5)
+        entry.flaw, entry.command["deployment"] = "misaddressed", os.urandom(16).hex()
+        await self._send(entry, _signed(key, entry.command))
+
+    async def pose_as_agent(self, key: Key, account: str, action: Json) -> None:
+        entry, body = await self._sign(key, VENUE, action | {"account": account}, 5)
+        entry.flaw = "unapproved"
+        await self._send(entry, body)
+
     async def reuse_request(self, key: Key, ledger: int, first: Json, second: Json) -> None:
         """Sends `first`, and once that has run, `second` under the same request id."""
         entry, body = await self._sign(key, ledger, first, 20)

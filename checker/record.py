@@ -24,7 +24,8 @@ class Command:
 
     command: Json
     sends: list[Exchange] = field(default_factory=list)
-    #: "forged" if its signature is another key's; "reused" if its request id was already decided.
+    #: Why it must not run: "forged" if its signature is another key's, "misaddressed" if it names
+    #: another deployment, "unapproved" if it acts for a stranger, "reused" if its id was decided.
     flaw: str | None = None
 
 

@@ -164,7 +164,9 @@ class Traders:
             await self._client.read("holdings", home, payer.public, linearizable=choice > 0.05)
         elif choice < 0.46:
             await self._client.forge(payer, payee, home, first)
-        elif choice < 0.48:
+        elif choice < 0.465:
+            await self._client.misaddress(payer, home, first)
+        elif choice < 0.485:
             await self._client.reuse_request(payer, home, first, second)
         else:
             await self._client.submit_roughly(payer, home, first)
@@ -196,6 +198,9 @@ class Traders:
         orders = (await self._client.read("account", VENUE, key.public))["orders"]
         bid = self._place("buy", ONE, "post_only", 20, client_id=os.urandom(16).hex())
         await self._at_venue(key, _trade(bid))
+        if self._random.random() < 0.1:
+            stranger = self._random.choice([k for k in self._keys.values() if k is not key])
+            await self._client.pose_as_agent(stranger, key.public, _trade({"type": "cancel_all"}))
         for order in orders[2:]:
             cancel = {"type": "cancel", "order": {"client_id": order["order"]["client_id"]}}
             await self._at_venue(key, _trade(cancel))

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from checker.checks import answers, books, credit, feeds, linear, links
+from checker.checks import answers, books, credit, feeds, linear, links, timing
 from checker.checks.facts import Facts, Findings
 from checker.record import Record
 
@@ -17,10 +17,12 @@ OF_ANSWERS: list[Check] = [
     answers.resends_agree,
     answers.deadlines_hold,
     answers.flawed_commands_refused,
+    answers.stamps_keep_time,
     answers.heights_paced,
     linear.balances_linearizable,
     feeds.feeds_gapless,
     books.orders_saved,
+    books.lien_ids_unique,
     books.supply_conserved,
     credit.bounds_true,
     credit.no_new_risk_in_a_blackout,
@@ -47,11 +49,15 @@ OF_HISTORIES: list[Check] = [
     links.seized_only_what_is_owed,
     links.payouts_arrive_once,
 ]
-TIMED: list[Check] = [credit.proofs_land_in_time]
+TIMED: list[Check] = [timing.proofs_land_in_time]
 
 #: A run in which one of these never happened has not shown what it set out to.
 MUST_HAPPEN = (
     "resends",
+    "forged commands",
+    "misaddressed commands",
+    "reused commands",
+    "unapproved commands",
     "passed deadlines",
     "unknown outcomes",
     "forgotten outcomes",
@@ -95,6 +101,7 @@ def judge(record: Record, timed: bool) -> Verdict:
     whole = record.statements.keys() == record.traders.keys()
     for check in OF_ANSWERS + OF_HISTORIES * whole + TIMED * timed:
         findings[check.__name__] = list(check(facts))
-    required = MUST_HAPPEN + ("timed proofs",) * timed
+    shortfalls += facts.undecided
+    required = MUST_HAPPEN + ("timed locks", "timed releases") * timed
     shortfalls += [f"there were no {what}" for what in required if not facts.judged[what]]
     return Verdict(findings, shortfalls, facts.judged)

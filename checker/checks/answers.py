@@ -1,7 +1,7 @@
 """What every answer promises, whatever the command: resends, deadlines, and one order of blocks."""
 
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import pairwise
 
@@ -55,7 +55,7 @@ def deadlines_hold(facts: Facts) -> Findings:
 
 
 def flawed_commands_refused(facts: Facts) -> Findings:
-    """Neither a forged command nor a second use of a request id ever runs."""
+    """No command runs that is forged, misaddressed, unapproved, or reuses a request id."""
     for command in facts.record.commands:
         if command.flaw:
             facts.judged[f"{command.flaw} commands"] += 1
@@ -92,6 +92,31 @@ def real_time_order(facts: Facts) -> Findings:
             known = seen[command.ledger].at(command.sent)
             if command.block <= known:
                 yield f"{command.action} ran in block {command.block}, after {known} was seen"
+
+
+def stamps_keep_time(facts: Facts) -> Findings:
+    """Within a term, a block's stamp lies between the sending of its commands and their receipts.
+
+    The ledger's clock is not ours, so this asks for one offset that makes it true of them all.
+    """
+    for ledger, sightings in facts.sightings.items():
+        blocks = sorted({(s.at["number"], s.at["term"]) for s in sightings if "term" in s.at})
+        by_term = defaultdict(list)
+        for command in facts.decisions:
+            if command.ledger == ledger and command.answer and command.block is not None:
+                index = bisect_left(blocks, (command.block, 0))
+                if 0 < index < len(blocks) and blocks[index - 1][1] == blocks[index][1]:
+                    stamp = command.answer.body["stamp"]
+                    by_term[blocks[index][1]].append((stamp, command.sent, command.answer.received))
+        for term, commands in by_term.items():
+            facts.judged["stamps"] += len(commands)
+            least, stamp = max((stamp - received, stamp) for stamp, _, received in commands)
+            most, other = min((stamp - sent, stamp) for stamp, sent, _ in commands)
+            if least - most > abs(stamp - other) // 1_000:
+                yield (
+                    f"in term {term} of ledger {ledger}, the stamp {stamp} "
+                    f"is {least - most} µs too late to fit with the stamp {other}"
+                )
 
 
 def heights_paced(facts: Facts) -> Findings:

@@ -46,6 +46,14 @@ def _effect(command: Decision) -> tuple[str, int]:
     return _LIEN_COMMANDS[command.action["type"]], _amount(command.action)
 
 
+def lien_ids_unique(facts: Facts) -> Findings:
+    """No two locks get the same lien, whatever was lost or restarted between them."""
+    locks = (c for c in facts.decisions if c.action["type"] == "lock" and c.accepted)
+    for lien, count in Counter(lock.done["lien"]["id"] for lock in locks).items():
+        if count > 1:
+            yield f"{count} locks were given the lien {lien}"
+
+
 def holdings_add_up(facts: Facts) -> Findings:
     """Every read of a trader's free funds and liens is what its events add up to."""
     minted: dict[str, Steps[int]] = defaultdict(lambda: Steps(0))

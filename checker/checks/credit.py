@@ -13,9 +13,6 @@ from checker.units import ONE, SECOND, VENUE, Json, millionths
 
 #: What a replica may still do with a proof that a relay handed it just before being killed.
 PROOF_IN_HAND = SECOND // 2
-PROOFS_LAND_WITHIN = 2 * SECOND
-#: How long after a fault ends its ledger may still be short of a majority, or its link behind.
-RECOVERY = 4 * SECOND
 INITIAL_MARGIN = 10
 
 
@@ -150,39 +147,3 @@ def no_new_risk_in_a_blackout(facts: Facts) -> Findings:
                     facts.judged["bids in a blackout"] += asked["type"] == "place"
                     if (asked["type"] == "place") != (refusal == "link_stale"):
                         yield f"with no relay running, {asked} was answered {result}"
-
-
-def proof_delays(facts: Facts) -> list[int]:
-    """From the receipt of each lock and top-up to its credit on the feed, away from any fault."""
-    delays = []
-    for feed in facts.record.feeds:
-        if feed.ledger != VENUE or feed.owner is None:
-            continue
-        credited = {
-            (event["claim"]["lien"], millionths(event["amount"])): message["received"]
-            for message in feed.messages
-            for event in message.get("events", [])
-            if event["type"] == "claim" and event["change"] == "locked"
-        }
-        snapshots = [m["received"] for m in feed.messages if m["type"] == "snapshot"]
-        for command in facts.commands(feed.owner, "lock", "top_up"):
-            if command.answer and command.accepted and _calm(facts, command.answer.received):
-                start = command.answer.received
-                effect = command.done["lien"]["id"], millionths(command.action["amount"])
-                instead = next((time for time in snapshots if time > start), start + 999 * SECOND)
-                delays.append(max(0, credited.get(effect, instead) - start))
-    return sorted(delays)
-
-
-def _calm(facts: Facts, time: int) -> bool:
-    faults = facts.record.faults
-    return not any(f.start - PROOFS_LAND_WITHIN < time < f.end + RECOVERY for f in faults)
-
-
-def proofs_land_in_time(facts: Facts) -> Findings:
-    """With every majority and an honest relay, 99% of locks are credited within two seconds."""
-    delays = proof_delays(facts)
-    facts.judged["timed proofs"] += len(delays)
-    late = [delay for delay in delays if delay > PROOFS_LAND_WITHIN]
-    if len(late) * 100 > len(delays):
-        yield f"{len(late)} of {len(delays)} proofs took over 2 s, and one {late[-1] // 1_000} ms"

@@ -11,6 +11,8 @@ from typing import Generic, TypeVar
 from checker.record import Command, Exchange, Read, Record, is_verdict
 from checker.units import VENUE, Json, span
 
+FOREVER = 2**63
+
 T = TypeVar("T")
 #: A check yields one sentence for each violation.
 Findings = Iterator[str]
@@ -83,6 +85,8 @@ class Facts:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.judged: Counter[str] = Counter()
+        #: What a check could not settle either way.
+        self.undecided: list[str] = []
         protocol = record.deployment["protocol"]
         self.pace = span(protocol["pace"])
         self.stale_after = span(protocol["stale_after"])

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from itertools import pairwise
 
-from checker.checks.facts import Facts, Findings, Steps
-from checker.checks.linear import FOREVER, free_balance
+from checker.checks.facts import FOREVER, Facts, Findings, Steps
+from checker.checks.linear import free_balance
 from checker.record import Feed
 from checker.units import VENUE, Json, millionths
 

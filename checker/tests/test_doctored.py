@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from checker import checks
-from checker.checks import Check, answers, books, credit, feeds, linear, links
+from checker.checks import Check, answers, books, credit, feeds, linear, links, timing
 from checker.checks.facts import Decision, Facts, verdicts
 from checker.record import Read, Record, code
 from checker.units import SECOND, VENUE, Json, decimal, millionths
@@ -70,7 +70,7 @@ def a_block_has_two_stamps(facts: Facts) -> None:
     busiest.messages.append(last | {"at": last["at"] | {"stamp": last["at"]["stamp"] + 1}})
 
 
-@caught_by(answers.real_time_order)
+@caught_by(answers.real_time_order, linear.balances_linearizable)
 def a_read_is_of_an_old_block(facts: Facts) -> None:
     first, *_, last = reads(facts, "holdings", "bank")
     last.body = first.body
@@ -94,6 +94,18 @@ def a_forgery_is_accepted(facts: Facts) -> None:
     next(c for c in facts.record.commands if c.flaw == "forged").sends[0].status = 200
 
 
+@caught_by(answers.flawed_commands_refused)
+def a_stranger_cancels_orders(facts: Facts) -> None:
+    next(c for c in facts.record.commands if c.flaw == "unapproved").sends[0].status = 200
+
+
+@caught_by(answers.stamps_keep_time)
+def a_ledgers_clock_runs_fast(facts: Facts) -> None:
+    for command in accepted(facts, "transfer"):
+        assert command.answer
+        command.answer.body["stamp"] += command.sent // 100
+
+
 @caught_by(answers.heights_paced)
 def heights_race_after_a_stall(facts: Facts) -> None:
     facts.final_reads("supply")[0].body["at"]["height"] += 30
@@ -114,6 +126,48 @@ def a_transfer_runs_although_it_was_refused(facts: Facts) -> None:
     answer.body |= {"error": {"code": "deadline_passed"}, "retry": "sign_again"}
 
 
+@caught_by(linear.balances_linearizable)
+def a_transfer_runs_twice(facts: Facts) -> None:
+    answer = accepted(facts, "transfer")[20].answer
+    assert answer
+    commands = facts.record.commands
+    once = next(c for c in commands if any(send is answer for send in c.sends))
+    once.command["action"]["amount"] = decimal(millionths(once.command["action"]["amount"]) // 2)
+
+
+@caught_by(linear.balances_linearizable)
+def transfers_are_refused_although_the_funds_suffice(facts: Facts) -> None:
+    refused = next(d for d in facts.decisions if d.answer and code(d.answer) == "funds_short")
+    refused.action["amount"] = "0"
+
+
+@caught_by(linear.balances_linearizable)
+def a_refusal_names_a_balance_that_never_was(facts: Facts) -> None:
+    answer = next(d.answer for d in facts.decisions if d.answer and code(d.answer) == "funds_short")
+    bump(answer.body["error"], "available", -1)
+
+
+@caught_by(linear.balances_linearizable)
+def unanswered_transfers_run_after_their_deadlines(facts: Facts) -> None:
+    for command in facts.record.commands:
+        if command.sends and not verdicts(command):
+            command.command["deadline"] -= 100 * SECOND
+            command.sends[0].sent -= 100 * SECOND
+
+
+@caught_by(linear.balances_linearizable)
+def an_old_balance_is_read_under_a_new_block(facts: Facts) -> None:
+    first, *_, last = reads(facts, "holdings", "bank")
+    last.body["value"] = first.body["value"]
+
+
+@caught_by(linear.balances_linearizable)
+def a_committed_read_is_of_a_state_that_never_was(facts: Facts) -> None:
+    owner, _ = facts.traders("bank")[0]
+    read = next(read for read in facts.reads("holdings", owner) if not read.linearizable)
+    bump(read.body["value"]["balances"][0], "free")
+
+
 @caught_by(linear.balances_linearizable, feeds.feeds_match_reads)
 def a_balance_is_off_by_a_millionth(facts: Facts) -> None:
     bump(reads(facts, "holdings", "bank")[-1].body["value"]["balances"][0], "free")
@@ -132,6 +186,12 @@ def a_feed_skips_an_update(facts: Facts) -> None:
 def a_resting_order_vanishes(facts: Facts) -> None:
     for read in reads(facts, "account", "bidder")[-20:]:
         read.body["value"]["orders"].clear()
+
+
+@caught_by(books.lien_ids_unique)
+def a_lien_id_is_used_again(facts: Facts) -> None:
+    first, *_, last = accepted(facts, "lock")
+    last.done["lien"]["id"] = first.done["lien"]["id"]
 
 
 @caught_by(books.supply_conserved, books.ledgers_agree)
@@ -184,9 +244,10 @@ def credit_has_no_haircut(facts: Facts) -> None:
 
 
 @caught_by(credit.credit_ends_before_expiry)
-def a_lapsed_claim_gives_credit(facts: Facts) -> None:
+def credit_lasts_until_the_expiry_itself(facts: Facts) -> None:
+    """The same credit, on liens that end one seizure window sooner."""
     for item, _ in items(facts, "claim"):
-        item["event"]["claim"]["credit"] = "1"
+        item["event"]["claim"]["expiry"] -= facts.window // facts.pace
 
 
 @caught_by(credit.claims_backed)
@@ -223,11 +284,20 @@ def bids_are_taken_with_no_relay(facts: Facts) -> None:
         command.done["results"][0].pop("refusal", None)
 
 
-@caught_by(credit.proofs_land_in_time)
-def proofs_take_three_seconds(facts: Facts) -> None:
+def delay_feeds(facts: Facts, at_venue: bool) -> None:
     for feed in facts.record.feeds:
-        for message in feed.messages:
+        for message in feed.messages if (feed.ledger == VENUE) == at_venue else ():
             message["received"] += 3 * SECOND
+
+
+@caught_by(timing.proofs_land_in_time)
+def locks_take_three_seconds(facts: Facts) -> None:
+    delay_feeds(facts, at_venue=True)
+
+
+@caught_by(timing.proofs_land_in_time)
+def releases_take_three_seconds(facts: Facts) -> None:
+    delay_feeds(facts, at_venue=False)
 
 
 @caught_by(links.released_only_when_dropped)
