@@ -13,3 +13,4 @@ mod promises;
 mod relays;
 mod shell;
 mod up;
+mod upgrade;
