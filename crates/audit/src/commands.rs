@@ -74,7 +74,11 @@ impl Commands {
         let first = group.decided.get(&asked).copied();
         let consistent = match &receipt.outcome {
             Err(
-                why @ (OutcomeForgotten | RequestReused | DeadlinePassed | DeadlineTooFar { .. }),
+                why @ (OutcomeForgotten
+                | RequestReused
+                | DeadlinePassed
+                | DeadlineTooFar { .. }
+                | QuorumShort { .. }),
             ) => {
                 group.turned_away.insert((asked, told));
                 first.is_none() || *why == OutcomeForgotten

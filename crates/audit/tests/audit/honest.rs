@@ -50,6 +50,18 @@ fn receipts_may_come_after_their_records_and_records_from_two_replicas() {
 }
 
 #[test]
+fn a_copy_that_lacked_its_quorum_does_not_decide_an_operation() {
+    let mut world = World::found(Span::hours(1));
+    let market = Market { band: Rate(40_000), ..Market::standard(MARKET, "BTC") };
+    let whole = world.venue.sign_operation(Operation::SetMarket { market });
+    let mut short = whole.clone();
+    short.cosignatures.pop();
+    assert_eq!(world.submit(vec![short]), Err(Refusal::QuorumShort { signed: 2 }));
+    assert_eq!(world.submit(vec![whole]), Ok(Done::Accepted));
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
 fn an_audit_that_joins_late_says_that_it_is_partial() {
     let mut tape = story();
     tape.records.drain(..40);
