@@ -32,6 +32,11 @@ impl Failure {
         Self { status: BAD_INPUT, ..Self::new(code, message) }
     }
 
+    /// Something may have changed, so a script must look before it tries again.
+    pub fn unknown(code: &'static str, message: impl ToString) -> Self {
+        Self { status: UNKNOWN, ..Self::new(code, message) }
+    }
+
     pub fn promise_broken(message: impl ToString) -> Self {
         Self { status: BROKEN, ..Self::new("promise_broken", message) }
     }
@@ -49,8 +54,11 @@ impl Failure {
 
 impl From<client::Error> for Failure {
     fn from(error: client::Error) -> Self {
-        let status = if matches!(error, client::Error::Unknown { .. }) { UNKNOWN } else { FAILED };
-        Self { status, ..Self::new(error.code(), error) }
+        use client::Error::*;
+        match error {
+            Refused(_) | Unreachable { .. } => Self::new(error.code(), error),
+            Unknown { .. } | Protocol { .. } => Self::unknown(error.code(), error),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use serde::Serialize;
 
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -25,7 +25,9 @@ impl Output {
 /// Prints a line. A reader that has gone, as `head` does, is no error.
 pub fn print(text: impl Display) -> Outcome {
     match writeln!(std::io::stdout(), "{text}") {
-        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
+            Err(Failure::unknown("io", format_args!("the result could not be printed: {error}")))
+        }
         _ => Ok(()),
     }
 }

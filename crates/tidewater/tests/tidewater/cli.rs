@@ -84,6 +84,19 @@ async fn orders_take_every_option_and_a_preview_sends_nothing() {
 }
 
 #[tokio::test]
+async fn a_command_that_ran_and_could_not_print_does_not_say_that_nothing_changed() {
+    let rig = Rig::start().await;
+    let payee = rig.funded("payee", 1).await;
+    rig.shell.text("keys new").await;
+    rig.shell.text("faucet SALT 10").await;
+    let mut transfer = rig.shell.command(&format!("transfer SALT 10 --to {}", payee.key()));
+    let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let status = transfer.stdout(full_disk).status().await.unwrap();
+    assert_eq!((status.code(), free(&payee).await), (Some(4), Amount::whole(11)));
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_followed_account_is_kept_up_to_date_across_a_failover() {
     let rig = Rig::start().await;
     let (alice, lien) = rig.margined("alice", 1_000).await;
