@@ -10,8 +10,8 @@ find causes.
 
 - **The drill supplies the load and the replicas' faults.** Cutting a replica off needs the drill's hook in its network.
   The checker owns the gateways and one relay, and takes the folders over for a power cut and a blackout.
-- **Linearizability is checked twice:** by block numbers, which is cheap and covers every read, and by a search for an
-  order, which trusts no block number. The search is tested against trying every permutation.
+- **Linearizability is checked twice:** by block numbers, which is cheap and covers every read, and by a
+  [search for an order](#a-search-that-ends), which believes no block number.
 - **Altered records are made from a fresh run.** A true record is 1.6 MB compressed, and a committed one would go stale.
 
 ## What it found
@@ -60,7 +60,7 @@ and the second began at a load average of 64.
 **The checker's search did not end.** In the first run, the record was saved after 278 s, and `balances_linearizable` used the other 200 s.
 It keeps every possible order, and up to 35 transfers were open at once. Every other check was then run unchanged on the
 saved record. A throwaway depth-first search over the same operations found an order for each of the three ledgers, in
-16 s altogether (17 s in the second run). It agreed with the checker's search on 20,000 small random histories. The checker is not yet fixed.
+16 s altogether (17 s in the second run). It agreed with the checker's search on 20,000 small random histories.
 
 **In the first run, the venue served about 6,900 orders/s for long after three faults:** 7 s after a partition, about 20 s after two
 replicas came back with old disks (a stall fell in that time), and the last 14 s of the load, after all five had restarted.
@@ -69,6 +69,35 @@ that a leader takes few commands while too few followers have caught up in execu
 The longest gap between answered orders was 8.2 s, after all five were killed. Two of the drill's 46,001 seizures were late,
 as P4 allows after an outage longer than the seizure window, here 8 s. They were not traced.
 The second run fell to that rate twice, for 4 s and 9 s, refused 668,496 commands as `overloaded`, and had a gap of 9.0 s.
+
+## A search that ends
+
+Only four clerks use each ledger's bank, so nearly all of the open transfers are ones that were abandoned. Each may run at
+any moment until its deadline, or never, and the first search kept a world for every subset of them.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Depth first, on times alone | It found the orders above in 16 s | Refuting a false record still means trying every subset, so it would hang just when it mattered |
+| Resend each abandoned transfer at its deadline, to learn its block | Simple | It changes the workload: no client would stay away for good |
+| Take the order from the feeds' `balance` events | Exact where a feed has no snapshot | Snapshots come with the very faults that matter |
+| **Place by blocks, and verify by the clock** | 1.1 s for 70,853 operations, with up to 38 transfers open at once | It has a limit, and could in principle object to a true record |
+
+Only the first and last were built. An answer's block gives its place, and only a block's own commands are permuted. Between two
+reads of an account, whatever the receipts leave unexplained must be the sum of some abandoned transfers. Amounts are random
+to the last digit, so the smallest such set names them. The order is then checked against start and end times, overdrafts
+and every balance read. So a wrong hint can raise a false alarm, and can never pass a false record. It is stricter than
+before: blocks must be true too, and `committed` reads are now judged.
+
+It accepts 1,000 true random histories, and of 1,000 altered ones it accepts none that trying every permutation refuses.
+Ten alterations of a full-size record each draw an objection. A run that is cut short, with many abandoned transfers after
+its last reads, can reach the limit of a million steps and fifty for each operation. It then has no verdict, and says so in seconds.
+
+Set beside the docs, the checker had also missed that a stamp lies between a command's sending and its receipt, that lien ids
+are never reused, P5 in the direction from the venue, and commands for another deployment or from an unapproved agent.
+
+| Build | Load that was answered | Result, at full size with seed 1 |
+| --- | --- | --- |
+| 89f50fa | 37,609 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 231 s, of which judging is 11 s. 51,641 commands and 52,558 reads over 41 faults. The slowest of 349 proofs took 187 ms |
 
 ## Fault tests that their authors changed
 
