@@ -27,10 +27,12 @@ pub const SUSPICION: Duration = Duration::from_secs(1);
 
 /// Commands in one block, unless a single one is larger.
 pub const BLOCK_COMMAND_BYTES_MAX: usize = 128 << 10;
-/// A block takes no further proof of a link once it has this much of it: about 2,000 messages.
-pub const BLOCK_LINK_BYTES_MAX: usize = 128 << 10;
+/// A block takes no further proof of a link once it has this much of it: a full run of locks.
+pub const BLOCK_LINK_BYTES_MAX: usize = 48 << 10;
 /// The same for all links together.
 pub const BLOCK_PROOF_BYTES_MAX: usize = 1 << 20;
+/// Nor any of a lane while this much of that lane has committed and waits for execution.
+pub const LANE_UNEXECUTED_BYTES_MAX: usize = 2 * BLOCK_LINK_BYTES_MAX;
 /// Proofs that are checked and wait for a block, on each lane.
 pub const LANE_WAITING_BYTES_MAX: usize = 48 << 20;
 /// A connection may spend one part in this many of its time on calls that are junk or old news.

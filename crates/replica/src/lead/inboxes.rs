@@ -2,7 +2,8 @@
 //!
 //! Each is checked in full against a light client that counts what is already proposed, so only
 //! sound proofs that bring something new enter the log. Every link gets a bounded share of each
-//! block, and within it seizures go first.
+//! block, and within it seizures go first. A backlog is fed in only as fast as it is executed,
+//! because whatever is in the log ahead of an order delays it.
 
 use std::collections::VecDeque;
 
@@ -10,7 +11,9 @@ use link::{CheckedProof, LightClient, Link};
 use wire::{Cursor, LedgerId, Proof, Refusal, URGENT_LANE};
 
 use crate::fair::{self, Fifo, Line};
-use crate::limits::{BLOCK_LINK_BYTES_MAX, BLOCK_PROOF_BYTES_MAX, LANE_WAITING_BYTES_MAX};
+use crate::limits::{
+    BLOCK_LINK_BYTES_MAX, BLOCK_PROOF_BYTES_MAX, LANE_UNEXECUTED_BYTES_MAX, LANE_WAITING_BYTES_MAX,
+};
 
 /// About the size of a proof that has no messages.
 const CERTIFICATE_BYTES: usize = 512;
@@ -18,22 +21,29 @@ const CERTIFICATE_BYTES: usize = 512;
 pub struct Inboxes {
     /// In the order in which they are next served.
     inboxes: VecDeque<Inbox>,
+    /// How many of the term's blocks have committed.
+    committed: u64,
 }
 
 struct Inbox {
     source: LedgerId,
     proposed: LightClient,
-    urgent: Fifo<CheckedProof>,
-    ordinary: Fifo<CheckedProof>,
+    urgent: Lane,
+    ordinary: Lane,
     /// The last certificate whose signatures were good. A backlog's runs share one.
     last_good: Option<CheckedProof>,
-    /// How many blocks had been cut when one last took a proof from here.
-    last_block: u64,
+}
+
+#[derive(Default)]
+struct Lane {
+    waiting: Fifo<CheckedProof>,
+    /// The term's blocks that took proofs from here and are not executed, with the bytes taken.
+    taken: VecDeque<(u64, usize)>,
 }
 
 impl Inboxes {
     pub fn new(links: &[Link]) -> Self {
-        Self { inboxes: links.iter().map(Inbox::new).collect() }
+        Self { inboxes: links.iter().map(Inbox::new).collect(), committed: 0 }
     }
 
     /// Where a relay should resume.
@@ -47,26 +57,32 @@ impl Inboxes {
         self.of(source)?.admit(link_of(links, source), proof)
     }
 
-    pub fn waiting_bytes(&self) -> usize {
-        self.inboxes.iter().map(Inbox::weight).sum()
+    /// How much [`take`](Self::take) has to choose from.
+    pub fn ready_bytes(&self) -> usize {
+        self.inboxes.iter().map(|inbox| inbox.ready_bytes(self.committed)).sum()
     }
 
     /// The proofs for the term's block number `block`.
     pub fn take(&mut self, block: u64) -> Vec<CheckedProof> {
         let (mut proofs, mut bytes) = (vec![], 0);
-        for inbox in self.inboxes.iter_mut().filter(|inbox| inbox.weight() > 0) {
+        for inbox in self.inboxes.iter_mut().filter(|inbox| inbox.ready_bytes(self.committed) > 0) {
             if bytes >= BLOCK_PROOF_BYTES_MAX {
                 break;
             }
-            let before = inbox.weight();
-            proofs.extend(fair::take(&mut inbox.urgent, BLOCK_LINK_BYTES_MAX));
-            let left = BLOCK_LINK_BYTES_MAX.saturating_sub(before - inbox.weight());
-            proofs.extend(fair::take(&mut inbox.ordinary, left));
-            bytes += before - inbox.weight();
-            inbox.last_block = block;
+            let urgent = inbox.urgent.take(BLOCK_LINK_BYTES_MAX, block, &mut proofs);
+            bytes += urgent;
+            if inbox.ordinary.is_keeping_up(self.committed) {
+                let left = BLOCK_LINK_BYTES_MAX.saturating_sub(urgent);
+                bytes += inbox.ordinary.take(left, block, &mut proofs);
+            }
         }
         self.inboxes.rotate_left(1);
         proofs
+    }
+
+    /// Notes that the term's next block has committed.
+    pub fn committed(&mut self) {
+        self.committed += 1;
     }
 
     /// Follows `links` as they are after the term's block number `block`. A freeze or a repair
@@ -74,7 +90,11 @@ impl Inboxes {
     pub fn executed(&mut self, block: u64, links: &[Link]) {
         for inbox in &mut self.inboxes {
             let link = link_of(links, inbox.source);
-            let settled = inbox.weight() == 0 && inbox.last_block <= block;
+            let mut settled = inbox.weight() == 0;
+            for lane in [&mut inbox.urgent, &mut inbox.ordinary] {
+                lane.taken.pop_front_if(|(taker, _)| *taker <= block);
+                settled &= lane.taken.is_empty();
+            }
             let repaired = link.inbox().epoch() > inbox.proposed.epoch();
             if repaired || (settled && inbox.proposed != *link.inbox()) {
                 *inbox = Inbox::new(link);
@@ -97,15 +117,20 @@ impl Inbox {
         Self {
             source: link.peer(),
             proposed: link.inbox().clone(),
-            urgent: Fifo::default(),
-            ordinary: Fifo::default(),
+            urgent: Lane::default(),
+            ordinary: Lane::default(),
             last_good: None,
-            last_block: 0,
         }
     }
 
     fn weight(&self) -> usize {
-        self.urgent.weight() + self.ordinary.weight()
+        self.urgent.waiting.weight() + self.ordinary.waiting.weight()
+    }
+
+    /// How much could go in a block now. Nothing overtakes the urgent lane, which may hold new keys.
+    fn ready_bytes(&self, committed: u64) -> usize {
+        let first = if self.urgent.waiting.weight() > 0 { &self.urgent } else { &self.ordinary };
+        if first.is_keeping_up(committed) { self.weight() } else { 0 }
     }
 
     fn admit(&mut self, link: &Link, proof: Proof) -> Result<bool, Refusal> {
@@ -114,8 +139,8 @@ impl Inbox {
         }
         let hands_over = proof.certificate.checkpoint.next_keys.is_some();
         let is_urgent = proof.run.lane == URGENT_LANE || hands_over;
-        if (if is_urgent { &self.urgent } else { &self.ordinary }).weight() > LANE_WAITING_BYTES_MAX
-        {
+        let lane = if is_urgent { &self.urgent } else { &self.ordinary };
+        if lane.waiting.weight() > LANE_WAITING_BYTES_MAX {
             return Err(Refusal::Overloaded);
         }
         let keys = self.proposed.keys();
@@ -126,12 +151,29 @@ impl Inbox {
         let Some(admitted) = link.admit(&mut self.proposed, checked)? else { return Ok(false) };
         self.last_good = Some(admitted.without_messages());
         // What the old keys signed proves nothing once they are retired, so it cannot be overtaken.
-        while hands_over && let Some((earlier, bytes)) = self.ordinary.pop() {
-            self.urgent.push((), earlier, bytes);
+        while hands_over && let Some((earlier, bytes)) = self.ordinary.waiting.pop() {
+            self.urgent.waiting.push((), earlier, bytes);
         }
         let messages = admitted.proof().run.messages.iter();
         let bytes = CERTIFICATE_BYTES + messages.map(|it| 4 + it.0.len()).sum::<usize>();
-        (if is_urgent { &mut self.urgent } else { &mut self.ordinary }).push((), admitted, bytes);
+        let lane = if is_urgent { &mut self.urgent } else { &mut self.ordinary };
+        lane.waiting.push((), admitted, bytes);
         Ok(true)
+    }
+}
+
+impl Lane {
+    fn is_keeping_up(&self, committed: u64) -> bool {
+        let unexecuted = self.taken.iter().take_while(|(block, _)| *block <= committed);
+        unexecuted.map(|(_, bytes)| bytes).sum::<usize>() < LANE_UNEXECUTED_BYTES_MAX
+    }
+
+    /// Moves about `share` bytes into the term's block number `block`, and says how many.
+    fn take(&mut self, share: usize, block: u64, proofs: &mut Vec<CheckedProof>) -> usize {
+        let before = self.waiting.weight();
+        proofs.extend(fair::take(&mut self.waiting, share));
+        let bytes = before - self.waiting.weight();
+        self.taken.extend((bytes > 0).then_some((block, bytes)));
+        bytes
     }
 }

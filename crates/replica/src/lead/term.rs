@@ -178,7 +178,7 @@ impl Term {
         {
             return None;
         }
-        let ready = self.intake.ready_bytes(self.is_holding(now)) + self.inboxes.waiting_bytes();
+        let ready = self.intake.ready_bytes(self.is_holding(now)) + self.inboxes.ready_bytes();
         let is_full = ready >= BLOCK_COMMAND_BYTES_MAX && self.flights.len() < FULL_BLOCKS_MAX;
         let is_needed = self.blocks_cut == 0 || self.head.has_work || !self.handovers.is_empty();
         if is_full || (is_needed && self.flights.is_empty()) {
@@ -233,6 +233,7 @@ impl Term {
                 self.node.metrics.time(Stage::Replication, flight.proposed_at, now);
                 self.pacing.committed(flight.height, now);
                 self.committed += 1;
+                self.inboxes.committed();
             }
             News::Executed(block) if block.head.block.term == self.number => self.finish(&block),
             News::Uncommitted(block) if block.head.block.term == self.number => {

@@ -159,6 +159,30 @@ async fn a_seizure_and_an_order_overtake_a_backlog_of_releases() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_order_waits_behind_only_a_few_runs_of_a_backlog() {
+    let (venue, home) = pair().await;
+    home.run(&alice(), send_urgent(400_000)).await;
+    let backlog = proofs(&home, VENUE, URGENT_LANE, 400_000).await;
+    let leader = venue.leader().await;
+    venue.seats[leader].machine.set_job_delay(Span::millis(5).into()..Span::millis(6).into());
+    deliver_at_once(&venue, &backlog).await;
+    let mut waits = vec![];
+    for _ in 0..10 {
+        let executed = venue.serving(leader).await.executed.number;
+        waits.push(executed..venue.run(&alice(), add(alice().public(), 1)).await.block);
+    }
+    has_received(&venue, 400_000).await;
+
+    let records = venue.records().await;
+    for wait in waits {
+        let ahead = records.iter().filter(|record| wait.contains(&record.number));
+        let messages = ahead.flat_map(|it| &it.block.proofs).map(|it| it.run.messages.len());
+        let runs = messages.sum::<usize>() / RUN_MESSAGES_MIN;
+        assert!((1..=32).contains(&runs), "{runs} runs");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_keys_are_picked_up_without_a_restart_and_a_backlog_follows_two_rotations() {
     let (venue, home) = pair().await;
     home.run(&alice(), send_urgent(2_000)).await;
