@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Action, DEADLINE_MAX, DeploymentId, KeySet, LedgerId, OPERATOR_DEADLINE_MAX, QUORUM, Refusal,
-    Signed, Stamp,
+    Action, Command, DEADLINE_MAX, DeploymentId, KeySet, LedgerId, OPERATOR_DEADLINE_MAX, QUORUM,
+    Refusal, Signed, Stamp,
 };
 
 /// Who a ledger is, and who operates it.
@@ -35,6 +35,14 @@ impl Gate {
             return Err(Refusal::DeadlineTooFar { limit });
         }
         Ok(())
+    }
+
+    /// Refuses a mint to a key that nobody, or everybody, can sign for. Logs hold such mints, and must
+    /// replay as they ran, so this is for a leader alone. It costs a point's decoding for each grant.
+    pub fn check_grants(command: &Command) -> Result<(), Refusal> {
+        let Action::Mint { grants, .. } = &command.action else { return Ok(()) };
+        let usable = grants.iter().all(|grant| !grant.to.is_weak());
+        Refusal::unless(usable, "a recipient is not a usable key; check it for typos")
     }
 
     /// Requires three different operators among the signers of an operator command.

@@ -11,7 +11,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
-use wire::{Action, Key, Refusal, Stamp, Verified};
+use ledger::Gate;
+use wire::{Action, Key, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use crate::execute::Head;
@@ -144,6 +145,12 @@ impl Intake {
     }
 }
 
+/// The checks that are too costly for the leader's own task.
+fn check_all(commands: Vec<Signed>) -> Vec<Result<Verified, Refusal>> {
+    let check_grants = |it: Verified| Gate::check_grants(it.command()).map(|()| it);
+    Verified::check_all(commands).into_iter().map(|it| it.and_then(check_grants)).collect()
+}
+
 impl Class {
     fn new(capacity: usize, batches_max: usize, rest: Option<Duration>) -> Self {
         let (waiting, checking, being_checked, ready) = Default::default();
@@ -179,7 +186,7 @@ impl Class {
             call.signed
         };
         let commands: Vec<_> = batch.into_iter().map(split).collect();
-        let (verdicts, rest) = (node.host.compute(|| Verified::check_all(commands)), self.rest);
+        let (verdicts, rest) = (node.host.compute(|| check_all(commands)), self.rest);
         self.checking.push_back(Box::pin(async move {
             if let Some(rest) = rest {
                 tokio::time::sleep(rest).await;

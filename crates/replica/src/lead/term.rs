@@ -15,7 +15,7 @@ use ledger::CheckedBlock;
 use link::CheckedProof;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Certificate, Height, LedgerId, Operation, Span, Verified};
+use wire::{Certificate, Height, LedgerId, Operation, Refusal, Span, Verified};
 
 use super::inboxes::Inboxes;
 use super::intake::Intake;
@@ -290,7 +290,11 @@ fn bytes_of<'a>(flights: impl Iterator<Item = &'a Flight>) -> usize {
 
 fn send_receipts(replies: Vec<Reply>, block: &Executed) {
     for (reply, receipt) in replies.into_iter().zip(&block.effects.receipts) {
-        reply.send(Response::Receipt(receipt.clone()));
+        match &receipt.outcome {
+            // A receipt is final, and this command can still run once more operators have signed.
+            Err(refusal @ Refusal::QuorumShort { .. }) => reply.refuse(refusal.clone()),
+            _ => reply.send(Response::Receipt(receipt.clone())),
+        }
     }
 }
 

@@ -48,6 +48,10 @@ async fn a_follower_names_the_leader() {
     assert_eq!(group.connect(follower).await.call(&submit).await, Some(Response::Refused(refusal)));
 }
 
+fn mint_to(to: Key) -> Action {
+    Action::Mint { asset: AssetId(0), grants: vec![Grant { to, amount: Amount(1) }] }
+}
+
 #[tokio::test(start_paused = true)]
 async fn junk_is_refused_by_name_and_never_reaches_the_log() {
     let group = Group::home().await;
@@ -64,6 +68,7 @@ async fn junk_is_refused_by_name_and_never_reaches_the_log() {
         (changed(|it| it.deployment = DeploymentId([0; 16])), "wrong_deployment"),
         (changed(|it| it.deadline = Stamp(u64::MAX)), "deadline_too_far"),
         (changed(|it| it.action = Action::Mint { asset: AssetId(0), grants: vec![] }), "invalid"),
+        (changed(|it| it.action = mint_to(Key([0; 32]))), "invalid"),
         (
             group.sign(&key("operator", HOME, 0), Action::Operate { operation }).await,
             "quorum_short",

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledger::testing::{key, key_set};
-use wire::stream::Consistency;
+use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
 use crate::group::Group;
@@ -116,6 +116,11 @@ async fn a_resend_gets_its_first_receipt_after_its_signers_have_been_replaced() 
     let receipt = group.client.submit(signed.clone()).await.unwrap();
     assert_eq!(receipt.outcome, Ok(Done::Accepted));
     assert_eq!(group.client.submit(signed).await.unwrap(), receipt);
-    let anew = group.operate(Operation::HandOver { to: ReplicaId(0) }).await;
-    assert_eq!(anew, Err(Refusal::QuorumShort { signed: 0 }));
+
+    // Their new commands get no receipt, which would be final: the heirs may yet sign one.
+    let operation = Box::new(Operation::HandOver { to: ReplicaId(0) });
+    let anew = group.sign(&first, Action::Operate { operation }).await;
+    let anew = anew.cosign(&second).cosign(&third);
+    let answer = group.connect(group.leader().await).await.call(&Request::Submit(anew)).await;
+    assert_eq!(answer, Some(Response::Refused(Refusal::QuorumShort { signed: 0 })));
 }

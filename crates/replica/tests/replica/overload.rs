@@ -27,7 +27,7 @@ fn slow_down(group: &Group, seat: usize) {
 
 /// A command of 40 kB.
 pub fn bulky() -> Action {
-    let grants = vec![Grant { to: Key([1; 32]), amount: Amount(1) }; GRANTS_MAX];
+    let grants = vec![Grant { to: alice().public(), amount: Amount(1) }; GRANTS_MAX];
     Action::Mint { asset: AssetId(0), grants }
 }
 
