@@ -2,6 +2,7 @@
 
 import asyncio
 import csv
+import json
 import os
 import signal
 import subprocess
@@ -20,7 +21,10 @@ from tidewater import AsyncClient, Client, OutcomeUnknown, Refused, SecretKey, S
 
 @pytest.fixture
 def lossy(cluster):
-    """A proxy that passes commands on, and hangs up instead of answering while `losses` lasts."""
+    """A proxy that passes commands on, and hangs up instead of answering while `losses` lasts.
+
+    After that it answers commands with `refusal`, if there is one.
+    """
 
     class Proxy(BaseHTTPRequestHandler):
         def do_POST(self):
@@ -31,13 +35,17 @@ def lossy(cluster):
             if body and server.losses:
                 server.losses -= 1
                 return
-            self.send_response(200)
+            if body and server.refusal:
+                answer = json.dumps(server.refusal).encode()
+            self.send_response(400 if body and server.refusal else 200)
+            self.send_header("Content-Type", "application/json")
             self.end_headers()
             self.wfile.write(answer)
 
         do_GET = do_POST
 
     server = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
+    server.refusal = None
     server.url = f"http://127.0.0.1:{server.server_port}"
     threading.Thread(target=server.serve_forever).start()
     yield server
@@ -117,6 +125,31 @@ def test_lost_answers_never_make_a_command_run_twice(cluster, lossy):
             client.lock("SALT", 20, "2h")
     assert direct.resend(unknown.value.signed)["lien"]["locked"] == "20"
     assert [it.free for it in direct.collateral().free] == [70]
+
+
+def test_a_deadline_too_far_is_a_refusal_only_if_no_copy_is_left(cluster):
+    key, _ = cluster.trader()
+    early = cluster.client(key, deadline="1h")
+    action = {"type": "approve_agent", "agent": SecretKey.generate().public, "life": None}
+    with pytest.raises(Refused, match="deadline_too_far"):
+        early.execute(0, action)
+    with pytest.raises(OutcomeUnknown, match="deadline_too_far"):
+        early.resend(early.sign(0, action))
+
+
+def test_a_refusal_of_a_second_copy_says_nothing_of_the_first(cluster, lossy):
+    key, direct = cluster.trader(free=100)
+    lossy.losses, lossy.refusal = 1, {"error": {"code": "wrong_deployment"}, "retry": "no"}
+    with Client(lossy.url, key) as client, pytest.raises(OutcomeUnknown):
+        client.lock("SALT", 20, "2h")
+    assert [it.free for it in direct.collateral().free] == [80]
+
+
+def test_a_price_report_has_a_short_deadline(cluster):
+    client = cluster.client(cluster.key("reporter-0"), deadline="50s")
+    report = client.sign(0, {"type": "report", "markets": [], "assets": []})
+    other = client.sign(0, {"type": "dead_mans_switch", "account": None, "after": None})
+    assert other["command"]["deadline"] - report["command"]["deadline"] > 40_000_000
 
 
 def test_a_feed_and_concurrent_commands_carry_on_when_the_gateway_is_killed(cluster):

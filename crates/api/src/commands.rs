@@ -60,6 +60,7 @@ async fn clock(State(gateway): State<Gateway>, Path(ledger): Path<LedgerId>) -> 
     (status = OK, body = Accepted),
     (status = CONFLICT, body = Problem, description = "The ledger refused it, for good"),
     (status = GONE, body = Problem, description = "Its deadline is too old to say whether it ran"),
+    (status = 425, body = Problem, description = "Its deadline is too far off for it to run yet"),
 ))]
 async fn submit(
     State(gateway): State<Gateway>,

@@ -79,6 +79,7 @@ impl Problem {
                 StatusCode::NOT_FOUND
             }
             Cause::Refusal(Refusal::OutcomeForgotten) => StatusCode::GONE,
+            Cause::Refusal(Refusal::DeadlineTooFar { .. }) => StatusCode::TOO_EARLY,
             Cause::Refusal(Refusal::Overloaded) => StatusCode::TOO_MANY_REQUESTS,
             Cause::Refusal(refusal) if refusal.is_retryable() => StatusCode::SERVICE_UNAVAILABLE,
             Cause::Refusal(_) => StatusCode::BAD_REQUEST,
@@ -134,6 +135,8 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let retry = match &refusal {
             Refusal::OutcomeForgotten => Retry::Check,
+            // No refusal: the deadline comes within range, and any copy can then run.
+            Refusal::DeadlineTooFar { .. } => Retry::Resend,
             refusal if refusal.is_retryable() => Retry::Resend,
             _ => Retry::No,
         };

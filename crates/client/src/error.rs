@@ -12,7 +12,7 @@ pub enum Error {
     /// The ledger could not be reached in time, and nothing changed.
     #[error("{ledger} did not answer: {cause}")]
     Unreachable { ledger: String, cause: String },
-    /// The command may have run. Submit `signed` again to find out: it cannot run twice.
+    /// The command may have run, or may yet. Submit `signed` again to find out: it cannot run twice.
     #[error("the command may or may not have run ({cause}); check before sending a new one")]
     Unknown { signed: Box<Signed>, cause: String },
     /// The server's answer does not fit the question, so nothing can be concluded from it.

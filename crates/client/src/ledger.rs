@@ -13,7 +13,11 @@ use wire::*;
 use crate::backoff::Backoff;
 use crate::finder::{Dialer, Finder};
 use crate::line::{Line, Route, Wanted};
+use crate::unsent::Unsent;
 use crate::{Connection, Endpoint, Error, Options, Result};
+
+/// The venue ages a price from the block that it lands in, so a report must not wait out an outage.
+const REPORT_LIFE_MAX: Span = Span::seconds(2);
 
 /// A handle on one ledger. Clones share a connection.
 #[derive(Clone)]
@@ -25,10 +29,20 @@ struct Inner {
     line: Line,
     options: Options,
     clock_reading: tokio::sync::Mutex<()>,
+    unsent: Arc<Unsent>,
 }
 
 fn is_out_of_time(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. })
+}
+
+/// Who has a command's signed bytes.
+#[derive(Clone, Copy, PartialEq)]
+enum Holder {
+    /// The caller, who may send them again.
+    Caller,
+    /// Only the call that sends them.
+    ThisCall,
 }
 
 /// Why a call ended without an answer.
@@ -55,11 +69,13 @@ impl Ledger {
                 Wanted::Leader,
             ),
         };
-        Self::on(Line::new(dialer, route), info.name.clone(), deployment.protocol.pace, options)
+        let (line, pace) = (Line::new(dialer, route), deployment.protocol.pace);
+        Self::on(line, info.name.clone(), pace, options, Arc::default())
     }
 
-    fn on(line: Line, name: String, pace: Span, options: Options) -> Self {
-        Self(Arc::new(Inner { name, pace, line, options, clock_reading: Default::default() }))
+    fn on(line: Line, name: String, pace: Span, options: Options, unsent: Arc<Unsent>) -> Self {
+        let clock_reading = Default::default();
+        Self(Arc::new(Inner { name, pace, line, options, clock_reading, unsent }))
     }
 
     pub fn id(&self) -> LedgerId {
@@ -95,7 +111,8 @@ impl Ledger {
 
     fn by_route(&self, route: Route) -> Self {
         let line = Line::new(self.line().dialer().clone(), route);
-        Self::on(line, self.0.name.clone(), self.0.pace, self.0.options.clone())
+        let Inner { name, pace, options, unsent, .. } = &*self.0;
+        Self::on(line, name.clone(), *pace, options.clone(), unsent.clone())
     }
 
     /// The connection to the leader or gateway, however long it takes to have one. It is closed
@@ -124,8 +141,18 @@ impl Ledger {
     pub fn command(&self, signer: Key, action: Action, now: Stamp) -> Command {
         let Dialer { host, deployment, ledger } = self.line().dialer();
         let (request, deadline) =
-            (RequestId(host.random.bytes()), now.after(self.0.options.deadline));
-        Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
+            (RequestId(host.random.bytes()), now.after(self.life_of(&action)));
+        let command =
+            Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action };
+        self.0.unsent.add(&command);
+        command
+    }
+
+    fn life_of(&self, action: &Action) -> Span {
+        match action {
+            Action::Report { .. } => self.0.options.deadline.min(REPORT_LIFE_MAX),
+            _ => self.0.options.deadline,
+        }
     }
 
     /// Signs `action` as a new command.
@@ -135,8 +162,13 @@ impl Ledger {
 
     /// Sends a command until the ledger gives its final word, which may be a refusal.
     ///
-    /// An error other than [`Error::Unknown`] means that no copy sent by this call ran.
+    /// An error other than [`Error::Unknown`] means that no copy has run, or is on its way.
     pub async fn submit(&self, signed: Signed) -> Result<Receipt> {
+        self.settle(signed, Holder::Caller).await
+    }
+
+    async fn settle(&self, signed: Signed, holder: Holder) -> Result<Receipt> {
+        let is_first = self.0.unsent.take(&signed.command);
         let request = Request::Submit(signed);
         let answer = self.call(&request).await;
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
@@ -145,6 +177,13 @@ impl Ledger {
         {
             self.line().clock().doubt();
         }
+        let Request::Submit(signed) = request else { unreachable!("it was made above") };
+        let is_definite = |refusal: &Option<Refusal>| match refusal {
+            // These same bytes come within range as time passes.
+            Some(Refusal::DeadlineTooFar { .. }) => holder == Holder::ThisCall,
+            Some(refusal) if !refusal.is_retryable() => true,
+            _ => is_first,
+        };
         let cause = match answer {
             Ok(Response::Receipt(Receipt { outcome: Err(Refusal::OutcomeForgotten), .. }))
             | Err(Failure { refusal: Some(Refusal::OutcomeForgotten), .. }) => {
@@ -152,22 +191,28 @@ impl Ledger {
             }
             Ok(Response::Receipt(receipt)) => return Ok(receipt),
             Ok(_) => Error::Protocol { expected: "a receipt" }.to_string(),
-            Err(Failure { refusal, in_doubt: true }) => self.error(refusal).to_string(),
-            Err(Failure { refusal, in_doubt: false }) => return Err(self.error(refusal)),
+            Err(Failure { refusal, in_doubt: false }) if is_definite(&refusal) => {
+                if is_first && holder == Holder::Caller {
+                    self.0.unsent.add(&signed.command);
+                }
+                return Err(self.error(refusal));
+            }
+            Err(Failure { refusal, .. }) => self.error(refusal).to_string(),
         };
-        let Request::Submit(signed) = request else { unreachable!("it was made above") };
         Err(Error::Unknown { signed: Box::new(signed), cause })
     }
 
     /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
     /// command was out of time and never ran, signs it once more.
     pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
-        let run = async |action| Ok(self.submit(self.sign(key, action).await?).await?.outcome?);
+        let run = async |action| {
+            Ok(self.settle(self.sign(key, action).await?, Holder::ThisCall).await?.outcome?)
+        };
         let began = Instant::now();
         match run(action.clone()).await {
             Err(Error::Refused(refusal))
                 if is_out_of_time(&refusal)
-                    && Span::from(began.elapsed()) < self.0.options.deadline =>
+                    && Span::from(began.elapsed()) < self.life_of(&action) =>
             {
                 run(action).await
             }

@@ -34,6 +34,7 @@ mod records;
 mod resumable;
 mod survey;
 mod trader;
+mod unsent;
 mod whereabouts;
 
 use std::sync::Arc;
@@ -59,7 +60,7 @@ pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, wh
 pub struct Options {
     /// Send everything through this gateway rather than to the replicas.
     pub gateway: Option<Endpoint>,
-    /// How far ahead of the ledger's clock a command's deadline is set.
+    /// How far ahead of the ledger's clock a command's deadline is set. A price report gets less.
     pub deadline: Span,
     /// How long one call keeps trying. Beyond `deadline`, a resend learns whether the command ran.
     pub patience: Duration,

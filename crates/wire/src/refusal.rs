@@ -29,7 +29,7 @@ pub enum Refusal {
     DeadlinePassed,
     #[error("the deadline passed too long ago to say whether the command ran; check the account")]
     OutcomeForgotten,
-    #[error("the deadline is more than {limit} ahead of the ledger's clock; use an earlier one")]
+    #[error("the deadline is more than {limit} ahead of the ledger's clock, so it cannot run yet")]
     DeadlineTooFar { limit: Span },
     #[error("this request id was used for a different command; use a new one")]
     RequestReused,

@@ -13,11 +13,13 @@ from . import feeds, models
 from .encoding import lien_parts
 from .errors import OutcomeUnknown, Refused, Unreachable
 from .keys import SecretKey
-from .transport import Transport, pauses
+from .transport import Transport, Unsettled, pauses
 from .values import Duration, Json, Number, decimal_text, duration_text, microseconds
 
 VENUE = 0
 CLOCK_KEPT_SECONDS = 5.0
+REPORT_LIFE_MAX = microseconds("2s")
+"""The venue ages a price from the block that it lands in, so a report must not outwait a stall."""
 
 Listed = TypeVar("Listed", models.Market, models.Asset)
 Value = TypeVar("Value")
@@ -219,33 +221,40 @@ class AsyncClient:
             raise ValueError("this client has no key, so it can only read")
         if self._deployment is None:
             self._deployment = (await self._transport.json("/v1/deployment"))["id"]
+        is_report = action.get("type") == "report"
+        life = min(self._deadline, REPORT_LIFE_MAX) if is_report else self._deadline
         command = {
             "deployment": self._deployment,
             "ledger": ledger,
             "signer": self._key.public,
             "request": secrets.token_hex(16),
-            "deadline": await self._now(ledger) + self._deadline,
+            "deadline": await self._now(ledger) + life,
             "action": action,
         }
         return self._key.sign(command)
 
     async def resend(self, signed: Json) -> Json:
         """Sends a signed command until it has a result. However often, it runs at most once."""
+        return await self._settle(signed, is_only_copy=False)
+
+    async def execute(self, ledger: int, action: Json) -> Json:
+        """Signs and sends any action in its JSON form, and returns what was done."""
+        return await self._settle(await self.sign(ledger, action), is_only_copy=True)
+
+    async def _settle(self, signed: Json, is_only_copy: bool) -> Json:
         try:
             done: Json = (await self._transport.json("/v1/commands", signed))["done"]
             return done
         except Unreachable as error:
             raise OutcomeUnknown(signed, error) from error
         except Refused as refusal:
-            if refusal.code == "outcome_forgotten":
-                raise OutcomeUnknown(signed, refusal) from refusal
             if refusal.code.startswith("deadline"):
                 self._clocks.clear()
+            # A deadline comes within range as time passes, and any other copy can then run.
+            may_yet_run = refusal.code == "deadline_too_far" and not is_only_copy
+            if may_yet_run or refusal.code == "outcome_forgotten" or isinstance(refusal, Unsettled):
+                raise OutcomeUnknown(signed, refusal) from refusal
             raise
-
-    async def execute(self, ledger: int, action: Json) -> Json:
-        """Signs and sends any action in its JSON form, and returns what was done."""
-        return await self.resend(await self.sign(ledger, action))
 
     async def _now(self, ledger: int) -> int:
         """The ledger's clock, which need not agree with this machine's."""

@@ -23,7 +23,7 @@ class Unreachable(TidewaterError):
 
 
 class OutcomeUnknown(TidewaterError):
-    """The command may have run. Pass `signed` to `resend`, which cannot run it twice."""
+    """The command may have run, or may yet. `resend` takes `signed`, and cannot run it twice."""
 
     def __init__(self, signed: Json, cause: TidewaterError) -> None:
         self.signed = signed

@@ -16,6 +16,7 @@ from .values import Json
 
 ATTEMPT_SECONDS = 5.0
 """How long one gateway may stay silent before the next is tried."""
+TOO_EARLY = 425
 
 
 def pauses() -> Iterator[float]:
@@ -35,6 +36,10 @@ def is_private(url: str) -> bool:
         return ip_address(parts.hostname or "").is_loopback
     except ValueError:
         return False
+
+
+class Unsettled(Refused):
+    """An answer about one copy of a request, when an earlier copy went unanswered."""
 
 
 class Transport:
@@ -80,18 +85,20 @@ class Transport:
     async def text(self, path: str, body: Json | None = None) -> str:
         """GETs `path`, or POSTs `body` to it. Every route is safe to call twice."""
         give_up, waits = time.monotonic() + self.patience, pauses()
+        is_first = True
         while True:
             url = self.url
             try:
-                return await self._attempt(url + path, body)
+                return await self._attempt(url + path, body, is_first)
             except (aiohttp.ClientError, TimeoutError, Unreachable) as error:
                 if time.monotonic() >= give_up:
                     cause = str(error) or "it did not answer"
                     raise Unreachable(f"{url}: {cause}") from error
+            is_first = False
             self.leave(url)
             await asyncio.sleep(next(waits))
 
-    async def _attempt(self, url: str, body: Json | None) -> str:
+    async def _attempt(self, url: str, body: Json | None, is_first: bool) -> str:
         method = "GET" if body is None else "POST"
         async with self.session.request(method, url, json=body, allow_redirects=False) as response:
             text = await response.text()
@@ -99,6 +106,7 @@ class Transport:
             return text
         # Anything but the API's own refusal, such as a proxy's error page, settles nothing.
         answer = json.loads(text) if response.content_type == "application/json" else {}
-        if answer.get("retry") in ("no", "sign_again", "check"):
-            raise Refused(answer["error"], retryable=answer["retry"] == "sign_again")
+        if answer.get("retry") in ("no", "sign_again", "check") or response.status == TOO_EARLY:
+            kind = Refused if is_first or "block" in answer else Unsettled
+            raise kind(answer["error"], retryable=answer["retry"] == "sign_again")
         raise Unreachable(f"HTTP {response.status}: {text[:200]}")

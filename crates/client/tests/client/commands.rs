@@ -1,7 +1,7 @@
 //! What a caller is told about a command is never more than is known.
 
 use futures::future::try_join_all;
-use tidewater_client::{Error, Options};
+use tidewater_client::{Error, Ledger, Options};
 use tokio::time::sleep;
 use wire::*;
 
@@ -53,6 +53,53 @@ async fn a_refusal_is_passed_on_only_if_no_copy_can_have_run() {
             replicas.connect(Options::default()).execute(&trader(), ACTION).await.unwrap_err();
         assert_eq!(error.code(), code);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deadline_too_far_is_a_refusal_only_if_nobody_can_send_the_command_again() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    let too_far = Refusal::DeadlineTooFar { limit: DEADLINE_MAX };
+    replicas.script().refusals = vec![too_far.clone(); 3];
+    assert_eq!(venue.execute(&trader(), ACTION).await, Err(too_far.into()));
+
+    let early = venue.submit(venue.sign(&trader(), ACTION).await.unwrap()).await;
+    let Err(Error::Unknown { signed, .. }) = early else { panic!("{early:?}") };
+    assert_eq!(venue.submit(*signed).await.unwrap().outcome, Ok(Done::Accepted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_that_was_sent_before_is_never_called_shed_or_unsent() {
+    let replicas = Scripted::start().await;
+    let options = Options { resend_when_overloaded: false, ..Options::default() };
+    let (venue, after_a_crash) = (replicas.connect(options.clone()), replicas.connect(options));
+    let signed = venue.sign(&trader(), ACTION).await.unwrap();
+    let code = async |by: &Ledger| by.submit(signed.clone()).await.unwrap_err().code();
+    replicas.script().refusals = vec![Refusal::Overloaded; 2];
+    assert_eq!([code(&venue).await, code(&venue).await], ["overloaded"; 2]);
+
+    replicas.script().moods[0] = Mood::Mute;
+    assert_eq!(code(&venue).await, "outcome_unknown");
+    replicas.script().moods[0] = Mood::Well;
+    replicas.script().refusals = vec![Refusal::Overloaded; 2];
+    assert_eq!([code(&venue).await, code(&after_a_crash).await], ["outcome_unknown"; 2]);
+    (0..KEYS).for_each(|seat| replicas.kill(seat));
+    sleep(100 * MS).await;
+    assert_eq!([code(&venue).await, code(&after_a_crash).await], ["outcome_unknown"; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_price_report_does_not_wait_out_an_outage() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    venue.now().await.unwrap();
+    replicas.script().leader = None;
+    let (key, report) = (trader(), Action::Report { markets: vec![], assets: vec![] });
+    let (done, ()) = tokio::join!(venue.execute(&key, report), async {
+        sleep(3_000 * MS).await;
+        replicas.elect(1);
+    });
+    assert_eq!(done, Err(Refusal::DeadlinePassed.into()));
 }
 
 #[tokio::test(start_paused = true)]

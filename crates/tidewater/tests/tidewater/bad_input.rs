@@ -57,7 +57,7 @@ async fn bad_commands_are_refused_by_name_and_change_nothing() {
         (release.command.clone().sign(&SecretKey::from_phrase("mallory")), "bad_signature"),
         (altered(|it| it.deployment = DeploymentId([0; 16])), "wrong_deployment"),
         (altered(|it| it.ledger = VENUE), "wrong_ledger"),
-        (altered(|it| it.deadline = Stamp(u64::MAX)), "deadline_too_far"),
+        (altered(|it| it.deadline = Stamp(u64::MAX)), "outcome_unknown"),
     ] {
         let outcome = async { Ok::<_, client::Error>(saltmarsh.submit(signed).await?.outcome?) };
         assert_eq!(outcome.await.unwrap_err().code(), code);

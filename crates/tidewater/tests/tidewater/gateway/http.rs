@@ -64,6 +64,31 @@ async fn a_result_that_is_forgotten_is_never_reported_as_a_refusal() {
 }
 
 #[tokio::test]
+async fn a_deadline_that_is_too_far_off_is_no_refusal_and_runs_once_it_is_in_range() {
+    let (rig, mut web) = open().await;
+    rig.funded("alice", 100).await;
+    let (ledger, key) = (rig.ledger(SALTMARSH), SecretKey::from_phrase("alice"));
+    let lock = Action::Lock { asset: SALT, amount: Amount::whole(40), life: DAY };
+    let mut command = ledger.sign(&key, lock).await.unwrap().command;
+    let mut early = async |lead| {
+        command.deadline = ledger.now().await.unwrap().after(DEADLINE_MAX).after(lead);
+        json!(command.clone().sign(&key))
+    };
+    let (much_too_early, just_too_early) = (early(DAY).await, early(Span::seconds(1)).await);
+    let (status, problem) = web.json("POST", COMMANDS, &much_too_early).await;
+    assert_eq!((status, &problem["error"]["code"]), (425, &json!("deadline_too_far")));
+    assert_eq!((&problem["retry"], problem.get("block")), (&json!("resend"), None));
+
+    let mut status = status;
+    while status == 425 {
+        status = web.json("POST", COMMANDS, &just_too_early).await.0;
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    assert_eq!(status, 200);
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_query_shows_what_was_just_acknowledged_and_a_preview_changes_nothing() {
     let (rig, mut web) = open().await;
     let alice = rig.margined("alice", 10_000).await.0;
