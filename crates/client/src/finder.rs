@@ -99,9 +99,8 @@ impl Finder {
         leader.as_ref().is_some_and(|it| it.endpoint == self.known.roster.borrow().endpoints[seat])
     }
 
-    /// This machine's boot-time clock, in microseconds.
-    pub fn now(&self) -> u64 {
-        self.known.dialer.host.clock.boot_micros()
+    pub fn host(&self) -> &Host {
+        &self.known.dialer.host
     }
 
     pub fn endpoints(&self) -> Vec<Endpoint> {

@@ -9,17 +9,23 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
-use wire::stream::{Request, Response};
+use wire::stream::{FeedMark, Request, Response};
 use wire::{KEYS, Role, Span};
 
 use crate::driver::Activity;
 use crate::finder::Finder;
 
-/// A move holds feeds up for a moment, so it must gain this many microseconds.
+/// A rival counts as earlier by this many microseconds or more.
 const GAIN_MIN: i128 = 25_000;
-/// It must promise that in this many comparisons in a row, which are this far apart or more.
+/// It must be so in this many comparisons in a row, which are this far apart or more.
 const COMPARISONS: u32 = 5;
 const COMPARISON_GAP: Duration = Duration::from_millis(25);
+/// A move holds a connection's feeds up for about this many microseconds each.
+const MOVE_TIME_PER_FEED: i128 = 8;
+/// It is reckoned no longer than this, or the lag would outgrow what a rival can replay.
+const MOVE_TIME_MAX: i128 = 250_000;
+/// A move also delays the feeds that are at its destination, whose owners might then leave in turn.
+const PATIENCE: i128 = 4;
 /// How long the follower in use has to answer.
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(100);
 
@@ -36,9 +42,39 @@ pub(crate) fn mark_gap(feeds: usize) -> Duration {
 /// One follower's answer.
 #[derive(Clone, Copy)]
 struct Sighting {
+    /// On this machine's clock.
+    heard_at: u64,
+    mark: FeedMark,
+}
+
+impl Sighting {
     /// In microseconds, from an arbitrary zero.
-    lateness: i128,
-    replayable_after: u64,
+    fn lateness(&self) -> i128 {
+        i128::from(self.heard_at) - i128::from(self.mark.newest.0)
+    }
+}
+
+/// An unbroken run of comparisons that a rival has won.
+#[derive(Clone, Copy, Default)]
+struct Lead {
+    comparisons: u32,
+    /// How much earlier it was, times how long for, in square microseconds.
+    gained: i128,
+}
+
+impl Lead {
+    fn extended(self, gain: Option<i128>, time: Duration) -> Self {
+        gain.filter(|gain| *gain >= GAIN_MIN).map_or_else(Self::default, |gain| Self {
+            comparisons: self.comparisons + 1,
+            gained: self.gained + gain * time.as_micros() as i128,
+        })
+    }
+
+    /// Whether staying has by now cost more than moving `feeds` would.
+    fn pays_for(self, feeds: usize) -> bool {
+        let pause = MOVE_TIME_MAX.min(MOVE_TIME_PER_FEED * feeds as i128);
+        self.comparisons >= COMPARISONS && self.gained >= PATIENCE * pause * pause
+    }
 }
 
 /// Waits for a follower that is steadily earlier than `seat`, and that can take over the feeds on
@@ -48,32 +84,35 @@ pub(crate) async fn earlier_follower(
     seat: usize,
     activity: impl Fn() -> Activity,
 ) -> usize {
-    let mut leads = [0; KEYS];
+    let (mut leads, mut last_own) = ([Lead::default(); KEYS], None);
     loop {
-        let is_behind = leads.iter().any(|lead| *lead > 0);
+        let is_behind = leads.iter().any(|lead| lead.comparisons > 0);
+        let began = Instant::now();
         sleep(if is_behind { COMPARISON_GAP } else { mark_gap(activity().feeds) }).await;
-        let sightings = match activity().feeds {
-            0 => [None; KEYS],
-            _ => sight(finder, seat).await,
-        };
-        let own = sightings[seat].map_or(i128::MAX, |it| it.lateness);
-        for (lead, sighting) in leads.iter_mut().zip(sightings) {
-            let is_earlier = sighting.is_some_and(|it| it.lateness + GAIN_MIN <= own);
-            *lead = if is_earlier { *lead + 1 } else { 0 };
+        let Activity { feeds, mark, .. } = activity();
+        let sightings = if feeds > 0 { sight(finder, seat).await } else { [None; KEYS] };
+        // A follower that does not answer has got no further.
+        last_own = sightings[seat]
+            .or(last_own.map(|it| Sighting { heard_at: finder.host().clock.boot_micros(), ..it }));
+        let time = if is_behind { began.elapsed() } else { COMPARISON_GAP };
+        for (lead, rival) in leads.iter_mut().zip(sightings) {
+            let gain = last_own.zip(rival).map(|(own, rival)| own.lateness() - rival.lateness());
+            *lead = lead.extended(gain, time);
         }
-        let sent_through = activity().mark.sent_through;
-        let earlier = (0..KEYS)
-            .filter(|rival| leads[*rival] >= COMPARISONS)
-            .filter_map(|rival| Some((sightings[rival]?, rival)))
-            .filter(|(sighting, _)| sighting.replayable_after <= sent_through)
-            .min_by_key(|(sighting, _)| sighting.lateness);
-        if let Some((sighting, rival)) = earlier {
-            let gain_micros = sightings[seat].map(|own| own.lateness - sighting.lateness);
-            tracing::debug!(from = seat, to = rival, gain_micros, "moving feeds");
+        let can_replay = |rival: Sighting| rival.mark.replayable_after <= mark.sent_through;
+        let earlier: Vec<_> = (0..KEYS)
+            .filter(|rival| {
+                leads[*rival].pays_for(feeds) && sightings[*rival].is_some_and(can_replay)
+            })
+            .collect();
+        if !earlier.is_empty() {
+            // At random, so that those who leave together do not all arrive together.
+            let rival = *finder.host().random.pick(&earlier);
+            tracing::debug!(from = seat, to = rival, feeds, "moving feeds");
             return rival;
         }
         // If none can replay that far, a survey shows whether snapshots would be worth their cost.
-        if leads.iter().any(|lead| *lead > 0 && lead % COMPARISONS == 0) {
+        if leads.iter().any(|lead| lead.pays_for(feeds) && lead.comparisons % COMPARISONS == 0) {
             finder.survey();
         }
     }
@@ -96,12 +135,34 @@ async fn sight(finder: &Finder, seat: usize) -> [Option<Sighting>; KEYS] {
     let mut deadline = Instant::now() + ANSWER_TIME_MAX;
     while let Ok(Some((asked, answer))) = timeout_at(deadline, answers.next()).await {
         if let Some(Response::Mark(mark)) = answer {
-            let lateness = i128::from(finder.now()) - i128::from(mark.newest.0);
-            sightings[asked] = Some(Sighting { lateness, replayable_after: mark.replayable_after });
+            sightings[asked] = Some(Sighting { heard_at: finder.host().clock.boot_micros(), mark });
         }
         if asked == seat {
             deadline = Instant::now() + COMPARISON_GAP;
         }
     }
     sightings
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many milliseconds a rival must stay `gain_ms` earlier before `feeds` move to it.
+    fn wait_ms(feeds: usize, gain_ms: i128) -> Option<u128> {
+        let mut lead = Lead::default();
+        (1..=1_000).map(|round| COMPARISON_GAP.as_millis() * round).find(|_| {
+            lead = lead.extended(Some(1_000 * gain_ms), COMPARISON_GAP);
+            lead.pays_for(feeds)
+        })
+    }
+
+    #[test]
+    fn many_feeds_sit_out_a_hiccup_that_few_would_leave() {
+        assert_eq!(wait_ms(400, 50), Some(125));
+        assert_eq!(wait_ms(22_500, 50), Some(2_600));
+        assert_eq!(wait_ms(22_500, 200), Some(650));
+        assert_eq!(wait_ms(180_000, 200), Some(1_250));
+        assert_eq!(wait_ms(400, 24), None);
+    }
 }
