@@ -166,10 +166,14 @@ async fn an_order_waits_behind_only_a_few_runs_of_a_backlog() {
     let leader = venue.leader().await;
     venue.seats[leader].machine.set_job_delay(Span::millis(5).into()..Span::millis(6).into());
     deliver_at_once(&venue, &backlog).await;
-    let mut waits = vec![];
-    for _ in 0..10 {
-        let executed = venue.serving(leader).await.executed.number;
-        waits.push(executed..venue.run(&alice(), add(alice().public(), 1)).await.block);
+    let (connection, mut waits) = (venue.connect(leader).await, vec![]);
+    for _ in 0..5 {
+        let order = Request::Submit(venue.sign(&alice(), add(alice().public(), 1)).await);
+        let answers = tokio::join!(connection.call(&Request::Status), connection.call(&order));
+        let (Some(Response::Status(before)), Some(Response::Receipt(receipt))) = answers else {
+            panic!("{answers:?}");
+        };
+        waits.push(before.executed.number + 1..receipt.block);
     }
     has_received(&venue, 400_000).await;
 
@@ -178,7 +182,7 @@ async fn an_order_waits_behind_only_a_few_runs_of_a_backlog() {
         let ahead = records.iter().filter(|record| wait.contains(&record.number));
         let messages = ahead.flat_map(|it| &it.block.proofs).map(|it| it.run.messages.len());
         let runs = messages.sum::<usize>() / RUN_MESSAGES_MIN;
-        assert!((1..=32).contains(&runs), "{runs} runs");
+        assert!((1..=24).contains(&runs), "{runs} runs");
     }
 }
 
