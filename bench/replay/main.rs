@@ -97,8 +97,12 @@ fn read(
             ensure!(effects.previous == last, "the record lacks the blocks before {number}");
             last = number;
             let links = links.clone();
-            let check =
-                move || Checked { number, term, block: CheckedBlock::check(block, &links), effects };
+            let check = move || Checked {
+                number,
+                term,
+                block: CheckedBlock::check(block, &links),
+                effects,
+            };
             checks.send(thread::spawn(check)).ok().context("execution stopped")?;
         }
     }

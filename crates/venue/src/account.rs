@@ -1,7 +1,6 @@
 //! Accounts. Each keeps totals and not lists of its orders and claims, so that judging it costs
 //! the same however many it has.
 
-use std::hint::black_box;
 use std::io;
 use std::ops::{Index, IndexMut};
 
@@ -15,6 +14,7 @@ use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
 use crate::trading::timers::Voided;
+use crate::warm::prefetch;
 
 /// An account's place in the order of first locks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,11 +23,6 @@ pub(crate) struct AccountId(pub u32);
 
 /// The insurance fund, which also collects fees.
 pub(crate) const FUND: AccountId = AccountId(0);
-
-/// How many accounts to [`Accounts::warm`] at a time.
-pub(crate) const WARM_BATCH: usize = 64;
-/// The processor sees for itself that a longer list is being read through.
-const WARM_ITEMS_MAX: usize = 16;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Account {
@@ -187,26 +182,16 @@ impl Accounts {
         self.ids.get(key)
     }
 
-    /// Finding many together is quicker than one by one.
-    pub fn find_all(&self, keys: &[&Key]) -> Vec<Option<AccountId>> {
-        keys.iter().for_each(|key| self.ids.warm(key));
-        keys.iter().map(|key| self.find(key)).collect()
+    pub fn warm_key(&self, key: &Key) {
+        self.ids.warm(key);
     }
 
-    /// Reads through some accounts that are about to be used, and changes nothing. Execution waits
-    /// mostly for memory, and in these short loops the processor fetches many lines at a time.
     pub fn warm(&self, ids: &[AccountId]) {
-        let accounts = || ids.iter().map(|id| &self[*id]);
-        for account in accounts() {
-            black_box((account.cash.0 as u8, account.memo.0, account.cancel_at, account.claims));
-            black_box((account.positions.len(), account.quotes.len(), account.holdings.len()));
-        }
-        for account in accounts() {
-            let positions = account.positions.iter().take(WARM_ITEMS_MAX).map(|it| it.market.0);
-            let quotes = account.quotes.iter().take(WARM_ITEMS_MAX).map(|it| it.market.0);
-            let tallies = account.holdings.iter().flat_map(|it| &it.tallies);
-            black_box(positions.chain(quotes).fold(0, |all, it| all ^ it));
-            black_box(tallies.take(WARM_ITEMS_MAX).fold(0, |all, it| all ^ it.claimed.0));
+        ids.iter().for_each(|id| self.list.warm(id.0));
+        for account in ids.iter().map(|id| &self[*id]) {
+            prefetch(account.holdings.as_slice());
+            prefetch(account.positions());
+            prefetch(account.quotes());
         }
     }
 

@@ -10,6 +10,8 @@ use ledger::stored::{read_map, write_map};
 use triomphe::Arc;
 use wire::MarketId;
 
+use crate::warm::{prefetch, prefetch_line};
+
 /// An ordered map, or without a value a set, that has an encoding.
 #[derive(Clone)]
 pub(crate) struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);
@@ -25,7 +27,8 @@ impl<K: Ord + Clone> Sorted<K> {
 
     /// The first key that is at least `from`.
     pub fn first_from(&self, from: &K) -> Option<K> {
-        self.0.get_next(from).map(|(key, ())| key.clone())
+        // A search allocates, even in an empty set.
+        self.first().and_then(|_| self.0.get_next(from)).map(|(key, ())| key.clone())
     }
 }
 
@@ -102,6 +105,15 @@ impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         (0..self.len).map(|index| &self[index])
+    }
+
+    /// Starts fetching an item, and the count of its page's sharers, which a write looks at.
+    #[inline]
+    pub fn warm(&self, index: u32) {
+        let (shelf, page, item) = Self::locate(index);
+        let page = &self.shelves[shelf][page];
+        prefetch_line(page.heap_ptr());
+        prefetch(&page[item]);
     }
 
     fn locate(index: u32) -> (usize, usize, usize) {

@@ -24,6 +24,7 @@ mod stake;
 mod trading;
 mod venue;
 mod views;
+mod warm;
 
 pub use venue::Venue;
 

@@ -5,7 +5,6 @@
 //! be iterated.
 
 use std::hash::{BuildHasher, Hash};
-use std::hint::black_box;
 use std::io;
 
 use smallvec::SmallVec;
@@ -33,13 +32,17 @@ impl<K: Copy + Eq + Hash, V: Copy> Default for Lookup<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V: Copy> Lookup<K, V> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn get(&self, key: &K) -> Option<V> {
         self.buckets[self.home(key)].iter().find(|(held, _)| held == key).map(|(_, value)| *value)
     }
 
     /// Starts fetching `key`'s bucket from memory, and changes nothing.
     pub fn warm(&self, key: &K) {
-        black_box(self.buckets[self.home(key)].spilled());
+        self.buckets.warm(self.home(key));
     }
 
     /// Adds a key that it does not hold.
@@ -53,13 +56,19 @@ impl<K: Copy + Eq + Hash, V: Copy> Lookup<K, V> {
         }
     }
 
+    /// Adds a key unless it holds it already, and says whether it did.
+    pub fn insert_new(&mut self, key: K, value: V) -> bool {
+        let is_new = self.get(&key).is_none();
+        if is_new {
+            self.insert(key, value);
+        }
+        is_new
+    }
+
     /// Adds a key from a stored state, which must not name it twice.
     pub fn restore(&mut self, key: K, value: V) -> io::Result<()> {
-        if self.get(&key).is_some() {
-            return Err(io::Error::other("the stored state has a repeated key"));
-        }
-        self.insert(key, value);
-        Ok(())
+        let repeated = || io::Error::other("the stored state has a repeated key");
+        self.insert_new(key, value).then_some(()).ok_or_else(repeated)
     }
 
     pub fn remove(&mut self, key: &K) {

@@ -18,19 +18,24 @@ pub(crate) fn mul_div_ceil(a: i128, b: i128, c: i128) -> i128 {
     -mul_div_floor(-a, b, c)
 }
 
-/// Divides by a million. Most products fit 64 bits, where this is a multiplication.
+/// `a` × `b` ÷ a million. Most products fit 64 bits, where dividing is a multiplication.
 #[inline]
-fn unscale_floor(product: i128) -> Usd {
-    Usd(match i64::try_from(product) {
-        Ok(small) => small.div_euclid(MICRO as i64).into(),
-        Err(_) => product.div_euclid(MICRO),
+fn scale_floor(a: i128, b: i128) -> Usd {
+    #[cold]
+    fn wide(a: i128, b: i128) -> i128 {
+        (a * b).div_euclid(MICRO)
+    }
+    let narrow = i64::try_from(a).ok().zip(i64::try_from(b).ok());
+    Usd(match narrow.and_then(|(a, b)| a.checked_mul(b)) {
+        Some(product) => product.div_euclid(MICRO as i64).into(),
+        None => wide(a, b),
     })
 }
 
 /// What `size` costs at `price`, with its sign.
 #[inline]
 pub(crate) fn value_floor(size: Size, price: Price) -> Usd {
-    unscale_floor(size.wide() * price.wide())
+    scale_floor(size.wide(), price.wide())
 }
 
 #[inline]
@@ -40,7 +45,7 @@ pub(crate) fn value_ceil(size: Size, price: Price) -> Usd {
 
 #[inline]
 pub(crate) fn share_floor(value: Usd, rate: Rate) -> Usd {
-    unscale_floor(value.0 * rate.wide())
+    scale_floor(value.0, rate.wide())
 }
 
 #[inline]

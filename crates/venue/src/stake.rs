@@ -115,7 +115,7 @@ impl Position {
         realised
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn exposure(&self, market: &MarketState) -> Exposure {
         let notional = value_ceil(magnitude(self.size), market.mark());
         Exposure {

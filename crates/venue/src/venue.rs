@@ -7,7 +7,7 @@ use wire::{
     Refusal, Span, Stamp, Usd, VenueTerms, View,
 };
 
-use crate::account::{AccountId, Accounts, WARM_BATCH};
+use crate::account::{AccountId, Accounts};
 use crate::collateral::claims::Claims;
 use crate::collateral::stages::Sweeps;
 use crate::links::Links;
@@ -19,6 +19,7 @@ use crate::oracle::Feed;
 use crate::settlement::Settlement;
 use crate::trading::orders::Orders;
 use crate::trading::timers::Timers;
+use crate::warm::WARM_BATCH;
 
 /// The venue's whole state. A clone is a cheap freeze.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -101,8 +102,9 @@ impl Rules for Venue {
         self.survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.
-        for (source, message) in inbox {
-            self.receive(context, *source, message);
+        for batch in inbox.chunks(WARM_BATCH) {
+            self.warm_messages(batch);
+            batch.iter().for_each(|(source, message)| self.receive(context, *source, message));
         }
         self.sweep_stages(context);
         self.revisit_watched();
@@ -122,7 +124,7 @@ impl Rules for Venue {
         let (mut outcomes, mut reported) =
             (Vec::with_capacity(commands.len()), reported.into_iter());
         for batch in commands.chunks(WARM_BATCH) {
-            self.warm(batch);
+            self.warm_commands(batch);
             outcomes.extend(batch.iter().map(|command| match is_report(command) {
                 true => reported.next().expect("an outcome for each report"),
                 false => self.act(context, &command.signer, &command.action),
@@ -178,24 +180,6 @@ impl Venue {
         for last in [last_seizure, last_payout, &mut self.orders.count] {
             *last = self.now.0.max(*last);
         }
-    }
-
-    fn warm(&self, commands: &[&Command]) {
-        let trades = commands.iter().filter_map(|command| match &command.action {
-            Action::Trade { account, instructions } => {
-                Some((account.as_ref().unwrap_or(&command.signer), instructions))
-            }
-            _ => None,
-        });
-        let (keys, batches): (Vec<_>, Vec<_>) = trades.unzip();
-        let (mut accounts, mut orders) = (Vec::with_capacity(keys.len()), vec![]);
-        for (id, instructions) in self.accounts.find_all(&keys).into_iter().zip(batches) {
-            let Some(id) = id else { continue };
-            accounts.push(id);
-            orders.extend(instructions.iter().filter_map(|it| Some((id, it.order()?))));
-        }
-        self.accounts.warm(&accounts);
-        self.orders.warm(&orders);
     }
 
     pub(crate) fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {

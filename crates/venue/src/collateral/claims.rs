@@ -13,10 +13,12 @@ use wire::{
 };
 
 use super::holding::{Holding, Tally, retally};
+use super::stripes::Stripes;
 use crate::Venue;
 use crate::account::AccountId;
 use crate::collections::Sorted;
 use crate::listings::AssetState;
+use crate::lookup::Lookup;
 
 /// Expiries are counted for the risk view in steps of this many heights.
 pub(crate) const EXPIRY_STEP: u64 = 128;
@@ -41,12 +43,12 @@ pub(crate) struct Claimed {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_liens)]
 pub(crate) struct Claims {
-    claimed: Sorted<Place, Claimed>,
+    claimed: Stripes,
     seized: Sorted<(Place, SeizureId), Seizure>,
     #[borsh(skip)]
-    places: Sorted<LienId, Place>,
+    places: Lookup<LienId, Place>,
     #[borsh(skip)]
-    seized_liens: Sorted<SeizureId, LienId>,
+    seized_places: Sorted<SeizureId, Place>,
     #[borsh(skip)]
     pub(super) by_expiry: Sorted<(LedgerId, Height, u64)>,
 }
@@ -82,18 +84,30 @@ impl Place {
 impl Claims {
     fn index_liens(&mut self) {
         let seized = self.seized.keys().map(|(place, _)| place);
-        let places: Vec<_> = self.claimed.keys().chain(seized).copied().collect();
-        self.places = places.iter().map(|it| (it.lien(), *it)).collect();
-        self.by_expiry = places.iter().map(|it| ((it.ledger, it.expiry, it.serial), ())).collect();
-        self.seized_liens = self.seized.values().map(|it| (it.id, it.lien)).collect();
+        let mut expiries = vec![];
+        for place in self.claimed.iter().map(|(place, _)| place).chain(seized) {
+            if self.places.insert_new(place.lien(), *place) {
+                expiries.push(((place.ledger, place.expiry, place.serial), ()));
+            }
+        }
+        self.by_expiry = expiries.into_iter().collect();
+        self.seized_places = self.seized.keys().map(|(place, id)| (*id, *place)).collect();
+    }
+
+    pub fn warm(&self, accounts: &[AccountId]) {
+        self.claimed.warm(accounts);
+    }
+
+    pub fn warm_lien(&self, lien: LienId) {
+        self.places.warm(&lien);
     }
 
     pub fn place(&self, lien: LienId) -> Option<Place> {
-        self.places.get(&lien).copied()
+        self.places.get(&lien)
     }
 
     pub fn get(&self, place: &Place) -> Option<Claimed> {
-        self.claimed.get(place).copied()
+        self.claimed.of(place.account)?.get(place).copied()
     }
 
     pub fn amount(&self, place: &Place) -> Amount {
@@ -108,7 +122,9 @@ impl Claims {
         expiries: impl RangeBounds<Height>,
     ) -> impl Iterator<Item = (Place, Amount)> {
         let (first, last) = Place::span(account, asset, expiries);
-        self.claimed.range(first..=last).map(|(place, claimed)| (*place, claimed.amount))
+        let claims =
+            self.claimed.of(account).into_iter().flat_map(move |it| it.range(first..=last));
+        claims.map(|(place, claimed)| (*place, claimed.amount))
     }
 
     pub fn seizures_of(
@@ -132,19 +148,24 @@ impl Claims {
         self.seized.range(range).map(|((place, _), seizure)| (*place, seizure))
     }
 
+    /// Whose unconfirmed seizure this is.
+    pub fn debtor(&self, id: SeizureId) -> Option<AccountId> {
+        self.seized_places.get(&id).map(|place| place.account)
+    }
+
     pub fn seizure(&self, id: SeizureId) -> Option<(Place, Seizure)> {
-        let place = self.place(*self.seized_liens.get(&id)?)?;
+        let place = *self.seized_places.get(&id)?;
         Some((place, *self.seized.get(&(place, id))?))
     }
 
     pub(super) fn remember(&mut self, place: Place) {
-        if self.places.insert(place.lien(), place).is_none() {
+        if self.places.insert_new(place.lien(), place) {
             self.by_expiry.add((place.ledger, place.expiry, place.serial));
         }
     }
 
     fn forget_if_spent(&mut self, place: Place) {
-        if !self.claimed.contains_key(&place) && self.seizures_on(place).next().is_none() {
+        if self.get(&place).is_none() && self.seizures_on(place).next().is_none() {
             self.places.remove(&place.lien());
             self.by_expiry.remove(&(place.ledger, place.expiry, place.serial));
         }
@@ -162,10 +183,14 @@ impl AssetState {
         self.claimed = self.claimed - before + new.amount;
         self.credited = self.credited - old.map_or(Amount::ZERO, credited) + credited(new);
         let step = expiry.0 / EXPIRY_STEP;
-        match self.expiries.get(&step).copied().unwrap_or_default() - before + new.amount {
-            Amount::ZERO => self.expiries.remove(&step),
-            total => self.expiries.insert(step, total),
+        let total = match self.expiries.get_mut(&step) {
+            Some(total) => total,
+            None => self.expiries.entry(step).or_default(),
         };
+        *total = *total - before + new.amount;
+        if *total == Amount::ZERO {
+            self.expiries.remove(&step);
+        }
     }
 }
 
@@ -199,9 +224,9 @@ impl Venue {
         let count = &mut self.accounts[place.account].claims;
         *count = *count + u32::from(amount > Amount::ZERO) - u32::from(before.is_some());
         if amount == Amount::ZERO {
-            self.claims.claimed.remove(&place);
+            self.claims.claimed.of_mut(place.account).remove(&place);
             self.claims.forget_if_spent(place);
-        } else if self.claims.claimed.insert(place, claimed).is_none() {
+        } else if self.claims.claimed.of_mut(place.account).insert(place, claimed).is_none() {
             self.claims.remember(place);
         }
     }
@@ -211,14 +236,14 @@ impl Venue {
         self.retally_account(place, Tally::seizure(&seizure), Tally::default());
         self.listings[place.asset].in_flight += seizure.amount;
         self.claims.seized.insert((place, seizure.id), seizure);
-        self.claims.seized_liens.insert(seizure.id, seizure.lien);
+        self.claims.seized_places.insert(seizure.id, place);
     }
 
     pub(super) fn remove_seizure(&mut self, place: Place, seizure: &Seizure) {
         self.retally_account(place, Tally::default(), Tally::seizure(seizure));
         self.listings[place.asset].in_flight -= seizure.amount;
         self.claims.seized.remove(&(place, seizure.id));
-        self.claims.seized_liens.remove(&seizure.id);
+        self.claims.seized_places.remove(&seizure.id);
         self.claims.forget_if_spent(place);
     }
 

@@ -8,3 +8,4 @@ pub(crate) mod payout;
 pub(crate) mod release;
 pub(crate) mod seizure;
 pub(crate) mod stages;
+mod stripes;

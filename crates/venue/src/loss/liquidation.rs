@@ -6,7 +6,8 @@ use std::ops::Bound;
 use ledger::Context;
 use wire::{ClaimChange, FillKind, MICRO, MarketId, Rate, SeizureReason, Size, Usd};
 
-use super::review::{Queue, Trouble};
+use super::queue::Queue;
+use super::review::Trouble;
 use crate::Venue;
 use crate::account::{AccountId, FUND};
 use crate::budget::Budget;
@@ -100,9 +101,16 @@ impl Venue {
         queue: fn(&mut Trouble) -> &mut Queue,
         mut budget: Budget,
     ) {
+        let mut warm = 0;
         while !budget.is_spent()
             && let Some(id) = queue(&mut self.trouble).pop()
         {
+            if warm == 0 {
+                let ahead = queue(&mut self.trouble).ahead();
+                self.warm_owners(&ahead);
+                warm = ahead.len() + 1;
+            }
+            warm -= 1;
             let before = budget.left();
             self.attend(context, id, &mut budget);
             budget.spend(usize::from(budget.left() == before));

@@ -5,5 +5,6 @@ pub(crate) mod backstop;
 pub(crate) mod fund;
 pub(crate) mod holders;
 pub(crate) mod liquidation;
+mod queue;
 pub(crate) mod review;
 pub(crate) mod watch;

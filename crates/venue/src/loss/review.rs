@@ -11,12 +11,14 @@ use ledger::Context;
 use wire::{Event, MarketId, Stamp, Usd};
 
 use super::liquidation::Need;
+use super::queue::Queue;
 use super::watch::Line;
 use crate::Venue;
-use crate::account::{Account, AccountId, FUND, WARM_BATCH};
+use crate::account::{Account, AccountId, FUND};
 use crate::budget::Budget;
 use crate::collections::Sorted;
 use crate::margin::Standing;
+use crate::warm::WARM_BATCH;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
 const ROUNDING_ALLOWANCE: i128 = 8;
@@ -42,30 +44,6 @@ pub(crate) struct Trouble {
     /// Where the round has got to, and how many accounts it has not seen since prices moved.
     next: u32,
     unseen: u32,
-}
-
-/// A set of accounts that are served in turn, so that none can hold up the others.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Queue {
-    waiting: Sorted<AccountId>,
-    next: AccountId,
-}
-
-impl Queue {
-    pub fn add(&mut self, id: AccountId) {
-        self.waiting.add(id);
-    }
-
-    pub fn pop(&mut self) -> Option<AccountId> {
-        let id = self.waiting.first_from(&self.next).or_else(|| self.waiting.first())?;
-        self.waiting.remove(&id);
-        self.next = AccountId(id.0 + 1);
-        Some(id)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
 }
 
 impl Trouble {
@@ -100,7 +78,7 @@ impl Venue {
         let due = changed || self.since(self.trouble.rechecked) >= self.links.protocol.pace;
         if due {
             self.trouble.rechecked = self.now;
-            self.trouble.due = self.trouble.watched.waiting.len() as u64;
+            self.trouble.due = self.trouble.watched.len();
             self.find_past(Line::Bankruptcy, 0..self.accounts.len(), usize::MAX);
         }
         if changed {
@@ -168,6 +146,9 @@ impl Venue {
     pub(crate) fn revisit_watched(&mut self) {
         let mut budget = Budget::REVISITS;
         while self.trouble.due > 0 && budget.step() {
+            if budget.left() % WARM_BATCH == WARM_BATCH - 1 {
+                self.accounts.warm(&self.trouble.watched.ahead());
+            }
             self.trouble.due -= 1;
             match self.trouble.watched.pop() {
                 Some(id) => self.touch(id),
@@ -190,7 +171,12 @@ impl Venue {
             let mut touched = std::mem::take(&mut self.touched);
             touched.sort_unstable();
             touched.dedup();
-            touched.into_iter().for_each(|id| self.review(context, id));
+            for batch in touched.chunks(WARM_BATCH) {
+                if touched.len() > WARM_BATCH {
+                    self.accounts.warm(batch);
+                }
+                batch.iter().for_each(|id| self.review(context, *id));
+            }
         }
     }
 
@@ -215,7 +201,7 @@ impl Venue {
         if waiting || standing.has_lapsed {
             self.trouble.watched.add(id);
         } else if was_waiting {
-            self.trouble.watched.waiting.remove(&id);
+            self.trouble.watched.remove(id);
         }
         self.arm(id, &standing);
         match self.need(id, &standing) {

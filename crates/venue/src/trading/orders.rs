@@ -2,7 +2,6 @@
 //!
 //! Adding or removing one takes constant time, however long the lists are.
 
-use std::hint::black_box;
 use std::io;
 use std::ops::{Index, IndexMut};
 
@@ -10,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price};
 
 use crate::account::AccountId;
-use crate::collections::{Pages, Sorted};
+use crate::collections::Pages;
 use crate::lookup::Lookup;
 
 /// Where an order is kept. It is reused once the order is gone.
@@ -53,9 +52,8 @@ pub(crate) struct Orders {
     vacant: Option<Slot>,
     /// The last number given out.
     pub count: u64,
-    /// A tree and not a hash, so that recent orders, which most cancels are for, lie together.
     #[borsh(skip)]
-    by_id: Sorted<OrderId, Slot>,
+    by_id: Lookup<OrderId, Slot>,
     #[borsh(skip)]
     by_client_id: Lookup<(AccountId, ClientOrderId), Slot>,
 }
@@ -89,15 +87,15 @@ pub(crate) fn limit_of(kind: OrderKind) -> Option<Price> {
 impl BorshDeserialize for Orders {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (cells, vacant, count) = <(Pages<Cell, _>, _, _)>::deserialize_reader(reader)?;
-        let (mut ids, mut by_client_id) = (Vec::new(), Lookup::default());
+        let (mut by_id, mut by_client_id) = (Lookup::default(), Lookup::default());
         for (cell, slot) in cells.iter().zip((0..).map(Slot)) {
             let Cell::Taken(order) = cell else { continue };
-            ids.push((order.id, slot));
+            by_id.restore(order.id, slot)?;
             if let Some(client_id) = order.terms.client_id {
                 by_client_id.restore((order.account, client_id), slot)?;
             }
         }
-        Ok(Self { cells, vacant, count, by_id: ids.into_iter().collect(), by_client_id })
+        Ok(Self { cells, vacant, count, by_id, by_client_id })
     }
 }
 
@@ -115,30 +113,39 @@ impl Orders {
     /// A number above every id and arrival so far.
     pub fn next_number(&mut self) -> u64 {
         self.count += 1;
+        self.by_id.warm(&OrderId(self.count + 2));
         self.count
     }
 
     pub fn find(&self, account: AccountId, order: OrderRef) -> Option<Slot> {
+        self.slot_of(account, order).filter(|slot| self[*slot].account == account)
+    }
+
+    /// Like [`find`](Self::find), but an id may be that of another account's order.
+    pub fn slot_of(&self, account: AccountId, order: OrderRef) -> Option<Slot> {
         match order {
-            OrderRef::Id(id) => {
-                self.by_id.get(&id).copied().filter(|it| self[*it].account == account)
-            }
+            OrderRef::Id(id) => self.by_id.get(&id),
             OrderRef::ClientId(id) => self.by_client_id.get(&(account, id)),
         }
     }
 
-    /// Reads through those of `orders` that are open, and their neighbours, and changes nothing.
-    pub fn warm(&self, orders: &[(AccountId, OrderRef)]) {
-        for (account, order) in orders {
-            if let OrderRef::ClientId(id) = order {
-                self.by_client_id.warm(&(*account, *id));
-            }
+    pub fn warm_name(&self, account: AccountId, order: OrderRef) {
+        match order {
+            OrderRef::Id(id) => self.by_id.warm(&id),
+            OrderRef::ClientId(id) => self.by_client_id.warm(&(account, id)),
         }
-        let slots: Vec<_> = orders.iter().filter_map(|it| self.find(it.0, it.1)).collect();
-        let read = |slot: Slot| _ = black_box((self[slot].account, self[slot].neighbours));
-        slots.iter().copied().for_each(read);
-        let neighbours = slots.iter().flat_map(|slot| self[*slot].neighbours);
-        neighbours.flat_map(|pair| [pair.first, pair.last]).flatten().for_each(read);
+    }
+
+    pub fn warm(&self, slot: Slot) {
+        self.cells.warm(slot.0);
+    }
+
+    /// Warms all else that removing an order changes.
+    pub fn warm_removal(&self, slot: Slot) {
+        let Order { account, id, terms, neighbours, .. } = &self[slot];
+        self.by_id.warm(id);
+        terms.client_id.inspect(|id| self.by_client_id.warm(&(*account, *id)));
+        neighbours.iter().flat_map(|it| [it.first, it.last]).flatten().for_each(|it| self.warm(it));
     }
 
     /// Keeps an order that is on no list yet.
