@@ -83,7 +83,7 @@ impl<R: Rules> Executor<R> {
     pub fn execute(&mut self, committed: Committed) {
         let Committed { position, bytes, block, committed_at, room } = committed;
         let state = self.state.as_mut().expect("a state is restored first");
-        let (began, previous) = (self.clock.boot_micros(), state.ledger.last().stamp);
+        let previous = state.ledger.last().stamp;
         let executed = state.apply(position, bytes, &block, &*self.clock);
         let executed = Arc::new(Executed { _room: room, ..executed });
 
@@ -96,7 +96,7 @@ impl<R: Rules> Executor<R> {
             outputs.replicas.send_replace(state.ledger.replicas().to_vec());
         }
 
-        let metrics = &outputs.metrics;
+        let (metrics, began) = (&outputs.metrics, executed.head.executed_at - executed.took);
         metrics.time(Stage::ExecutionWait, committed_at, began);
         metrics.time(Stage::Execution, began, executed.head.executed_at);
         metrics.blocks.inc();
@@ -133,6 +133,7 @@ impl<R: Rules> State<R> {
         block: &CheckedBlock,
         clock: &dyn Clock,
     ) -> Executed {
+        let began = clock.boot_micros();
         let ledger::Executed { effects, checkpoints } =
             self.ledger.apply(position.index, position.term, block);
         let mut operations = vec![];
@@ -145,7 +146,8 @@ impl<R: Rules> State<R> {
             self.privileged = privileged(&self.ledger);
         }
         let head = self.head(position, clock.boot_micros());
-        Executed { head, bytes, effects: Arc::new(effects), checkpoints, operations, _room: None }
+        let (effects, took) = (Arc::new(effects), head.executed_at - began);
+        Executed { head, bytes, effects, checkpoints, operations, took, _room: None }
     }
 
     fn head(&self, position: Position, executed_at: u64) -> Head {

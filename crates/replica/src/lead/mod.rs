@@ -4,6 +4,7 @@ mod inboxes;
 mod intake;
 mod laggards;
 mod pacing;
+mod spacing;
 mod term;
 
 use std::collections::BTreeMap;

@@ -1,8 +1,7 @@
 //! One term of leadership: when to cut a block, what goes in it, and who hears its receipts.
 //!
-//! Whatever is ready is proposed at once, unless blocks have been coming too fast. Every block
-//! costs five processes a sync and a dozen wake-ups each, whatever it holds, so under sustained
-//! load those that are not full are spaced out.
+//! Whatever is ready is proposed at once, unless it is less than a full block and [`Spacing`] says
+//! that blocks have been coming too fast.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -21,6 +20,7 @@ use super::inboxes::Inboxes;
 use super::intake::Intake;
 use super::laggards::Laggards;
 use super::pacing::Pacing;
+use super::spacing::Spacing;
 use super::{Inputs, News, RelayCall, Verdict};
 use crate::execute::{Executed, Head, Rechecks};
 use crate::limits::BLOCK_COMMAND_BYTES_MAX;
@@ -28,11 +28,6 @@ use crate::monitor::Stage;
 use crate::node::Node;
 use crate::serve::Reply;
 
-/// Microseconds between blocks under sustained load. Orders are in more of a hurry than locks.
-const VENUE_SPACING: u64 = 2_000;
-const COLLATERAL_SPACING: u64 = 5_000;
-/// How many blocks may each follow the last one's commit at once, after a lull.
-const BURST_BLOCKS: u64 = 16;
 /// Bounds on what awaits its commit.
 const UNCOMMITTED_BLOCKS_MAX: usize = 256;
 const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
@@ -61,10 +56,7 @@ pub struct Term {
     flights: VecDeque<Flight>,
     committed: usize,
     blocks_cut: u64,
-    last_cut_at: u64,
-    spacing: u64,
-    /// When the blocks so far will have had their spacing.
-    rested_at: u64,
+    spacing: Spacing,
     /// When the oldest proof that waits for a block was checked.
     proof_checked_at: Option<u64>,
     /// Links that were fresh under the last leader. Until they are again, orders would be refused
@@ -103,9 +95,7 @@ impl Term {
             flights: VecDeque::new(),
             committed: 0,
             blocks_cut: 0,
-            last_cut_at: 0,
-            spacing: if at_venue { VENUE_SPACING } else { COLLATERAL_SPACING },
-            rested_at: 0,
+            spacing: Spacing::new(node.config.ledger),
             proof_checked_at: None,
             node,
             rechecks,
@@ -185,10 +175,8 @@ impl Term {
             Some(now)
         } else if ready == 0 {
             self.pacing.raise_due()
-        } else if uncommitted.len() == 0 {
-            Some(self.rested_at.saturating_sub(BURST_BLOCKS * self.spacing))
         } else {
-            Some(self.last_cut_at + self.spacing)
+            Some(self.spacing.due(uncommitted.len(), self.committed))
         }
     }
 
@@ -206,9 +194,7 @@ impl Term {
         let block = CheckedBlock { stamp, height, handovers, proofs, commands };
         let bytes = encode(&block);
         self.flights.push_back(Flight { replies, height, bytes: bytes.len(), proposed_at: now });
-        self.last_cut_at = now;
-        self.rested_at =
-            self.rested_at.clamp(now, now + BURST_BLOCKS * self.spacing) + self.spacing;
+        self.spacing.cut(now);
         self.rechecks.expect_own(bytes.clone(), block);
         self.node.consensus.propose(self.number, bytes)
     }
@@ -255,6 +241,7 @@ impl Term {
     fn finish(&mut self, block: &Executed) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
+        self.spacing.executed(block.took);
         match self.node.require_sound() {
             Ok(()) => send_receipts(flight.replies, block),
             Err(refusal) => flight.replies.iter().for_each(|reply| reply.refuse(refusal.clone())),

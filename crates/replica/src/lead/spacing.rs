@@ -1,0 +1,92 @@
+//! How soon a block that is not full may follow the last. Times are boot-time microseconds.
+//!
+//! A block has a price whatever it holds. It costs five processes a sync and a dozen wake-ups each,
+//! and in a crash the venue gives each one a share of the liquidations. Blocks that come faster than
+//! they execute queue up where nothing can overtake them. Fewer and larger ones do not.
+
+use wire::LedgerId;
+
+/// Between blocks under sustained load. Orders are in more of a hurry than locks.
+const VENUE_INTERVAL: u64 = 2_000;
+const COLLATERAL_INTERVAL: u64 = 5_000;
+/// How many blocks may each follow the last one's commit at once, after a lull.
+const BURST_BLOCKS: u64 = 16;
+/// Each block that awaits execution stretches the gap by one part in this many.
+const STRETCH: u64 = 4;
+/// The longest gap that slow execution can cause.
+const GAP_MAX: u64 = 25_000;
+
+pub struct Spacing {
+    interval: u64,
+    last_cut_at: u64,
+    /// When the blocks so far will have had their intervals.
+    rested_at: u64,
+    /// How long the last two blocks took to execute. One slow block says little of the next.
+    took: [u64; 2],
+}
+
+impl Spacing {
+    pub fn new(ledger: LedgerId) -> Self {
+        let interval = if ledger == LedgerId::VENUE { VENUE_INTERVAL } else { COLLATERAL_INTERVAL };
+        Self { interval, last_cut_at: 0, rested_at: 0, took: [0; 2] }
+    }
+
+    pub fn cut(&mut self, now: u64) {
+        self.last_cut_at = now;
+        self.rested_at = self.rested_at.clamp(now, now + self.burst()) + self.interval;
+    }
+
+    pub fn executed(&mut self, took: u64) {
+        self.took = [took, self.took[0]];
+    }
+
+    /// When the next block is due, given how many await their commit, and how many their execution.
+    pub fn due(&self, uncommitted: usize, unexecuted: usize) -> u64 {
+        let rested = match uncommitted {
+            0 => self.rested_at.saturating_sub(self.burst()),
+            _ => self.last_cut_at + self.interval,
+        };
+        let gap = match uncommitted + unexecuted {
+            0 => 0,
+            _ => self.took[0].min(self.took[1]) * (STRETCH + unexecuted as u64) / STRETCH,
+        };
+        rested.max(self.last_cut_at + gap.min(GAP_MAX))
+    }
+
+    fn burst(&self) -> u64 {
+        BURST_BLOCKS * self.interval
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after_blocks_that_took(times: [u64; 2]) -> Spacing {
+        let mut spacing = Spacing::new(LedgerId::VENUE);
+        times.into_iter().for_each(|took| spacing.executed(took));
+        spacing.cut(1_000_000);
+        spacing
+    }
+
+    #[test]
+    fn light_load_is_cut_at_once_until_the_burst_is_spent() {
+        let mut spacing = after_blocks_that_took([100, 100]);
+        assert_eq!((spacing.due(0, 0), spacing.due(1, 0)), (1_000_000, 1_002_000));
+        (0..BURST_BLOCKS).for_each(|_| spacing.cut(1_000_000));
+        assert_eq!(spacing.due(0, 0), 1_002_000);
+    }
+
+    #[test]
+    fn blocks_come_no_faster_than_they_execute_and_slower_while_some_wait() {
+        let spacing = after_blocks_that_took([8_000, 6_000]);
+        let gaps = [(0, 0), (1, 0), (0, 1), (1, 4), (0, 30)]
+            .map(|(uncommitted, unexecuted)| spacing.due(uncommitted, unexecuted) - 1_000_000);
+        assert_eq!(gaps, [0, 6_000, 7_500, 12_000, GAP_MAX]);
+    }
+
+    #[test]
+    fn one_slow_block_delays_no_other() {
+        assert_eq!(after_blocks_that_took([100, 90_000]).due(1, 1), 1_002_000);
+    }
+}
