@@ -66,7 +66,8 @@ pub async fn run(host: Host, config: Config) -> client::Result<()> {
     let options = client::Options { gateway: config.gateway.clone(), ..Default::default() };
     let client = Client::with_options(host, config.deployment.clone(), options);
     let mut carriers = JoinSet::new();
-    let (precedence, onward) = (precedence::Precedence::default(), config.passage.clone());
+    let precedence = precedence::Precedence::new(&config.deployment.protocol);
+    let onward = config.passage.clone();
     let passage: Passage =
         Arc::new(move |route, proofs| onward(route, precedence.over(route, proofs)));
     for route in config.routes() {

@@ -1,4 +1,4 @@
-//! Ten real replicas in one simulated world.
+//! Real replicas in one simulated world.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -23,7 +23,12 @@ pub struct Ledgers {
 
 impl Ledgers {
     pub async fn start() -> Self {
-        let (world, deployment) = (World::new(1), Arc::new(deployment(1)));
+        Self::with_collateral_ledgers(1).await
+    }
+
+    /// Only the first of them is sent messages.
+    pub async fn with_collateral_ledgers(count: u16) -> Self {
+        let (world, deployment) = (World::new(1), Arc::new(deployment(count)));
         let mut replicas = vec![];
         for (ledger, seat) in
             deployment.ledger_ids().flat_map(|id| (0..KEYS).map(move |seat| (id, seat)))
@@ -112,7 +117,7 @@ impl Ledgers {
         }
     }
 
-    pub async fn is_fresh(&self) -> bool {
-        self.client.venue().overview().await.unwrap().value.links[0].bound.unwrap().fresh
+    pub async fn is_fresh(&self, link: usize) -> bool {
+        self.client.venue().overview().await.unwrap().value.links[link].bound.unwrap().fresh
     }
 }

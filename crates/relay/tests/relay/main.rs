@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, future};
 use tidewater_relay::Passage;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use wire::*;
 
@@ -72,6 +73,80 @@ async fn on_a_thin_path_releases_wait_until_the_seizures_are_through() {
     // At most the two runs that left before the path was known to be slow.
     assert!(ledgers.received(Flow::Drops).await <= 2 * RUN_MESSAGES_MAX as u64);
     ledgers.wait_for(Flow::Drops, 100_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_a_stopped_thin_path_opens_no_run_of_releases_gets_ahead_of_the_seizures() {
+    let ledgers = Ledgers::start().await;
+    let (gate, is_open) = watch::channel(true);
+    ledgers.relay(Arc::new(move |_, proofs| {
+        let is_open = is_open.clone();
+        let pass = move |proof: Proof| {
+            let mut is_open = is_open.clone();
+            async move {
+                sleep(MS / 125 * encode(&proof).len() as u32).await;
+                _ = is_open.wait_for(|open| *open).await;
+                proof
+            }
+        };
+        proofs.then(pass).boxed()
+    }));
+    sleep(1_000 * MS).await;
+    gate.send_replace(false);
+    sleep(2_000 * MS).await;
+    ledgers.send(Flow::Drops, 20_000).await;
+    ledgers.send(Flow::Seizures, 10_000).await;
+    sleep(2_000 * MS).await;
+    gate.send_replace(true);
+    ledgers.wait_for(Flow::Seizures, 10_000).await;
+    assert_eq!(ledgers.received(Flow::Drops).await, 0);
+    ledgers.wait_for(Flow::Drops, 20_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_seizures_are_behind_another_link_stays_fresh_on_few_proofs() {
+    let ledgers = Ledgers::with_collateral_ledgers(2).await;
+    let beats = Arc::new(AtomicUsize::new(0));
+    let (counted, thin) = (beats.clone(), slow(100 * MS, &Arc::default()));
+    ledgers.relay(Arc::new(move |route, proofs| {
+        let counted = counted.clone();
+        match route.destination {
+            LedgerId(1) => thin(route, proofs),
+            LedgerId(2) => proofs.inspect(move |_| _ = counted.fetch_add(1, Relaxed)).boxed(),
+            _ => proofs,
+        }
+    }));
+    ledgers.send(Flow::Seizures, 80_000).await;
+    ledgers.wait_for(Flow::Seizures, 10_000).await;
+    beats.store(0, Relaxed);
+    for _ in 0..10 {
+        sleep(500 * MS).await;
+        assert!(ledgers.is_fresh(1).await);
+    }
+    assert!(beats.load(Relaxed) <= 12, "{beats:?}, where every pace would be 50");
+}
+
+#[tokio::test(start_paused = true)]
+async fn seizures_that_are_refused_again_and_again_hold_up_no_release() {
+    let ledgers = Ledgers::start().await;
+    ledgers.send(Flow::Seizures, 200_000).await;
+    ledgers.relay(Arc::new(|route, proofs| {
+        let harm = move |mut proof: Proof| {
+            if route.source == LedgerId::VENUE && route.lane == URGENT_LANE {
+                proof.certificate.attestations.pop();
+            }
+            proof
+        };
+        proofs.map(harm).boxed()
+    }));
+    sleep(2_000 * MS).await;
+    let sent = Instant::now();
+    for round in 1..=3 {
+        ledgers.send(Flow::Drops, 10).await;
+        ledgers.wait_for(Flow::Drops, 10 * round).await;
+    }
+    assert!(sent.elapsed() < 1_000 * MS, "{:?}", sent.elapsed());
+    assert_eq!(ledgers.received(Flow::Seizures).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,12 +224,12 @@ async fn an_idle_link_stays_fresh_and_comes_back_by_itself_after_a_long_cut() {
     ledgers.relay(Arc::new(|_, proofs| proofs));
     for _ in 0..10 {
         sleep(1_000 * MS).await;
-        assert!(ledgers.is_fresh().await);
+        assert!(ledgers.is_fresh(0).await);
     }
     ledgers.cut_off_relays();
     sleep(60_000 * MS).await;
-    assert!(!ledgers.is_fresh().await);
+    assert!(!ledgers.is_fresh(0).await);
     ledgers.world.heal();
     sleep(1_000 * MS).await;
-    assert!(ledgers.is_fresh().await);
+    assert!(ledgers.is_fresh(0).await);
 }
