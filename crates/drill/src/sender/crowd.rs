@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use wire::{Amount, Balance, ClaimChange, Event, Height, Holdings, LedgerId, Refusal, View};
+use wire::{
+    Amount, Balance, ClaimChange, Event, Height, Holdings, LedgerId, MarketId, Refusal, View,
+};
 
 use super::orders::Orders;
 use super::pace::Popularity;
+use super::spread::Spread;
 use super::trader::{Funds, Quotes, Standing, Trader};
 use crate::measure::{NEVER, Tally, Wait};
 
@@ -18,6 +21,7 @@ pub struct Crowd {
     pub traders: Vec<Trader>,
     pub busyness: Popularity,
     pub markets: Popularity,
+    pub spread: Spread,
     pub quotes: Quotes,
     /// Each ledger's height, as last seen.
     pub heights: Vec<Height>,
@@ -30,6 +34,13 @@ pub struct Crowd {
 impl Crowd {
     pub fn standing(&self, trader: usize) -> Standing {
         self.traders[trader].standing(&self.quotes)
+    }
+
+    /// Draws the market of a trader's next order.
+    pub fn market_for(&mut self, trader: usize) -> MarketId {
+        let wanted = MarketId(self.markets.draw(&mut self.random) as u16);
+        self.spread.count(&self.traders, self.now);
+        self.spread.allow(&self.traders[trader], wanted, &mut self.random)
     }
 
     /// Draws traders until `attempt` works for one.

@@ -9,6 +9,7 @@ mod loading;
 mod orders;
 mod pace;
 mod plan;
+mod spread;
 mod stake;
 mod trader;
 mod traffic;

@@ -305,7 +305,7 @@ fn afford(
     standing: &mut Standing,
     worth: f64,
 ) -> Option<(MarketId, Side, Size)> {
-    let market = MarketId(crowd.markets.draw(&mut crowd.random) as u16);
+    let market = crowd.market_for(trader);
     let Quote { terms, mark } = &crowd.quotes.markets[market.index()];
     let worth = worth * crowd.random.random_range(0.5..1.5);
     let held = crowd.traders[trader].exposure(market);

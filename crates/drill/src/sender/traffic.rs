@@ -104,6 +104,7 @@ impl<'a> Traffic<'a> {
             traders: accounts.into_iter().map(|it| Trader::new(it.key, PASSING_MAX)).collect(),
             busyness: Popularity::new(vec![1.0]),
             markets: Popularity::new(vec![1.0]),
+            spread: Default::default(),
             quotes: Quotes::new(&part.board.listings),
             heights: vec![Height(0); wires.ledgers()],
             random,
