@@ -42,6 +42,12 @@ impl Wide {
     pub fn is_near(self, other: Wide, slack: i128) -> bool {
         (self - other).abs().0 <= slack
     }
+
+    /// Most numbers fit in 64 bits, where a product or a quotient is one instruction.
+    #[inline]
+    fn narrow(self) -> Option<i64> {
+        self.0.try_into().ok()
+    }
 }
 
 macro_rules! operators {
@@ -60,15 +66,30 @@ macro_rules! operators {
 operators! {
     Add add saturating_add,
     Sub sub saturating_sub,
-    Mul mul saturating_mul,
+}
+
+impl ops::Mul for Wide {
+    type Output = Wide;
+
+    #[inline]
+    fn mul(self, other: Wide) -> Wide {
+        match (self.narrow(), other.narrow()) {
+            (Some(left), Some(right)) => Wide(i128::from(left) * i128::from(right)),
+            _ => Wide(self.0.saturating_mul(other.0)),
+        }
+    }
 }
 
 impl ops::Div for Wide {
     type Output = Wide;
 
     /// Rounds toward zero. Nothing shared among none is nothing.
+    #[inline]
     fn div(self, other: Wide) -> Wide {
-        Wide(self.0.checked_div(other.0).unwrap_or(0))
+        match (self.narrow(), other.narrow()) {
+            (Some(left), Some(right @ 1..)) => Wide((left / right).into()),
+            _ => Wide(self.0.checked_div(other.0).unwrap_or(0)),
+        }
     }
 }
 
@@ -113,5 +134,20 @@ conversions!(Amount Usd Price Size Rate);
 impl fmt::Display for Wide {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         Usd(self.0).fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn narrow_and_wide_arithmetic_agree_at_every_edge() {
+        let sizes = [0, 1, 7, MICRO, i64::MAX.into(), 1 << 63, (1 << 63) + 1, i128::MAX];
+        let numbers = || sizes.into_iter().flat_map(|it| [it, -it]).chain([i128::MIN]);
+        for (left, right) in numbers().flat_map(|left| numbers().map(move |right| (left, right))) {
+            assert_eq!((Wide(left) * Wide(right)).0, left.saturating_mul(right));
+            assert_eq!((Wide(left) / Wide(right)).0, left.checked_div(right).unwrap_or(0));
+        }
     }
 }

@@ -278,14 +278,18 @@ impl Collateral {
 
     fn store(&mut self, lien: Lien) {
         let stock = self.assets.entry(lien.asset).or_default();
-        if let Some(old) = self.liens.remove(&lien.id) {
-            stock.locked -= wide(old.remaining);
-            self.by_expiry.remove(&(old.expiry, old.id));
-        }
-        if lien.remaining > Amount::ZERO {
-            stock.locked += wide(lien.remaining);
-            self.by_expiry.insert((lien.expiry, lien.id));
-            self.liens.insert(lien.id, lien);
+        let new = Some(lien).filter(|lien| lien.remaining > Amount::ZERO);
+        let old = match new {
+            Some(lien) => self.liens.insert(lien.id, lien),
+            None => self.liens.remove(&lien.id),
+        };
+        stock.locked += wide(lien.remaining) - old.map_or(ZERO, |old| wide(old.remaining));
+        let [was, is] = [old, new].map(|lien| lien.map(|it| (it.expiry, it.id)));
+        if was != is {
+            if let Some(was) = was {
+                self.by_expiry.remove(&was);
+            }
+            self.by_expiry.extend(is);
         }
         self.changed.liens.insert(lien.id, lien);
     }

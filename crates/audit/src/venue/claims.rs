@@ -48,10 +48,12 @@ impl Watch {
             self.idle_blocks = 0;
         }
         let credited = self.credited.entry(claim.lien.ledger).or_default();
-        if let Some(before) = before {
+        let counts =
+            claim.amount > Amount::ZERO && matches!(claim.stage, Stage::Backing | Stage::Expiring);
+        if let Some(before) = before.filter(|it| !counts || it.expiry != claim.expiry) {
             credited.remove(&(before.expiry, before.lien));
         }
-        if claim.amount > Amount::ZERO && matches!(claim.stage, Stage::Backing | Stage::Expiring) {
+        if counts {
             credited.insert((claim.expiry, claim.lien));
         }
     }

@@ -14,6 +14,7 @@ mod trading;
 mod views;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -32,6 +33,8 @@ use crate::money::Executed;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 use crate::{Check, Map};
+
+const EVENTS_FETCHED_TOGETHER: usize = 128;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Venue {
@@ -110,8 +113,9 @@ impl Venue {
         out: &mut Findings,
     ) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
         self.open(block, out);
-        for event in &block.record.effects.events {
-            self.apply(event, out);
+        for events in block.record.effects.events.chunks(EVENTS_FETCHED_TOGETHER) {
+            self.fetch_ahead(events);
+            events.iter().for_each(|event| self.apply(event, out));
         }
         self.watch_lapses(out);
         self.patrol(out);
@@ -209,6 +213,24 @@ impl Venue {
     fn allow_release(&mut self, owner: Key, lien: LienId, amount: Option<Amount>) {
         *self.block.releases.entry((owner, lien)).or_default() +=
             wide(amount.unwrap_or(Amount::MAX));
+    }
+
+    /// Reads the accounts that `events` are about, only to bring them into the cache. The model
+    /// mostly waits for memory, and here those waits overlap.
+    fn fetch_ahead(&self, events: &[Event]) {
+        let accounts = events.iter().filter_map(|event| match event {
+            Event::Order { account, .. }
+            | Event::Fill { account, .. }
+            | Event::Claim { account, .. }
+            | Event::Breach { account }
+            | Event::SeizureSettled { account, .. } => Some(account),
+            _ => None,
+        });
+        let books: Vec<_> = accounts.filter_map(|account| self.accounts.get(account)).collect();
+        for book in books {
+            book.holdings.iter().for_each(|holding| _ = black_box(holding.size));
+            black_box(book.claims.first().map(|claim| claim.amount));
+        }
     }
 
     fn apply(&mut self, event: &Event, out: &mut Findings) {
