@@ -4,12 +4,14 @@
 //! sound proofs that bring something new enter the log. Every link gets a bounded share of each
 //! block, and within it seizures go first. A backlog is fed in only as fast as it is executed,
 //! because whatever is in the log ahead of an order delays it.
+//! A proof that only keeps a sound link fresh calls for no block of its own, and joins the next.
 
 use std::collections::VecDeque;
 
 use link::{CheckedProof, LightClient, Link};
-use wire::{Cursor, LedgerId, Proof, Refusal, URGENT_LANE};
+use wire::{BlockInfo, Cursor, LedgerId, Proof, Protocol, Refusal, URGENT_LANE};
 
+use crate::execute::Head;
 use crate::fair::{self, Fifo, Line};
 use crate::limits::{
     BLOCK_LINK_BYTES_MAX, BLOCK_PROOF_BYTES_MAX, LANE_UNEXECUTED_BYTES_MAX, LANE_WAITING_BYTES_MAX,
@@ -17,6 +19,8 @@ use crate::limits::{
 
 /// About the size of a proof that has no messages.
 const CERTIFICATE_BYTES: usize = 512;
+/// An echo is recent while it is this many times younger than `stale_after`.
+const RECENT_PER_STALE: u64 = 4;
 
 pub struct Inboxes {
     /// In the order in which they are next served.
@@ -32,6 +36,8 @@ struct Inbox {
     ordinary: Lane,
     /// The last certificate whose signatures were good. A backlog's runs share one.
     last_good: Option<CheckedProof>,
+    /// Whether all that is queued may wait for a block that is cut for another reason.
+    can_wait: bool,
 }
 
 #[derive(Default)]
@@ -52,14 +58,27 @@ impl Inboxes {
     }
 
     /// Checks and queues a proof, and says whether it brought anything new.
-    pub fn admit(&mut self, links: &[Link], proof: Proof) -> Result<bool, Refusal> {
+    pub fn admit(
+        &mut self,
+        head: &Head,
+        protocol: &Protocol,
+        proof: Proof,
+    ) -> Result<bool, Refusal> {
         let source = proof.certificate.checkpoint.source;
-        self.of(source)?.admit(link_of(links, source), proof)
+        let inbox = self.of(source)?;
+        let can_wait = (inbox.can_wait || inbox.weight() == 0)
+            && inbox.is_routine(&proof, &head.block, protocol);
+        let is_news = inbox.admit(link_of(&head.links, source), proof)?;
+        if is_news {
+            inbox.can_wait = can_wait;
+        }
+        Ok(is_news)
     }
 
-    /// How much [`take`](Self::take) has to choose from.
+    /// How much of what [`take`](Self::take) has to choose from calls for a block.
     pub fn ready_bytes(&self) -> usize {
-        self.inboxes.iter().map(|inbox| inbox.ready_bytes(self.committed)).sum()
+        let pressing = self.inboxes.iter().filter(|inbox| !inbox.can_wait);
+        pressing.map(|inbox| inbox.ready_bytes(self.committed)).sum()
     }
 
     /// The proofs for the term's block number `block`.
@@ -120,6 +139,7 @@ impl Inbox {
             urgent: Lane::default(),
             ordinary: Lane::default(),
             last_good: None,
+            can_wait: false,
         }
     }
 
@@ -131,6 +151,19 @@ impl Inbox {
     fn ready_bytes(&self, committed: u64) -> usize {
         let first = if self.urgent.waiting.weight() > 0 { &self.urgent } else { &self.ordinary };
         if first.is_keeping_up(committed) { self.weight() } else { 0 }
+    }
+
+    /// Whether a proof brings no message, key or term, and follows one with a recent echo.
+    fn is_routine(&self, proof: &Proof, now: &BlockInfo, protocol: &Protocol) -> bool {
+        let Some(last) = &self.last_good else { return false };
+        let (last, next) = (&last.proof().certificate.checkpoint, &proof.certificate.checkpoint);
+        let recent = protocol.stale_after.0 / RECENT_PER_STALE;
+        proof.run.messages.is_empty()
+            && next.next_keys.is_none()
+            && (next.term, next.epoch) == (last.term, last.epoch)
+            && last
+                .echo
+                .is_some_and(|it| it.term == now.term && now.stamp.since(it.stamp).0 <= recent)
     }
 
     fn admit(&mut self, link: &Link, proof: Proof) -> Result<bool, Refusal> {

@@ -201,7 +201,7 @@ impl Term {
 
     fn answer_relay(&mut self, call: RelayCall) {
         let began = self.node.now();
-        let admit = |proof: Box<_>| self.inboxes.admit(&self.head.links, *proof);
+        let admit = |proof: Box<_>| self.inboxes.admit(&self.head, self.node.protocol(), *proof);
         let admitted = call.proof.map_or(Ok(false), admit);
         let (now, is_news) = (self.node.now(), admitted == Ok(true));
         if is_news {

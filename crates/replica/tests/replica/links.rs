@@ -241,3 +241,31 @@ async fn a_new_venue_leader_holds_orders_until_its_links_are_fresh_again() {
     freshness.dedup();
     assert_eq!(freshness, [true, false, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_link_stays_fresh_with_no_block_of_its_own_and_a_message_does_not_wait() {
+    let (venue, home) = pair().await;
+    start_relay(&venue, "relay");
+    pass(2_000).await;
+    let before = [venue.records().await.len(), home.records().await.len()];
+    for _ in 0..50 {
+        pass(100).await;
+        let link = venue.client.overview().await.unwrap().value.links.remove(0);
+        assert!(link.bound.unwrap().fresh && link.lag < Some(Span::millis(400)), "{link:?}");
+    }
+    for (group, before) in [&venue, &home].into_iter().zip(before) {
+        let records = group.records().await;
+        let heights: Vec<_> = records[before..].iter().map(|it| it.block.height).collect();
+        assert!(heights.is_sorted_by(|a, b| a < b), "a block raised no height: {heights:?}");
+    }
+
+    for sent in 1..=10 {
+        pass(130).await;
+        let stamp = home.run(&alice(), send_urgent(1)).await.stamp;
+        has_received(&venue, sent).await;
+        let has_message =
+            |it: &Record| it.block.proofs.iter().any(|it| !it.run.messages.is_empty());
+        let landed = venue.records().await.into_iter().rfind(has_message).unwrap().block.stamp;
+        assert!(landed.since(stamp) < Span::millis(25), "{}", landed.since(stamp));
+    }
+}
