@@ -16,6 +16,8 @@ const REQUOTE_EVERY: Duration = Duration::from_millis(500);
 const LEVELS: i128 = 5;
 const STEP: Rate = Rate(500);
 const QUOTE: Usd = Usd::whole(100_000);
+/// A cancel and both sides' quotes, which go in one command so that no book is seen empty.
+const PER_MARKET: usize = 1 + 2 * LEVELS as usize;
 /// It locks this much of the first asset whenever less than a tenth of that is left.
 const COLLATERAL: Amount = Amount::whole(100_000_000);
 /// What it gives an empty insurance fund, so that gains can be paid from the start.
@@ -62,11 +64,14 @@ impl Desk {
     async fn requote(&self) -> client::Result<()> {
         self.stay_funded().await?;
         let listings = self.maker.client().venue().listings().await?.value;
+        let mut instructions = vec![];
         for ListedMarket { market, mark, .. } in listings.markets.iter().filter(|it| it.fresh) {
             let quotes = mark.iter().flat_map(|mark| quotes(market, *mark));
-            let clear = Instruction::CancelAll { market: Some(market.id) };
-            let places = quotes.map(|order| Instruction::Place { order });
-            self.maker.trade([clear].into_iter().chain(places).collect()).await?;
+            instructions.push(Instruction::CancelAll { market: Some(market.id) });
+            instructions.extend(quotes.map(|order| Instruction::Place { order }));
+        }
+        for batch in instructions.chunks(INSTRUCTIONS_MAX / PER_MARKET * PER_MARKET) {
+            self.maker.trade(batch.to_vec()).await?;
         }
         Ok(())
     }
