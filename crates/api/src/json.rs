@@ -7,7 +7,7 @@ use std::mem::discriminant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json_borrow::Value;
 use wire::Refusal;
 
 use crate::problem::malformed;
@@ -18,10 +18,10 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 pub fn parse<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Refusal> {
     let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
     let given: Value = serde_json::from_slice(text).map_err(malformed)?;
-    // From the text again, because a `Value` has already chosen between repeated fields.
     let reader = &mut serde_json::Deserializer::from_slice(text);
     let value: T = serde_path_to_error::deserialize(reader).map_err(malformed)?;
-    match misfit(&given, &serde_json::to_value(&value).map_err(malformed)?) {
+    let written = serde_json::to_vec(&value).map_err(malformed)?;
+    match misfit(&given, &serde_json::from_slice(&written).map_err(malformed)?) {
         Some(path) => Err(malformed(format_args!("${path} has the wrong JSON type"))),
         None => Ok(value),
     }
