@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use client::Ledger;
 use futures::future::join_all;
+use hyper::body::Bytes;
 use tokio::time::Instant;
 use wire::stream::Consistency;
 use wire::*;
@@ -22,6 +23,26 @@ enum Call {
     Get(String),
 }
 
+/// A right answer, as text, has this in it so many times.
+type Expected = (&'static str, usize);
+
+enum Answer {
+    Done(Done),
+    View(View),
+    Text(Bytes),
+}
+
+impl Answer {
+    fn check(&self, (part, times): Expected) {
+        let text = match self {
+            Self::Done(done) => serde_json::to_string(done).unwrap(),
+            Self::View(view) => serde_json::to_string(view).unwrap(),
+            Self::Text(bytes) => String::from_utf8_lossy(bytes).into_owned(),
+        };
+        assert_eq!(text.matches(part).count(), times, "{part} in {text:.2000}");
+    }
+}
+
 enum Way {
     Stream(Ledger),
     /// With a ledger for signing.
@@ -29,13 +50,13 @@ enum Way {
 }
 
 impl Way {
-    async fn call(&mut self, call: &Call) {
+    async fn call(&mut self, call: &Call) -> Answer {
         let (status, body) = match (self, call) {
             (Way::Stream(venue), Call::Command(key, action)) => {
-                return drop(venue.execute(key, action.clone()).await.unwrap());
+                return Answer::Done(venue.execute(key, action.clone()).await.unwrap());
             }
             (Way::Stream(venue), Call::Query(query, consistency, _)) => {
-                return drop(venue.query(query.clone(), *consistency).await.unwrap());
+                return Answer::View(venue.query(query.clone(), *consistency).await.unwrap().value);
             }
             (Way::Stream(_), Call::Get(_)) => unreachable!("the history is served over HTTP alone"),
             (Way::Http(web, venue), Call::Command(key, action)) => {
@@ -47,36 +68,41 @@ impl Way {
             }
         };
         assert_eq!(status, 200, "{body:?}");
+        Answer::Text(body)
     }
 }
 
-/// Has `callers` repeat `call` for a while, by each way that can carry it.
-async fn time(rig: &Rig, web: &Web, name: &str, callers: usize, call: Call) {
+/// Has `callers` repeat `call` for a while, by each way that can carry it. Every call must
+/// succeed, and each caller's last answer is checked once the clock has stopped.
+async fn time(rig: &Rig, web: &Web, name: &str, callers: usize, call: Call, expected: Expected) {
     let streams =
         [("replica", rig.client.venue().clone()), ("stream", through_gateway(rig).venue().clone())];
     for (way, venue) in streams.into_iter().filter(|_| !matches!(call, Call::Get(_))) {
         let ways = (0..callers).map(|_| Way::Stream(venue.clone())).collect();
-        repeat(rig, &format!("{name}, {callers} at once, {way}"), ways, &call).await;
+        repeat(rig, &format!("{name}, {callers} at once, {way}"), ways, &call, expected).await;
     }
     let open = async |_| Way::Http(Web::open(&web.address).await, rig.client.venue().clone());
     let ways = join_all((0..callers).map(open)).await;
-    repeat(rig, &format!("{name}, {callers} at once, HTTP"), ways, &call).await;
+    repeat(rig, &format!("{name}, {callers} at once, HTTP"), ways, &call, expected).await;
 }
 
-async fn repeat(rig: &Rig, name: &str, ways: Vec<Way>, call: &Call) {
+async fn repeat(rig: &Rig, name: &str, ways: Vec<Way>, call: &Call, expected: Expected) {
     let (meter, end) = (Meter::start(rig), Instant::now() + EACH_FOR);
     let callers = ways.into_iter().map(|mut way| {
         let call = call.clone();
         tokio::spawn(async move {
-            let mut times = vec![];
+            let (mut times, mut last) = (vec![], None);
             while let Some(start) = Some(Instant::now()).filter(|now| *now < end) {
-                way.call(&call).await;
+                last = Some(way.call(&call).await);
                 times.push(start.elapsed());
             }
-            times
+            (times, last)
         })
     });
-    meter.report(name, join_all(callers).await.into_iter().flat_map(Result::unwrap).collect());
+    let (times, last): (Vec<_>, Vec<_>) =
+        join_all(callers).await.into_iter().map(Result::unwrap).unzip();
+    meter.report(name, times.concat());
+    last.iter().flatten().for_each(|answer| answer.check(expected));
 }
 
 /// Orders and then their cancel, so that the book stays as it was.
@@ -90,7 +116,8 @@ pub async fn commands(rig: &Rig, web: &Web) {
     rig.margined("sender", 1_000_000).await;
     for (orders, callers) in [(1, 1), (1, 512), (99, 1), (99, 16)] {
         let call = Call::Command(SecretKey::from_phrase("sender").into(), place_and_cancel(orders));
-        time(rig, web, &format!("command of {orders} order(s) and a cancel"), callers, call).await;
+        let name = format!("command of {orders} order(s) and a cancel");
+        time(rig, web, &name, callers, call, (r#""open":"1""#, orders)).await;
     }
 }
 
@@ -110,10 +137,12 @@ pub async fn queries(rig: &Rig, web: &Web) {
     }
     let (account, fresh) = (quoter.key(), Consistency::Linearizable);
     let (margin, route) = (Query::Margin { account }, format!("/v1/accounts/{account}"));
+    let (credited, priced) = ((r#""credit":"9800000""#, 1), (r#""price""#, 960));
     let calls = [
-        ("margin", Call::Query(margin.clone(), fresh, format!("{route}/margin"))),
+        ("margin", credited, Call::Query(margin.clone(), fresh, format!("{route}/margin"))),
         (
             "margin, committed",
+            credited,
             Call::Query(
                 margin,
                 Consistency::Committed,
@@ -122,18 +151,27 @@ pub async fn queries(rig: &Rig, web: &Web) {
         ),
         (
             "book of 960 levels",
+            priced,
             Call::Query(
                 Query::Book { market, depth: 500 },
                 fresh,
                 "/v1/markets/1/book?depth=500".into(),
             ),
         ),
-        ("account of 960 orders", Call::Query(Query::Account { account }, fresh, route.clone())),
-        ("where is my collateral", Call::Get(format!("{route}/collateral"))),
+        (
+            "account of 960 orders",
+            priced,
+            Call::Query(Query::Account { account }, fresh, route.clone()),
+        ),
+        (
+            "where is my collateral",
+            (r#""remaining":"10000000""#, 1),
+            Call::Get(format!("{route}/collateral")),
+        ),
     ];
-    for (name, call) in calls {
+    for (name, expected, call) in calls {
         for callers in [1, 128] {
-            time(rig, web, name, callers, call.clone()).await;
+            time(rig, web, name, callers, call.clone(), expected).await;
         }
     }
 }
@@ -157,6 +195,7 @@ pub async fn history(rig: &Rig, web: &Web) {
             &format!("statement of {fills} fills"),
             1,
             Call::Get(format!("{route}/statement")),
+            (",fill,", fills),
         )
         .await;
         for callers in [1, 128] {
@@ -166,6 +205,7 @@ pub async fn history(rig: &Rig, web: &Web) {
                 &format!("page of 100 of {fills} fills"),
                 callers,
                 Call::Get(format!("{route}/history")),
+                (r#""realised""#, 100),
             )
             .await;
         }
