@@ -1,11 +1,12 @@
 //! Joins runs that are waiting together, so that a slow path carries one certificate for many.
 //!
-//! Nothing is ever held back to be joined: a run that is alone leaves at once.
+//! Nothing is held back here to be joined: a run that is alone leaves as soon as it is asked for.
 
 use std::collections::VecDeque;
 
 use futures::{Stream, StreamExt, stream};
-use tokio::sync::mpsc;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use wire::Proof;
 
 use crate::ProofStream;
@@ -13,34 +14,36 @@ use crate::ProofStream;
 /// How many joined runs may wait before the source is made to.
 const WAITING_MAX: usize = 64;
 
+#[derive(Default)]
+struct Waiting {
+    runs: VecDeque<Proof>,
+    /// The source has no more.
+    ended: bool,
+}
+
 /// Reads ahead of its consumer. Left in a socket's buffer, each block's run would come out alone.
 pub(crate) fn merged(proofs: impl Stream<Item = Proof> + Send + 'static) -> ProofStream {
-    let (sender, mut joined) = mpsc::channel(1);
-    tokio::spawn(read_ahead(proofs.boxed(), sender));
-    stream::poll_fn(move |context| joined.poll_recv(context)).boxed()
+    let (waiting, mut reader) = (watch::Sender::default(), JoinSet::new());
+    reader.spawn(read_ahead(proofs.boxed(), waiting.clone()));
+    let next = async |(waiting, reader): (watch::Sender<Waiting>, JoinSet<()>)| {
+        _ = waiting.subscribe().wait_for(|it| it.ended || !it.runs.is_empty()).await;
+        let mut first = None;
+        waiting.send_modify(|it| first = it.runs.pop_front());
+        Some((first?, (waiting, reader)))
+    };
+    stream::unfold((waiting, reader), next).fuse().boxed()
 }
 
-async fn read_ahead(mut proofs: ProofStream, joined: mpsc::Sender<Proof>) {
-    let (mut waiting, mut ended) = (VecDeque::new(), false);
-    while !(ended && waiting.is_empty()) {
-        tokio::select! {
-            biased;
-            () = joined.closed() => return,
-            proof = proofs.next(), if !ended && waiting.len() < WAITING_MAX => match proof {
-                Some(proof) => enqueue(&mut waiting, proof),
-                None => ended = true,
-            },
-            Ok(room) = joined.reserve(), if !waiting.is_empty() => {
-                room.send(waiting.pop_front().expect("one is waiting"));
+async fn read_ahead(mut proofs: ProofStream, waiting: watch::Sender<Waiting>) {
+    let mut room = waiting.subscribe();
+    while let Some(next) = proofs.next().await {
+        waiting.send_modify(|Waiting { runs, .. }| {
+            match runs.back_mut().filter(|last| last.is_continued_by(&next)) {
+                Some(last) => last.join(next),
+                None => runs.push_back(next),
             }
-        }
+        });
+        _ = room.wait_for(|it| it.runs.len() < WAITING_MAX).await;
     }
-}
-
-/// Adds `next` to runs that are waiting to be sent, joined to the last of them if it can be.
-fn enqueue(waiting: &mut VecDeque<Proof>, next: Proof) {
-    match waiting.back_mut().filter(|last| last.is_continued_by(&next)) {
-        Some(last) => last.join(next),
-        None => waiting.push_back(next),
-    }
+    waiting.send_modify(|it| it.ended = true);
 }

@@ -1,9 +1,9 @@
 //! On a thin path, what a relay carries from the venue gives way to a backlog of seizures.
 //!
 //! Separate connections would share the path evenly, and leave one lane of seizures a sixth of it.
-//! So while any lane of seizures is behind, ordinary lanes wait, and the others send few proofs
-//! that have no messages. A lane has precedence only while it is moving, so a dead ledger holds up
-//! no other for long.
+//! So while any lane of seizures is behind, ordinary lanes wait, and lanes of seizures that are not
+//! behind send seldom, because a certificate is as large as sixteen seizures. A lane has precedence
+//! only while it is moving, so a dead ledger holds up no other for long.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,7 +27,7 @@ const HEAD_START: Duration = Duration::from_millis(50);
 pub(crate) struct Precedence {
     /// For each ledger whose seizures are behind, when their precedence runs out.
     claims: watch::Sender<BTreeMap<LedgerId, Instant>>,
-    /// A link stays fresh on one proof this often.
+    /// The longest that a lane of seizures gives way, which still keeps its link fresh.
     beat: Duration,
 }
 
@@ -55,18 +55,20 @@ impl Precedence {
             if sent.elapsed() >= TRIAL {
                 sleep(HEAD_START).await;
             }
-            let mut claims = this.claims.subscribe();
-            while let Some(until) = this.claimed() {
-                _ = timeout_at(until, claims.changed()).await;
-            }
+            this.unclaimed().await;
             Some((proofs.next().await?, (this, proofs, Instant::now())))
         });
         yielding.boxed()
     }
 
-    /// Until when some lane of seizures has precedence, if any has.
-    fn claimed(&self) -> Option<Instant> {
-        self.claims.borrow().values().max().copied().filter(|until| *until > Instant::now())
+    /// Waits until no lane of seizures has precedence.
+    async fn unclaimed(&self) {
+        let mut claims = self.claims.subscribe();
+        loop {
+            let last = claims.borrow_and_update().values().max().copied();
+            let Some(until) = last.filter(|until| *until > Instant::now()) else { return };
+            _ = timeout_at(until, claims.changed()).await;
+        }
     }
 }
 
@@ -80,27 +82,24 @@ struct Seizures {
 
 impl Seizures {
     async fn next(&mut self) -> Option<Proof> {
-        loop {
-            let proof = match self.proofs.next().now_or_never() {
-                Some(waiting) => waiting?,
-                None => {
-                    self.renounce();
-                    self.proofs.next().await?
-                }
-            };
-            if proof.run.messages.len() >= GATHERED_MIN {
-                self.claim();
-            } else {
-                self.renounce();
-            }
-            let is_spared = is_beat(&proof)
-                && self.sent.elapsed() < self.precedence.beat
-                && self.precedence.claimed().is_some();
-            if !is_spared {
-                self.sent = Instant::now();
-                return Some(proof);
-            }
+        let Precedence { claims, beat } = &self.precedence;
+        if !claims.borrow().contains_key(&self.ledger) {
+            _ = timeout_at(self.sent + *beat, self.precedence.unclaimed()).await;
         }
+        let proof = match self.proofs.next().now_or_never() {
+            Some(waiting) => waiting?,
+            None => {
+                self.renounce();
+                self.proofs.next().await?
+            }
+        };
+        if proof.run.messages.len() >= GATHERED_MIN {
+            self.claim();
+        } else {
+            self.renounce();
+        }
+        self.sent = Instant::now();
+        Some(proof)
     }
 
     fn claim(&self) {
@@ -119,9 +118,4 @@ impl Drop for Seizures {
     fn drop(&mut self) {
         self.renounce();
     }
-}
-
-/// Whether any later proof would do as well.
-fn is_beat(proof: &Proof) -> bool {
-    proof.run.messages.is_empty() && proof.certificate.checkpoint.next_keys.is_none()
 }
