@@ -23,6 +23,12 @@ pub enum Error {
     NotOperator { key: Key, ledger: String },
     #[error("the deployment does not carry {0} as it was written; do not found it")]
     Altered(String),
+    #[error(
+        "what this proposal sets has changed since it was drawn up, and running it now would undo that; if it is still wanted, propose it again"
+    )]
+    Outdated,
+    #[error("the deployment has a ledger, {0}, that is in none of these charters; do not found it")]
+    Uninvited(String),
     #[error("no repair can be drawn up: {0}")]
     Unrepairable(String),
     #[error("{}: {cause}", path.display())]
@@ -41,7 +47,8 @@ impl Error {
             Self::Invalid(refusal) => refusal.code(),
             Self::Exists(_) => "file_exists",
             Self::NotOperator { .. } => "not_operator",
-            Self::Altered(_) => "deployment_altered",
+            Self::Altered(_) | Self::Uninvited(_) => "deployment_altered",
+            Self::Outdated => "proposal_outdated",
             Self::Unrepairable(_) => "unrepairable",
             Self::BadBackup { .. } => "bad_backup",
             Self::WouldRewind(_) => "would_rewind",

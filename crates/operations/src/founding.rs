@@ -60,7 +60,7 @@ impl Charter {
     }
 
     /// Fails unless `deployment` carries this charter unchanged, and nothing else in its name.
-    pub fn check_carried_by(&self, deployment: &Deployment) -> Result<()> {
+    fn check_carried_by(&self, deployment: &Deployment) -> Result<()> {
         let name = &self.ledger.name;
         let require = |holds: bool, what: &str| {
             if holds { Ok(()) } else { Err(Error::Altered(format!("the {what} of {name}"))) }
@@ -79,6 +79,18 @@ impl Charter {
         // A drill's processes take faults from whoever can reach them.
         Refusal::unless(!deployment.drill, "this deployment is marked as a drill")?;
         Ok(())
+    }
+}
+
+/// Fails unless `deployment` carries each of `charters` and, if they are several, no other ledger:
+/// the venue grants credit on the word of every one.
+pub fn check(deployment: &Deployment, charters: &[Charter]) -> Result<()> {
+    charters.iter().try_for_each(|charter| charter.check_carried_by(deployment))?;
+    let is_invited = |name: &str| charters.iter().any(|charter| charter.ledger.name == name);
+    let uninvited = deployment.ledgers.iter().find(|ledger| !is_invited(&ledger.name));
+    match uninvited.filter(|_| charters.len() > 1) {
+        Some(ledger) => Err(Error::Uninvited(ledger.name.clone())),
+        None => Ok(()),
     }
 }
 

@@ -4,6 +4,7 @@
 //! machines and parties is public files.
 
 pub mod backup;
+mod basis;
 mod card;
 pub mod doctor;
 mod error;
@@ -12,5 +13,6 @@ pub mod founding;
 pub mod proposal;
 pub mod repair;
 
+pub use basis::latest_keys;
 pub use card::Card;
 pub use error::{Error, Result};

@@ -7,6 +7,7 @@ use std::path::Path;
 use client::Ledger;
 use wire::*;
 
+use crate::basis::Basis;
 use crate::{Error, Result, files};
 
 /// An operator command whose signatures are all good.
@@ -27,9 +28,11 @@ impl Proposal {
         if !overview.value.operators.0.contains(&key.public()) {
             return Err(Error::NotOperator { key: key.public(), ledger: ledger.name().to_owned() });
         }
+        let basis = Basis::read(ledger, &operation).await?;
         let (now, action) = (overview.at.stamp, Action::Operate { operation: Box::new(operation) });
-        let command =
+        let mut command =
             Command { deadline: now.after(life), ..ledger.command(key.public(), action, now) };
+        basis.iter().for_each(|basis| basis.stamp(&mut command.request));
         Ok(Self(command.sign(key)))
     }
 
@@ -86,8 +89,12 @@ impl Proposal {
         Ok(())
     }
 
-    /// Runs it, and returns the block that did. Submitting it again gives the same answer.
+    /// Runs it, and returns the block that did. Submitting it again gives the same answer, until
+    /// something else changes what it set.
     pub async fn submit(&self, ledger: &Ledger) -> Result<u64> {
+        if let Some(basis) = Basis::read(ledger, self.operation()).await? {
+            basis.require_unchanged(self.0.command.request)?;
+        }
         let receipt = ledger.submit(self.0.clone()).await?;
         receipt.outcome.map_err(client::Error::Refused)?;
         Ok(receipt.block)

@@ -88,13 +88,14 @@ Example:
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
-    /// Check that the deployment carries your charter, and print its fingerprint
+    /// Check that the deployment is made of these charters, and print its fingerprint
     #[command(after_help = "\
 Example:
-  tidewater init check saltmarsh.toml --deployment deployment.toml")]
+  tidewater init check tidewater.toml saltmarsh.toml --deployment deployment.toml")]
     Check {
-        /// Your own copy of your charter
-        charter: PathBuf,
+        /// Your own copies of every party's charter. With only one, other ledgers go unchecked
+        #[arg(required = true)]
+        charters: Vec<PathBuf>,
         #[command(flatten)]
         deployment: DeploymentFile,
     },
@@ -149,12 +150,18 @@ impl Init {
                 files::create(&out, &deployment.to_toml())?;
                 show_fingerprint(&deployment, &out, "Send it to every party.", output)
             }
-            Step::Check { charter, deployment: file } => {
+            Step::Check { charters, deployment: file } => {
                 let deployment = file.read()?;
-                files::read_toml::<Charter>(&charter)?.check_carried_by(&deployment)?;
-                let next =
-                    "It carries your charter. Found once every party reads out the same one.";
-                show_fingerprint(&deployment, &file.path, next, output)
+                let charters = charters.iter().map(|path| files::read_toml(path));
+                let charters: Vec<Charter> = charters.collect::<Result<_, _>>()?;
+                founding::check(&deployment, &charters)?;
+                let names: Vec<_> = deployment.ledgers.iter().map(|it| it.name.as_str()).collect();
+                let next = format!(
+                    "Of its ledgers ({}), {} checked. Found once every party reads out the same one.",
+                    names.join(", "),
+                    if charters.len() > 1 { "all are" } else { "only yours is" },
+                );
+                show_fingerprint(&deployment, &file.path, &next, output)
             }
         }
     }

@@ -162,9 +162,7 @@ impl Change {
                 Operation::DrawFund { asset, value, to }
             }
             Self::RotateKeys { cards } => {
-                // After a repair the links differ. The latest keys are those most surely held.
-                let latest = view.links.iter().max_by_key(|link| link.own_epoch);
-                let keys = latest.expect("every ledger has a link").own_keys;
+                let keys = operations::latest_keys(&view);
                 Operation::RotateKeys { keys: Card::seat_keys(&read_cards(&cards)?, &view, keys)? }
             }
             Self::Operators { keys } => {

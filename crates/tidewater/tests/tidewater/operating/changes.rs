@@ -35,6 +35,38 @@ async fn a_change_needs_three_different_operators_and_an_untouched_file() {
 }
 
 #[tokio::test]
+async fn a_proposal_never_undoes_a_change_that_ran_after_it_was_drawn_up() {
+    let rig = Rig::start().await;
+    convene(&rig, VENUE);
+    let issuer = SecretKey::from_phrase("issuer").public();
+    let asset = |name| format!("asset {name} --home saltmarsh --issuer {issuer}");
+    let rivals = [
+        ["market DOGE".to_owned(), "market PEPE".to_owned()],
+        ["market BTC initial_margin=0.2".into(), "market BTC taker_fee=0.001".into()],
+        [asset("GOLD"), asset("LEAD")],
+        ["terms price_age_max=30s".into(), "terms price_age_max=40s".into()],
+    ];
+    for (round, changes) in rivals.iter().enumerate() {
+        let files = ["first", "second"].map(|which| format!("{which}-{round}.json"));
+        for (file, change) in files.iter().zip(changes) {
+            let propose = "operator propose --ledger tidewater --key ann.key";
+            rig.shell.text(&format!("{propose} --out {file} {change}")).await;
+            for key in ["bob", "cyd"] {
+                rig.shell.text(&format!("operator sign {file} --key {key}.key")).await;
+            }
+        }
+        rig.shell.text(&format!("operator submit {}", files[0])).await;
+        rig.shell.fails(&format!("operator submit {}", files[1]), 1, "proposal_outdated").await;
+    }
+    let listings = rig.client.venue().listings().await.unwrap().value;
+    assert_eq!(listings.markets[3].market.name, "DOGE");
+    assert_eq!(listings.markets[0].market.initial_margin, Rate(200_000));
+    assert_eq!(listings.assets[1].asset.name, "GOLD");
+    assert_eq!(listings.terms.price_age_max, Span::seconds(30));
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn markets_assets_terms_draws_and_operators_change_while_running() {
     let rig = Rig::start().await;
     let listings = async || rig.client.venue().listings().await.unwrap().value;

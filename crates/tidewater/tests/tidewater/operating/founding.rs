@@ -104,7 +104,10 @@ async fn four_parties_found_a_deployment_from_public_files_alone() {
     };
     for Party { name, office, signer, replicas } in &parties {
         [office, signer].into_iter().for_each(|shell| send("deployment.toml", &notary, shell));
-        let checked = run(office, check, &[("LEDGER", name.to_string())]).await;
+        for other in parties.iter().filter(|other| other.name != *name) {
+            send(&format!("{}.toml", other.name), &other.office, office);
+        }
+        let checked = run(office, check, &[]).await;
         assert_eq!(checked.lines().nth(1), joined.lines().nth(1), "the fingerprints differ");
         for (shell, variables) in replicas {
             send("deployment.toml", &notary, shell);
@@ -169,6 +172,15 @@ async fn a_party_notices_when_the_deployment_alters_its_charter() {
         fs::write(&path, altered.to_toml()).unwrap();
         office.fails(check, 1, "deployment_altered").await;
     }
+
+    let mut enlarged = honest.clone();
+    let smuggled =
+        LedgerInfo { name: "smuggled".into(), ..ledger::testing::deployment(2).ledgers[2].clone() };
+    enlarged.ledgers.push(smuggled);
+    enlarged.assets.push(Asset::stable(AssetId(1), "FAKE", LedgerId(2), thief));
+    fs::write(&path, enlarged.to_toml()).unwrap();
+    let check_both = "init check tidewater.toml saltmarsh.toml --deployment deployment.toml";
+    assert!(office.fails(check_both, 1, "deployment_altered").await.contains("smuggled"));
 
     let machine = &home.replicas[0].0;
     machine
