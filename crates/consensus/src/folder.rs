@@ -59,9 +59,8 @@ pub fn override_doubt(host: &Host, folder: &Path) -> io::Result<bool> {
 }
 
 pub(crate) async fn is_overridden(node: &Node) -> io::Result<bool> {
-    let (disk, folder) = (node.host.disk.clone(), node.config.folder.clone());
     // Listed rather than read, since it may belong to another user.
-    let names = node.transfers.run(move |()| disk.folder(&folder)?.list()).await?;
+    let names = node.in_folder(|folder| folder.list()).await?;
     Ok(names.iter().any(|name| name == OVERRIDE))
 }
 

@@ -1,9 +1,10 @@
 //! What the parts of one replica share for as long as its process lives.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use host::{Host, Worker};
+use host::{Folder, Host, Worker};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
@@ -57,5 +58,14 @@ impl Node {
             host,
         };
         (Arc::new(node), channels)
+    }
+
+    /// Runs `work`, which may block, on the data folder.
+    pub async fn in_folder<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Folder) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (disk, path) = (self.host.disk.clone(), self.config.folder.clone());
+        self.transfers.run(move |()| work(&*disk.folder(&path)?)).await
     }
 }

@@ -24,7 +24,7 @@ use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::raft::{Ballot, encode};
 use crate::service::Service;
-use crate::{Position, Seat, Standing, folder};
+use crate::{Position, SEATS, Seat, Standing, folder};
 
 /// The pause between attempts at each source.
 const RETRY: Duration = Duration::from_millis(50);
@@ -53,7 +53,7 @@ pub(crate) struct Report {
     pub sound: bool,
     /// The term of the last entry that its state machine has taken.
     pub applied_term: u64,
-    /// Whether its configuration or log names the asker as the holder of its seat. Until all four
+    /// Whether its configuration or disk names the asker as the holder of its seat. Until all four
     /// do, a restart could make them listen to the asker's predecessor again.
     pub knows_asker: bool,
 }
@@ -99,7 +99,8 @@ async fn from_leader(node: &Node) -> Floor {
 ///
 /// One round is not enough: a report may be overtaken by a commit that counts this replica's
 /// forgotten acknowledgement, and the committer then be wiped before it reports.
-async fn from_reports(node: &Node) -> Result<Floor, Vec<Seat>> {
+async fn from_reports(service: &Service) -> Result<Floor, Vec<Seat>> {
+    let node = &service.node;
     let require = |held: &dyn Fn(&Seat) -> bool| {
         let missing: Vec<_> = node.peers.seats().filter(|seat| !held(seat)).collect();
         if missing.is_empty() { Ok(()) } else { Err(missing) }
@@ -108,13 +109,28 @@ async fn from_reports(node: &Node) -> Result<Floor, Vec<Seat>> {
     require(&|seat| first.get(seat).is_some_and(|report| report.knows_asker))?;
     let second = round(node).await;
     require(&|seat| second.get(seat).is_some_and(|report| report.start == first[seat].start))?;
+    require_survivors(service, &second)?;
     Ok(highest(&second))
+}
+
+/// Refuses, naming the other empty seats, if a majority has lost everything since the founding. A
+/// saved write may then have no holder left, and only an operator may accept that.
+fn require_survivors(service: &Service, reports: &Round) -> Result<(), Vec<Seat>> {
+    let own = folder::last(&service.store);
+    let empty: Vec<_> =
+        reports.iter().filter(|(_, report)| report.last.is_none()).map(|(seat, _)| *seat).collect();
+    let has_run = highest(reports).last.max(own) > Some(Position::default());
+    if has_run && empty.len() + usize::from(own.is_none()) > SEATS / 2 {
+        Err(empty)
+    } else {
+        Ok(())
+    }
 }
 
 /// Source 2, or what an operator's override makes do with: the reports of any two others. Raft
 /// could elect nobody with fewer, so waiting for them costs nothing.
-async fn from_reports_or_override(node: &Node) -> io::Result<Result<Floor, Vec<Seat>>> {
-    let outcome = from_reports(node).await;
+async fn from_reports_or_override(service: &Service) -> io::Result<Result<Floor, Vec<Seat>>> {
+    let (node, outcome) = (&service.node, from_reports(service).await);
     if outcome.is_err() && folder::is_overridden(node).await? {
         let reports = round(node).await;
         if reports.len() >= 2 {
@@ -133,7 +149,7 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Floor> {
     node.role.stand(Standing::InDoubt { waiting_for: node.peers.seats().collect() });
     let cold_start = async {
         loop {
-            node.role.stand(match from_reports_or_override(node).await? {
+            node.role.stand(match from_reports_or_override(service).await? {
                 Ok(floor) if floor.last.or(folder::last(&service.store)).is_some() => {
                     return Ok(floor);
                 }
@@ -154,6 +170,8 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Floor> {
 /// candidate in that term, which a disk restored from another replica's backup may hold.
 pub(crate) async fn adopt(service: &Service, floor: Floor) -> io::Result<()> {
     let store = &service.store;
+    // A disk that is believed must not forget a replacement that its last one had recorded.
+    service.node.roster.all_recorded().await;
     if folder::ballot(store)?.is_none_or(|it| (it.term, it.elected) <= (floor.term, false)) {
         let seat = service.node.config.seat.into();
         store.save_vote(encode(&Ballot { term: floor.term, seat, elected: false })).await?;
@@ -197,7 +215,7 @@ async fn keep_lowering(service: &Service, mut floor: Floor) -> io::Result<()> {
         let position = floor.last.unwrap_or_default();
         node.role.stand(Standing::CatchingUp { floor: position, waiting_for });
         sleep(4 * RETRY).await;
-        waiting_for = match from_reports_or_override(node).await? {
+        waiting_for = match from_reports_or_override(service).await? {
             Ok(Floor { last, .. }) if last < floor.last => {
                 floor.last = last;
                 witness(service, floor).await?;

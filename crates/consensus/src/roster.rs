@@ -2,7 +2,9 @@
 //!
 //! Knowledge only grows: for each seat the highest generation wins, whether it comes from the
 //! configuration, the ledger, the log or a peer. A replaced holder is never listened to again.
+//! Peers are told only what a restart would not forget.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -16,11 +18,16 @@ use crate::{Config, Member, SEATS, Seat};
 pub(crate) struct Roster {
     config: Arc<Config>,
     members: watch::Sender<[Member; SEATS]>,
+    /// As much of that as is on disk or in the configuration.
+    recorded: watch::Sender<[Member; SEATS]>,
+    /// The seats that have said that this replica's own belongs to another.
+    aware: watch::Sender<BTreeSet<Seat>>,
 }
 
 impl Roster {
     pub fn new(config: Arc<Config>) -> Self {
-        Self { members: watch::Sender::new(config.members.clone()), config }
+        let [members, recorded] = [(); 2].map(|()| watch::Sender::new(config.members.clone()));
+        Self { members, recorded, aware: watch::Sender::default(), config }
     }
 
     pub fn seat(&self) -> Seat {
@@ -41,6 +48,34 @@ impl Roster {
 
     pub fn holder(&self, seat: Seat) -> Member {
         self.members.borrow()[usize::from(seat)].clone()
+    }
+
+    pub fn recorded(&self) -> [Member; SEATS] {
+        self.recorded.borrow().clone()
+    }
+
+    pub fn set_recorded(&self, members: [Member; SEATS]) {
+        self.recorded.send_replace(members);
+    }
+
+    /// Waits until all that is known now has been recorded.
+    pub async fn all_recorded(&self) {
+        let known = self.members().map(|member| member.generation);
+        let covers =
+            |all: &[Member; SEATS]| all.iter().zip(known).all(|(it, at)| it.generation >= at);
+        drop(self.recorded.subscribe().wait_for(covers).await);
+    }
+
+    /// Waits until a greeting would name a later holder of this replica's own seat than it does now.
+    pub async fn own_seat_passes(&self) {
+        let own = |members: &[Member; SEATS]| members[usize::from(self.seat())].generation;
+        let before = own(&self.recorded());
+        drop(self.recorded.subscribe().wait_for(|members| own(members) > before).await);
+    }
+
+    /// Waits until a majority has recorded that this replica is replaced.
+    pub async fn replacement_known(&self) {
+        drop(self.aware.subscribe().wait_for(|seats| seats.len() > SEATS / 2).await);
     }
 
     pub fn learn(&self, seat: Seat, member: &Member) {
@@ -76,7 +111,7 @@ impl Roster {
 
     pub fn hello(&self) -> Hello {
         let group = self.config.group.clone();
-        Hello { version: VERSION, group, seat: self.seat(), members: self.members() }
+        Hello { version: VERSION, group, seat: self.seat(), members: self.recorded() }
     }
 
     /// Checks the greeting of whoever proved `key`, and learns from it.
@@ -89,6 +124,10 @@ impl Roster {
         }
         self.confirm(hello.seat, key)?;
         (0..).zip(&hello.members).for_each(|(seat, member)| self.learn(seat, member));
+        let own = usize::from(self.seat());
+        if hello.members[own].generation > self.config.members[own].generation {
+            self.aware.send_if_modified(|seats| seats.insert(hello.seat));
+        }
         Ok(())
     }
 }

@@ -33,7 +33,6 @@ pub(crate) struct Service {
     start: u64,
     floor: Mutex<Option<Position>>,
     inbox: transfer::Inbox,
-    holders_on_disk: BTreeMap<u64, Member>,
 }
 
 impl Service {
@@ -47,7 +46,6 @@ impl Service {
             raft: OnceLock::new(),
             floor: Mutex::default(),
             inbox: transfer::Inbox::default(),
-            holders_on_disk: holders,
         }
     }
 
@@ -67,7 +65,7 @@ impl Service {
 
     pub async fn answer(&self, caller: Caller, request: Request) -> Response {
         let response = match (request, self.raft.get()) {
-            (Request::Report, _) => self.report(caller).await.ok().map(Response::Report),
+            (Request::Report, _) => self.report(caller).ok().map(Response::Report),
             (Request::Note(_) | Request::Snapshotting(_), _) | (_, None) => None,
             (Request::Append(append), Some(raft)) => self.append(raft, caller, append).await,
             (Request::PreVote(candidacy), Some(raft)) => self.pre_vote(raft, candidacy).await,
@@ -155,8 +153,8 @@ impl Service {
         (position.term == term && vote.term == term).then_some(Response::Committed(position))
     }
 
-    async fn report(&self, caller: Caller) -> io::Result<Report> {
-        let knows_asker = self.has_recorded(caller).await;
+    fn report(&self, caller: Caller) -> io::Result<Report> {
+        let recorded = &self.node.roster.recorded()[usize::from(caller.seat)];
         // Nothing leaves a replica before the store has it, synced or not.
         Ok(Report {
             start: self.start,
@@ -164,18 +162,7 @@ impl Service {
             last: folder::last(&self.store),
             sound: self.node.role.status().is_sound(),
             applied_term: self.node.role.applied_term(),
-            knows_asker,
+            knows_asker: recorded.generation >= caller.generation,
         })
-    }
-
-    /// Whether this replica would still take the caller for its seat's holder after a restart.
-    async fn has_recorded(&self, caller: Caller) -> bool {
-        let configured = self.node.config.members[usize::from(caller.seat)].generation;
-        let logged = match self.raft.get() {
-            _ if configured >= caller.generation => return true,
-            Some(raft) => leader::committed_generation(raft, caller.seat).await,
-            None => self.holders_on_disk.get(&caller.seat.into()).map(|holder| holder.generation),
-        };
-        logged >= Some(caller.generation)
     }
 }

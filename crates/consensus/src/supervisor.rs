@@ -63,15 +63,15 @@ impl Supervisor {
             let service = Arc::new(Service::new(node.clone(), store.clone(), holders));
             let stop = self.stop.clone();
             let end = tokio::select! {
-                           biased;
-                           () = stop.cancelled() => End::Stop("it was asked to stop".into()),
-                           () = node.roster.unseated() => End::Unseated,
-            error = memo::keep(&node) => error.into(),
-                           () = node.rebuild.notified() => End::Rebuild,
-                           error = store.failed() => error.into(),
-                           () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
-                           end = self.take_part(&service, standing) => end.unwrap_or_else(End::from),
-                       };
+                biased;
+                () = stop.cancelled() => End::Stop("it was asked to stop".into()),
+                () = node.roster.unseated() => End::Unseated,
+                error = memo::keep(&node, &store) => error.into(),
+                () = node.rebuild.notified() => End::Rebuild,
+                error = store.failed() => error.into(),
+                () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
+                end = self.take_part(&service, standing) => end.unwrap_or_else(End::from),
+            };
             match self.reopen(&service, end).await {
                 Ok(reopened) => opened = reopened,
                 Err(last) => break last,
@@ -93,7 +93,8 @@ impl Supervisor {
         }
         node.role.reset(Standing::Starting, term);
         if matches!(end, End::Unseated)
-            && let Err(error) = memo::write(node).await
+            && let Some(Err(error)) =
+                self.stop.run_until_cancelled(memo::retire(node, &service.store)).await
         {
             tracing::error!(%error, "cannot note that this replica is replaced; do not restart it");
         }

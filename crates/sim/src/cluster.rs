@@ -25,6 +25,8 @@ pub(crate) enum Job {
     Replica(Seat),
     /// A replica whose seat has gone to another. It is left running, and keeps being restarted.
     Replaced,
+    /// A replica that has been started for a seat which the ledger has yet to give it.
+    Successor(Seat, u64),
     Relay,
     Hostile,
     /// Traders, the price reporter and the operators.
@@ -70,7 +72,7 @@ impl Cluster {
         };
         for ledger in setup.deployment.ledger_ids() {
             for replica in 0..KEYS as u8 {
-                cluster.add_replica((ledger, ReplicaId(replica)));
+                cluster.add_holder((ledger, ReplicaId(replica)), 0);
             }
         }
         for relay in 0..RELAYS {

@@ -40,9 +40,6 @@ pub const REPEATABLE: bool = cfg!(tokio_unstable);
 /// How long a deployment may take to recover once the faults have healed.
 const RECOVERY_MAX: Duration = Duration::from_secs(30);
 
-/// How long the operators wait before they finish a stalled replacement by hand.
-const OPERATORS_STEP_IN: Duration = Duration::from_secs(8);
-
 /// What one seed did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Outcome {
@@ -78,9 +75,6 @@ pub fn run(seed: u64) -> Outcome {
         nemesis.heal(&mut cluster);
         cluster.examine();
         while logbook.is_clean() && !logbook.is_finished() {
-            if world.now() == setup.storm + OPERATORS_STEP_IN {
-                cluster.finish_replacements();
-            }
             if world.now() > setup.storm + RECOVERY_MAX {
                 logbook.fail_to_recover(RECOVERY_MAX);
             }

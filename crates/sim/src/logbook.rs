@@ -117,11 +117,6 @@ impl Logbook {
         }
     }
 
-    /// The operators have given a seat to `holder` without waiting for the ledger.
-    pub(crate) fn seat(&self, seat: Seat, holder: ReplicaInfo) {
-        self.pages.lock().seat(seat, holder);
-    }
-
     pub(crate) fn holder(&self, seat: Seat) -> ReplicaInfo {
         self.pages.lock().holders[&seat].clone()
     }

@@ -15,8 +15,6 @@ use crate::logbook::variant_name;
 use crate::setup::Setup;
 
 const SPOILED_DISKS_MAX: usize = 2;
-/// Clients keep the founding deployment file, and need one good address in it to learn the rest.
-const NEVER_REPLACED: ReplicaId = ReplicaId(4);
 /// Traders get this long to fund themselves before the first fault, in most seeds.
 const CALM: Duration = Duration::from_millis(1_200);
 
@@ -327,11 +325,11 @@ impl Nemesis {
 
 fn replace(cluster: &mut Cluster, node: usize) {
     let node = &mut cluster.nodes[node];
-    if let (Job::Replica(seat), None) = (node.job, node.successor)
-        && seat.1 != NEVER_REPLACED
-    {
-        node.successor = Some(cluster.logbook.generation(seat) + 1);
-        (node.disk_spoiled, node.may_stop) = (true, true);
+    if let (Job::Replica(seat), None) = (node.job, node.successor) {
+        let generation = cluster.logbook.generation(seat) + 1;
+        (node.successor, node.disk_spoiled, node.may_stop) = (Some(generation), true, true);
+        let wall_error = node.process.machine.wall_error();
+        cluster.add_holder(seat, generation).set_wall_error(wall_error);
         cluster.stage.ask_to_replace(seat);
     }
 }

@@ -63,12 +63,6 @@ impl Process {
         self.paused = false;
     }
 
-    /// Kills the process. Its next run is of `program`.
-    pub(crate) fn reinstall(&mut self, program: Program) {
-        self.kill();
-        self.program = program;
-    }
-
     /// Runs the tick that begins at `now`. Returns the reason if the program stopped by itself.
     pub(crate) fn step(&mut self, now: Duration) -> Option<String> {
         let run = self.run.as_mut().filter(|_| !self.paused)?;

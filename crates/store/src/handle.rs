@@ -79,6 +79,11 @@ impl Store {
         })
     }
 
+    /// Saves the vote again, so that no earlier copy of the folder passes the witness.
+    pub fn touch(&self) -> Synced {
+        self.synced(|view| view.state.vote.clone().map_or(Change::Nothing, Change::Vote))
+    }
+
     /// Drops the entries from index `from` on.
     pub fn truncate(&self, from: u64) -> Synced {
         self.synced(|view| {

@@ -119,6 +119,8 @@ impl Channel {
             let Err(error) = tokio::select! {
                 biased;
                 () = self.roster.replaced(self.seat, holder.generation) => continue,
+                // A new connection's greeting is how the peer hears of it.
+                () = self.roster.own_seat_passes() => continue,
                 failed = self.converse(&holder, first.take(), &mut calls) => failed,
             };
             let failure = error.to_string();

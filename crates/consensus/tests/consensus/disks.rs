@@ -153,6 +153,26 @@ async fn an_override_lets_three_go_on_but_does_not_outlive_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_majority_of_empty_disks_waits_for_an_override_and_then_skips_terms() {
+    for lost in [3, 4] {
+        let mut group = Group::new(15).await;
+        let mut hosts = Vec::new();
+        ALL.into_iter().for_each(|seat| group.power_off(seat));
+        for seat in ALL {
+            if seat < lost {
+                group.machine(seat).restore_disk(&DiskImage::default());
+            }
+            hosts.push(group.start(seat).await);
+        }
+        group.assert_leaderless(&ALL).await;
+        assert_eq!(group.standing(4), Standing::InDoubt { waiting_for: (0..lost).collect() });
+        hosts.iter().for_each(|host| assert!(override_doubt(host, FOLDER.as_ref()).unwrap()));
+        group.settle(&["first"]).await;
+        assert!(group.status(4).term > 1_000_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn replicas_that_an_override_went_without_cannot_undo_what_followed_it() {
     let mut group = Group::new(14).await;
     let [a, b, c, d, e] = group.cast().await;

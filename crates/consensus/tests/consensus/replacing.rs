@@ -93,3 +93,39 @@ async fn a_replacement_survives_a_cold_start_with_stale_configuration() {
     group.commit("second").await;
     group.settle(&["first", "second"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_that_no_log_has_recorded_finishes_after_reboots() {
+    for rebooted in 2..=4 {
+        let mut group = Group::new(6).await;
+        let [a, b, ..] = group.cast().await;
+        let leader_first = [vec![a], others(&[a, b])].concat();
+        group.kill(b);
+        leader_first[..rebooted].iter().for_each(|seat| group.power_off(*seat));
+        for seat in &leader_first[..rebooted] {
+            group.start(*seat).await;
+        }
+        group.consensus(leader_first[3]).replace(b, holder(b, 1).1);
+        start_successor(&mut group, b).await;
+        group.commit("second").await;
+        group.settle(&["first", "second"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_alone_knows_it_is_replaced_tells_the_others_before_it_stops() {
+    let mut group = Group::new(7).await;
+    let [a, ..] = group.cast().await;
+    others(&[a]).into_iter().for_each(|seat| group.power_off(seat));
+    decide(&group, a);
+    let predecessor = start_successor(&mut group, a).await.unwrap();
+    let status = predecessor.consensus.status();
+    sleep(ms(60_000)).await;
+    assert_eq!(status.borrow().standing, Standing::Starting);
+    for seat in others(&[a]) {
+        group.start(seat).await;
+    }
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+    group.until("it stops", |_| status.borrow().standing == Standing::Replaced).await;
+}

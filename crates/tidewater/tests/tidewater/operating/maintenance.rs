@@ -97,9 +97,8 @@ async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
         ("SEAT", seat.to_string()),
     ];
     run(shell, section.next(), &new_machine).await;
-    enact(&rig, SALTMARSH, section.next(), &new_machine).await;
-    becomes(None, async || rig.cluster.pid(replica(SALTMARSH, seat))).await;
-    rig.cluster.check().expect("a replica that was replaced has not died, and is not restarted");
+    convene(&rig, SALTMARSH);
+    run(shell, section.next(), &new_machine).await;
 
     // Only the new machine's copy of the file is brought up to date.
     let own_copy = shell.path().join("deployment.toml");
@@ -109,6 +108,9 @@ async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
         "replica --deployment deployment.toml --ledger saltmarsh --replica {seat} --keys new-keys --data new-data"
     );
     let _newcomer = founding::Service::start(shell.command(&start), shell.path().join("new-data"));
+    sign_and_submit(&rig).await.unwrap();
+    becomes(None, async || rig.cluster.pid(replica(SALTMARSH, seat))).await;
+    rig.cluster.check().expect("a replica that was replaced has not died, and is not restarted");
     let expected = ["link_stale", "link_key_missing", "replica_not_signing", "deployment_outdated"]
         .map(String::from)
         .to_vec();
