@@ -126,6 +126,17 @@ pub(crate) async fn open(
         _ => {}
     }
     // A new snapshot is installed before the log that it replaces is dropped.
+    drop_superseded_log(&store).await?;
+    Ok(Opened {
+        holders: holders(&store).await?,
+        standing: recovery.standing,
+        damage: recovery.damage,
+        store,
+    })
+}
+
+/// Drops a log that does not pass through the snapshot. What it holds is in there, or cannot commit.
+pub(crate) async fn drop_superseded_log(store: &Store) -> Result<(), store::Error> {
     if let Some(last) = store.snapshot().map(|snapshot| snapshot.last())
         && store.purged() != Some(last)
         && store.id_at(last.index) != Some(last)
@@ -133,12 +144,7 @@ pub(crate) async fn open(
         drop(store.truncate(0));
         store.purge(last).await?;
     }
-    Ok(Opened {
-        holders: holders(&store).await?,
-        standing: recovery.standing,
-        damage: recovery.damage,
-        store,
-    })
+    Ok(())
 }
 
 pub(crate) async fn write_snapshot(

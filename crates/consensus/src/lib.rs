@@ -22,6 +22,7 @@ mod rejoin;
 mod role;
 mod roster;
 mod service;
+mod shortcut;
 mod status;
 mod supervisor;
 mod transfer;

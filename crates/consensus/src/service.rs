@@ -14,7 +14,7 @@ use crate::net::protocol::{Append, Candidacy, Request, Response};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
 use crate::rejoin::{self, Report};
-use crate::{Member, Note, Position, Seat, election, folder, leader, reads, transfer};
+use crate::{Member, Note, Position, Seat, election, folder, leader, reads, shortcut, transfer};
 
 /// The peer at the other end of a connection.
 #[derive(Clone, Copy)]
@@ -66,6 +66,12 @@ impl Service {
     pub async fn answer(&self, caller: Caller, request: Request) -> Response {
         let response = match (request, self.raft.get()) {
             (Request::Report, _) => self.report(caller).ok().map(Response::Report),
+            (Request::Offer { held }, _) => {
+                shortcut::offer(&self.node, &self.store, held).map(Response::Offer)
+            }
+            (Request::Piece { last, number }, _) => {
+                shortcut::piece(&self.node, &self.store, last, number).await
+            }
             (Request::Note(_) | Request::Snapshotting(_), _) | (_, None) => None,
             (Request::Append(append), Some(raft)) => self.append(raft, caller, append).await,
             (Request::PreVote(candidacy), Some(raft)) => self.pre_vote(raft, candidacy).await,

@@ -1,12 +1,15 @@
 //! Takes a replica from its disk into Raft, and around again when that disk must be healed.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use host::Listener;
 use openraft::async_runtime::WatchReceiver;
 use planted::Bug;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,7 +20,10 @@ use crate::raft::{self, Log, Network, Raft, SharedMachine, State};
 use crate::rejoin::{self, Floor};
 use crate::service::Service;
 use crate::{Position, Preview, Progress, Standing};
-use crate::{compaction, election, folder, leader, net, reads};
+use crate::{compaction, election, folder, leader, net, reads, shortcut};
+
+/// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
+const FLOOR_HEAD_START: Duration = Duration::from_millis(500);
 
 pub(crate) struct Supervisor {
     pub node: Arc<Node>,
@@ -119,11 +125,19 @@ impl Supervisor {
     ) -> io::Result<End> {
         let (node, store) = (&service.node, &service.store);
         let machine = self.machine.clone().lock_owned().await;
-        let restore =
-            State::restore(machine, store.clone(), node.role.clone(), node.snapshots.clone());
+        let mut state =
+            State::new(machine, store.clone(), node.role.clone(), node.snapshots.clone());
         let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
         node.role.reset(Standing::Starting, term);
-        let (state, floor) = tokio::try_join!(restore, settle_floor(service, disk))?;
+        let was_in_doubt = matches!(disk, store::Standing::InDoubt(_));
+        let mut settling = pin!(settle_floor(service, disk));
+        let floor = match timeout(FLOOR_HEAD_START, &mut settling).await {
+            Ok(floor) => floor?,
+            Err(_) => tokio::try_join!(settling, state.restore())?.0,
+        };
+        // Only with a floor: until then, an empty disk must be seen to be empty.
+        shortcut::take(node, store, was_in_doubt).await?;
+        state.restore().await?;
 
         let log =
             Log { store: store.clone(), role: node.role.clone(), preview: self.preview.clone() };

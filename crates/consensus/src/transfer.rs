@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use store::Store;
 
@@ -17,7 +18,7 @@ use crate::node::Node;
 use crate::raft::{Ballot, Raft, Snapshot, SnapshotFile, SnapshotLabel, decode, encode};
 
 /// Pieces sent and not yet written by the receiver.
-const WINDOW_PIECES: usize = 8;
+pub(crate) const WINDOW_PIECES: usize = 8;
 
 /// Returns the receiver's vote once it has installed `file`.
 pub(crate) async fn send(
@@ -35,12 +36,7 @@ pub(crate) async fn send(
     tracing::info!(seat, index = file.last().index, bytes = file.size(), "sending a snapshot");
     let (mut size, mut window) = (0, VecDeque::new());
     for number in 0..file.chunks() {
-        let file = file.clone();
-        let bytes =
-            node.transfers.run(move |()| file.read_chunk(number)).await.map_err(|damage| {
-                store.fail(damage);
-                NoAnswer
-            })?;
+        let bytes = read_piece(node, store, file.clone(), number).await?;
         let offset = size;
         size += bytes.len() as u64;
         window.push_back(call(TransferStep::Piece { offset, bytes }));
@@ -54,6 +50,19 @@ pub(crate) async fn send(
         Response::Installed(ballot) => Ok(ballot),
         _ => Err(NoAnswer),
     }
+}
+
+/// Damage stops the store, which then heals.
+pub(crate) async fn read_piece(
+    node: &Node,
+    store: &Store,
+    file: store::Snapshot,
+    number: u64,
+) -> Result<Bytes, NoAnswer> {
+    node.transfers.run(move |()| file.read_chunk(number)).await.map_err(|damage| {
+        store.fail(damage);
+        NoAnswer
+    })
 }
 
 fn done(answer: Result<Response, NoAnswer>) -> Result<(), NoAnswer> {

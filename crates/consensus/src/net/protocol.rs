@@ -11,6 +11,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHi
 
 use crate::raft::{Ballot, Record, SnapshotLabel, Types};
 use crate::rejoin::Report;
+use crate::shortcut::Offer;
 use crate::{Member, Position, SEATS, Seat};
 
 pub(crate) const VERSION: u32 = 1;
@@ -55,6 +56,15 @@ pub(crate) enum Request {
     Note(Bytes),
     /// The sender is taking a snapshot at this index. Gets no answer.
     Snapshotting(u64),
+    /// For a [`Response::Offer`] of a snapshot that is much newer than the one `held`.
+    Offer {
+        held: Option<Position>,
+    },
+    /// For a [`Response::Piece`] of the snapshot that was offered.
+    Piece {
+        last: Position,
+        number: u64,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -79,6 +89,8 @@ pub(crate) enum Response {
     Report(Report),
     Committed(Position),
     ReadIndex(u64),
+    Offer(Offer),
+    Piece(Bytes),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

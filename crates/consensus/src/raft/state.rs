@@ -10,10 +10,11 @@ use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use store::Store;
 use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::Instant;
 
 use super::{LogId, Snapshot, SnapshotLabel, SnapshotMeta, Types, decode};
 use crate::role::Role;
-use crate::{Entry, Frozen, StateMachine, folder};
+use crate::{Entry, Frozen, Position, StateMachine, folder};
 
 /// The state machine outlives each run of Raft, and passes from one to the next.
 pub(crate) type SharedMachine = Arc<Mutex<dyn StateMachine>>;
@@ -35,22 +36,29 @@ pub(crate) struct State {
 }
 
 impl State {
-    /// Restores `machine` from the store's snapshot, if there is one.
-    pub async fn restore(
+    /// It must be [restored](Self::restore) before Raft starts.
+    pub fn new(
         machine: OwnedMutexGuard<dyn StateMachine>,
         store: Store,
         role: Arc<Role>,
         writer: Worker<()>,
-    ) -> io::Result<Self> {
-        let mut state = Self { machine, store, role, writer, applied: SnapshotMeta::default() };
-        if let Some(file) = state.store.snapshot() {
-            state.load(file).await?;
+    ) -> Self {
+        Self { machine, store, role, writer, applied: SnapshotMeta::default() }
+    }
+
+    /// Restores the machine from the store's snapshot, unless there is none or that has been done.
+    pub async fn restore(&mut self) -> io::Result<()> {
+        let restored = self.applied.last_log_id.map(|id| Position::from(id).stored());
+        match self.store.snapshot().filter(|file| Some(file.last()) != restored) {
+            Some(file) => self.load(file).await,
+            None => Ok(()),
         }
-        Ok(state)
     }
 
     async fn load(&mut self, file: store::Snapshot) -> io::Result<()> {
+        let began = Instant::now();
         self.machine.restore(file.last().into(), Box::new(file.reader())).await?;
+        tracing::info!(index = file.last().index, took = ?began.elapsed(), "loaded a snapshot");
         self.applied = labelled(file)?.meta;
         Ok(())
     }
@@ -132,7 +140,10 @@ impl RaftSnapshotBuilder<Types> for Builder {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let frozen = self.frozen.get_mut().take().expect("a builder builds once");
+        let began = Instant::now();
         let file = folder::write_snapshot(&self.store, &self.writer, &self.label, frozen).await?;
+        let (index, bytes, took) = (file.last().index, file.size(), began.elapsed());
+        tracing::info!(index, bytes, ?took, "took a snapshot");
         // Not `file`'s label: a newer snapshot may have arrived, which is not yet restored.
         Ok(Snapshot { meta: self.label.clone().try_into()?, snapshot: SnapshotFile::Current(file) })
     }

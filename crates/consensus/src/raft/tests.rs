@@ -39,9 +39,10 @@ impl StoreBuilder<Types, Log, State> for World {
         let log =
             Log { store: store.clone(), role: role.clone(), preview: Stateless.preview().into() };
         let machine: SharedMachine = Arc::new(Mutex::new(Stateless));
-        let state =
-            State::restore(machine.lock_owned().await, store, role, host.worker("snapshot", ()));
-        Ok(((), log, state.await.unwrap()))
+        let mut state =
+            State::new(machine.lock_owned().await, store, role, host.worker("snapshot", ()));
+        state.restore().await.unwrap();
+        Ok(((), log, state))
     }
 }
 

@@ -93,6 +93,38 @@ async fn an_old_and_an_empty_disk_rejoin_together_under_a_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restarted_and_wiped_replicas_start_from_the_newest_snapshot_in_the_group() {
+    let tuning = Tuning { snapshot_after_bytes: 3_000_000, ..Tuning::default() };
+    let mut group = Group::tuned(16, tuning).await;
+    let mut blocks = group.blocks(0);
+    // Some have taken their turn at a snapshot by now, and some have only the founding's.
+    fill(&group, &mut blocks, 125).await;
+    sleep(ms(1_000)).await;
+    let sizes = ALL.map(|seat| group.machine(seat).disk_image()[Path::new("data/snapshot")].len());
+    let stalest = *ALL.iter().min_by_key(|seat| sizes[usize::from(**seat)]).unwrap();
+    assert!(sizes[usize::from(stalest)] < 1_000, "{sizes:?}");
+
+    ALL.into_iter().for_each(|seat| group.kill(seat));
+    for seat in ALL {
+        group.start(seat).await;
+    }
+    group.settle(&blocks).await;
+    let started_from = |group: &Group, seat| {
+        let list = group.replica(seat).list.0.lock();
+        assert_eq!(list.restores, 1);
+        list.restored
+    };
+    let starts = ALL.map(|seat| started_from(&group, seat));
+    assert!(starts.iter().all(|held| *held >= 100), "{starts:?}");
+
+    let [_, b, ..] = group.cast().await;
+    let newest = others(&[b]).into_iter().map(|seat| starts[usize::from(seat)]).max().unwrap();
+    group.wipe(b).await;
+    group.settle(&blocks).await;
+    assert_eq!(started_from(&group, b), newest);
+}
+
+#[tokio::test(start_paused = true)]
 async fn four_restored_disks_yield_to_one_that_survived() {
     let mut group = Group::new(11).await;
     let (backup, term) = (group.machine(0).disk_image(), group.status(0).term);

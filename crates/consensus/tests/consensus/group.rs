@@ -29,6 +29,8 @@ pub struct Delivered {
     pub blocks: Vec<String>,
     pub position: Position,
     pub restores: u32,
+    /// How many blocks the last restored state held.
+    pub restored: usize,
     /// Until then it is too busy to take more.
     pub busy_until: Option<Instant>,
 }
@@ -61,7 +63,7 @@ impl StateMachine for List {
             state.read_to_end(&mut bytes)?;
             let mut list = self.0.lock();
             (list.blocks, list.position) = (borsh::from_slice(&bytes)?, position);
-            list.restores += 1;
+            (list.restores, list.restored) = (list.restores + 1, list.blocks.len());
             Ok(())
         })
     }

@@ -232,7 +232,7 @@ impl Term {
                 self.stay_until = self.node.now() + TENURE_MIN;
                 self.hand_over(None, "this replica cannot keep up");
             }
-            News::Reached { from, stamp } => self.laggards.hear(from, stamp),
+            News::Reached { from, stamp } => self.laggards.hear(from, stamp, self.head.block.stamp),
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }
