@@ -10,19 +10,19 @@ use std::time::Duration;
 use host::Host;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Consistency, Request, Response};
-use wire::{
-    DeploymentId, KEYS, LedgerId, Query, ReplicaInfo, ReplicaStatus, Role, Span, View,
-    check_replicas,
-};
+use wire::{DeploymentId, KEYS, LedgerId, Query, ReplicaStatus, Role, Span, View};
 
+use crate::directory::Directory;
 use crate::{Connection, Endpoint};
 
 /// The least time between two questions to one replica.
 const SURVEY_GAP: Duration = Duration::from_millis(15);
 /// The same for asking one where the others are.
 const ROSTER_GAP: Duration = Duration::from_secs(1);
+/// With no replica serving for this long, they may all have been replaced.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// A replica that said it leads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,7 +54,9 @@ pub(crate) struct Finder {
 struct Known {
     dialer: Dialer,
     leader: watch::Sender<Option<Leader>>,
-    roster: watch::Sender<Roster>,
+    directory: Arc<Directory>,
+    /// Changes whenever a replica says that it leads or follows.
+    served: watch::Sender<()>,
     /// For each replica, why it is not the leader.
     troubles: Mutex<[Option<String>; KEYS]>,
     /// What each replica last said of itself.
@@ -63,25 +65,13 @@ struct Known {
     connections: Mutex<[Option<Connection>; KEYS]>,
 }
 
-/// Where the replicas were at a block.
-struct Roster {
-    block: u64,
-    endpoints: Vec<Endpoint>,
-    /// As among replicas, a seat never goes back to an earlier holder.
-    generations: Vec<u64>,
-}
-
 impl Finder {
-    pub fn new(dialer: Dialer, replicas: &[ReplicaInfo]) -> Self {
-        let roster = Roster {
-            block: 0,
-            endpoints: replicas.iter().map(Endpoint::from).collect(),
-            generations: replicas.iter().map(|replica| replica.generation).collect(),
-        };
+    pub fn new(dialer: Dialer, directory: Arc<Directory>) -> Self {
         let known = Known {
             dialer,
             leader: watch::Sender::new(None),
-            roster: watch::Sender::new(roster),
+            directory,
+            served: watch::Sender::new(()),
             troubles: Mutex::default(),
             statuses: Mutex::default(),
             connections: Mutex::default(),
@@ -96,7 +86,7 @@ impl Finder {
     /// Whether the holder of `seat` is the leader, as far as is known.
     pub fn leads(&self, seat: usize) -> bool {
         let leader = self.known.leader.borrow();
-        leader.as_ref().is_some_and(|it| it.endpoint == self.known.roster.borrow().endpoints[seat])
+        leader.as_ref().is_some_and(|it| it.endpoint == self.endpoints()[seat])
     }
 
     pub fn host(&self) -> &Host {
@@ -104,7 +94,7 @@ impl Finder {
     }
 
     pub fn endpoints(&self) -> Vec<Endpoint> {
-        self.known.roster.borrow().endpoints.clone()
+        self.known.directory.endpoints(self.known.dialer.ledger)
     }
 
     /// Asks each replica who leads, unless it has yet to answer the last time.
@@ -113,6 +103,7 @@ impl Finder {
             for seat in 0..self.endpoints().len() {
                 tokio::spawn(self.known.clone().watch_seat(seat, self.surveys.subscribe()));
             }
+            tokio::spawn(self.known.clone().watch_for_silence(self.surveys.subscribe()));
         });
         self.surveys.send_replace(());
     }
@@ -160,12 +151,12 @@ impl Finder {
 impl Known {
     /// Asks the holder of one seat at each survey, until the finder is dropped.
     async fn watch_seat(self: Arc<Self>, seat: usize, mut surveys: watch::Receiver<()>) {
-        let mut roster = self.roster.subscribe();
+        let mut roster = self.directory.watch(self.dialer.ledger);
         loop {
-            let endpoint = roster.borrow().endpoints[seat].clone();
+            let endpoint = Endpoint::from(&roster.borrow()[seat]);
             tokio::select! {
                 () = self.watch_replica(seat, &endpoint, &mut surveys) => return,
-                _ = roster.wait_for(|roster| roster.endpoints[seat] != endpoint) => {}
+                _ = roster.wait_for(|roster| Endpoint::from(&roster[seat]) != endpoint) => {}
             }
             surveys.mark_changed();
         }
@@ -188,8 +179,10 @@ impl Known {
                     connection.call(&Request::Query { query: Query::Ledger, consistency })
                 });
                 self.note_status(seat, at, connection.call(&Request::Status).await);
-                if let Some(roster) = roster {
-                    self.note_roster(roster.await);
+                if let Some(roster) = roster
+                    && let Some(Response::View { view: View::Ledger(view), .. }) = roster.await
+                {
+                    self.directory.learn(self.dialer.ledger, &view.replicas);
                 }
             }
             sleep(SURVEY_GAP).await;
@@ -199,6 +192,9 @@ impl Known {
     fn note_status(&self, seat: usize, endpoint: &Endpoint, answer: Option<Response>) {
         let Some(Response::Status(status)) = answer else { return };
         self.statuses.lock()[seat] = Some(status.clone());
+        if matches!(status.role, Role::Leader | Role::Follower) {
+            self.served.send_replace(());
+        }
         self.leader.send_if_modified(|known| {
             if status.role != Role::Leader {
                 let resigned = |it: &mut Leader| it.endpoint == *endpoint && it.term <= status.term;
@@ -212,22 +208,13 @@ impl Known {
         });
     }
 
-    fn note_roster(&self, answer: Option<Response>) {
-        let Some(Response::View { at, view: View::Ledger(view) }) = answer else { return };
-        self.roster.send_if_modified(|roster| {
-            if at.number <= roster.block || check_replicas(&view.replicas).is_err() {
-                return false;
+    /// Turns to a linked ledger whenever a survey finds no replica that is serving.
+    async fn watch_for_silence(self: Arc<Self>, mut surveys: watch::Receiver<()>) {
+        let mut served = self.served.subscribe();
+        while surveys.changed().await.is_ok() {
+            if timeout(SILENCE_MAX, served.changed()).await.is_err() {
+                let _ = timeout(2 * SILENCE_MAX, self.directory.consult(&self.dialer)).await;
             }
-            roster.block = at.number;
-            let mut moved = false;
-            for (seat, listed) in view.replicas.iter().enumerate() {
-                if listed.generation >= roster.generations[seat] {
-                    moved |= roster.endpoints[seat] != listed.into();
-                    roster.endpoints[seat] = listed.into();
-                    roster.generations[seat] = listed.generation;
-                }
-            }
-            moved
-        });
+        }
     }
 }

@@ -11,6 +11,7 @@ use wire::stream::{Request, Response};
 use wire::*;
 
 use crate::backoff::Backoff;
+use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
 use crate::line::{Line, Route, Wanted};
 use crate::unsent::Unsent;
@@ -56,16 +57,17 @@ struct Failure {
 impl Ledger {
     pub(crate) fn new(
         host: &Host,
-        deployment: &Deployment,
+        directory: &Arc<Directory>,
         id: LedgerId,
         options: Options,
     ) -> Self {
+        let deployment = directory.deployment();
         let info = &deployment.ledgers[id.index()];
         let dialer = Dialer { host: host.clone(), deployment: deployment.id, ledger: id };
         let route = match &options.gateway {
             Some(gateway) => Route::Gateway(gateway.clone()),
             None => Route::Replicas(
-                Arc::new(Finder::new(dialer.clone(), &info.replicas)),
+                Arc::new(Finder::new(dialer.clone(), directory.clone())),
                 Wanted::Leader,
             ),
         };
@@ -265,6 +267,19 @@ impl Ledger {
             .zip(&endpoints)
             .map(|(answer, it)| answer.unwrap_or(silent(it)))
             .collect()
+    }
+
+    /// For a replica of a linked ledger: leaves `notice` with each of this one's that answers.
+    pub fn announce(&self, notice: Notice) -> impl Future<Output = ()> + use<> {
+        let (ledger, request) = (self.clone(), Request::Announce(Box::new(notice)));
+        async move {
+            if let Route::Replicas(finder, _) = ledger.line().route() {
+                finder.survey();
+            }
+            let dialer = ledger.line().dialer();
+            let tell = async |at: Endpoint| dialer.open(&at).await.ok()?.call(&request).await;
+            join_all(ledger.endpoints().into_iter().map(tell)).await;
+        }
     }
 
     pub(crate) fn pace(&self) -> Duration {

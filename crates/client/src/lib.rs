@@ -21,6 +21,7 @@ mod account;
 mod backoff;
 mod clock;
 mod connection;
+mod directory;
 mod driver;
 mod error;
 mod feed;
@@ -98,7 +99,8 @@ impl Client {
         options: Options,
     ) -> Self {
         let deployment = deployment.into();
-        let ledger = |id| Ledger::new(&host, &deployment, id, options.clone());
+        let directory = Arc::new(directory::Directory::new(deployment.clone()));
+        let ledger = |id| Ledger::new(&host, &directory, id, options.clone());
         Self { ledgers: deployment.ledger_ids().map(ledger).collect(), deployment }
     }
 

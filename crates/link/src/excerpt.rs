@@ -6,7 +6,7 @@ use wire::{
     Certificate, DeploymentId, Frontier, Hash, KeySet, LedgerId, Payload, Proof, ProofFault,
 };
 
-use crate::certificate::require_quorum;
+use crate::Signers;
 use crate::lane::Lane;
 use crate::merkle::{Tree, leaf_hash, subtrees};
 
@@ -61,28 +61,12 @@ impl Excerpt {
         &self,
         deployment: DeploymentId,
         source: LedgerId,
-        (mut epoch, mut keys): (u32, KeySet),
+        (epoch, keys): (u32, KeySet),
         handovers: &[Certificate],
     ) -> Result<(), ProofFault> {
-        let is_final = |certificate: &Certificate, epoch, keys: &KeySet| {
-            let checkpoint = &certificate.checkpoint;
-            if (checkpoint.deployment, checkpoint.source) != (deployment, source) {
-                return Err(ProofFault::Misaddressed);
-            }
-            if checkpoint.epoch != epoch {
-                return Err(ProofFault::WrongEpoch);
-            }
-            require_quorum(certificate, keys)
-        };
         let checkpoint = &self.certificate.checkpoint;
-        while epoch < checkpoint.epoch {
-            let handover = handovers.iter().find(|handover| handover.checkpoint.epoch == epoch);
-            let handover = handover.ok_or(ProofFault::WrongEpoch)?;
-            is_final(handover, epoch, &keys)?;
-            (epoch, keys) =
-                (epoch + 1, handover.checkpoint.next_keys.ok_or(ProofFault::WrongEpoch)?);
-        }
-        is_final(&self.certificate, epoch, &keys)?;
+        let known = Signers { deployment, ledger: source, epoch, keys };
+        known.in_epoch(checkpoint.epoch, handovers)?.require_final(&self.certificate)?;
         let head = checkpoint.lanes.get(usize::from(self.lane)).ok_or(ProofFault::Misshapen)?;
         let leaf = [leaf_hash(&self.message.0)].into_iter();
         Tree::try_from(self.before.clone())?.extended(leaf, &self.boundary, head).map(drop)

@@ -12,6 +12,7 @@ mod light_client;
 mod link;
 mod merkle;
 mod outbox;
+mod succession;
 
 pub use certificate::{CheckedProof, attest, certify};
 pub use excerpt::Excerpt;
@@ -20,3 +21,4 @@ pub use light_client::LightClient;
 pub use link::{Link, Received};
 pub use merkle::{Tree, leaf_hash};
 pub use outbox::{Outbox, Unsigned};
+pub use succession::Signers;

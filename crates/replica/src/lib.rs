@@ -21,6 +21,7 @@ mod lead;
 pub mod limits;
 mod monitor;
 mod node;
+mod notices;
 mod records;
 mod run;
 mod serve;

@@ -15,7 +15,7 @@ use crate::monitor::Metrics;
 use crate::node::Node;
 use crate::records::Archive;
 use crate::serve::Services;
-use crate::{Config, Error, config, lead, monitor, serve, sign};
+use crate::{Config, Error, config, lead, monitor, notices, serve, sign};
 
 /// How long a leader that is shutting down tries to hand over.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
@@ -108,10 +108,12 @@ async fn start<R: Rules>(
         reads: serve::start_reads(&node, copier, (to_feeds.clone(), for_feeds), tasks),
         feeds: to_feeds,
         archive: archive.clone(),
+        notices: Default::default(),
         node: node.clone(),
     };
     tasks.spawn(serve::listen(clients, Arc::new(services)));
     tasks.spawn(archive.clone().keep());
+    tasks.spawn(notices::announce(node.clone(), replicas.clone()));
     tasks.spawn(follow_replacements(node.clone(), replicas));
     if let Some(listener) = monitors {
         tasks.spawn(monitor::serve(listener, node.clone()));

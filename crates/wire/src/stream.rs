@@ -71,6 +71,10 @@ pub enum Request {
     Unsubscribe,
     /// To a replica. Answered by `Mark`, in order with the updates on this connection.
     Mark,
+    /// From a replica to one of a linked ledger. Answered by empty `Notices`.
+    Announce(Box<Notice>),
+    /// To a replica of a ledger that is linked to `ledger`. Answered by `Notices`.
+    Notices { ledger: LedgerId },
 }
 
 impl Request {
@@ -116,6 +120,7 @@ pub enum Response {
     /// copies that were sent: only a `Receipt` is final.
     Refused(Refusal),
     Mark(FeedMark),
+    Notices(Vec<Notice>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

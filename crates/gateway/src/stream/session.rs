@@ -197,7 +197,9 @@ impl Session {
                 self.streams.add_records(id, upstream.follower.records(after), seats)?;
             }
             Request::Unsubscribe => self.streams.remove(id),
-            Request::Mark => return Err(Refusal::invalid("only a replica answers Mark")),
+            Request::Mark | Request::Announce(_) | Request::Notices { .. } => {
+                return Err(Refusal::invalid("only a replica answers that"));
+            }
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ pub use listener::listen;
 pub use reads::start_reads;
 
 use crate::node::Node;
+use crate::notices::Noticeboard;
 use crate::records::Archive;
 use crate::{lead, sign};
 
@@ -31,4 +32,5 @@ pub struct Services {
     pub feeds: UnboundedSender<FeedNews>,
     pub finals: sign::Finals,
     pub archive: Arc<Archive>,
+    pub notices: Noticeboard,
 }

@@ -161,6 +161,15 @@ impl Session {
                 let turn = self.question(bytes).await;
                 _ = services.feeds.send(FeedNews::Mark(reply, turn));
             }
+            Request::Announce(notice) => {
+                reply.answer(
+                    services.notices.post(node, *notice).map(|()| Response::Notices(vec![])),
+                );
+                self.deliveries.make_up_for(node.now() - began).await;
+            }
+            Request::Notices { ledger } => {
+                reply.send(Response::Notices(services.notices.read(ledger)))
+            }
             Request::Records { after } => {
                 self.stream(&reply, streams::records(services.clone(), reply.clone(), after));
             }

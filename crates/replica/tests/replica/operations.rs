@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use ledger::testing::{key, key_set};
+use client::Client;
+use ledger::testing::{deployment, key, key_set};
+use tidewater_replica::Options;
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
 use crate::group::Group;
 use crate::notebook::{CURSED, add, counter};
-use crate::{HOME, alice, pass, until};
+use crate::{HOME, VENUE, alice, pass, until};
 
 #[tokio::test(start_paused = true)]
 async fn the_operators_move_the_leadership() {
@@ -33,32 +35,62 @@ async fn a_leader_that_is_stopped_hands_over_first_and_can_start_again_at_once()
     assert_eq!(group.serving(leader).await.role, Role::Follower);
 }
 
+/// Gives a seat to a new machine, and returns the operation that did.
+async fn replace(group: &mut Group, place: usize) -> Operation {
+    let identity = SecretKey::from_phrase(&format!("newcomer {place}"));
+    let [peer_address, client_address, metrics_address] =
+        [1, 2, 3].map(|port| format!("new-{place}:{port}"));
+    let with = ReplicaInfo {
+        identity: identity.public(),
+        peer_address,
+        client_address,
+        metrics_address,
+        generation: 1,
+    };
+    let replace = Operation::ReplaceReplica { replica: ReplicaId(place as u8), with: with.clone() };
+    assert_eq!(group.operate(replace.clone()).await, Ok(Done::Accepted));
+    let (old, _keep_running) = group.seats[place].running.take().unwrap();
+    assert_eq!(old.await.unwrap().unwrap_err().code(), "replaced");
+
+    for seat in &mut group.seats {
+        let listed = &mut Arc::make_mut(&mut seat.config.deployment).ledgers[HOME.index()];
+        listed.replicas[place] = with.clone();
+    }
+    let seat = &mut group.seats[place];
+    (seat.config.identity, seat.machine) = (identity, group.world.machine(&format!("new-{place}")));
+    seat.start();
+    group.serving(place).await;
+    replace
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replica_is_replaced_on_a_new_address_and_the_old_one_stops() {
     let (mut group, me) = (Group::home().await, alice().public());
     group.run(&alice(), add(me, 3)).await;
     let [_, place, ..] = group.ranks().await;
-    let identity = SecretKey::from_phrase("newcomer");
-    let with = ReplicaInfo {
-        identity: identity.public(),
-        peer_address: "new:1".into(),
-        client_address: "new:2".into(),
-        metrics_address: "new:3".into(),
-        generation: 1,
-    };
-    let replace = Operation::ReplaceReplica { replica: ReplicaId(place as u8), with: with.clone() };
-    assert_eq!(group.operate(replace.clone()).await, Ok(Done::Accepted));
-    let again = group.operate(replace).await;
+    let operation = replace(&mut group, place).await;
+    let again = group.operate(operation).await;
     assert_eq!(again, Err(Refusal::invalid("the generation must be above 1")));
-
-    let seat = &mut group.seats[place];
-    let (old, _keep_running) = seat.running.take().unwrap();
-    assert_eq!(old.await.unwrap().unwrap_err().code(), "replaced");
-    Arc::make_mut(&mut seat.config.deployment).ledgers[HOME.index()].replicas[place] = with;
-    (seat.config.identity, seat.machine) = (identity, group.world.machine("new"));
-    seat.start();
-    group.serving(place).await;
     assert_eq!(group.read(place, me, Consistency::Linearizable).await, Ok(counter(3)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_file_lists_only_replaced_replicas_asks_a_linked_ledger() {
+    let (mut home, me) = (Group::home().await, alice().public());
+    let _venue = Group::start(&home.world, VENUE, Options::default()).await;
+    home.run(&alice(), add(me, 3)).await;
+    for seat in 0..KEYS {
+        home.seats[seat].ring.0.lock().unwrap().push(key("second", HOME, seat));
+    }
+    let rotation = Operation::RotateKeys { keys: key_set("second", HOME) };
+    assert_eq!(home.operate(rotation).await, Ok(Done::Accepted));
+    for seat in 0..KEYS {
+        replace(&mut home, seat).await;
+    }
+    let latecomer = Client::new(home.world.machine("latecomer").start(), deployment(1));
+    let query = Query::Holdings { owner: me };
+    let read = latecomer.ledger(HOME).unwrap().query(query, Consistency::Linearizable).await;
+    assert_eq!(read.unwrap().value, counter(3));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,86 @@
+//! Tells linked ledgers where this one's replicas are, and keeps what they say of theirs.
+//!
+//! That lets a client find a ledger when every replica in its file has been replaced. Notices are
+//! repeated, so they need no disk, and a ledger that still has its founders sends none.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::Client;
+use link::Signers;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use wire::{Attestation, LedgerId, Notice, NoticeBody, Refusal, ReplicaId, ReplicaInfo};
+
+use crate::node::Node;
+
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(5);
+
+/// A later notice has later keys, or else later holders.
+type Age = (u32, u128);
+
+/// The latest notice from each seat of each linked ledger.
+#[derive(Default)]
+pub struct Noticeboard(Mutex<BTreeMap<(LedgerId, ReplicaId), (Age, Notice)>>);
+
+impl Noticeboard {
+    /// Keeps `notice` if it is good under the keys that this ledger accepts, or their successors.
+    pub fn post(&self, node: &Node, notice: Notice) -> Result<(), Refusal> {
+        let (deployment, ledger) = (node.config.deployment.id, notice.body.ledger);
+        let links = node.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default();
+        let link = links.iter().find(|link| link.peer() == ledger);
+        let inbox = link.ok_or(Refusal::UnknownLedger { ledger })?.inbox();
+        let signers = Signers { deployment, ledger, epoch: inbox.epoch(), keys: *inbox.keys() };
+        let generations = notice.body.replicas.iter().map(|it| u128::from(it.generation));
+        let age = (signers.check_notice(&notice)?, generations.sum());
+        let (mut board, seat) = (self.0.lock(), (ledger, notice.signer.replica));
+        if board.get(&seat).is_none_or(|(kept, _)| *kept <= age) {
+            board.insert(seat, (age, notice));
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, ledger: LedgerId) -> Vec<Notice> {
+        let board = self.0.lock();
+        let seats = board.range((ledger, ReplicaId(0))..=(ledger, ReplicaId(u8::MAX)));
+        seats.map(|(_, (_, notice))| notice.clone()).collect()
+    }
+}
+
+/// Announces the `replicas` when they change, and from then on every few seconds.
+pub async fn announce(node: Arc<Node>, mut replicas: watch::Receiver<Vec<ReplicaInfo>>) {
+    if replicas.wait_for(|all| all.iter().any(|it| it.generation > 0)).await.is_err() {
+        return;
+    }
+    let client = Client::new(node.host.clone(), node.config.deployment.clone());
+    loop {
+        let current = replicas.borrow_and_update().clone();
+        for peer in node.config.deployment.peers_of(node.config.ledger) {
+            if let Some(notice) = notice_for(&node, peer, current.clone()).await {
+                tokio::spawn(timeout(
+                    ANNOUNCE_EVERY,
+                    client.ledgers()[peer.index()].announce(notice),
+                ));
+            }
+        }
+        if let Ok(Err(_)) = timeout(ANNOUNCE_EVERY, replicas.changed()).await {
+            return;
+        }
+    }
+}
+
+async fn notice_for(node: &Node, peer: LedgerId, replicas: Vec<ReplicaInfo>) -> Option<Notice> {
+    let links = node.head.borrow().as_ref()?.links.clone();
+    let handovers = links.iter().find(|link| link.peer() == peer)?.outbox().handovers().to_vec();
+    let (config, replica) = (&node.config, node.config.replica);
+    let founding = config.deployment.ledgers[config.ledger.index()].link_keys;
+    let keys = handovers.last().map_or(Some(founding), |it| it.checkpoint.next_keys)?;
+    let ring = config.link_keys.clone();
+    let secret = node.host.compute(move || ring.find(keys.0[replica.index()])).await?;
+    let body =
+        NoticeBody { deployment: config.deployment.id, ledger: config.ledger, replicas, handovers };
+    let signer = Attestation { replica, signature: secret.sign(&body.signing_bytes()) };
+    Some(Notice { body, signer })
+}
