@@ -3,16 +3,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use link::Signers;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use wire::stream::{Request, Response};
 use wire::{Deployment, KEYS, LedgerId, Notice, QUORUM, ReplicaInfo, check_replicas};
 
 use crate::Endpoint;
 use crate::finder::Dialer;
+
+const CONSULT_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Shared by the ledgers of one client.
 pub(crate) struct Directory {
@@ -39,20 +43,33 @@ impl Directory {
         self.rosters[ledger.index()].borrow().iter().map(Endpoint::from).collect()
     }
 
-    /// As among replicas, a seat never goes back to an earlier holder.
+    /// Takes in what `ledger` says of itself.
     pub fn learn(&self, ledger: LedgerId, replicas: &[ReplicaInfo]) {
-        if check_replicas(replicas).is_err() {
-            return;
+        if check_replicas(replicas).is_ok() {
+            self.seat(ledger, replicas.iter().enumerate().collect());
         }
-        self.rosters[ledger.index()].send_if_modified(|roster| {
-            let seats = roster.iter_mut().zip(replicas);
-            let passed = seats.filter(|(known, listed)| known.generation < listed.generation);
-            passed.map(|(known, listed)| known.clone_from(listed)).count() > 0
-        });
+    }
+
+    /// As among replicas, a seat never goes back to an earlier holder.
+    fn seat(&self, ledger: LedgerId, holders: Vec<(usize, &ReplicaInfo)>) {
+        for (seat, holder) in holders {
+            self.rosters[ledger.index()].send_if_modified(|roster| {
+                let is_later = roster[seat].generation < holder.generation;
+                if is_later {
+                    roster[seat] = holder.clone();
+                }
+                is_later
+            });
+        }
     }
 
     /// Asks the replicas of one linked ledger where those of the `dialer`'s own are.
-    pub async fn consult(&self, dialer: &Dialer) {
+    pub async fn consult(&self, dialer: &Dialer) -> Vec<ReplicaInfo> {
+        let _ = timeout(CONSULT_TIME_MAX, self.read_notices(dialer)).await;
+        self.rosters[dialer.ledger.index()].borrow().clone()
+    }
+
+    async fn read_notices(&self, dialer: &Dialer) {
         let (ledger, peers) =
             (dialer.ledger, Vec::from_iter(self.deployment.peers_of(dialer.ledger)));
         let peer = Dialer { ledger: *dialer.host.random.pick(&peers), ..dialer.clone() };
@@ -62,29 +79,28 @@ impl Directory {
         let mut answers: FuturesUnordered<_> =
             self.endpoints(peer.ledger).into_iter().map(ask).collect();
         while let Some(answer) = answers.next().await {
-            if let Some(Response::Notices(notices)) = answer
-                && let Some(replicas) =
-                    agreed(Signers::founding(&self.deployment, ledger), &notices)
-            {
-                self.learn(ledger, replicas);
+            if let Some(Response::Notices(notices)) = answer {
+                self.seat(ledger, agreed(Signers::founding(&self.deployment, ledger), &notices));
             }
         }
     }
 }
 
-/// The replicas that three keys of one epoch have all named.
-fn agreed(founders: Signers, notices: &[Notice]) -> Option<&[ReplicaInfo]> {
-    let checked =
-        notices.iter().take(KEYS).filter_map(|it| Some((founders.check_notice(it).ok()?, it)));
-    let checked: Vec<_> = checked.collect();
-    let has_quorum = |&&(epoch, notice): &&(u32, &Notice)| {
-        let same =
-            |it: &&(u32, &Notice)| it.0 == epoch && it.1.body.replicas == notice.body.replicas;
-        let signers: BTreeSet<_> =
-            checked.iter().filter(same).map(|it| it.1.signer.replica).collect();
-        signers.len() >= QUORUM
-    };
-    checked.iter().find(has_quorum).map(|(_, notice)| notice.body.replicas.as_slice())
+/// Each seat, with any holder that three keys of one epoch have named for it.
+fn agreed(founders: Signers, notices: &[Notice]) -> Vec<(usize, &ReplicaInfo)> {
+    let mut named = vec![];
+    for notice in notices.iter().take(KEYS) {
+        let Ok(epoch) = founders.check_notice(notice) else { continue };
+        let holders = notice.body.replicas.iter().enumerate();
+        named.extend(holders.map(|holder| ((epoch, holder), notice.signer.replica)));
+    }
+    let signers =
+        |claim| BTreeSet::from_iter(named.iter().filter(|it| it.0 == claim).map(|it| it.1));
+    named
+        .iter()
+        .filter(|it| signers(it.0).len() >= QUORUM)
+        .map(|((_, holder), _)| *holder)
+        .collect()
 }
 
 #[cfg(test)]
@@ -109,7 +125,7 @@ mod tests {
         };
         let founders = Signers::founding(&deployment, home);
         let convince =
-            |third| agreed(founders, &[(home, 0), (home, 1), third].map(notice)).is_some();
+            |third| !agreed(founders, &[(home, 0), (home, 1), third].map(notice)).is_empty();
         assert!(convince((home, 4)));
         assert!(!convince((home, 1)), "the same key twice");
         assert!(!convince((LedgerId::VENUE, 4)), "a key of the ledger that was asked");

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Consistency, Request, Response};
-use wire::{DeploymentId, KEYS, LedgerId, Query, ReplicaStatus, Role, Span, View};
+use wire::{DeploymentId, KEYS, LedgerId, Query, ReplicaInfo, ReplicaStatus, Role, Span, View};
 
 use crate::directory::Directory;
 use crate::{Connection, Endpoint};
@@ -87,6 +87,10 @@ impl Finder {
     pub fn leads(&self, seat: usize) -> bool {
         let leader = self.known.leader.borrow();
         leader.as_ref().is_some_and(|it| it.endpoint == self.endpoints()[seat])
+    }
+
+    pub async fn consult(&self) -> Vec<ReplicaInfo> {
+        self.known.directory.consult(&self.known.dialer).await
     }
 
     pub fn host(&self) -> &Host {
@@ -213,7 +217,7 @@ impl Known {
         let mut served = self.served.subscribe();
         while surveys.changed().await.is_ok() {
             if timeout(SILENCE_MAX, served.changed()).await.is_err() {
-                let _ = timeout(2 * SILENCE_MAX, self.directory.consult(&self.dialer)).await;
+                self.directory.consult(&self.dialer).await;
             }
         }
     }

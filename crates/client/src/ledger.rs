@@ -269,6 +269,14 @@ impl Ledger {
             .collect()
     }
 
+    /// The replicas by the latest news, after asking a linked ledger. Empty through a gateway.
+    pub async fn announced_replicas(&self) -> Vec<ReplicaInfo> {
+        match self.line().route() {
+            Route::Replicas(finder, _) => finder.consult().await,
+            Route::Gateway(_) => vec![],
+        }
+    }
+
     /// For a replica of a linked ledger: leaves `notice` with each of this one's that answers.
     pub fn announce(&self, notice: Notice) -> impl Future<Output = ()> + use<> {
         let (ledger, request) = (self.clone(), Request::Announce(Box::new(notice)));

@@ -57,6 +57,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Pass on the reader's errors unchanged: they are how a damaged snapshot is noticed and healed.
     fn restore(&mut self, position: Position, state: Thawing) -> BoxFuture<'_, io::Result<()>>;
 
+    /// The last index that it could be restored at without a gap in whatever it keeps of its past,
+    /// if it keeps anything. A later snapshot is then fetched only if it cannot be done without.
+    fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
+        Box::pin(async { None })
+    }
+
     /// Asked for once: something to call with each block as it enters this replica's log, so that
     /// checking it overlaps its commit. Such a block may never commit, and `apply` may bring
     /// blocks that were not previewed. A position always names the same block.

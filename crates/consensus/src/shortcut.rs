@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use store::{SnapshotDraft, Store};
 use tokio::time::{Instant, sleep, timeout};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::net::Lane;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
-use crate::raft::{SnapshotLabel, decode, encode};
+use crate::raft::{SnapshotLabel, State, decode, encode};
 use crate::transfer::{WINDOW_PIECES, read_piece};
 use crate::{Position, Seat, folder};
 
@@ -33,6 +33,8 @@ const RETRY: Duration = Duration::from_millis(30);
 pub(crate) struct Offer {
     label: SnapshotLabel,
     pieces: u64,
+    /// The last entry that the peer's log no longer holds.
+    purged: Option<u64>,
     /// The bytes of log that it saves executing, as far as the peer can tell.
     saving: u64,
 }
@@ -46,11 +48,17 @@ pub(crate) fn offer(node: &Node, store: &Store, held: Option<Position>) -> Optio
     let file = store.snapshot()?;
     let (from, to) = (held.map_or(0, |it| it.index + 1), file.last().index + 1);
     let logged = store.bytes_from(from).saturating_sub(store.bytes_from(to));
+    let purged = store.purged().map(|id| id.index);
     // Without those entries the peer needs some snapshot, whatever it costs.
-    let is_needed = from < to && store.purged().is_some_and(|purged| purged.index >= from);
+    let is_needed = from < to && purged >= Some(from);
     let saving = logged + if is_needed { SIZE_PER_SAVING * file.size() } else { 0 };
     let label = decode(file.meta()).ok()?;
-    is_worthwhile(node, saving, file.size()).then(|| Offer { label, pieces: file.chunks(), saving })
+    is_worthwhile(node, saving, file.size()).then(|| Offer {
+        label,
+        pieces: file.chunks(),
+        purged,
+        saving,
+    })
 }
 
 /// A piece of the snapshot that ends at `last`, unless a later one has replaced it.
@@ -65,7 +73,12 @@ pub(crate) async fn piece(
 }
 
 /// Installs the best offer, if there is one. Raft must not be running.
-pub(crate) async fn take(node: &Node, store: &Store, was_in_doubt: bool) -> io::Result<()> {
+pub(crate) async fn take(
+    node: &Node,
+    store: &Store,
+    state: &State,
+    was_in_doubt: bool,
+) -> io::Result<()> {
     let own = store.snapshot().map(|file| (Position::from(file.last()), file.size()));
     let has_backlog =
         own.is_some_and(|(last, size)| is_worthwhile(node, store.bytes_from(last.index + 1), size));
@@ -77,8 +90,16 @@ pub(crate) async fn take(node: &Node, store: &Store, was_in_doubt: bool) -> io::
         let asking = ask_for_offer(node, seat, held, has_backlog);
         Some((seat, timeout(node.config.tuning.silence, asking).await.ok()??))
     };
-    let offers = join_all(node.peers.seats().map(ask)).await.into_iter().flatten();
-    let Some((seat, offer)) = offers.max_by_key(|(_, offer)| offer.label.last) else {
+    let (offers, history_end) =
+        join(join_all(node.peers.seats().map(ask)), state.history_end()).await;
+    let mut offers: Vec<_> = offers.into_iter().flatten().collect();
+    let logged = folder::last(store).map(|last| last.index);
+    if let Some(end) = history_end
+        && offers.iter().any(|(_, offer)| offer.purged <= logged)
+    {
+        offers.retain(|(_, offer)| offer.label.last.is_some_and(|last| last.index <= end));
+    }
+    let Some((seat, offer)) = offers.into_iter().max_by_key(|(_, offer)| offer.label.last) else {
         return Ok(());
     };
 

@@ -136,7 +136,7 @@ impl Supervisor {
             Err(_) => tokio::try_join!(settling, state.restore())?.0,
         };
         // Only with a floor: until then, an empty disk must be seen to be empty.
-        shortcut::take(node, store, was_in_doubt).await?;
+        shortcut::take(node, store, &state, was_in_doubt).await?;
         state.restore().await?;
 
         let log =

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use consensus::{Consensus, Standing, Status};
 use host::Host;
 use tokio::sync::watch;
-use wire::{Protocol, Refusal, ReplicaId, ReplicaStatus, Role, Span, Stamp};
+use wire::{Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Span, Stamp};
 
-use crate::Config;
 use crate::execute::Head;
 use crate::monitor::Metrics;
+use crate::{Config, config};
 
 pub struct Node {
     pub host: Host,
@@ -36,6 +36,11 @@ impl Node {
 
     pub fn leader(&self) -> Option<ReplicaId> {
         self.status.borrow().leader.map(ReplicaId)
+    }
+
+    /// Tells replication who holds each seat. It keeps the latest holders that it has heard of.
+    pub fn seat(&self, replicas: &[ReplicaInfo]) {
+        (0..).zip(replicas).for_each(|(seat, it)| self.consensus.replace(seat, config::member(it)));
     }
 
     pub fn not_leader(&self) -> Refusal {

@@ -1,7 +1,8 @@
 //! Tells linked ledgers where this one's replicas are, and keeps what they say of theirs.
 //!
-//! That lets a client find a ledger when every replica in its file has been replaced. Notices are
-//! repeated, so they need no disk, and a ledger that still has its founders sends none.
+//! That lets a client find a ledger when every replica in its file has been replaced, and so can a
+//! replica that has lost its disk. Notices are repeated, so they need no disk, and a ledger that
+//! still has its founders sends none.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use wire::{Attestation, LedgerId, Notice, NoticeBody, Refusal, ReplicaId, Replic
 use crate::node::Node;
 
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(5);
+const LOST_AFTER: Duration = Duration::from_secs(2);
 
 /// A later notice has later keys, or else later holders.
 type Age = (u32, u128);
@@ -67,6 +69,18 @@ pub async fn announce(node: Arc<Node>, mut replicas: watch::Receiver<Vec<Replica
         }
         if let Ok(Err(_)) = timeout(ANNOUNCE_EVERY, replicas.changed()).await {
             return;
+        }
+    }
+}
+
+/// Asks where its peers are now, whenever this replica has been without a leader for a while.
+pub async fn find_peers(node: Arc<Node>) {
+    let client = Client::new(node.host.clone(), node.config.deployment.clone());
+    let mut status = node.status.clone();
+    while status.wait_for(|status| status.leader.is_none()).await.is_ok() {
+        if timeout(LOST_AFTER, status.wait_for(|status| status.leader.is_some())).await.is_err() {
+            let own = &client.ledgers()[node.config.ledger.index()];
+            node.seat(&own.announced_replicas().await);
         }
     }
 }

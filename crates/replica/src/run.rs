@@ -15,7 +15,7 @@ use crate::monitor::Metrics;
 use crate::node::Node;
 use crate::records::Archive;
 use crate::serve::Services;
-use crate::{Config, Error, config, lead, monitor, notices, serve, sign};
+use crate::{Config, Error, lead, monitor, notices, serve, sign};
 
 /// How long a leader that is shutting down tries to hand over.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
@@ -114,6 +114,7 @@ async fn start<R: Rules>(
     tasks.spawn(serve::listen(clients, Arc::new(services)));
     tasks.spawn(archive.clone().keep());
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));
+    tasks.spawn(notices::find_peers(node.clone()));
     tasks.spawn(follow_replacements(node.clone(), replicas));
     if let Some(listener) = monitors {
         tasks.spawn(monitor::serve(listener, node.clone()));
@@ -124,8 +125,6 @@ async fn start<R: Rules>(
 /// Tells replication who holds each seat, whenever the ledger's state may have changed that.
 async fn follow_replacements(node: Arc<Node>, mut replicas: watch::Receiver<Vec<ReplicaInfo>>) {
     while replicas.changed().await.is_ok() {
-        for (seat, replica) in (0..).zip(replicas.borrow_and_update().iter()) {
-            node.consensus.replace(seat, config::member(replica));
-        }
+        node.seat(&replicas.borrow_and_update());
     }
 }

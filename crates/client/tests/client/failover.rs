@@ -49,6 +49,7 @@ async fn replicas_that_were_replaced_are_found_at_their_new_addresses() {
         replicas.kill(seat);
         replicas.script().roster[seat].identity = identity.public();
         replicas.script().roster[seat].client_address = format!("newcomer-{seat}:2");
+        replicas.script().roster[seat].generation += 1;
         replicas.serve(seat, identity).await;
         replicas.elect(seat);
         assert_eq!(venue.execute(&trader(), ACTION).await, Ok(Done::Accepted));

@@ -55,6 +55,10 @@ impl State {
         }
     }
 
+    pub async fn history_end(&self) -> Option<u64> {
+        self.machine.history_end().await
+    }
+
     async fn load(&mut self, file: store::Snapshot) -> io::Result<()> {
         let began = Instant::now();
         self.machine.restore(file.last().into(), Box::new(file.reader())).await?;

@@ -254,10 +254,11 @@ async fn a_leader_that_finds_its_snapshot_damaged_heals_without_a_restart() {
     let mut group = Group::tuned(9, frequent_snapshots()).await;
     let [a, b, ..] = group.cast().await;
     let mut blocks = group.blocks(a);
+    group.kill(b);
     fill(&group, &mut blocks, 30).await;
     sleep(ms(500)).await;
     damage_snapshot(&group, a);
-    group.wipe(b).await;
+    group.start(b).await;
     group.settle(&blocks).await;
     assert_eq!(group.replica(a).list.0.lock().restores, 2);
 }

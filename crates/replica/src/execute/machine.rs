@@ -129,6 +129,10 @@ impl<R: Rules> StateMachine for Machine<R> {
         }))
     }
 
+    fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
+        Box::pin(self.outputs.archive.last_on_disk())
+    }
+
     fn preview(&self) -> Preview {
         let (rechecks, executor) = (self.rechecks.clone(), self.executor.clone());
         Box::new(move |position, bytes| {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use host::{Disk, Host, Worker};
+use host::{Disk, Host, Pending, Worker};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{Notify, watch};
@@ -120,6 +120,12 @@ impl Archive {
             });
             drop(self.publish(&mut scribe, opened));
         }
+    }
+
+    /// The newest block whose record is in the folder, whether or not that has been opened.
+    pub fn last_on_disk(&self) -> Pending<Option<u64>> {
+        let (disk, path) = (self.disk.clone(), self.path.clone());
+        self.reader.run(move |()| shelf::last_in(&*disk.folder(&path).ok()?))
     }
 
     /// Waits until the folder will not be written again.

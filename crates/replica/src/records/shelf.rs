@@ -121,6 +121,17 @@ impl Shelf {
     }
 }
 
+/// The newest block that a shelf in `folder` could be opened at and keep its records.
+pub fn last_in(folder: &dyn Folder) -> Option<u64> {
+    let after = folder.list().ok()?.iter().filter_map(|name| segment::parse_name(name)).max()?;
+    let newest = || {
+        let file = folder.open(&segment::name(after)).ok()?;
+        let size = file.size().ok()?;
+        Some(segment::read(&*file, START, size, size).ok()?.last()?.number)
+    };
+    newest().or(Some(after))
+}
+
 /// Where block `number` ends in a segment, if that much of it is sound.
 fn end_of(segment: &Segment, number: u64) -> Option<u64> {
     let mut records = segment::read(&*segment.file, START, segment.size, segment.size).ok()?;

@@ -94,6 +94,21 @@ async fn a_client_whose_file_lists_only_replaced_replicas_asks_a_linked_ledger()
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_last_founder_finds_its_new_peers_after_losing_its_disk() {
+    let mut home = Group::home().await;
+    let _venue = Group::start(&home.world, VENUE, Options::default()).await;
+    for seat in 1..KEYS {
+        replace(&mut home, seat).await;
+    }
+    let founder = &mut home.seats[0];
+    founder.kill();
+    founder.machine.restore_disk(&Default::default());
+    founder.config.deployment = Arc::new(deployment(1));
+    founder.start();
+    home.serving(0).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_whose_state_differs_is_rebuilt_from_its_peers() {
     let (group, me) = (Group::home().await, alice().public());
     pass(2_000).await;
