@@ -6,6 +6,8 @@ use wire::{Amount, MICRO, Price, Rate, Size, Usd};
 /// `a` × `b` ÷ `c` for a positive `c`. The product may be any size, and the result saturates.
 pub(crate) fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
     match a.checked_mul(b) {
+        // Dividing without a sign takes half as long.
+        Some(product @ 0..) => (product.cast_unsigned() / c.cast_unsigned()).cast_signed(),
         Some(product) => product.div_euclid(c),
         None => {
             let quotient = (I256::new(a) * I256::new(b)).div_euclid(I256::new(c));

@@ -2,7 +2,11 @@
 //!
 //! That is the order of profit ratios whatever the mark is, so prices never reorder it.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use roaring::RoaringBitmap;
+use triomphe::Arc;
 use wire::{MICRO, Side, Size};
 
 use crate::account::AccountId;
@@ -15,12 +19,51 @@ const RANK_BITS: u32 = 10;
 
 /// The shorts and the longs, each under the side that closes them.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Holders([Sorted<(u32, AccountId)>; 2]);
+pub(crate) struct Holders([Ranking; 2]);
+
+/// The accounts of each rank. It is encoded as an ordered list of ranks and accounts.
+#[derive(Clone, Default)]
+struct Ranking(Sorted<u32, Arc<RoaringBitmap>>);
+
+impl Ranking {
+    fn iter(&self) -> impl Iterator<Item = (u32, AccountId)> {
+        self.0.iter().flat_map(|(rank, ids)| ids.iter().map(|id| (*rank, AccountId(id))))
+    }
+
+    fn add(&mut self, rank: u32, id: AccountId) {
+        let ids = match self.0.get_mut(&rank) {
+            Some(ids) => ids,
+            None => self.0.entry(rank).or_default(),
+        };
+        Arc::make_mut(ids).insert(id.0);
+    }
+
+    fn remove(&mut self, rank: u32, id: AccountId) {
+        let Some(ids) = self.0.get_mut(&rank).map(Arc::make_mut) else { return };
+        if ids.remove(id.0) && ids.is_empty() {
+            self.0.remove(&rank);
+        }
+    }
+}
+
+impl BorshSerialize for Ranking {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        Vec::from_iter(self.iter()).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Ranking {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut ranking = Self::default();
+        Vec::deserialize_reader(reader)?.into_iter().for_each(|(rank, id)| ranking.add(rank, id));
+        Ok(ranking)
+    }
+}
 
 impl Holders {
     /// Those who would close by trading on `side`.
     pub fn closing_on(&self, side: Side) -> impl Iterator<Item = AccountId> {
-        self.0[side as usize].keys().map(|(_, id)| *id)
+        self.0[side as usize].iter().map(|(_, id)| id)
     }
 
     pub fn all(&self) -> impl Iterator<Item = AccountId> {
@@ -35,10 +78,10 @@ impl Holders {
             return;
         }
         if let Some((side, rank)) = entry(before) {
-            self.0[side as usize].remove(&(rank, id));
+            self.0[side as usize].remove(rank, id);
         }
         if let Some((side, rank)) = entry(after) {
-            self.0[side as usize].add((rank, id));
+            self.0[side as usize].add(rank, id);
         }
     }
 }
