@@ -99,6 +99,26 @@ are never reused, P5 in the direction from the venue, and commands for another d
 | --- | --- | --- |
 | 89f50fa | 37,609 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 231 s, of which judging is 11 s. 51,641 commands and 52,558 reads over 41 faults. The slowest of 349 proofs took 187 ms |
 
+## Defaults and caveats, read again
+
+Every warning in the docs and the command line was read with one question: what happens to someone who does just what the page
+says? The faults were nearly all in the operators' procedures, which no load or simulated fault reaches.
+
+| Fault at 89f50fa | How it showed | Now |
+| --- | --- | --- |
+| A proposal holds a whole value, filled in when it is drafted | Of two new markets proposed together, the second took over the first. A change of fee put a margin back from 20% to 10% | `submit` refuses an outdated one. The ledger still does not, so whoever holds a signed proposal can send it over HTTP |
+| "If one survives, start all five as they are" | With the survivor behind, an acknowledged lien vanished and its id went to another owner, with no override | Three empty disks wait for a restore or an override |
+| A proposal of former operators got a `quorum_short` receipt, and ran later with more signatures | `tidewater audit` exited with 3 | It gets no receipt |
+| Exit status 1 means that nothing changed | A transfer whose output went to a full disk moved the money and exited with 1 | It exits with 4 |
+| A mint could go to a key for which anybody can sign | `--to 000…0` was accepted | The leader refuses it |
+| A price report waited out an outage, and then counted as new | By reading | Both clients give it 2 s |
+| Whoever joined the charters could add a ledger, and every party's check passed | By reading | `init check` takes all the charters |
+| "A lien lasts at least as long as was asked" | By reading: it can be one `pace` short | The docs say so |
+
+The first five were shown on a local cluster, and tried again there after their fixes. The storage, network and state machine
+adapters, the rejoin rule, batch verification, excerpts, sync and rename, the clocks, TLS and the WebSocket were read again at
+89f50fa, with no mismatch found.
+
 ## Fault tests that their authors changed
 
 Each was judged by reading the change and the code around it. None was run for this. All 43 tests that
@@ -113,7 +133,14 @@ Each was judged by reading the change and the code around it. None was run for t
 | The tutorial test's clean-up ignores a failed `kill` (869eed9) | Yes | Only the trap's status is ignored. A failed command still fails the script, and the assertions are the same |
 | A replaced replica ends with `replaced`, not `stopped` (506bab8) | Yes, and stricter | 67a7eb2 gave that end a code of its own, so stopping for any other reason no longer passes |
 
-The first two limits are now under P1 in `docs/guarantees.md`.
+Both limits behind the first two have since been removed (1553392, e26f09d), and the simulator has its faults back. Three tests
+changed with that work.
+
+| Change | As strict? | Why |
+| --- | --- | --- |
+| The simulator starts a successor when it is proposed, and not after the commit | Yes, and stricter | It follows the runbook, both holders now run at once for longer, and no operator steps in |
+| The leader with a damaged snapshot serves a follower that fell behind, and not a wiped one | Yes | A wiped one now fetches from any peer, and would never make the leader read its file. The assertion is the same |
+| The client's scripted replacement raises the generation | Yes | A ledger refuses one that does not |
 
 ## Wrong guesses
 
