@@ -31,3 +31,29 @@ The first version learnt holders from the log only through openraft. After a col
 is in doubt and openraft is not running, so with old deployment files nobody knew the newcomer, and all
 five waited for each other. `a_replacement_survives_a_cold_start_with_stale_configuration` found it. The
 holders are now read from the disk when it is opened.
+
+## Finishing without an operator
+
+Reboots in the middle of a replacement could stall a ledger until its operators edited all five files, and the simulator
+had been changed to do that for them. There were three waits behind it:
+
+| Wait | Fix |
+| --- | --- |
+| With no leader, no log could record the newcomer, so nobody vouched for it | The note of holders on disk counts too. Writing it advances the witness, so an older copy of the folder is doubted |
+| The old holder was the only one to know, and had stopped | It stays until three others say that they have noted it |
+| The change was never confirmed, so nobody had started the newcomer | It is started from the proposal, and is turned away until that has run |
+
+## When every listed replica is gone
+
+A client whose file named only replaced replicas could not find the ledger, and the simulator spared one seat for that.
+
+| Option | Outcome |
+| --- | --- |
+| Replaced replicas stay up to point the way | Rejected. They are usually dead, or their keys are exposed |
+| Clients save what they learn | Rejected. It does nothing for a client that was away |
+| Ask a linked ledger, and believe it | Rejected. One ledger could then pose as another |
+| Ask a linked ledger for notices signed by the lost one's link keys | Chosen (e26f09d). The handovers from the founding keys are already kept for good |
+
+With every seat replaceable, seed 174 failed as expected until the notices were in. Seed 3 then showed that a replica can
+be lost in the same way: the last founder, with a wiped disk and the founding file, turned all four peers away as
+strangers. It now reads the same notices. A link's repair breaks the chain of keys, so after one a new file is needed.

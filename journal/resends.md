@@ -35,3 +35,14 @@ time, 20 s deadlines, two million results held. Three runs each, on a shared 32-
   command's own deadline, and `deadline_too_far` is answered before the log, so the bytes are never published.
 - **A missing quorum is not remembered.** Otherwise anybody could strip a cosignature from an operator command
   and spend its request id.
+
+## A deadline that is too far off
+
+Such a command is not remembered, so any copy that arrives once its deadline is in range runs. It was still reported as
+a refusal. Remembering it would let anyone fill the state for as long as they chose, and a "not before" time would
+change what is signed. So it is no longer called a refusal: it is 425 and `resend` over HTTP, and unknown to a caller
+that holds the bytes. Only `execute`, whose one copy nobody else has, may call it refused.
+
+The Rust client had the same fault twice more. A command that had gone unanswered, and was submitted again, could come
+back as `overloaded` or `unreachable`, both of which mean that nothing ran. It now says so only of a command that it
+signed itself and knows that it never got through.

@@ -17,6 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use store::Store;
 use tokio::time::{sleep, timeout};
 
 use crate::net::Lane;
@@ -169,14 +170,19 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Floor> {
 /// replica refuse lower terms, and cast no new vote in that one. It also displaces a vote for a
 /// candidate in that term, which a disk restored from another replica's backup may hold.
 pub(crate) async fn adopt(service: &Service, floor: Floor) -> io::Result<()> {
-    let store = &service.store;
     // A disk that is believed must not forget a replacement that its last one had recorded.
     service.node.roster.all_recorded().await;
-    if folder::ballot(store)?.is_none_or(|it| (it.term, it.elected) <= (floor.term, false)) {
-        let seat = service.node.config.seat.into();
-        store.save_vote(encode(&Ballot { term: floor.term, seat, elected: false })).await?;
-    }
+    enter_term(&service.node, &service.store, floor.term).await?;
     witness(service, floor).await
+}
+
+/// Votes for itself in `term`, unless it is past that or knows its leader. Raft must not be running.
+pub(crate) async fn enter_term(node: &Node, store: &Store, term: u64) -> io::Result<()> {
+    if folder::ballot(store)?.is_none_or(|it| (it.term, it.elected) <= (term, false)) {
+        let seat = node.config.seat.into();
+        store.save_vote(encode(&Ballot { term, seat, elected: false })).await?;
+    }
+    Ok(())
 }
 
 async fn witness(service: &Service, floor: Floor) -> io::Result<()> {

@@ -18,7 +18,7 @@ use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::raft::{SnapshotLabel, State, decode, encode};
 use crate::transfer::{WINDOW_PIECES, read_piece};
-use crate::{Position, Seat, folder};
+use crate::{Position, Seat, folder, rejoin};
 
 /// Fetching a snapshot takes about as long as executing log of its size over this.
 const SIZE_PER_SAVING: u64 = 4;
@@ -106,6 +106,8 @@ pub(crate) async fn take(
     let patience = Duration::from_secs_f64(offer.saving as f64 / EXECUTION_RATE_MIN);
     let (began, fetching) = (Instant::now(), fetch(node, store, seat, &offer));
     if let Ok(Some(draft)) = timeout(patience.max(FETCH_TIME_MIN), fetching).await {
+        // Raft expects no entry from a later term than its vote's.
+        rejoin::enter_term(node, store, draft.snapshot().last().term).await?;
         let file = store.install_snapshot(draft).await?;
         folder::drop_superseded_log(store).await?;
         let (index, bytes, took) = (file.last().index, file.size(), began.elapsed());

@@ -1,0 +1,33 @@
+# Moving feeds off a follower that lags
+
+## The problem
+
+In `cascade`, proofs landed in a fraction of a second while traders saw their credit seconds later. Their feeds were on
+a follower that was behind in executing. A client compared its follower with the others only when the connection went
+quiet, or every ten seconds, and a late feed is never quiet.
+
+Moving sooner would have made it worse. A feed resumed from its last update, which for most of 180,000 accounts is older
+than any replica can replay, so each move meant a snapshot for nearly every account.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Feeds on the leader | Not built. Its load would grow with the number of gateways |
+| Every feed on two followers, taking the earlier copy | Not built. It doubles the cost of feeds on a machine that is short of cores |
+| A last-touched block for each topic on every replica | Not built. Every event would pay, on five replicas |
+| A mark for each connection | Chosen. One small call says how far all its feeds have come, and how late that replica's run |
+
+## When to move
+
+The first rule (f137cff) moved after five comparisons in a row, 125 ms, showed a rival 25 ms earlier. That is right for
+a few hundred feeds. At full size a connection has 22,500, and the guess that a move without snapshots is nearly free was
+wrong. In the first 35 s of `cascade`, on a shared machine, eight connections moved 42 times, in chains: four arrived
+at one follower, which half a second later was 200 ms behind its peers, and they left again. From 32 to 35 s the worst
+second's credit p99 was 281 ms, where a run without moves had 87 ms. Each is one run.
+
+The second (68b10f3) moves once the lateness already suffered, summed over time, exceeds what the move would cost, and
+picks among the better followers at random. Its 8 µs a feed is an estimate from those chains. In the whole of `failover`
+it never moved a connection off a live follower for being late.
+
+It cannot help when all four followers lag alike. Only the leader can prevent that.
