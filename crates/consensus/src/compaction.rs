@@ -23,6 +23,8 @@ const CHECK_EVERY_MS: Range<u64> = 50..150;
 const GAPS_PER_INTERVAL: u64 = 8;
 /// A transfer holds back this many purges at most, so that a slow one cannot fill the disk.
 const PURGES_HELD_MAX: u32 = 8;
+/// See [`log_worth`].
+const LARGE_STATE_BYTES: u64 = 512 << 20;
 
 pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
     let mut purges_held = 0;
@@ -31,7 +33,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
         let Some(previous) = store.snapshot() else { continue };
         let (index, size) = (previous.last().index, previous.size());
         drop(previous);
-        let interval = node.config.tuning.snapshot_after_bytes.max(size);
+        let interval = node.config.tuning.snapshot_after_bytes.max(log_worth(size));
         let since_own = store.bytes_from(index + 1);
         let since_peer = store.bytes_from(node.peer_snapshot.load(Relaxed) + 1);
         let is_turn = since_peer >= interval / GAPS_PER_INTERVAL || since_own >= 2 * interval;
@@ -46,6 +48,12 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
             drop(raft.trigger().purge_log(index).await);
         }
     }
+}
+
+/// How much log is worth a snapshot of `size` bytes: as much again, so that snapshots cost no more
+/// than the log does. A restart replays it all, so a large state settles for as little as a quarter.
+fn log_worth(size: u64) -> u64 {
+    LARGE_STATE_BYTES.clamp(size / 4, size)
 }
 
 /// Takes a snapshot, unless nothing past `index` has been applied.
@@ -64,4 +72,10 @@ async fn snapshot_past(node: &Node, raft: &Raft, index: u64) -> bool {
         }
     }
     true
+}
+
+#[test]
+fn a_large_state_replays_less_than_its_size() {
+    let in_mib = [0, 300, 1_000, 4_000].map(|size| log_worth(size << 20) >> 20);
+    assert_eq!(in_mib, [0, 300, 512, 1_000]);
 }
