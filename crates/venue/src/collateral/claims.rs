@@ -216,7 +216,11 @@ impl Venue {
 
     /// Makes the claim at `place` `amount`. The caller announces it and touches the account.
     pub(super) fn set_claim(&mut self, place: Place, amount: Amount) {
-        let before = self.claims.get(&place);
+        self.replace_claim(place, self.claims.get(&place), amount);
+    }
+
+    /// Like [`set_claim`](Self::set_claim), for a caller that knows what is there `before`.
+    pub(super) fn replace_claim(&mut self, place: Place, before: Option<Claimed>, amount: Amount) {
         let removed = Tally::claim(before.map_or(Amount::ZERO, |it| it.amount));
         self.retally_account(place, Tally::claim(amount), removed);
         let claimed = Claimed { amount, told: self.links.stage(place.ledger, place.expiry) };

@@ -54,11 +54,12 @@ impl Venue {
         if let Some(known) = known {
             place = self.extend(known, expiry);
         }
-        let before = self.claims.amount(&place);
+        let claimed = known.and_then(|_| self.claims.get(&place));
+        let before = claimed.map_or(Amount::ZERO, |it| it.amount);
         if !has_room || known.is_none() && self.accounts[account].claims >= ACCOUNT_CLAIMS_MAX {
             return self.send_back(context, place, before, added);
         }
-        self.set_claim(place, before + added);
+        self.replace_claim(place, claimed, before + added);
         self.sweeps.admit(&place);
         let claim = self.claim_view(place, before + added);
         context.emit(Event::Claim {
