@@ -14,18 +14,19 @@ pub struct CheckedBlock {
 }
 
 impl CheckedBlock {
-    /// Checks `block`'s signatures. `links` may be from any earlier block: a proof under keys
+    /// Checks `block`'s signatures and hashes its runs. `links` may be from any earlier block: a proof under keys
     /// that they do not have yet is checked when it is executed.
     pub fn check(block: Block, links: &[Link]) -> Self {
         let mut proofs: Vec<CheckedProof> = Vec::with_capacity(block.proofs.len());
         for proof in block.proofs {
             let source = proof.certificate.checkpoint.source;
             let keys = links.iter().find(|link| link.peer() == source).map(|it| it.inbox().keys());
-            proofs.push(match (keys, proofs.last()) {
+            let checked = match (keys, proofs.last()) {
                 (Some(keys), Some(earlier)) => CheckedProof::check_after(proof, keys, earlier),
                 (Some(keys), None) => CheckedProof::check(proof, keys),
                 (None, _) => CheckedProof::unchecked(proof),
-            });
+            };
+            proofs.push(checked.hashed());
         }
         let commands = Verified::check_all(block.commands);
         Self {

@@ -5,6 +5,8 @@ use wire::{
     SecretKey,
 };
 
+use crate::merkle::Cover;
+
 /// One replica's signature on `checkpoint`. It must be made only once the block has committed.
 pub fn attest(checkpoint: &Checkpoint, replica: ReplicaId, key: &SecretKey) -> Attestation {
     Attestation { replica, signature: key.sign(&checkpoint.signing_bytes()) }
@@ -32,33 +34,40 @@ pub(crate) fn require_quorum(certificate: &Certificate, keys: &KeySet) -> Result
     if shaped && wire::all_verify(signatures) { Ok(()) } else { Err(ProofFault::NoQuorum) }
 }
 
-/// A proof, and the keys under which its signatures are known to be good, if any.
+/// A proof, and what is already known of its signatures and hashes.
 ///
-/// This lets the costly check run early and on any thread. It is only ever a shortcut: a light
-/// client whose keys are different by then checks the signatures itself.
+/// This lets the costly checks run early and on any thread. It is only ever a shortcut: a light
+/// client whose keys or cursor are different by then does the work itself.
 #[derive(Clone, Debug)]
 pub struct CheckedProof {
-    pub(crate) proof: Proof,
-    good_under: Option<KeySet>,
+    proof: Proof,
+    /// The keys that the signatures were checked under, and what came of it.
+    verdict: Option<(KeySet, Result<(), ProofFault>)>,
+    cover: Option<Cover>,
 }
 
 impl CheckedProof {
     pub fn check(proof: Proof, keys: &KeySet) -> Self {
-        let good_under = require_quorum(&proof.certificate, keys).is_ok().then_some(*keys);
-        Self { proof, good_under }
+        let verdict = Some((*keys, require_quorum(&proof.certificate, keys)));
+        Self { proof, verdict, cover: None }
     }
 
     /// Like [`check`](Self::check), but free if `earlier` has the very same certificate.
     pub fn check_after(proof: Proof, keys: &KeySet, earlier: &CheckedProof) -> Self {
         if earlier.is_good_under(keys) && earlier.proof.certificate == proof.certificate {
-            return Self { proof, good_under: earlier.good_under };
+            return Self { proof, verdict: earlier.verdict, cover: None };
         }
         Self::check(proof, keys)
     }
 
     /// Leaves the signatures for the light client to check.
     pub fn unchecked(proof: Proof) -> Self {
-        Self { proof, good_under: None }
+        Self { proof, verdict: None, cover: None }
+    }
+
+    /// Hashes the run now, which spares the light client if the run starts at its cursor.
+    pub fn hashed(self) -> Self {
+        Self { cover: Some(Cover::of(self.proof.run.start, &self.proof.run.messages)), ..self }
     }
 
     pub fn proof(&self) -> &Proof {
@@ -68,7 +77,19 @@ impl CheckedProof {
     /// The certificate alone, which is all that [`check_after`](Self::check_after) looks at.
     pub fn without_messages(&self) -> Self {
         let run = Run { lane: self.proof.run.lane, start: 0, messages: vec![], boundary: vec![] };
-        Self { proof: Proof { certificate: self.proof.certificate.clone(), run }, ..*self }
+        let proof = Proof { certificate: self.proof.certificate.clone(), run };
+        Self { proof, verdict: self.verdict, cover: None }
+    }
+
+    /// Only the run's last `count` messages.
+    pub(crate) fn cut_to(mut self, count: usize) -> Self {
+        if count == 0 {
+            return self.without_messages();
+        }
+        let run = &mut self.proof.run;
+        run.start = run.end() - count as u64;
+        run.messages.drain(..run.messages.len() - count);
+        Self { cover: None, ..self }
     }
 
     pub fn into_proof(self) -> Proof {
@@ -77,14 +98,20 @@ impl CheckedProof {
 
     /// Whether the signatures have been checked under `keys`, and were good.
     pub fn is_good_under(&self, keys: &KeySet) -> bool {
-        self.good_under.as_ref() == Some(keys)
+        self.verdict == Some((*keys, Ok(())))
     }
 
     pub(crate) fn require_quorum(&self, keys: &KeySet) -> Result<(), ProofFault> {
-        if self.is_good_under(keys) {
-            Ok(())
-        } else {
-            require_quorum(&self.proof.certificate, keys)
+        match self.verdict {
+            Some((under, verdict)) if under == *keys => verdict,
+            _ => require_quorum(&self.proof.certificate, keys),
         }
+    }
+
+    /// The cover of the run's messages from position `from` on, which must be within the run.
+    pub(crate) fn cover_from(&self, from: u64) -> Cover {
+        let run = &self.proof.run;
+        let known = self.cover.clone().filter(|_| from == run.start);
+        known.unwrap_or_else(|| Cover::of(from, &run.messages[(from - run.start) as usize..]))
     }
 }

@@ -5,12 +5,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Checkpoint, Cursor, Deployment, DeploymentId, Echo, KeySet, LedgerId, Payload, Proof,
-    ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, lanes_from,
+    Certificate, Checkpoint, Cursor, Deployment, DeploymentId, Echo, KeySet, LedgerId, Payload,
+    Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, lanes_from,
 };
 
 use crate::certificate::CheckedProof;
-use crate::merkle::{Tree, leaf_hash};
+use crate::merkle::Tree;
 
 /// What one ledger has accepted from one peer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,7 +27,7 @@ pub struct LightClient {
 
 /// A proof whose checkpoint is final and meant for this light client.
 #[derive(Clone, Copy)]
-pub(crate) struct Authentic<'a>(&'a Proof);
+pub(crate) struct Authentic<'a>(&'a CheckedProof);
 
 /// What accepting a proof did.
 pub(crate) struct Accepted<'a> {
@@ -92,7 +92,7 @@ impl LightClient {
     ) -> Result<Authentic<'a>, ProofFault> {
         self.check_shape(checked.proof())?;
         checked.require_quorum(&self.keys)?;
-        Ok(Authentic(checked.proof()))
+        Ok(Authentic(checked))
     }
 
     /// Whether accepting a well-shaped proof would move a cursor, the echo or the keys.
@@ -112,8 +112,8 @@ impl LightClient {
     }
 
     pub(crate) fn accept<'a>(&mut self, proof: Authentic<'a>) -> Result<Accepted<'a>, ProofFault> {
-        let (checkpoint, run) = (&proof.0.certificate.checkpoint, &proof.0.run);
-        let messages = self.unapplied(proof.0)?;
+        let Proof { certificate: Certificate { checkpoint, .. }, run } = proof.0.proof();
+        let messages = self.unapplied(proof.0.proof())?;
         let mut heads = self.lanes.iter().zip(&checkpoint.lanes);
         if heads.any(|(tree, head)| tree.size() == head.size && tree.head() != *head) {
             return Err(ProofFault::WrongRoot);
@@ -126,9 +126,9 @@ impl LightClient {
         };
         if !messages.is_empty() {
             let lane = usize::from(run.lane);
-            let leaves = messages.iter().map(|message| leaf_hash(&message.0));
+            let cover = proof.0.cover_from(self.lanes[lane].size());
             self.lanes[lane] =
-                self.lanes[lane].extended(leaves, &run.boundary, &checkpoint.lanes[lane])?;
+                self.lanes[lane].covered(&cover, &run.boundary, &checkpoint.lanes[lane])?;
         }
         let is_newest = self.would_be_newest(checkpoint);
         if is_newest {

@@ -97,23 +97,22 @@ impl Link {
     pub fn admit(
         &self,
         proposed: &mut LightClient,
-        mut checked: CheckedProof,
+        checked: CheckedProof,
     ) -> Result<Option<CheckedProof>, ProofFault> {
         if !self.wants(proposed, checked.proof())? {
             return Ok(None);
         }
-        let new = match proposed.accept(proposed.authenticate(&checked)?) {
-            Ok(accepted) => accepted.messages.len(),
-            Err(_) if self.outbox.is_contradicted_by(&checked.proof.certificate.checkpoint) => 0,
-            Err(fault) => return Err(fault),
-        };
-        let run = &mut checked.proof.run;
-        run.start = run.end() - new as u64;
-        run.messages.drain(..run.messages.len() - new);
-        if new == 0 {
-            (run.start, run.boundary) = (0, vec![]);
+        proposed.authenticate(&checked)?;
+        let new = proposed.unapplied(checked.proof()).map(<[_]>::len);
+        let checked = checked.cut_to(new.unwrap_or(0)).hashed();
+        let checkpoint = &checked.proof().certificate.checkpoint;
+        match new.and_then(|_| proposed.accept(proposed.authenticate(&checked)?).map(drop)) {
+            Ok(()) => Ok(Some(checked)),
+            Err(_) if self.outbox.is_contradicted_by(checkpoint) => {
+                Ok(Some(checked.without_messages()))
+            }
+            Err(fault) => Err(fault),
         }
-        Ok(Some(checked))
     }
 
     /// Applies a proof from the block `now`. A fault changes nothing.

@@ -4,7 +4,7 @@
 //! a run by appending it: two hashes a message, and no path from the relay.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Frontier, Hash, ProofFault, TreeHead};
+use wire::{Frontier, Hash, Payload, ProofFault, TreeHead};
 
 /// The hash of a message. The prefix keeps an inner node from passing for a leaf.
 pub fn leaf_hash(message: &[u8]) -> Hash {
@@ -29,6 +29,31 @@ pub(crate) fn subtrees(mut start: u64, end: u64) -> impl Iterator<Item = Subtree
         start += 1 << level;
         Some(Subtree { level, end: start })
     })
+}
+
+/// The roots of the [`subtrees`] that cover `leaves`, the first of which is at position `start`.
+///
+/// This is nearly all the hashing that a run costs, and it needs no tree, so any thread can do it.
+#[derive(Clone, Debug)]
+pub(crate) struct Cover {
+    end: u64,
+    roots: Vec<Hash>,
+}
+
+impl Cover {
+    pub fn new(start: u64, mut leaves: impl ExactSizeIterator<Item = Hash>) -> Self {
+        let end = start.saturating_add(leaves.len() as u64);
+        let root = |subtree: Subtree| {
+            let mut tree = Tree::default();
+            leaves.by_ref().take(1 << subtree.level).for_each(|leaf| tree.push(leaf));
+            tree.head().root
+        };
+        Self { end, roots: subtrees(start, end).map(root).collect() }
+    }
+
+    pub fn of(start: u64, messages: &[Payload]) -> Self {
+        Self::new(start, messages.iter().map(|message| leaf_hash(&message.0)))
+    }
 }
 
 /// A [`Frontier`] that is known to have one root for each set bit of its size.
@@ -74,18 +99,32 @@ impl Tree {
         boundary: &[Hash],
         head: &TreeHead,
     ) -> Result<Tree, ProofFault> {
-        let end = self.size().checked_add(leaves.len() as u64).filter(|end| *end <= head.size);
-        let end = end.ok_or(ProofFault::Misshapen)?;
-        if subtrees(end, head.size).count() != boundary.len() {
+        self.size().checked_add(leaves.len() as u64).ok_or(ProofFault::Misshapen)?;
+        self.covered(&Cover::new(self.size(), leaves), boundary, head)
+    }
+
+    /// Like [`extended`](Self::extended), for leaves that start at this tree's size.
+    pub(crate) fn covered(
+        &self,
+        cover: &Cover,
+        boundary: &[Hash],
+        head: &TreeHead,
+    ) -> Result<Tree, ProofFault> {
+        if cover.end > head.size || subtrees(cover.end, head.size).count() != boundary.len() {
             return Err(ProofFault::Misshapen);
         }
-        let mut extended = self.clone();
-        leaves.for_each(|leaf| extended.push(leaf));
-        let mut whole = extended.clone();
-        for (subtree, root) in subtrees(end, head.size).zip(boundary) {
-            whole.graft(subtree.level, *root, |_| ());
-        }
+        let extended = self.grown(cover.end, &cover.roots);
+        let whole = extended.grown(head.size, boundary);
         if whole.head() == *head { Ok(extended) } else { Err(ProofFault::WrongRoot) }
+    }
+
+    /// This tree at `size`, given the roots of the [`subtrees`] from here to there.
+    fn grown(&self, size: u64, roots: &[Hash]) -> Tree {
+        let mut grown = self.clone();
+        for (subtree, root) in subtrees(self.size(), size).zip(roots) {
+            grown.graft(subtree.level, *root, |_| ());
+        }
+        grown
     }
 }
 

@@ -58,6 +58,26 @@ fn only_what_is_new_enters_the_log_counting_what_is_proposed() {
 }
 
 #[test]
+fn a_run_that_was_hashed_early_proves_the_same_from_any_cursor() {
+    for (start, cursor) in (0..12).flat_map(|cursor| (0..=cursor).map(move |it| (it, cursor))) {
+        let (mut venue, mut home) = pair();
+        home.say(VENUE, notes(0..cursor));
+        let first = home.proofs_for(&venue, 0).remove(0);
+        home.say(VENUE, notes(cursor..21));
+        let mut second = home.proofs_for(&venue, 0).remove(0);
+        second.run.start = start;
+        second.run.messages.drain(..start as usize);
+        let mut forged = second.clone();
+        forged.run.messages.swap((cursor - start) as usize, (20 - start) as usize);
+
+        venue.commit(vec![first, forged], vec![]);
+        assert_eq!(venue.received(), notes(0..cursor));
+        venue.commit(vec![second], vec![]);
+        assert_eq!(venue.received(), notes(0..21));
+    }
+}
+
+#[test]
 fn a_newer_checkpoint_from_a_rival_does_not_shut_an_older_run_out() {
     let (mut venue, mut home, older) = five_waiting();
     home.say(VENUE, notes(5..9));
