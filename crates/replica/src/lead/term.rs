@@ -168,13 +168,12 @@ impl Term {
         {
             return None;
         }
-        let commands = self.intake.ready_bytes(self.is_holding(now));
-        // A backlog fills no block, so it comes at the pace of execution and orders go between.
-        let is_full = commands >= BLOCK_COMMAND_BYTES_MAX && self.flights.len() < FULL_BLOCKS_MAX;
+        let ready = self.intake.ready_bytes(self.is_holding(now)) + self.inboxes.ready_bytes();
+        let is_full = ready >= BLOCK_COMMAND_BYTES_MAX && self.flights.len() < FULL_BLOCKS_MAX;
         let is_needed = self.blocks_cut == 0 || self.head.has_work || !self.handovers.is_empty();
         if is_full || (is_needed && self.flights.is_empty()) {
             Some(now)
-        } else if commands + self.inboxes.ready_bytes() == 0 {
+        } else if ready == 0 {
             self.pacing.raise_due()
         } else {
             Some(self.spacing.due(uncommitted.len(), self.committed))
