@@ -41,6 +41,9 @@ Nothing that bears on replay changed between the second and the third; the third
 it also changes when collateral ledgers take snapshots at full size, and that was not measured. The default window is
 30 minutes. This drill can still miss on a starved machine.
 
+Three more runs, with the venue killed for 5, 10 and 15 s, put the line where the design does. Outages of 7.6, 15.7 and
+18.7 s, against the window of 15 s, made 0, 15 and 447 of about 19,000 seizures late.
+
 ## Small probes
 
 The refusals in those runs suggested that the traders were not always sensible, and a stale link excuses that. So

@@ -14,8 +14,8 @@ second of the last, where one at a time they would need a minute.
 
 **What failed.** The first version noticed a lost run only from the gap before the next one, so the last run before a
 quiet spell stayed lost. A test that drops every fifth run showed it. An empty run now counts as a statement that its
-checkpoint's messages came before it. The ordinary lane has no empty runs, so there a run that vanishes inside an open
-connection waits for the next message or another relay.
+checkpoint's messages came before it. The ordinary lane had no empty runs at first, and now has one every three paces.
+The same test covers all three lanes.
 
 ## What full-size drills found
 
@@ -25,8 +25,74 @@ and run once before and after a change, on a busy machine.
 - **`lagging-relays`** took 33.5 s to drain at full size. A minute of lag is one certificate for each block of that
   minute, and nothing joined them: only runs in a queue of 64 ever were. The relay now reads ahead and joins as it goes.
   Making the drill's lag join what it lets go as well took the small copy from 7.4 s to 0.8 s, but that eased the fault
-  and not the product, so it was taken out again. **The miss stands:** a receiver still checks every certificate that reaches it.
+  and not the product, so it was taken out again. The cure is at the receiver, below.
 - **`mass-breach`** took 16.6 s to its last seizure. The guess was those same certificates, and it was wrong: the small
   copy went from 15.4 s to 17.8 s. The 6,000 accounts cause about 20,000 seizures, since each further fall is seized
   again, and most are on one ledger whose lane had a sixth of the megabit. Ordinary lanes now give way while any lane of
   seizures is behind and moving, which gave 6.9 s.
+
+The figures below are single runs on a 32-core machine that other builds shared. A *cut-down* scenario has 30,000
+traders, the full rates and backlogs, and shorter waits. [Performance](../docs/performance.md) has the full-size runs.
+
+## A minute of lag arrives at once
+
+**Problem.** The receiver checked, logged and checked again on every follower one certificate for each block of the lag.
+
+| Option | Verdict |
+| --- | --- |
+| Skip what is applied or proposed before any signature | It did so already. Every one of these certificates is news to it |
+| Join in the relay, after the lagging path | Not built. It helps only if the lag lies before the relay, and only with this relay |
+| Queue unchecked runs from all relays, and check the newest | Not built. One false message would spoil an honest relay's runs, and nothing would say whose it was |
+| Join what has arrived together on one connection (2782ba2) | **Chosen.** Cut down to 25 s of lag, the drain took 0.44 s |
+
+A relay can spoil only its own joins, and if a join is refused its parts are judged one by one, so no answer depends
+on how the bytes happened to arrive. The relay's window of 32 proofs limits a join to 32. A wider one was not needed,
+and on a thin path it would fill the socket with certificates that the relay could have joined.
+
+## Seizures through a megabit
+
+A seizure is 31 bytes and a certificate about 500. The breach's seizures need over four seconds of the path whatever
+the relay does, so the work was to stop spending it on anything else. `seizure_max`, cut down:
+
+| Build | What had the path | Slowest seizure |
+| --- | --- | --- |
+| Before | A lane had precedence only from its second long run, so releases had half of the first 1.5 s | 8.00 s |
+| aab0b64 | Precedence from the first run, and other links' empty proofs are dropped meanwhile | 6.78 s |
+| c0bed00 | Other links' short runs are spaced out and so joined, empty or not | 5.60 s |
+
+**Wrong guess.** Empty proofs looked like the whole of the waste. But traffic causes a few hundred seizures a second
+at all times, and a link with such a trickle sent a certificate for every few, back to back.
+
+**A trap.** Giving precedence at once would let a link whose proofs are always refused renew it with every retry, and
+hold all releases for good. Precedence therefore ends with the stream that claimed it.
+
+Packing a run's messages would cut the bytes by more than half, since neighbours differ in few. It needs a second
+encoding of a proof on the stream, and was not built.
+
+## Half a million messages
+
+The source, the relays and admission are all far ahead: the drain is the venue's execution thread, which is about nine
+tenths busy throughout, a third of that on orders. So a drain and the orders beside it compete, and an order waits
+behind whatever is in the log before it.
+
+| Change | Effect |
+| --- | --- |
+| A block takes one run of locks, and none while two wait for execution (a1d5384) | The worst second's `order_p99` fell from about 500 ms to about 130. The drain was unchanged |
+| Runs are hashed on the pool, and a new lien looks up no claim (140833c) | Executing a saved drain again took 1.05 s where it had taken 1.23 s, the best of five each |
+| A backlog never makes a block count as full (40bff78) | **Lost.** The drain took 2.37 and 2.23 s against 1.90 s, and the worst second's orders 66 and 46 ms against 49. The other run of the winner met a stalled machine |
+
+**What failed.** The first limit was for a whole link, and so made a seizure wait for releases to be executed. The
+test in which a seizure overtakes a backlog caught it. It is now for each lane.
+
+The same blocks take about twice as long in a cluster as alone on one core, where five replicas do not compete for
+the caches. What remains of the profile is flat: inserting into the claims' trees, and first touches of new memory.
+
+## The hops of a lock
+
+With every process 40 ms from every other, a lock makes eleven trips of 20 ms: to the leader, two for the commit, its
+announcement, the signatures, to the relay, to the venue's leader, two for that commit, its announcement, and the feed.
+None is a repeat or a poll, and the relay waits for no answer. Waiting for a block adds up to 5 and 2 ms.
+
+The two announcements could go if followers sent their acknowledgements to each other, and so learned of a commit
+when the leader does. That is twelve more messages a block, and a second way to commit beside the library's, for
+40 ms. It was not built.
