@@ -38,3 +38,9 @@ at d859a29, the slowest to come back took 8.4 s. That one had an old disk, and r
 A replica keeps an unbroken chain of records, so jumping past its last record drops them all. After a power cut that
 would have left one copy of the ledger's history. `records_outlive_compaction_and_a_power_cut_to_all_five` caught it. A
 replica now jumps only as far as its records reach, unless no peer has the log.
+
+## Light blocks
+
+`drills/replicas.toml` passed on a quiet machine and missed on a busy one, always after the whole venue was killed. Its
+state is a few megabytes, but its 8,800 blocks did not come to the 32 MiB that called for a snapshot, so all were
+replayed: 3.9 s beside seven other drills. An idle ledger could gather far more. Blocks are now counted as well as bytes.

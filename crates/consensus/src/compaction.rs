@@ -1,8 +1,8 @@
-//! Takes snapshots and purges the log, by bytes, so that disk use and restart time stay bounded.
+//! Takes snapshots and purges the log, so that disk use and restart time stay bounded.
 //!
-//! The log is kept back to the snapshot before the latest, so that a replica which was away briefly
-//! needs no snapshot. Replicas announce their snapshots and leave a gap after each other's, so that
-//! a majority is not busy writing at once.
+//! The log is kept back to the snapshot before the latest, or further, so that a replica which was
+//! away briefly needs no snapshot. Replicas announce their snapshots and leave a gap after each
+//! other's, so that a majority is not busy writing at once.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,7 +20,11 @@ use crate::raft::Raft;
 /// Drawn anew each time, so that two replicas rarely decide within one message's delay.
 const CHECK_EVERY_MS: Range<u64> = 50..150;
 /// The gap, as a share of the interval. All five fit in one interval, with room to spare.
-const GAPS_PER_INTERVAL: u64 = 8;
+const GAP: f64 = 1.0 / 8.0;
+/// Replaying even an empty entry costs as much as this many bytes of a full one.
+const ENTRY_BYTES: u64 = 4 << 10;
+/// The fewest entries that call for a snapshot, however light they are.
+const ENTRIES_MIN: u64 = 2_048;
 /// A transfer holds back this many purges at most, so that a slow one cannot fill the disk.
 const PURGES_HELD_MAX: u32 = 8;
 /// See [`log_worth`].
@@ -34,10 +38,14 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
         let (index, size) = (previous.last().index, previous.size());
         drop(previous);
         let interval = node.config.tuning.snapshot_after_bytes.max(log_worth(size));
-        let since_own = store.bytes_from(index + 1);
-        let since_peer = store.bytes_from(node.peer_snapshot.load(Relaxed) + 1);
-        let is_turn = since_peer >= interval / GAPS_PER_INTERVAL || since_own >= 2 * interval;
-        if since_own < interval || !is_turn || !snapshot_past(node, raft, index).await {
+        let intervals_since = |index: u64| {
+            let entries = store.last().map_or(0, |last| last.index.saturating_sub(index));
+            let by_entries = entries as f64 / ENTRIES_MIN.max(size / ENTRY_BYTES) as f64;
+            by_entries.max(store.bytes_from(index + 1) as f64 / interval as f64)
+        };
+        let since_own = intervals_since(index);
+        let is_turn = intervals_since(node.peer_snapshot.load(Relaxed)) >= GAP || since_own >= 2.0;
+        if since_own < 1.0 || !is_turn || !snapshot_past(node, raft, index).await {
             continue;
         }
         // A follower that is being sent a snapshot will need the entries after it.
@@ -45,7 +53,9 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
             purges_held += 1;
         } else {
             purges_held = 0;
-            drop(raft.trigger().purge_log(index).await);
+            if let Some(through) = purge_point(store, index, interval) {
+                drop(raft.trigger().purge_log(through).await);
+            }
         }
     }
 }
@@ -54,6 +64,13 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
 /// than the log does. A restart replays it all, so a large state settles for as little as a quarter.
 fn log_worth(size: u64) -> u64 {
     LARGE_STATE_BYTES.clamp(size / 4, size)
+}
+
+/// The index at or shortly before `latest` that leaves at least `bytes` of log after it.
+fn purge_point(store: &Store, latest: u64, bytes: u64) -> Option<u64> {
+    let earliest = store.purged().map_or(0, |id| id.index);
+    let mut points = (earliest..=latest).rev().step_by(ENTRIES_MIN as usize);
+    points.find(|index| store.bytes_from(index + 1) >= bytes)
 }
 
 /// Takes a snapshot, unless nothing past `index` has been applied.

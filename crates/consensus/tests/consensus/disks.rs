@@ -125,6 +125,27 @@ async fn restarted_and_wiped_replicas_start_from_the_newest_snapshot_in_the_grou
 }
 
 #[tokio::test(start_paused = true)]
+async fn light_blocks_are_not_all_replayed_and_stay_in_the_log_for_a_replica_that_was_away() {
+    let mut group = Group::new(17).await;
+    let [a, b, c, ..] = group.cast().await;
+    let mut blocks = group.blocks(a);
+    group.kill(c);
+    for _ in 0..200 {
+        (0..50).for_each(|_| group.propose(a, "light"));
+        blocks.extend(vec!["light".to_owned(); 50]);
+        sleep(ms(50)).await;
+    }
+    group.kill(b);
+    for seat in [b, c] {
+        group.start(seat).await;
+    }
+    group.settle(&blocks).await;
+    let [restarted, away] = [b, c].map(|seat| group.replica(seat).list.0.lock().restored);
+    assert!(blocks.len() - restarted <= 2 * 2_048, "{restarted}");
+    assert_eq!(away, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn four_restored_disks_yield_to_one_that_survived() {
     let mut group = Group::new(11).await;
     let (backup, term) = (group.machine(0).disk_image(), group.status(0).term);
