@@ -8,6 +8,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use host::Host;
+use link::Signers;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -89,8 +90,8 @@ impl Finder {
         leader.as_ref().is_some_and(|it| it.endpoint == self.endpoints()[seat])
     }
 
-    pub async fn consult(&self) -> Vec<ReplicaInfo> {
-        self.known.directory.consult(&self.known.dialer).await
+    pub async fn consult(&self, known: Option<Signers>) -> Vec<ReplicaInfo> {
+        self.known.directory.consult(&self.known.dialer, known).await
     }
 
     pub fn host(&self) -> &Host {
@@ -217,7 +218,7 @@ impl Known {
         let mut served = self.served.subscribe();
         while surveys.changed().await.is_ok() {
             if timeout(SILENCE_MAX, served.changed()).await.is_err() {
-                self.directory.consult(&self.dialer).await;
+                self.directory.consult(&self.dialer, None).await;
             }
         }
     }

@@ -269,10 +269,11 @@ impl Ledger {
             .collect()
     }
 
-    /// The replicas by the latest news, after asking a linked ledger. Empty through a gateway.
-    pub async fn announced_replicas(&self) -> Vec<ReplicaInfo> {
+    /// The replicas by the latest news, after asking a linked ledger for notices under the `known`
+    /// keys, the founders by default, or their successors. Empty through a gateway.
+    pub async fn announced_replicas(&self, known: Option<link::Signers>) -> Vec<ReplicaInfo> {
         match self.line().route() {
-            Route::Replicas(finder, _) => finder.consult().await,
+            Route::Replicas(finder, _) => finder.consult(known).await,
             Route::Gateway(_) => vec![],
         }
     }

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::Client;
+use consensus::Standing;
 use link::Signers;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use wire::{Attestation, LedgerId, Notice, NoticeBody, Refusal, ReplicaId, ReplicaInfo};
+use wire::{Attestation, KEYS, LedgerId, Notice, NoticeBody, Refusal, ReplicaId, ReplicaInfo};
 
 use crate::node::Node;
 
@@ -23,31 +24,36 @@ const LOST_AFTER: Duration = Duration::from_secs(2);
 /// A later notice has later keys, or else later holders.
 type Age = (u32, u128);
 
+struct Posted {
+    notice: Notice,
+    age: Age,
+    /// The keys that it was checked from. It is void once this ledger accepts others.
+    under: Signers,
+}
+
 /// The latest notice from each seat of each linked ledger.
 #[derive(Default)]
-pub struct Noticeboard(Mutex<BTreeMap<(LedgerId, ReplicaId), (Age, Notice)>>);
+pub struct Noticeboard(Mutex<BTreeMap<(LedgerId, ReplicaId), Posted>>);
 
 impl Noticeboard {
     /// Keeps `notice` if it is good under the keys that this ledger accepts, or their successors.
     pub fn post(&self, node: &Node, notice: Notice) -> Result<(), Refusal> {
-        let (deployment, ledger) = (node.config.deployment.id, notice.body.ledger);
-        let links = node.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default();
-        let link = links.iter().find(|link| link.peer() == ledger);
-        let inbox = link.ok_or(Refusal::UnknownLedger { ledger })?.inbox();
-        let signers = Signers { deployment, ledger, epoch: inbox.epoch(), keys: *inbox.keys() };
+        let ledger = notice.body.ledger;
+        let signers = peer_signers(node, ledger).ok_or(Refusal::UnknownLedger { ledger })?;
         let generations = notice.body.replicas.iter().map(|it| u128::from(it.generation));
         let age = (signers.check_notice(&notice)?, generations.sum());
         let (mut board, seat) = (self.0.lock(), (ledger, notice.signer.replica));
-        if board.get(&seat).is_none_or(|(kept, _)| *kept <= age) {
-            board.insert(seat, (age, notice));
+        if board.get(&seat).is_none_or(|kept| kept.age <= age || kept.under != signers) {
+            board.insert(seat, Posted { notice, age, under: signers });
         }
         Ok(())
     }
 
-    pub fn read(&self, ledger: LedgerId) -> Vec<Notice> {
-        let board = self.0.lock();
+    pub fn read(&self, node: &Node, ledger: LedgerId) -> Vec<Notice> {
+        let (signers, board) = (peer_signers(node, ledger), self.0.lock());
         let seats = board.range((ledger, ReplicaId(0))..=(ledger, ReplicaId(u8::MAX)));
-        seats.map(|(_, (_, notice))| notice.clone()).collect()
+        let current = seats.filter(|(_, posted)| Some(posted.under) == signers);
+        current.map(|(_, posted)| posted.notice.clone()).collect()
     }
 }
 
@@ -79,10 +85,30 @@ pub async fn find_peers(node: Arc<Node>) {
     let mut status = node.status.clone();
     while status.wait_for(|status| status.leader.is_none()).await.is_ok() {
         if timeout(LOST_AFTER, status.wait_for(|status| status.leader.is_some())).await.is_err() {
-            let own = &client.ledgers()[node.config.ledger.index()];
-            node.seat(&own.announced_replicas().await);
+            // A doubted disk may know only retired keys, so any peer's word comes before a notice.
+            let has_peers = matches!(&node.status.borrow().standing,
+                Standing::InDoubt { waiting_for } if waiting_for.len() < KEYS - 1);
+            if !has_peers {
+                let own = &client.ledgers()[node.config.ledger.index()];
+                node.seat(&own.announced_replicas(own_signers(&node)).await);
+            }
         }
     }
+}
+
+fn own_signers(node: &Node) -> Option<Signers> {
+    let head = node.head.borrow().clone()?;
+    let latest = head.links.iter().map(|link| link.view(&head.block)).max_by_key(|it| it.own_epoch)?;
+    let (deployment, ledger) = (node.config.deployment.id, node.config.ledger);
+    Some(Signers { deployment, ledger, epoch: latest.own_epoch, keys: latest.own_keys })
+}
+
+/// The keys that this ledger accepts from `ledger`.
+fn peer_signers(node: &Node, ledger: LedgerId) -> Option<Signers> {
+    let head = node.head.borrow();
+    let inbox = head.as_ref()?.links.iter().find(|link| link.peer() == ledger)?.inbox();
+    let deployment = node.config.deployment.id;
+    Some(Signers { deployment, ledger, epoch: inbox.epoch(), keys: *inbox.keys() })
 }
 
 async fn notice_for(node: &Node, peer: LedgerId, replicas: Vec<ReplicaInfo>) -> Option<Notice> {

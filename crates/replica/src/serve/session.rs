@@ -168,7 +168,7 @@ impl Session {
                 self.deliveries.make_up_for(node.now() - began).await;
             }
             Request::Notices { ledger } => {
-                reply.send(Response::Notices(services.notices.read(ledger)))
+                reply.send(Response::Notices(services.notices.read(node, ledger)))
             }
             Request::Records { after } => {
                 self.stream(&reply, streams::records(services.clone(), reply.clone(), after));
