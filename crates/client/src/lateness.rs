@@ -1,4 +1,4 @@
-//! Finds a follower whose feeds run earlier than those of the one in use.
+//! Finds a follower whose feeds and records run earlier than those of the one in use.
 //!
 //! Feeds on a follower that lags are never silent, so only a comparison shows it. Each follower is
 //! asked for its mark. The time from that mark's stamp to its arrival is what a feed there would
@@ -39,6 +39,28 @@ pub(crate) fn mark_gap(feeds: usize) -> Duration {
     MARK_GAP_PER_FEED.div_f64(feeds.max(1) as f64).clamp(MARK_GAP_MIN, MARK_GAP_MAX)
 }
 
+/// What a connection stands to lose by moving.
+#[derive(Clone, Copy)]
+pub(crate) struct Stake {
+    /// Between comparisons while all is well.
+    gap: Duration,
+    /// How many microseconds a move holds it up for.
+    pause: i128,
+    /// The block that a rival must be able to replay feeds from.
+    resume_from: u64,
+}
+
+impl Stake {
+    /// A replica has to search a file for a new reader's place, and needs nothing in memory.
+    pub const RECORDS: Self =
+        Self { gap: Duration::from_millis(500), pause: 100_000, resume_from: u64::MAX };
+
+    pub fn of_feeds(Activity { feeds, mark, .. }: Activity) -> Option<Self> {
+        let pause = MOVE_TIME_MAX.min(MOVE_TIME_PER_FEED * feeds as i128);
+        (feeds > 0).then(|| Self { gap: mark_gap(feeds), pause, resume_from: mark.sent_through })
+    }
+}
+
 /// One follower's answer.
 #[derive(Clone, Copy)]
 struct Sighting {
@@ -70,27 +92,30 @@ impl Lead {
         })
     }
 
-    /// Whether staying has by now cost more than moving `feeds` would.
-    fn pays_for(self, feeds: usize) -> bool {
-        let pause = MOVE_TIME_MAX.min(MOVE_TIME_PER_FEED * feeds as i128);
+    /// Whether staying has by now cost more than moving would.
+    fn pays_for(self, Stake { pause, .. }: Stake) -> bool {
         self.comparisons >= COMPARISONS && self.gained >= PATIENCE * pause * pause
     }
 }
 
-/// Waits for a follower that is steadily earlier than `seat`, and that can take over the feeds on
-/// its connection without a snapshot.
+/// Waits for a follower that is steadily earlier than `seat`, and that can take over whatever is at
+/// `stake` without a snapshot.
 pub(crate) async fn earlier_follower(
     finder: &Finder,
     seat: usize,
-    activity: impl Fn() -> Activity,
+    stake: impl Fn() -> Option<Stake>,
 ) -> usize {
     let (mut leads, mut last_own) = ([Lead::default(); KEYS], None);
     loop {
         let is_behind = leads.iter().any(|lead| lead.comparisons > 0);
         let began = Instant::now();
-        sleep(if is_behind { COMPARISON_GAP } else { mark_gap(activity().feeds) }).await;
-        let Activity { feeds, mark, .. } = activity();
-        let sightings = if feeds > 0 { sight(finder, seat).await } else { [None; KEYS] };
+        let gap = stake().map_or(MARK_GAP_MAX, |stake| stake.gap);
+        sleep(if is_behind { COMPARISON_GAP } else { gap }).await;
+        let Some(stake) = stake() else {
+            leads = Default::default();
+            continue;
+        };
+        let sightings = sight(finder, seat).await;
         // A follower that does not answer has got no further.
         last_own = sightings[seat]
             .or(last_own.map(|it| Sighting { heard_at: finder.host().clock.boot_micros(), ..it }));
@@ -99,20 +124,20 @@ pub(crate) async fn earlier_follower(
             let gain = last_own.zip(rival).map(|(own, rival)| own.lateness() - rival.lateness());
             *lead = lead.extended(gain, time);
         }
-        let can_replay = |rival: Sighting| rival.mark.replayable_after <= mark.sent_through;
+        let can_replay = |rival: Sighting| rival.mark.replayable_after <= stake.resume_from;
         let earlier: Vec<_> = (0..KEYS)
             .filter(|rival| {
-                leads[*rival].pays_for(feeds) && sightings[*rival].is_some_and(can_replay)
+                leads[*rival].pays_for(stake) && sightings[*rival].is_some_and(can_replay)
             })
             .collect();
         if !earlier.is_empty() {
             // At random, so that those who leave together do not all arrive together.
             let rival = *finder.host().random.pick(&earlier);
-            tracing::debug!(from = seat, to = rival, feeds, "moving feeds");
+            tracing::debug!(from = seat, to = rival, "moving to an earlier follower");
             return rival;
         }
         // If none can replay that far, a survey shows whether snapshots would be worth their cost.
-        if leads.iter().any(|lead| lead.pays_for(feeds) && lead.comparisons % COMPARISONS == 0) {
+        if leads.iter().any(|lead| lead.pays_for(stake) && lead.comparisons % COMPARISONS == 0) {
             finder.survey();
         }
     }
@@ -153,7 +178,7 @@ mod tests {
         let mut lead = Lead::default();
         (1..=1_000).map(|round| COMPARISON_GAP.as_millis() * round).find(|_| {
             lead = lead.extended(Some(1_000 * gain_ms), COMPARISON_GAP);
-            lead.pays_for(feeds)
+            lead.pays_for(Stake::of_feeds(Activity { feeds, ..Activity::default() }).unwrap())
         })
     }
 

@@ -12,7 +12,7 @@ use wire::{Refusal, Role, Span};
 use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
 use crate::finder::{Dialer, Finder};
-use crate::lateness::{earlier_follower, mark_gap};
+use crate::lateness::{Stake, earlier_follower, mark_gap};
 use crate::{Connection, Endpoint};
 
 /// How often a replica's connection is looked at, and the least gap between surveys.
@@ -194,7 +194,7 @@ impl State {
             seat = tokio::select! {
                 () = self.stay_with(&endpoint, finder) => return finder.doubt(seat),
                 () = outpaced(finder, seat, || activity().feeds) => return,
-                earlier = earlier_follower(finder, seat, activity) => earlier,
+                earlier = earlier_follower(finder, seat, || Stake::of_feeds(activity())) => earlier,
             };
             self.hang_up();
         }

@@ -1,17 +1,20 @@
 //! Every committed block of a ledger, in order, from whichever replica will serve it.
 //!
 //! Each record names the block before it, so a reader either gets them all or is told it cannot.
-//! The leader is asked only when no follower will do.
+//! The leader is asked only when no follower will do, and a follower that lags is left.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
 use wire::{KEYS, Record, Refusal, decode};
 
 use crate::backoff::Backoff;
+use crate::lateness::{Stake, earlier_follower};
 use crate::line::Route;
 use crate::{Error, Ledger, Overflow, Result, Subscription};
 
@@ -25,6 +28,8 @@ pub struct Records {
     ledger: Ledger,
     after: u64,
     subscription: Option<Subscription>,
+    /// Ends with the seat of a follower that is ahead of the one being read.
+    rival: Option<AbortOnDropHandle<usize>>,
     /// Counts the replicas tried; the one being read is this, modulo their number.
     turn: usize,
     /// Replicas tried since the last record.
@@ -48,6 +53,7 @@ impl Ledger {
             ledger,
             after,
             subscription,
+            rival: None,
             turn,
             fruitless,
             is_last_resort,
@@ -68,6 +74,11 @@ impl Records {
     /// The same, with the record's encoding.
     pub async fn next_with_bytes(&mut self) -> Result<(Record, Bytes)> {
         loop {
+            if let Some(Ok(seat)) =
+                self.rival.take_if(|it| it.is_finished()).and_then(|it| it.now_or_never())
+            {
+                (self.subscription, self.turn) = (None, seat);
+            }
             if !self.is_last_resort && self.is_at_leader() {
                 (self.subscription, self.turn) = (None, self.turn + 1);
             }
@@ -105,6 +116,7 @@ impl Records {
 
     async fn read(&mut self) -> Option<Response> {
         if self.subscription.is_none() {
+            self.rival = self.watch_for_rival();
             let endpoint = &self.ledger.endpoints()[self.seat()];
             let connection = self.ledger.line().dialer().open(endpoint).await.ok()?;
             let request = Request::Records { after: self.after };
@@ -125,6 +137,13 @@ impl Records {
         self.survey();
         self.ledger.pause(&mut self.backoff).await;
         Ok(())
+    }
+
+    fn watch_for_rival(&self) -> Option<AbortOnDropHandle<usize>> {
+        let Route::Replicas(finder, _) = self.ledger.line().route() else { return None };
+        let (finder, seat) = (finder.clone(), self.seat());
+        let watch = async move { earlier_follower(&finder, seat, || Some(Stake::RECORDS)).await };
+        Some(AbortOnDropHandle::new(tokio::spawn(watch)))
     }
 
     fn seat(&self) -> usize {

@@ -98,7 +98,8 @@ pub async fn find_peers(node: Arc<Node>) {
 
 fn own_signers(node: &Node) -> Option<Signers> {
     let head = node.head.borrow().clone()?;
-    let latest = head.links.iter().map(|link| link.view(&head.block)).max_by_key(|it| it.own_epoch)?;
+    let latest =
+        head.links.iter().map(|link| link.view(&head.block)).max_by_key(|it| it.own_epoch)?;
     let (deployment, ledger) = (node.config.deployment.id, node.config.ledger);
     Some(Signers { deployment, ledger, epoch: latest.own_epoch, keys: latest.own_keys })
 }

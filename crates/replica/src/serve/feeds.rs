@@ -36,6 +36,8 @@ const REPLAY_BATCH: usize = 4_096;
 /// a batch, this many times the usual events are kept, so that the last batch still finds it.
 const REPLAY_HOLD: u64 = 250_000;
 const REPLAY_HOLD_FACTOR: usize = 4;
+/// So are they for blocks this young, or at a peak no feed could leave a follower that lags.
+const REPLAY_TIME_MIN: Span = Span::seconds(1);
 
 pub enum FeedNews {
     Block(Arc<Executed>),
@@ -181,10 +183,11 @@ impl Feeds {
             self.live.send(at, &block.effects.events);
             self.node.metrics.time(Stage::Feed, block.head.executed_at, self.node.now());
         }
-        let factor = if self.node.now() < self.held_until { REPLAY_HOLD_FACTOR } else { 1 };
+        let is_held = self.node.now() < self.held_until;
         while let Some((oldest, effects)) = self.recent.pop_front_if(|(oldest, _)| {
-            self.recent_weight > factor * REPLAY_EVENTS_MAX
-                || at.stamp.since(oldest.stamp) > Span::from(REPLAY_TIME_MAX)
+            let age = at.stamp.since(oldest.stamp);
+            let factor = if is_held || age < REPLAY_TIME_MIN { REPLAY_HOLD_FACTOR } else { 1 };
+            self.recent_weight > factor * REPLAY_EVENTS_MAX || age > Span::from(REPLAY_TIME_MAX)
         }) {
             self.recent_weight -= replay_weight(&effects);
             self.replayable_after = oldest.number;

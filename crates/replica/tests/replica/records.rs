@@ -154,3 +154,25 @@ async fn a_disk_that_is_full_for_a_moment_costs_no_record() {
     }
     assert!(survived > 0, "the fault never struck the records alone");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_of_records_leaves_a_follower_that_lags() {
+    let group = Group::home().await;
+    let [_, sound, slow @ ..] = group.ranks().await;
+    for seat in &slow[1..] {
+        let delay = wire::Span::millis(30).into()..wire::Span::millis(31).into();
+        group.seats[*seat].machine.set_job_delay(delay);
+    }
+    let follow = async |mut records: client::Records| {
+        while records.next().await.unwrap().number < 600 {}
+        group.status(sound).await.unwrap().executed.number - 600
+    };
+    let readers = futures::future::join_all((0..12).map(|_| follow(group.client.records(0))));
+    let traffic = async {
+        loop {
+            group.run(&alice(), add(alice().public(), 1)).await;
+        }
+    };
+    let lags = tokio::select! { lags = readers => lags, never = traffic => never };
+    assert!(lags.iter().all(|blocks| *blocks < 50), "{lags:?}");
+}
