@@ -66,7 +66,7 @@ at all times, and a link with such a trickle sent a certificate for every few, b
 **A trap.** Giving precedence at once would let a link whose proofs are always refused renew it with every retry, and
 hold all releases for good. Precedence therefore ends with the stream that claimed it.
 
-Packing a run's messages would cut the bytes by more than half, since neighbours differ in few. It needs a second
+Packing a run's messages would probably cut the bytes by half or more, since neighbours differ in few. It needs a second
 encoding of a proof on the stream, and was not built.
 
 ## Half a million messages
@@ -77,8 +77,8 @@ behind whatever is in the log before it.
 
 | Change | Effect |
 | --- | --- |
-| A block takes one run of locks, and none while two wait for execution (a1d5384) | The worst second's `order_p99` fell from about 500 ms to about 130. The drain was unchanged |
-| Runs are hashed on the pool, and a new lien looks up no claim (140833c) | Executing a saved drain again took 1.05 s where it had taken 1.23 s, the best of five each |
+| A block takes one run of locks, and none while two wait for execution (a1d5384) | The worst second's `order_p99` fell from about 500 ms to about 130, though records were also compressed in between. The drain was unchanged |
+| Runs are hashed on the pool, and a new lien looks up no claim (140833c) | Executing a saved drain again took 1.05 s where it had taken 1.23 s, the best of five each. Runs varied by more than that |
 | A backlog never makes a block count as full (40bff78) | **Lost.** The drain took 2.37 and 2.23 s against 1.90 s, and the worst second's orders 66 and 46 ms against 49. The other run of the winner met a stalled machine |
 
 **What failed.** The first limit was for a whole link, and so made a seizure wait for releases to be executed. The
