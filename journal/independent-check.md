@@ -98,6 +98,7 @@ are never reused, P5 in the direction from the venue, and commands for another d
 | Build | Load that was answered | Result, at full size with seed 1 |
 | --- | --- | --- |
 | 89f50fa | 37,609 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 231 s, of which judging is 11 s. 51,641 commands and 52,558 reads over 41 faults. The slowest of 349 proofs took 187 ms |
+| c47f715 | 39,061 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 221 s. 48,321 commands and 48,557 reads over 41 faults. The slowest proof took 101 ms. One seizure was late, as P4 allows: it was issued in the blackout |
 
 ## Defaults and caveats, read again
 
@@ -117,7 +118,12 @@ says? The faults were nearly all in the operators' procedures, which no load or 
 
 The first five were shown on a local cluster, and tried again there after their fixes. The storage, network and state machine
 adapters, the rejoin rule, batch verification, excerpts, sync and rename, the clocks, TLS and the WebSocket were read again at
-89f50fa, with no mismatch found.
+89f50fa, with no mismatch found. Reading the later changes to them found two more.
+
+| Fault | Now |
+| --- | --- |
+| A fetched snapshot could be of a later term than the saved vote. `openraft` takes any index below its commit for a match, so a deposed leader could append older entries after it | The replica enters that term first (4f38360) |
+| Notices of where a ledger's replicas are were checked from the founding keys, and taken from any one replica of a linked ledger. So retired keys could unseat replicas | Narrowed (cb97ff6). A replica with a state goes by its current keys. Others need three replicas of the linked ledger, but learn who those are from one, which `docs/guarantees.md` gives as a limit |
 
 ## Fault tests that their authors changed
 
