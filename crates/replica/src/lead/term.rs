@@ -71,6 +71,8 @@ struct Flight {
     height: Height,
     bytes: usize,
     proposed_at: u64,
+    /// How long its commit took, once it has committed.
+    round_trip: Span,
 }
 
 impl Term {
@@ -83,9 +85,8 @@ impl Term {
     ) -> Self {
         let at_venue = node.config.ledger == LedgerId::VENUE;
         let fresh = head.links.iter().filter(|link| at_venue && link.bound(&head.block).fresh);
-        let lag_max = Span::from(node.config.options.tuning.silence).0 + node.protocol().pace.0;
         Self {
-            laggards: Laggards::new(pacing.stamp(node.now()), Span(lag_max)),
+            laggards: Laggards::new(pacing.stamp(node.now())),
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
             stay_until: node.now() + TENURE_MIN,
@@ -155,7 +156,7 @@ impl Term {
     fn is_holding(&self, now: u64) -> bool {
         let raises = self.pacing.raise_due().is_some_and(|due| due <= now);
         (!self.awaited.is_empty() && now < self.hold_until)
-            || (!raises && self.laggards.are_too_many(self.head.block.stamp))
+            || (!raises && self.laggards.are_too_many())
     }
 
     /// When the next block is due, unless it must wait for a commit or an execution.
@@ -193,7 +194,14 @@ impl Term {
         let proofs = self.inboxes.take(self.blocks_cut);
         let block = CheckedBlock { stamp, height, handovers, proofs, commands };
         let bytes = encode(&block);
-        self.flights.push_back(Flight { replies, height, bytes: bytes.len(), proposed_at: now });
+        let (proposed_at, round_trip) = (now, Span(0));
+        self.flights.push_back(Flight {
+            replies,
+            height,
+            bytes: bytes.len(),
+            proposed_at,
+            round_trip,
+        });
         self.spacing.cut(now);
         self.rechecks.expect_own(bytes.clone(), block);
         self.node.consensus.propose(self.number, bytes)
@@ -215,7 +223,8 @@ impl Term {
     fn learn(&mut self, news: News) {
         match news {
             News::Committed(position) if position.term == self.number => {
-                let (flight, now) = (&self.flights[self.committed], self.node.now());
+                let (flight, now) = (&mut self.flights[self.committed], self.node.now());
+                flight.round_trip = Span(now - flight.proposed_at);
                 self.node.metrics.time(Stage::Replication, flight.proposed_at, now);
                 self.pacing.committed(flight.height, now);
                 self.committed += 1;
@@ -232,7 +241,7 @@ impl Term {
                 self.stay_until = self.node.now() + TENURE_MIN;
                 self.hand_over(None, "this replica cannot keep up");
             }
-            News::Reached { from, stamp } => self.laggards.hear(from, stamp, self.head.block.stamp),
+            News::Reached { from, stamp } => self.laggards.hear(from, stamp),
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }
@@ -242,6 +251,8 @@ impl Term {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
         self.spacing.executed(block.took);
+        let now = self.pacing.stamp(self.node.now());
+        self.laggards.executed(block.head.block.stamp, flight.round_trip, now);
         match self.node.require_sound() {
             Ok(()) => send_receipts(flight.replies, block),
             Err(refusal) => flight.replies.iter().for_each(|reply| reply.refuse(refusal.clone())),
