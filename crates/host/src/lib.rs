@@ -20,7 +20,7 @@ pub use clock::Clock;
 pub use disk::{Disk, File, Folder, FolderLock};
 pub use net::{Duplex, Listener, Net, Stream};
 pub use random::Random;
-pub use work::{Executor, Job, Pending, Threads, Worker};
+pub use work::{Executor, Job, Pending, Priority, Threads, Worker};
 
 /// One process's view of its machine. Cheap to clone; replace a field to decorate it.
 #[derive(Clone)]
@@ -53,8 +53,17 @@ impl Host {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
+        self.compute_at(Priority::Normal, work)
+    }
+
+    /// Like [`compute`](Self::compute), on the pool of that `priority`.
+    pub fn compute_at<T, F>(&self, priority: Priority, work: F) -> Pending<T>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
         let (job, pending) = work::with_result(work);
-        self.threads.pool().execute(job);
+        self.threads.pool(priority).execute(job);
         pending
     }
 

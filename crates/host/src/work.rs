@@ -17,13 +17,22 @@ pub trait Executor: Send + Sync + 'static {
     fn execute(&self, job: Job);
 }
 
+/// Which of a process's two pools a job is for.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    Normal,
+    /// For taking on new work. On a machine that is short of processors it gives way to everything
+    /// else, so that what has been taken on already is finished first.
+    Low,
+}
+
 /// Where a process's jobs run. Use it through [`Host::compute`](crate::Host::compute) and
 /// [`Host::worker`](crate::Host::worker).
 pub trait Threads: Send + Sync + 'static {
-    /// The shared pool, whose jobs finish in any order.
-    fn pool(&self) -> &dyn Executor;
+    /// A shared pool, whose jobs finish in any order.
+    fn pool(&self, priority: Priority) -> &dyn Executor;
 
-    /// How many of the pool's jobs can run at once.
+    /// How many of a pool's jobs can run at once.
     fn parallelism(&self) -> usize;
 
     /// A new executor that runs its jobs in order, and finishes them after it is dropped.

@@ -10,20 +10,25 @@ use std::thread::{self, Thread};
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{Executor, Job, Threads};
+use crate::{Executor, Job, Priority, Threads};
 
-/// The pool has bulk work, which gives way to the threads that every block waits for.
-const POOL_NICENESS: i32 = 5;
+/// This gets a tenth of a core that it shares with a normal thread.
+const LOW_NICENESS: i32 = 10;
 
 static CORES: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
-static POOL: LazyLock<Queue> = LazyLock::new(|| Queue::served_by(*CORES, "compute", POOL_NICENESS));
+static POOL: LazyLock<Queue> = LazyLock::new(|| Queue::served_by(*CORES, "compute", 0));
+static LOW_POOL: LazyLock<Queue> =
+    LazyLock::new(|| Queue::served_by(*CORES, "compute-low", LOW_NICENESS));
 
 pub(crate) struct SystemThreads;
 
 impl Threads for SystemThreads {
-    fn pool(&self) -> &dyn Executor {
-        &*POOL
+    fn pool(&self, priority: Priority) -> &dyn Executor {
+        match priority {
+            Priority::Normal => &*POOL,
+            Priority::Low => &*LOW_POOL,
+        }
     }
 
     fn parallelism(&self) -> usize {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 
 use super::{Machine, draw};
-use crate::{Executor, Job, Threads};
+use crate::{Executor, Job, Priority, Threads};
 
 pub(super) struct Tasks(pub(super) Machine);
 
@@ -20,7 +20,7 @@ async fn run(machine: &Machine, job: Job) {
 }
 
 impl Threads for Tasks {
-    fn pool(&self) -> &dyn Executor {
+    fn pool(&self, _: Priority) -> &dyn Executor {
         self
     }
 

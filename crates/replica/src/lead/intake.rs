@@ -11,8 +11,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
+use host::Priority;
 use ledger::Gate;
-use wire::{Action, Key, Refusal, Signed, Stamp, Verified};
+use wire::{Action, Key, LedgerId, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use crate::execute::Head;
@@ -51,6 +52,7 @@ struct Class {
     capacity: usize,
     batches_max: usize,
     rest: Option<Duration>,
+    priority: Priority,
     /// By connection, then by the signer that a command claims.
     waiting: Turns<u64, Turns<Key, Fifo<Submission>>>,
     /// In order, so that one signer's commands stay in order.
@@ -63,11 +65,14 @@ struct Class {
 impl Intake {
     pub fn new(node: Arc<Node>) -> Self {
         let batches = node.host.threads.parallelism().saturating_sub(1).clamp(1, BATCHES_MAX);
+        // Orders give way, and locks do not: they are how a trader survives a crash.
+        let at_venue = node.config.ledger == LedgerId::VENUE;
+        let priority = if at_venue { Priority::Low } else { Priority::Normal };
         Self {
             node,
-            urgent: Class::new(SIDE_WAITING_BYTES_MAX, 1, None),
-            ordinary: Class::new(WAITING_BYTES_MAX, batches, None),
-            suspect: Class::new(SIDE_WAITING_BYTES_MAX, 1, Some(SUSPECTS_REST)),
+            urgent: Class::new(SIDE_WAITING_BYTES_MAX, 1, None, Priority::Normal),
+            ordinary: Class::new(WAITING_BYTES_MAX, batches, None, priority),
+            suspect: Class::new(SIDE_WAITING_BYTES_MAX, 1, Some(SUSPECTS_REST), Priority::Low),
         }
     }
 
@@ -152,9 +157,14 @@ fn check_all(commands: Vec<Signed>) -> Vec<Result<Verified, Refusal>> {
 }
 
 impl Class {
-    fn new(capacity: usize, batches_max: usize, rest: Option<Duration>) -> Self {
+    fn new(
+        capacity: usize,
+        batches_max: usize,
+        rest: Option<Duration>,
+        priority: Priority,
+    ) -> Self {
         let (waiting, checking, being_checked, ready) = Default::default();
-        Self { capacity, batches_max, rest, waiting, checking, being_checked, ready }
+        Self { capacity, batches_max, rest, priority, waiting, checking, being_checked, ready }
     }
 
     fn queue(&mut self, call: Submission) {
@@ -186,7 +196,8 @@ impl Class {
             call.signed
         };
         let commands: Vec<_> = batch.into_iter().map(split).collect();
-        let (verdicts, rest) = (node.host.compute(|| check_all(commands)), self.rest);
+        let (verdicts, rest) =
+            (node.host.compute_at(self.priority, || check_all(commands)), self.rest);
         self.checking.push_back(Box::pin(async move {
             if let Some(rest) = rest {
                 tokio::time::sleep(rest).await;

@@ -96,8 +96,8 @@ impl Executor for Stuck {
 }
 
 impl Threads for StuckRecords {
-    fn pool(&self) -> &dyn Executor {
-        self.0.pool()
+    fn pool(&self, priority: host::Priority) -> &dyn Executor {
+        self.0.pool(priority)
     }
 
     fn parallelism(&self) -> usize {
