@@ -27,6 +27,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// How many blocks have their signatures checked ahead of execution, each on its own thread.
 const CHECKED_AHEAD: usize = 8;
 
+/// In one second of so many the state is frozen, as it is for a snapshot.
+const FROZEN_ONE_IN: u64 = 10;
+
 #[derive(Parser)]
 struct Options {
     record: PathBuf,
@@ -116,9 +119,16 @@ fn execute(
 ) -> Result<Duration> {
     let (mut stretch, mut busy) = (Stretch::default(), Duration::ZERO);
     let (mut first, mut until) = (None::<Stamp>, every);
+    let mut frozen = None;
     for check in checks {
         let Checked { number, term, block, effects } = check.join().expect("a check never panics");
-        if block.stamp.since(*first.get_or_insert(block.stamp)) >= until {
+        let age = block.stamp.since(*first.get_or_insert(block.stamp));
+        if Duration::from(age).as_secs() % FROZEN_ONE_IN == FROZEN_ONE_IN - 1 {
+            frozen.get_or_insert_with(|| ledger.clone());
+        } else if let Some(copy) = frozen.take() {
+            thread::spawn(|| drop(copy));
+        }
+        if age >= until {
             std::mem::take(&mut stretch).print(until, every);
             until = Span(until.0 + every.0);
         }

@@ -154,7 +154,8 @@ impl Account {
 /// Every account there has ever been. Only a proven lock opens one.
 #[derive(Clone, BorshSerialize)]
 pub(crate) struct Accounts {
-    list: Pages<Account, 4>,
+    /// One to a page, because a copy of an account is a copy of its lists too.
+    list: Pages<Account, 1>,
     #[borsh(skip)]
     ids: Lookup<Key, AccountId>,
 }
