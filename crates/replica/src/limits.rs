@@ -26,7 +26,7 @@ pub const SIDE_WAITING_BYTES_MAX: usize = 2 << 20;
 pub const SUSPICION: Duration = Duration::from_secs(1);
 
 /// Commands in one block, unless a single one is larger.
-pub const BLOCK_COMMAND_BYTES_MAX: usize = 128 << 10;
+pub const BLOCK_COMMAND_BYTES_MAX: usize = 256 << 10;
 /// A block takes no further proof of a link once it has this much of it: a full run of locks.
 pub const BLOCK_LINK_BYTES_MAX: usize = 48 << 10;
 /// The same for all links together.

@@ -18,7 +18,7 @@ use super::Head;
 /// A batch of this size costs little more for each signature than a larger one.
 const BATCH_COMMANDS_MIN: usize = 96;
 /// The most jobs for one block.
-const JOBS_MAX: usize = 3;
+const JOBS_MAX: usize = 6;
 /// Blocks that are further ahead of execution than this are checked when their turn comes.
 const EARLY_BYTES_MAX: usize = 8 << 20;
 

@@ -30,7 +30,7 @@ const BATCH_BYTES_MIN: usize = 7 << 10;
 const BATCH_BYTES_MAX: usize = 28 << 10;
 const BATCHES_MAX: usize = 12;
 /// Checking pauses while this much is ready, so that waiting happens where senders take turns.
-const READY_BYTES_MAX: usize = 8 * BLOCK_COMMAND_BYTES_MAX;
+const READY_BYTES_MAX: usize = 4 * BLOCK_COMMAND_BYTES_MAX;
 /// The rest after each batch from suspects.
 const SUSPECTS_REST: Duration = Duration::from_millis(20);
 

@@ -1,7 +1,6 @@
 //! One term of leadership: when to cut a block, what goes in it, and who hears its receipts.
 //!
-//! Whatever is ready is proposed at once, unless it is less than a full block and [`Spacing`] says
-//! that blocks have been coming too fast.
+//! Whatever is ready is proposed at once, unless [`Spacing`] says that blocks have been coming too fast.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -34,9 +33,7 @@ const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 /// Bounds on what has committed and waits for execution, where proofs and prices cannot overtake it.
 /// It must outlast a slow commit, or execution runs dry while the next block is being synced.
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
-const UNEXECUTED_BYTES_MAX: usize = 5 * BLOCK_COMMAND_BYTES_MAX;
-/// Up to this many blocks in flight, a full one is not spaced out.
-const FULL_BLOCKS_MAX: usize = 4;
+const UNEXECUTED_BYTES_MAX: usize = 3 * BLOCK_COMMAND_BYTES_MAX;
 /// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
 const TENURE_MIN: u64 = 10_000_000;
 /// How many commands are admitted between two looks at everything else.
@@ -170,14 +167,14 @@ impl Term {
             return None;
         }
         let ready = self.intake.ready_bytes(self.is_holding(now)) + self.inboxes.ready_bytes();
-        let is_full = ready >= BLOCK_COMMAND_BYTES_MAX && self.flights.len() < FULL_BLOCKS_MAX;
         let is_needed = self.blocks_cut == 0 || self.head.has_work || !self.handovers.is_empty();
-        if is_full || (is_needed && self.flights.is_empty()) {
+        if is_needed && self.flights.is_empty() {
             Some(now)
         } else if ready == 0 {
             self.pacing.raise_due()
         } else {
-            Some(self.spacing.due(uncommitted.len(), self.committed))
+            let is_full = ready >= BLOCK_COMMAND_BYTES_MAX;
+            Some(self.spacing.due(is_full, uncommitted.len(), self.committed))
         }
     }
 
