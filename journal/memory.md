@@ -1,0 +1,67 @@
+# Where a venue replica's memory goes
+
+**Problem.** A replica at full size should stay under 1.5 GB, and level off. In an hour's soak it rose from 1.3 to
+1.5 GiB, with peaks of 1.7, and nobody knew why.
+
+Five replicas execute the same blocks, so each experiment gave each of them another build or setting, on virtual
+machines of their own, and read their resident memory every 5 s.
+
+## What grew
+
+- **The load's population.** Traders chose each order's market at random, which often opens a position and seldom closes
+  one exactly. Positions went from 2.4 to 3.0 million in seven minutes. No leak was found. From its fifth minute a
+  drill now holds their number level (`1c3a877`), at about 2.9 million, so the soak runs a fifth above full size.
+- **The index of results for resends**, in one step of 130 MiB after five minutes, with no more entries than before. A
+  hash table under churn fills with tombstones, and doubles if it is over half full by then. A slot held the request
+  and its page in 33 bytes. It now holds 32 bits of a keyed hash and a page number, and the page decides (`4b3cdf6`).
+
+## What it holds
+
+From jemalloc's sampling profiler in a follower during `cascade`, and `heaptrack` on a loaded snapshot.
+
+| MB | |
+| --- | --- |
+| 320 | Accounts, with their positions, quotes and holdings, and the index of keys |
+| 200 | Results for resends: 25 s of commands. Half of that at the steady rate |
+| 40 | Their index |
+| 120 | Claims, and each market's holders in order |
+| 40 | The newest of the log |
+| 120 | Events kept for feeds, subscriptions, open orders and the rest |
+| **840** | **In use** |
+| up to 280 | Pages copied while a snapshot or the state's hash holds a frozen copy |
+| 200 to 400 | Held by the allocator beyond that, at the peak |
+
+The copies are large because a write to one account copies four, with their lists. A page for each account was not
+tried: it would make four times as many shared pointers to count after every freeze, and queries freeze all the time.
+
+## The allocator
+
+`cascade` three times at `6c54047`, with each of 20 replicas taking each allocator once.
+
+| | Venue's peak, MiB | Venue's processor time | Collateral ledgers' |
+| --- | --- | --- | --- |
+| mimalloc 3 | 1,361 to 1,461 | 613 s | 255 s |
+| **mimalloc 2** | 1,208 to 1,344 | 622 s | 251 s |
+| jemalloc 5.3 | 1,179 to 1,307 | 632 s | 249 s |
+
+The times are within the machines' noise. Version 2 gives most of jemalloc's saving for one feature flag, and needs no
+`make` to build. The losers differ by that one line, so they have no commit.
+
+Having mimalloc 3 keep freed memory for a minute, or for good, spared the execution thread about 500 page faults a
+second, and held 50 or 320 MiB more. The default of one second stays.
+
+## Huge pages: a wrong guess
+
+Execution mostly waits for memory, and only 45% of the heap was in huge pages, because giving memory back splits them.
+So we expected a gain from keeping them whole. There was none to have:
+
+| | With huge pages | Without |
+| --- | --- | --- |
+| The venue's benchmark, steady, on three machines | 1.7 to 1.9 µs an order | 1.7 to 2.1 µs |
+| Its slowest block at five times the rate | 5 to 15 ms | 0.8 to 0.9 ms |
+| Replaying `tenfold`'s log, on three machines | 70, 111 and 102 s | 69, 121 and 100 s |
+| Resident after seven minutes | 1,225 MiB, or 1,365 if kept whole | 1,197 MiB |
+
+The likely reason is that these machines' own memory is in small pages on their hosts, so a huge page saves no
+translation and its first touch costs 512 faults there. Bare metal may differ, and was not tried. Tidewater no longer
+asks for huge pages. A kernel that is set to give them always still does.
