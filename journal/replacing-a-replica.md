@@ -56,4 +56,8 @@ A client whose file named only replaced replicas could not find the ledger, and 
 
 With every seat replaceable, seed 174 failed as expected until the notices were in. Seed 3 then showed that a replica can
 be lost in the same way: the last founder, with a wiped disk and the founding file, turned all four peers away as
-strangers. It now reads the same notices. A link's repair breaks the chain of keys, so after one a new file is needed.
+strangers. It now reads the same notices.
+
+The first version believed one replica of the linked ledger. Retired keys can sign a notice, and only that ledger's quorum
+knows that they are retired, so three of its replicas must return it, and they must be known from the file or from
+notices, not from each other. A link's repair breaks the chain of keys, so after one a new file is needed.

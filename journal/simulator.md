@@ -28,6 +28,7 @@ process's sockets now die before its tasks.
 | 3842 | After rebuilding its state, a follower never named its leader again | The leader is news again when Raft restarts |
 | 3939, 6844, 7250, 1839, 2532, 8428 | A successor that was seated through the deployment files became leader before the ledger listed it, and no client could find it. Even a client with the new file went back to the ledger's older list | A client never goes back to an earlier holder, and the operators resend the change with their new file |
 | 7337 | Three disks were full for a moment, and the other two replicas were behind. A failed write of records dropped them, so some committed blocks had no record anywhere, and the audit could not go on | Records are held back and written again, and no snapshot is taken over them until they are |
+| 174, 3, 8428 | With every seat replaceable, clients and wiped replicas could not find a ledger. In 8428 a wiped founder took a replaced one, as lost as itself, for its group | [Notices at linked ledgers](replacing-a-replica.md#when-every-listed-replica-is-gone), read unless three peers answer |
 
 The fork showed in 2 of 10,016 seeds, and needs replacements, which the first version of the simulator did not draw.
 
@@ -36,6 +37,6 @@ Other failures were the simulator asking for more than is promised. Each narrowe
 | Seeds | Cause | Change |
 | --- | --- | --- |
 | 236 | Most of the venue's clocks went back by more than the seizure window across an outage. The next leader undercounted the time, and its bound fell below the real height | The promise assumes that clock error stays below the window, and no replica can see this. Four of the venue's clocks now keep to it |
-| 98, 174, 190, 215, 228, 258 | The ledgers were healthy, but clients could not find one. In the two seeds that were read, all five of its seats had been replaced | One seat is never replaced |
-| 46, 175, 212, 263, 275 | Replicas stayed in doubt. In the seed that was read, they lost their witnesses while a replacement was half recorded, and waited for that seat | A real wait, and a safe one. The runbook has the remedy, and the simulated operators apply it |
+| 98, 174, 190, 215, 228, 258 | The ledgers were healthy, but clients could not find one. In the two seeds that were read, all five of its seats had been replaced | One seat was spared, until clients could ask a linked ledger |
+| 46, 175, 212, 263, 275 | Replicas stayed in doubt. In the seed that was read, they lost their witnesses while a replacement was half recorded, and waited for that seat | A real wait, and a safe one. The simulated operators stepped in, until [it was removed](replacing-a-replica.md#finishing-without-an-operator) |
 | 4519, 5035, 5857 | A process that had lost power finished its millisecond, and saw the boot clock restart | Each boot has its own clock |

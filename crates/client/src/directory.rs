@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use link::Signers;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use wire::stream::{Consistency, Request, Response};
-use wire::{Deployment, KEYS, LedgerId, Notice, QUORUM, Query, ReplicaInfo, View, check_replicas};
+use wire::stream::{Request, Response};
+use wire::{Deployment, KEYS, LedgerId, Notice, QUORUM, ReplicaInfo, check_replicas};
 
 use crate::Endpoint;
 use crate::finder::Dialer;
@@ -23,12 +25,16 @@ pub(crate) struct Directory {
     deployment: Arc<Deployment>,
     /// By ledger.
     rosters: Vec<watch::Sender<Vec<ReplicaInfo>>>,
+    /// The same by the file and by notices alone. Only these are asked for another ledger's notices,
+    /// or one replica could name four accomplices and pass for a quorum.
+    vouched: Mutex<Vec<Vec<ReplicaInfo>>>,
 }
 
 impl Directory {
     pub fn new(deployment: Arc<Deployment>) -> Self {
-        let rosters = deployment.ledgers.iter().map(|it| watch::Sender::new(it.replicas.clone()));
-        Self { rosters: rosters.collect(), deployment }
+        let listed = Vec::from_iter(deployment.ledgers.iter().map(|it| it.replicas.clone()));
+        let rosters = listed.iter().cloned().map(watch::Sender::new).collect();
+        Self { rosters, vouched: Mutex::new(listed), deployment }
     }
 
     pub fn deployment(&self) -> &Deployment {
@@ -43,65 +49,57 @@ impl Directory {
         self.rosters[ledger.index()].borrow().iter().map(Endpoint::from).collect()
     }
 
-    /// Takes in what `ledger` says of itself.
+    /// Takes in what one replica of `ledger` says of it.
     pub fn learn(&self, ledger: LedgerId, replicas: &[ReplicaInfo]) {
         if check_replicas(replicas).is_ok() {
-            self.seat(ledger, replicas.iter().cloned().enumerate().collect());
-        }
-    }
-
-    /// As among replicas, a seat never goes back to an earlier holder.
-    fn seat(&self, ledger: LedgerId, holders: Vec<Holder>) {
-        for (seat, holder) in holders {
-            self.rosters[ledger.index()].send_if_modified(|roster| {
-                let is_later = roster[seat].generation < holder.generation;
-                if is_later {
-                    roster[seat] = holder;
-                }
-                is_later
-            });
+            let holders = Vec::from_iter(replicas.iter().cloned().enumerate());
+            self.rosters[ledger.index()].send_if_modified(|roster| seat(roster, &holders));
         }
     }
 
     /// Asks the replicas of one linked ledger where those of the `dialer`'s own are. Notices are
     /// checked from the `known` keys on, or else from the founding.
     pub async fn consult(&self, dialer: &Dialer, known: Option<Signers>) -> Vec<ReplicaInfo> {
-        let known = known.unwrap_or_else(|| Signers::founding(&self.deployment, dialer.ledger));
-        let _ = timeout(CONSULT_TIME_MAX, self.read_notices(dialer, known)).await;
-        self.rosters[dialer.ledger.index()].borrow().clone()
+        let founders = |ledger| Signers::founding(&self.deployment, ledger);
+        let peer_of =
+            |ledger| *dialer.host.random.pick(&Vec::from_iter(self.deployment.peers_of(ledger)));
+        let (ledger, peer) = (dialer.ledger, peer_of(dialer.ledger));
+        let own = self.read_notices(dialer, known.unwrap_or_else(|| founders(ledger)), peer);
+        // That ledger's replicas may have moved too, which the next try will then know.
+        let peers = self.read_notices(dialer, founders(peer), peer_of(peer));
+        let _ = timeout(CONSULT_TIME_MAX, join(own, peers)).await;
+        self.rosters[ledger.index()].borrow().clone()
     }
 
-    /// Learns where a ledger's replicas are from the first of them to answer.
-    async fn refresh(&self, dialer: &Dialer) {
-        let request = Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
-        let ask = async |at: Endpoint| dialer.open(&at).await.ok()?.call(&request).await;
-        let mut answers: FuturesUnordered<_> =
-            self.endpoints(dialer.ledger).into_iter().map(ask).collect();
-        while let Some(answer) = answers.next().await {
-            if let Some(Response::View { view: View::Ledger(view), .. }) = answer {
-                return self.learn(dialer.ledger, &view.replicas);
-            }
-        }
-    }
-
-    async fn read_notices(&self, dialer: &Dialer, known: Signers) {
-        let (ledger, peers) =
-            (dialer.ledger, Vec::from_iter(self.deployment.peers_of(dialer.ledger)));
-        let peer = Dialer { ledger: *dialer.host.random.pick(&peers), ..dialer.clone() };
-        let ask = async |at: Endpoint| {
-            peer.open(&at).await.ok()?.call(&Request::Notices { ledger }).await
+    /// Reads what the ledger of the `known` keys has left with the ledger `at`.
+    async fn read_notices(&self, dialer: &Dialer, known: Signers, at: LedgerId) {
+        let (ledger, peer) = (known.ledger, Dialer { ledger: at, ..dialer.clone() });
+        let ask = async |replica: ReplicaInfo| {
+            peer.open(&(&replica).into()).await.ok()?.call(&Request::Notices { ledger }).await
         };
-        self.refresh(&peer).await;
-        let mut answers: FuturesUnordered<_> =
-            self.endpoints(peer.ledger).into_iter().map(ask).collect();
+        let keepers = self.vouched.lock()[at.index()].clone();
+        let mut answers: FuturesUnordered<_> = keepers.into_iter().map(ask).collect();
         let mut boards = vec![];
         while let Some(answer) = answers.next().await {
             if let Some(Response::Notices(notices)) = answer {
                 boards.push(signed(known, &notices));
-                self.seat(ledger, confirmed(&boards));
+                let holders = confirmed(&boards);
+                seat(&mut self.vouched.lock()[ledger.index()], &holders);
+                self.rosters[ledger.index()].send_if_modified(|roster| seat(roster, &holders));
             }
         }
     }
+}
+
+/// Tells whether any of `holders` was news. As among replicas, a seat never goes back.
+fn seat(roster: &mut [ReplicaInfo], holders: &[Holder]) -> bool {
+    let mut is_news = false;
+    for (seat, holder) in holders {
+        if roster[*seat].generation < holder.generation {
+            (roster[*seat], is_news) = (holder.clone(), true);
+        }
+    }
+    is_news
 }
 
 /// A seat, and who holds it.

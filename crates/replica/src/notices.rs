@@ -14,7 +14,9 @@ use link::Signers;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use wire::{Attestation, KEYS, LedgerId, Notice, NoticeBody, Refusal, ReplicaId, ReplicaInfo};
+use wire::{
+    Attestation, KEYS, LedgerId, Notice, NoticeBody, QUORUM, Refusal, ReplicaId, ReplicaInfo,
+};
 
 use crate::node::Node;
 
@@ -85,9 +87,10 @@ pub async fn find_peers(node: Arc<Node>) {
     let mut status = node.status.clone();
     while status.wait_for(|status| status.leader.is_none()).await.is_ok() {
         if timeout(LOST_AFTER, status.wait_for(|status| status.leader.is_some())).await.is_err() {
-            // A doubted disk may know only retired keys, so any peer's word comes before a notice.
+            // A doubted disk may know only retired keys, so three peers' word comes before a notice.
+            // Fewer may be replaced replicas that are as lost as this one.
             let has_peers = matches!(&node.status.borrow().standing,
-                Standing::InDoubt { waiting_for } if waiting_for.len() < KEYS - 1);
+                Standing::InDoubt { waiting_for } if KEYS - 1 - waiting_for.len() >= QUORUM);
             if !has_peers {
                 let own = &client.ledgers()[node.config.ledger.index()];
                 node.seat(&own.announced_replicas(own_signers(&node)).await);
