@@ -34,6 +34,12 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 /// Absent replicas may hold terms that no report shows. If those were used again, the absent could
 /// come back and overwrite what was saved meanwhile, or take their own entries for the new ones.
 const TERMS_SKIPPED_BY_OVERRIDE: u64 = 1_000_000;
+
+/// Whether an override, or a restore that skips as many terms, lies between the terms `from` and
+/// `to`. The history that was given up may have gone on for some terms of its own.
+pub(crate) fn has_skipped(from: u64, to: u64) -> bool {
+    to.saturating_sub(from) > TERMS_SKIPPED_BY_OVERRIDE / 2
+}
 const CATCH_UP_CHECK: Duration = Duration::from_millis(10);
 
 /// No forgotten vote is in a later term, and no forgotten entry that can commit is past `last`.

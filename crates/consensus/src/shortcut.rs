@@ -2,7 +2,8 @@
 //!
 //! Replicas take their snapshots in turn, so the newest is a fraction of an interval old, and
 //! fetching it is much quicker than executing the blocks in between. A snapshot holds only committed
-//! state, so any peer's will do. If anything goes wrong, Raft brings the replica up to date as usual.
+//! state, so any peer's will do, unless an override or a restore may have given that state up. If
+//! anything goes wrong, Raft brings the replica up to date as usual.
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -92,7 +93,11 @@ pub(crate) async fn take(
     };
     let (offers, history_end) =
         join(join_all(node.peers.seats().map(ask)), state.history_end()).await;
-    let mut offers: Vec<_> = offers.into_iter().flatten().collect();
+    let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
+    let is_of_this_history = |(_, offer): &(Seat, Offer)| {
+        offer.label.last.is_some_and(|last| !rejoin::has_skipped(last.term, term))
+    };
+    let mut offers: Vec<_> = offers.into_iter().flatten().filter(is_of_this_history).collect();
     let logged = folder::last(store).map(|last| last.index);
     if let Some(end) = history_end
         && offers.iter().any(|(_, offer)| offer.purged <= logged)

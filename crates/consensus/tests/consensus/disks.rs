@@ -253,6 +253,31 @@ async fn replicas_that_an_override_went_without_cannot_undo_what_followed_it() {
     group.settle(&["first", "after"]).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_what_an_override_gave_up_is_fetched_by_nobody() {
+    let tuning = Tuning { snapshot_after_bytes: 3_000_000, ..Tuning::default() };
+    let mut group = Group::tuned(18, tuning).await;
+    let [a, b, c, d, e] = group.cast().await;
+    let mut blocks = group.blocks(a);
+    [d, e].into_iter().for_each(|seat| group.power_off(seat));
+    fill(&group, &mut blocks.clone(), 250).await;
+    [a, b, c].into_iter().for_each(|seat| group.power_off(seat));
+    group.machine(c).restore_disk(&DiskImage::default());
+    for seat in [c, d, e] {
+        let host = group.start(seat).await;
+        assert!(override_doubt(&host, FOLDER.as_ref()).unwrap());
+    }
+    fill(&group, &mut blocks, 50).await;
+    group.settle(&blocks).await;
+
+    group.kill(e);
+    group.start(a).await;
+    group.start(e).await;
+    sleep(ms(2_000)).await;
+    let held = group.blocks(e);
+    assert!(held == blocks, "{} blocks, where {} committed", held.len(), blocks.len());
+}
+
 /// Flips a bit in the middle of the file.
 fn damage_snapshot(group: &Group, seat: u8) {
     let (machine, path) = (group.machine(seat), Path::new(FOLDER).join("snapshot"));
