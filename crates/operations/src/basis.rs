@@ -3,6 +3,7 @@
 //! Most operations hold a whole value, filled in from the ledger days before they run. A digest of
 //! the value that they replace goes in the request id, which the operators sign with the rest.
 
+use borsh::BorshSerialize;
 use client::Ledger;
 use wire::*;
 
@@ -27,24 +28,13 @@ impl Basis {
         let whole = |current, proposed| Self { current, proposed, is_taken: false };
         Ok(Some(match operation {
             Operation::SetMarket { market } => {
-                let mut listed =
-                    ledger.listings().await?.value.markets.into_iter().map(|it| it.market);
-                let current = listed.find(|it| it.id == market.id);
-                let is_taken = current.as_ref().is_some_and(|it| it.name != market.name);
-                Self {
-                    current: current.iter().flat_map(encode).collect(),
-                    proposed: encode(market),
-                    is_taken,
-                }
+                let listed = ledger.listings().await?.value.markets;
+                let current = listed.iter().map(|it| &it.market).find(|it| it.id == market.id);
+                Self::of_listing(current, market, |it| &it.name)
             }
             Operation::SetAsset { asset } => {
-                let current = assets(ledger).await?.into_iter().find(|it| it.id == asset.id);
-                let is_taken = current.as_ref().is_some_and(|it| it.name != asset.name);
-                Self {
-                    current: current.iter().flat_map(encode).collect(),
-                    proposed: encode(asset),
-                    is_taken,
-                }
+                let listed = assets(ledger).await?;
+                Self::of_listing(listed.iter().find(|it| it.id == asset.id), asset, |it| &it.name)
             }
             Operation::SetTerms { terms } => {
                 whole(encode(&ledger.listings().await?.value.terms), encode(terms))
@@ -57,6 +47,18 @@ impl Basis {
             }
             _ => return Ok(None),
         }))
+    }
+
+    fn of_listing<T: BorshSerialize>(
+        current: Option<&T>,
+        proposed: &T,
+        name: fn(&T) -> &str,
+    ) -> Self {
+        Self {
+            current: current.map(encode).unwrap_or_default(),
+            proposed: encode(proposed),
+            is_taken: current.is_some_and(|it| name(it) != name(proposed)),
+        }
     }
 
     /// Writes this basis into a new request id.
