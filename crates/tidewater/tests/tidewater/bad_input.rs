@@ -57,11 +57,14 @@ async fn bad_commands_are_refused_by_name_and_change_nothing() {
         (release.command.clone().sign(&SecretKey::from_phrase("mallory")), "bad_signature"),
         (altered(|it| it.deployment = DeploymentId([0; 16])), "wrong_deployment"),
         (altered(|it| it.ledger = VENUE), "wrong_ledger"),
-        (altered(|it| it.deadline = Stamp(u64::MAX)), "outcome_unknown"),
     ] {
         let outcome = async { Ok::<_, client::Error>(saltmarsh.submit(signed).await?.outcome?) };
         assert_eq!(outcome.await.unwrap_err().code(), code);
     }
+    // No refusal, since it comes within range in time. But the ledger must have said why.
+    let early = saltmarsh.submit(altered(|it| it.deadline = Stamp(u64::MAX))).await;
+    let Err(client::Error::Unknown { cause, .. }) = early else { panic!("{early:?}") };
+    assert_eq!(cause, Refusal::DeadlineTooFar { limit: DEADLINE_MAX }.to_string());
 
     let order = |order| alice.place(order);
     let huge = Amount(u64::MAX);
