@@ -14,8 +14,8 @@ pub struct CheckedBlock {
 }
 
 impl CheckedBlock {
-    /// Checks `block`'s signatures and hashes its runs. `links` may be from any earlier block: a proof under keys
-    /// that they do not have yet is checked when it is executed.
+    /// Checks `block`'s signatures and hashes its runs. `links` may be from any earlier block: a
+    /// proof under keys that they do not have yet is checked when it is executed.
     pub fn check(block: Block, links: &[Link]) -> Self {
         let mut proofs: Vec<CheckedProof> = Vec::with_capacity(block.proofs.len());
         for proof in block.proofs {

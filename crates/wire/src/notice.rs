@@ -4,7 +4,7 @@ use crate::derives::*;
 use crate::*;
 
 /// What one replica says, under its link key, to the replicas of a linked ledger. They keep it for
-/// whoever asks, who need not trust them: the `link` crate checks it from the founding keys on.
+/// whoever asks. The `link` crate checks its signature, and they vouch that its key is not retired.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
     pub body: NoticeBody,
