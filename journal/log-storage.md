@@ -30,6 +30,35 @@ about 4. The time is from `append` to synced and witnessed.
 
 Reopening that snapshot and 664 MiB of log, with every checksum checked, took 1 s from the page cache.
 
+**Sharing the disk with records and snapshots.** In `cascade`, 20 replicas wrote nearly 500 MB/s to one disk, and each
+venue replica about 60 MB/s of records and a 370 MB snapshot every 20 s. To see what that costs the log, 20 processes
+synced small overwrites as replicas do, for 3.5 s beside each pattern of other writes (ext4 with `discard`, one run).
+
+| Beside the log | A sync's p99 | Worst |
+| --- | --- | --- |
+| Nothing | 0.4 ms | 4 ms |
+| Five times 60 MB/s, synced every 2 MiB, old files deleted: as it was | 3.5 ms | 9 ms |
+| The same, with old files kept | 1.3 ms | 2 ms |
+| The same, with old files overwritten | 2.0 ms | 5 ms |
+| Five times 28 MB/s, synced every 2 MiB, old files deleted | 1.9 ms | 5 ms |
+| The same, synced every 512 KiB: chosen | 1.3 ms | 13 ms |
+| A 370 MB snapshot, synced every 4 MiB and deleted: as it was | 1.0 ms | 20 ms |
+| A 140 MB snapshot, paced and synced every 1 MiB, and deleted | 0.5 ms | 8 ms |
+
+So both are compressed (`5c44362`). On a run's real files, with the command-line tools on a busy machine:
+
+| | Records | Snapshot | Log |
+| --- | --- | --- | --- |
+| LZ4 | 2.1 times smaller, at 460 MB/s | 2.7, at 370 MB/s | 1.5 |
+| zstd, level 1 | 2.5, at 200 MB/s | 3.0, at 270 MB/s | 1.5 |
+
+LZ4 costs a venue replica about 0.02 cores at full size. The log stays plain: it is mostly signatures and keys, and
+it is on the path of every answer. The whole machine's writes in `cascade` fell from 493 to 343 MB/s.
+
+We had blamed the disk for tens of milliseconds, and it explains about three. Deleting mattered as much as writing, but
+neither cure was built. Overwriting old files would change them under readers. Shrinking a replaced snapshot bit by bit
+would damage a copy that another process was making.
+
 **What went wrong.**
 
 - Syncing the last segment at start-up is not enough. After a failed sync Linux marks the pages clean, so a restarted

@@ -31,8 +31,7 @@ From jemalloc's sampling profiler in a follower during `cascade`, and `heaptrack
 | up to 280 | Pages copied while a snapshot or the state's hash holds a frozen copy |
 | 200 to 400 | Held by the allocator beyond that, at the peak |
 
-The copies are large because a write to one account copies four, with their lists. A page for each account was not
-tried: it would make four times as many shared pointers to count after every freeze, and queries freeze all the time.
+The copies were that large because a write to one account copied four, with their lists. Since `e3928ad` it copies one.
 
 ## The allocator
 
@@ -49,6 +48,9 @@ The times are within the machines' noise. Version 2 gives most of jemalloc's sav
 
 Having mimalloc 3 keep freed memory for a minute, or for good, spared the execution thread about 500 page faults a
 second, and held 50 or 320 MiB more. The default of one second stays.
+
+With all 20 replicas on one busy machine, a venue replica's peak in `cascade` went from 1,736 to 1,859 MB at `89f50fa`
+to 1,399 to 1,435 MB at `ae93ffb`, in one run each.
 
 ## Huge pages: a wrong guess
 
