@@ -60,4 +60,5 @@ strangers. It now reads the same notices.
 
 The first version believed one replica of the linked ledger. Retired keys can sign a notice, and only that ledger's quorum
 knows that they are retired, so three of its replicas must return it, and they must be known from the file or from
-notices, not from each other. A link's repair breaks the chain of keys, so after one a new file is needed.
+notices, not from each other. Held to strictly, that failed seeds 5957 and 6493, where every ledger had lost three founders,
+so with no quorum left to ask the survivors are believed. A link's repair breaks the chain of keys, so after one a new file is needed.

@@ -5,28 +5,26 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::join;
-use futures::stream::FuturesUnordered;
+use futures::future::{join, join_all};
 use link::Signers;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use wire::stream::{Request, Response};
-use wire::{Deployment, KEYS, LedgerId, Notice, QUORUM, ReplicaInfo, check_replicas};
+use wire::stream::{Consistency, Request, Response};
+use wire::{Deployment, KEYS, LedgerId, Notice, QUORUM, Query, ReplicaInfo, View, check_replicas};
 
 use crate::Endpoint;
 use crate::finder::Dialer;
 
-const CONSULT_TIME_MAX: Duration = Duration::from_secs(2);
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Shared by the ledgers of one client.
 pub(crate) struct Directory {
     deployment: Arc<Deployment>,
     /// By ledger.
     rosters: Vec<watch::Sender<Vec<ReplicaInfo>>>,
-    /// The same by the file and by notices alone. Only these are asked for another ledger's notices,
-    /// or one replica could name four accomplices and pass for a quorum.
+    /// The same by the file and by notices alone, while three of them answer. Only these are asked
+    /// for another ledger's notices, or one replica could name accomplices and pass for a quorum.
     vouched: Mutex<Vec<Vec<ReplicaInfo>>>,
 }
 
@@ -51,10 +49,7 @@ impl Directory {
 
     /// Takes in what one replica of `ledger` says of it.
     pub fn learn(&self, ledger: LedgerId, replicas: &[ReplicaInfo]) {
-        if check_replicas(replicas).is_ok() {
-            let holders = Vec::from_iter(replicas.iter().cloned().enumerate());
-            self.rosters[ledger.index()].send_if_modified(|roster| seat(roster, &holders));
-        }
+        self.rosters[ledger.index()].send_if_modified(|roster| seat(roster, &listed(replicas)));
     }
 
     /// Asks the replicas of one linked ledger where those of the `dialer`'s own are. Notices are
@@ -67,28 +62,47 @@ impl Directory {
         let own = self.read_notices(dialer, known.unwrap_or_else(|| founders(ledger)), peer);
         // That ledger's replicas may have moved too, which the next try will then know.
         let peers = self.read_notices(dialer, founders(peer), peer_of(peer));
-        let _ = timeout(CONSULT_TIME_MAX, join(own, peers)).await;
+        join(own, peers).await;
         self.rosters[ledger.index()].borrow().clone()
     }
 
     /// Reads what the ledger of the `known` keys has left with the ledger `at`.
     async fn read_notices(&self, dialer: &Dialer, known: Signers, at: LedgerId) {
         let (ledger, peer) = (known.ledger, Dialer { ledger: at, ..dialer.clone() });
-        let ask = async |replica: ReplicaInfo| {
-            peer.open(&(&replica).into()).await.ok()?.call(&Request::Notices { ledger }).await
-        };
-        let keepers = self.vouched.lock()[at.index()].clone();
-        let mut answers: FuturesUnordered<_> = keepers.into_iter().map(ask).collect();
-        let mut boards = vec![];
-        while let Some(answer) = answers.next().await {
-            if let Some(Response::Notices(notices)) = answer {
-                boards.push(signed(known, &notices));
-                let holders = confirmed(&boards);
-                seat(&mut self.vouched.lock()[ledger.index()], &holders);
-                self.rosters[ledger.index()].send_if_modified(|roster| seat(roster, &holders));
+        let boards = self.ask_keepers(&peer, Request::Notices { ledger }).await;
+        let boards = Vec::from_iter(boards.filter_map(|answer| match answer {
+            Response::Notices(notices) => Some(signed(known, &notices)),
+            _ => None,
+        }));
+        let holders = confirmed(&boards);
+        seat(&mut self.vouched.lock()[ledger.index()], &holders);
+        self.rosters[ledger.index()].send_if_modified(|roster| seat(roster, &holders));
+        if (1..QUORUM).contains(&boards.len()) {
+            self.follow_survivors(&peer).await;
+        }
+    }
+
+    /// With no quorum left to ask, takes the word of those that remain on who their peers are.
+    async fn follow_survivors(&self, peer: &Dialer) {
+        let request = Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
+        for answer in self.ask_keepers(peer, request).await {
+            if let Response::View { view: View::Ledger(view), .. } = answer {
+                seat(&mut self.vouched.lock()[peer.ledger.index()], &listed(&view.replicas));
             }
         }
     }
+
+    async fn ask_keepers(&self, peer: &Dialer, request: Request) -> impl Iterator<Item = Response> {
+        let keepers = self.vouched.lock()[peer.ledger.index()].clone();
+        let ask = async |at: Endpoint| peer.open(&at).await.ok()?.call(&request).await;
+        let asked = keepers.iter().map(|keeper| timeout(ANSWER_TIME_MAX, ask(keeper.into())));
+        join_all(asked).await.into_iter().flatten().flatten()
+    }
+}
+
+/// The holders in one replica's account of its ledger, unless that is misshapen.
+fn listed(replicas: &[ReplicaInfo]) -> Vec<Holder> {
+    check_replicas(replicas).map_or(vec![], |()| replicas.iter().cloned().enumerate().collect())
 }
 
 /// Tells whether any of `holders` was news. As among replicas, a seat never goes back.

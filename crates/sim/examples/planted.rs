@@ -11,7 +11,7 @@ use tidewater_sim::{run, run_many};
 
 const BUGS: [Bug; 4] =
     [Bug::NoRejoinRule, Bug::SignBeforeCommit, Bug::NoSync, Bug::HeightsBurstAfterStall];
-const SEEDS_MAX: u64 = 1_000;
+const SEEDS_MAX: u64 = 5_000;
 
 fn main() -> std::io::Result<ExitCode> {
     // A bug is planted for a whole process, so each hunt is a child of this one.
