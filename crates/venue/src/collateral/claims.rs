@@ -13,7 +13,7 @@ use wire::{
 };
 
 use super::holding::{Holding, Tally, retally};
-use super::stripes::Stripes;
+use super::stripes::{Owned, Stripes};
 use crate::Venue;
 use crate::account::AccountId;
 use crate::collections::Sorted;
@@ -43,8 +43,8 @@ pub(crate) struct Claimed {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_liens)]
 pub(crate) struct Claims {
-    claimed: Stripes,
-    seized: Sorted<(Place, SeizureId), Seizure>,
+    claimed: Stripes<Place, Claimed>,
+    seized: Stripes<(Place, SeizureId), Seizure>,
     #[borsh(skip)]
     places: Lookup<LienId, Place>,
     #[borsh(skip)]
@@ -81,9 +81,21 @@ impl Place {
     }
 }
 
+impl Owned for Place {
+    fn account(&self) -> AccountId {
+        self.account
+    }
+}
+
+impl Owned for (Place, SeizureId) {
+    fn account(&self) -> AccountId {
+        self.0.account
+    }
+}
+
 impl Claims {
     fn index_liens(&mut self) {
-        let seized = self.seized.keys().map(|(place, _)| place);
+        let seized = self.seized.iter().map(|((place, _), _)| place);
         let mut expiries = vec![];
         for place in self.claimed.iter().map(|(place, _)| place).chain(seized) {
             if self.places.insert_new(place.lien(), *place) {
@@ -91,11 +103,12 @@ impl Claims {
             }
         }
         self.by_expiry = expiries.into_iter().collect();
-        self.seized_places = self.seized.keys().map(|(place, id)| (*id, *place)).collect();
+        self.seized_places = self.seized.iter().map(|((place, id), _)| (*id, *place)).collect();
     }
 
     pub fn warm(&self, accounts: &[AccountId]) {
         self.claimed.warm(accounts);
+        self.seized.warm(accounts);
     }
 
     pub fn warm_lien(&self, lien: LienId) {
@@ -145,7 +158,10 @@ impl Claims {
         (first, last): (Place, Place),
     ) -> impl Iterator<Item = (Place, &Seizure)> {
         let range = (first, SeizureId(0))..=(last, SeizureId(u64::MAX));
-        self.seized.range(range).map(|((place, _), seizure)| (*place, seizure))
+        let stripe = self.seized.of(first.account).into_iter();
+        stripe
+            .flat_map(move |it| it.range(range.clone()))
+            .map(|((place, _), seizure)| (*place, seizure))
     }
 
     /// Whose unconfirmed seizure this is.
@@ -155,7 +171,7 @@ impl Claims {
 
     pub fn seizure(&self, id: SeizureId) -> Option<(Place, Seizure)> {
         let place = *self.seized_places.get(&id)?;
-        Some((place, *self.seized.get(&(place, id))?))
+        Some((place, *self.seized.of(place.account)?.get(&(place, id))?))
     }
 
     pub(super) fn remember(&mut self, place: Place) {
@@ -239,14 +255,14 @@ impl Venue {
     pub(super) fn add_seizure(&mut self, place: Place, seizure: Seizure) {
         self.retally_account(place, Tally::seizure(&seizure), Tally::default());
         self.listings[place.asset].in_flight += seizure.amount;
-        self.claims.seized.insert((place, seizure.id), seizure);
+        self.claims.seized.of_mut(place.account).insert((place, seizure.id), seizure);
         self.claims.seized_places.insert(seizure.id, place);
     }
 
     pub(super) fn remove_seizure(&mut self, place: Place, seizure: &Seizure) {
         self.retally_account(place, Tally::default(), Tally::seizure(seizure));
         self.listings[place.asset].in_flight -= seizure.amount;
-        self.claims.seized.remove(&(place, seizure.id));
+        self.claims.seized.of_mut(place.account).remove(&(place, seizure.id));
         self.claims.seized_places.remove(&seizure.id);
         self.claims.forget_if_spent(place);
     }
