@@ -49,6 +49,12 @@ A relay can spoil only its own joins, and if a join is refused its parts are jud
 on how the bytes happened to arrive. The relay's window of 32 proofs limits a join to 32. A wider one was not needed,
 and on a thin path it would fill the socket with certificates that the relay could have joined.
 
+**At full size it still misses.** The drain took 2.70 s, and `proof_p99` may be 2 s. Certificates no longer matter: the
+held seizures all land at once, and their results, some hundreds of thousands, queue for the venue's execution thread
+behind a minute of locks and releases. Results count as unhindered proofs, so `proof_p99` is the drain. Keeping
+unconfirmed seizures in stripes, as claims are, took a saved drain from 1.51 to 1.14 s (the best of six each, side by
+side), and with other work on the venue the scenario to 2.29 s. Fewer seizures to a breach would cut it at the root.
+
 ## Seizures through a megabit
 
 A seizure is 31 bytes and a certificate about 500. The breach's seizures need over four seconds of the path whatever
