@@ -33,6 +33,7 @@ which notices made untrue, and that a block is always cut at once.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | The simulator | No replacement is finished by hand, any seat can be replaced, and a successor starts when proposed | Stricter. Until it is seated, a successor meets only faults of the network |
+| The hunt for planted bugs, in the simulator | It may take 5,000 seeds, not 1,000 | **Looser.** Signing before the commit was first caught by seed 102, and later by 832. Single first catches say little of the rate, which has not been measured |
 | Damaged snapshots, in `disks.rs` | The middle bit is flipped, not bit 800,000 | As strict |
 | A leader's damaged snapshot | Its follower is behind, not wiped | As strict: the leader still has to find the damage and restore twice. Damage found while serving a fetch shares that code, and has no test |
 | The client's replaced replicas | The script raises the generation | As strict, and as a ledger does |
@@ -64,6 +65,7 @@ Every public function and constant is used somewhere. The new options, `refresh 
 | What | Why it matters | Why it stays |
 | --- | --- | --- |
 | Replicas that start together may fetch one snapshot | A state that went wrong since the last comparison then has a majority | It needs a fault and a restart of three within one interval. A cure is to offer only snapshots whose hashes were compared |
+| With fewer than three listed replicas of a linked ledger answering, one of them can name the rest | With three retired keys it can then mislead a client or an empty replica | Otherwise clients are lost once every ledger has replaced three founders. [The guarantees](../docs/guarantees.md) say so |
 | A proposal's basis is checked by `submit`, not by the ledger | Two sent at the same moment, or one posted over HTTP, can still undo another | The check would be replicated behaviour |
 | One signed command in two calls of `submit` at once | The first may say "shed" while the second runs | The second call tells the truth, and the command runs once |
 | `refresh --proposal` writes an unapproved holder into a file | A sitting replica started with that file would tell its peers | The runbook has it on the new machine alone |
