@@ -9,7 +9,7 @@ use wire::{Action, Command, Instruction, LedgerId, Message, OrderKind};
 use crate::Venue;
 use crate::account::AccountId;
 use crate::listings::is_within;
-use crate::trading::orders::limit_of;
+use crate::trading::orders::{Slot, limit_of};
 
 /// How many commands, messages or accounts to warm at a time.
 pub(crate) const WARM_BATCH: usize = 32;
@@ -65,7 +65,7 @@ impl Venue {
         slots.iter().for_each(|slot| self.orders.warm_removal(*slot));
     }
 
-    fn first_maker(&self, instruction: &Instruction) -> Option<crate::trading::orders::Slot> {
+    fn first_maker(&self, instruction: &Instruction) -> Option<Slot> {
         let Instruction::Place { order } = instruction else { return None };
         if matches!(order.kind, OrderKind::PostOnly { .. }) {
             return None;
@@ -89,7 +89,11 @@ impl Venue {
             Message::Locked { owner, .. } | Message::ReleaseAsked { owner, .. } => {
                 self.accounts.find(owner)
             }
-            Message::SeizureResult { seizure, .. } => self.claims.debtor(*seizure),
+            Message::SeizureResult { seizure, .. } => {
+                let place = self.claims.seized_place(*seizure)?;
+                self.claims.warm_lien(place.lien());
+                Some(place.account)
+            }
             _ => None,
         };
         self.warm_owners(&Vec::from_iter(messages.iter().filter_map(owner)));

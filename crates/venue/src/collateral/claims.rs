@@ -164,13 +164,13 @@ impl Claims {
             .map(|((place, _), seizure)| (*place, seizure))
     }
 
-    /// Whose unconfirmed seizure this is.
-    pub fn debtor(&self, id: SeizureId) -> Option<AccountId> {
-        self.seized_places.get(&id).map(|place| place.account)
+    /// The lien of an unconfirmed seizure.
+    pub fn seized_place(&self, id: SeizureId) -> Option<Place> {
+        self.seized_places.get(&id).copied()
     }
 
     pub fn seizure(&self, id: SeizureId) -> Option<(Place, Seizure)> {
-        let place = *self.seized_places.get(&id)?;
+        let place = self.seized_place(id)?;
         Some((place, *self.seized.of(place.account)?.get(&(place, id))?))
     }
 

@@ -1,5 +1,5 @@
-//! Every claim, or every seizure, in many small ordered maps. An account's are all in one, which is seldom more than
-//! a single leaf, so finding them costs one trip to memory where one large tree would cost three.
+//! Every claim, or every seizure, in many small ordered maps. An account's are all in one, which is
+//! seldom more than a leaf, so finding them costs one trip to memory where one tree would cost three.
 
 use std::hint::black_box;
 use std::io;

@@ -13,6 +13,7 @@ use crate::account::{AccountId, FUND};
 use crate::collections::Sorted;
 use crate::margin::Standing;
 use crate::math::{mul_div_ceil, mul_div_floor};
+use crate::warm::WARM_BATCH;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Fund {
@@ -154,21 +155,23 @@ impl Venue {
         }
         let first = survey.next.0.max(1);
         let end = self.accounts.len().min(first + round_pace(elapsed) as u32);
-        for id in (first..end).map(AccountId) {
-            let account = &self.accounts[id];
-            let mut ledgers =
-                account.holdings.iter().map(|it| self.listings[it.asset].terms.ledger);
-            if account.bad_debt.doubtful > Usd::ZERO
-                || ledgers.any(|it| !self.links.bound(it).fresh)
-            {
-                let standing = self.standing(account);
-                self.count_bad_debt(id, &standing);
-            }
+        for batch in Vec::from_iter((first..end).map(AccountId)).chunks(WARM_BATCH) {
+            self.accounts.warm(batch);
+            batch.iter().for_each(|id| self.survey_account(*id));
         }
         let survey = &mut self.fund.survey;
         survey.next = AccountId(end % self.accounts.len());
         if survey.next == FUND {
             survey.last_round = Some(survey.this_round);
+        }
+    }
+
+    fn survey_account(&mut self, id: AccountId) {
+        let account = &self.accounts[id];
+        let mut ledgers = account.holdings.iter().map(|it| self.listings[it.asset].terms.ledger);
+        if account.bad_debt.doubtful > Usd::ZERO || ledgers.any(|it| !self.links.bound(it).fresh) {
+            let standing = self.standing(account);
+            self.count_bad_debt(id, &standing);
         }
     }
 
