@@ -74,13 +74,14 @@ so after a burst of commits nothing was being replicated, and execution then wai
 This is a trade, and both sides miss. More orders get through, but 50 to 90 threads are then waiting to run, and the
 followers, which serve the feeds, fall behind. Lock to credit is far above the proofs' time, probably because a feed
 stays on a follower that lags: the leader slows down for a lagging quorum, but not for one replica. The deeper
-pipeline stays, because the bubble would also cost throughput where processors are not short. Moving feeds off a
-lagging follower has not been built.
+pipeline stays, because the bubble would also cost throughput where processors are not short. [Where to queue](where-to-queue.md)
+and [moving feeds](moving-feeds.md) take it from there.
 
 ## Wrong guesses, and what was not tried
 
 - Overflow checks in release builds do not slow the curve arithmetic: 15.0 µs a signature with them and 14.5
-  without, in batches of 96, best of 200.
+  without, in batches of 96, best of 200. Together with one codegen unit, turning them off did
+  [gain 8%](venue-memory-layout.md).
 - `ring` signs more slowly than `ed25519-zebra` here (33 against 22 µs on a busy machine), so it would not have
   lightened the load generator.
 - `commonware-cryptography-curve25519` is reported to check a signature in a third of the time, but only with

@@ -1,0 +1,64 @@
+# Where an overloaded venue keeps its queue
+
+## The problem
+
+A proof goes first in the next block, but nothing overtakes a block that is already cut. So the time from a lock to its
+credit depends less on how busy the venue is than on where the waiting happens. The stage timers showed it in three
+wrong places.
+
+## Between commit and execution
+
+Every block carries a bounded share of the liquidations, which in a slide takes 3 to 5 ms. The leader cut one every 2 ms
+all the same, so after each price up to 32 queued for execution.
+
+`lead/spacing.rs` (`1117bb2`, `41da256`) cuts blocks no faster than the last two executed, and slower while any wait. Fewer
+blocks do the same orders and spread the liquidations out. Blocks may also hold 256 KiB, since at 128 KiB a burst made them
+full, and full blocks went at once.
+
+One run each of `cascade`, on a nearly quiet 32-thread AMD EPYC (Zen 5). The second column also has
+[the faster venue](venue-memory-layout.md).
+
+| Late in the slide | `89f50fa` | Just after `41da256` |
+| --- | --- | --- |
+| A block's wait for execution at the leader, mean and p99 | 9.8 and 51 ms | 0.7 and 6.4 ms |
+| The same at a follower | 10.6 and 51 ms | 1.7 and 13 ms |
+| Lock to credit p99, whole run | 53 ms | 27 ms |
+| Slowest seizure | 167 ms | 178 ms |
+
+An earlier run of `89f50fa`, on the idle machine, gave 131 ms: it had no room for a bad second.
+
+A wider gap, of one and a half times the execution even with nothing in flight, took the slowest seizure to 0.73 and 1.15 s
+in two runs, where the goal is 1 s. Its credit p99 was worse in one pair (128 against 74 ms) and better in the other (62
+against 125 ms), on a busy machine. It was a change of two constants, and has no commit.
+
+## On the followers, and in the run queue
+
+A machine with half the speed cannot serve `cascade`, and must shed orders. There the credit p99 was 5 to 10 s. The leader
+waited for its followers only when they were 350 ms behind, and feeds come from followers. Signature checks for new orders
+also had the same priority as those for committed ones.
+
+To see it on the fast machine, a 24 s cut of `cascade` ran on 12 of its threads, once for each row, while builds ran on others.
+
+| | Served | Lock to credit p99 | Slowest seizure |
+| --- | --- | --- | --- |
+| Followers may be 350 ms late | 74% | 5.0 s | 2.2 s |
+| 30 ms, plus the commit's round trip (`54bafa9`) | 65% | 0.96 s | 2.8 s |
+| And new orders are checked at niceness 19, committed ones at 0 | 81% | 0.41 s | 1.6 s |
+| The same at niceness 10, with six batches at once in place of twelve | 79% | 0.34 s | 1.4 s |
+
+The tighter limit alone costs throughput, because the leader stops and starts. With the priorities (`6ad576a`) it seldom has
+to: the leader gets processors for new orders only when the work it has already taken on leaves some. Niceness 10 stays,
+since at 19 any busy neighbour would starve orders, and so do twelve batches, which a leader with a machine of its own can use.
+
+## Not built
+
+- **A window of bytes, sized from the followers' measured rate.** It would be smoother than stopping and starting, but needs
+  the round trip of an unloaded path, and goes wrong when the nearest followers die.
+- **Shedding orders that have waited a second.** Under lasting overload the busiest traders' orders wait over ten seconds in
+  the fair queue. Refusing them sooner would also refuse a burst that the queue could have absorbed, and a trader can
+  already choose a short deadline.
+
+## What misled us
+
+Builds at niceness 19, pinned to other processors, took the credit p99 of one build from 27 ms to 127 ms. The
+sign is `sending_p99` above 2 ms, and execution taking more wall time than processor time.
