@@ -124,7 +124,7 @@ fn execute(
         let Checked { number, term, block, effects } = check.join().expect("a check never panics");
         let age = block.stamp.since(*first.get_or_insert(block.stamp));
         if Duration::from(age).as_secs() % FROZEN_ONE_IN == FROZEN_ONE_IN - 1 {
-            frozen.get_or_insert_with(|| ledger.clone());
+            frozen.get_or_insert_with(|| ledger.freeze());
         } else if let Some(copy) = frozen.take() {
             thread::spawn(|| drop(copy));
         }

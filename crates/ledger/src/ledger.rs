@@ -36,6 +36,15 @@ pub struct Ledger<R> {
     rules: R,
 }
 
+/// A copy of a ledger that is good only for saving, and so costs the live one less to keep.
+pub struct Frozen<R>(Ledger<R>);
+
+impl<R: Rules> Frozen<R> {
+    pub fn save(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        self.0.save(writer)
+    }
+}
+
 /// What executing a block produced.
 #[derive(Debug)]
 pub struct Executed {
@@ -83,6 +92,12 @@ impl<R: Rules> Ledger<R> {
     /// Writes the whole state. Equal states give equal bytes.
     pub fn save(&self, writer: &mut impl io::Write) -> io::Result<()> {
         (STATE_FORMAT, self).serialize(writer)
+    }
+
+    pub fn freeze(&self) -> Frozen<R> {
+        let mut copy = self.clone();
+        copy.rules.drop_indexes();
+        Frozen(copy)
     }
 
     /// Reads what [`save`](Self::save) wrote. The reader should be buffered.

@@ -14,5 +14,5 @@ pub mod testing;
 
 pub use checked::CheckedBlock;
 pub use gate::Gate;
-pub use ledger::{Executed, Ledger, TERMS_SKIPPED_BY_RESTORE};
+pub use ledger::{Executed, Frozen, Ledger, TERMS_SKIPPED_BY_RESTORE};
 pub use rules::{Context, Peer, Rules};

@@ -29,6 +29,10 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
     /// whatever is put in it is thrown away.
     fn query(&self, context: Context, query: &Query) -> Result<View, Refusal>;
 
+    /// Forgets what is not encoded, in a copy that will only be saved. All that a copy still shares
+    /// with the live state is copied when that changes.
+    fn drop_indexes(&mut self) {}
+
     /// Whether the last block left work undone, so that the next should follow at once.
     fn has_work(&self) -> bool {
         false

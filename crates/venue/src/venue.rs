@@ -139,6 +139,11 @@ impl Rules for Venue {
         self.view(context, query)
     }
 
+    fn drop_indexes(&mut self) {
+        self.claims.drop_indexes();
+        self.orders.drop_indexes();
+    }
+
     fn has_work(&self) -> bool {
         self.has_trouble()
             || self.sweeps.is_behind()

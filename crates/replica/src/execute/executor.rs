@@ -55,8 +55,8 @@ impl<R: Rules> Executor<R> {
         }
     }
 
-    pub fn copy(&self) -> Option<Ledger<R>> {
-        self.state.as_ref().map(|state| state.ledger.clone())
+    pub fn ledger(&self) -> Option<&Ledger<R>> {
+        self.state.as_ref().map(|state| &state.ledger)
     }
 
     pub fn restore(&mut self, position: Position, ledger: Ledger<R>) -> io::Result<()> {

@@ -67,7 +67,7 @@ impl<R: Rules> Machine<R> {
 
     pub fn copier(&self) -> Copier {
         let executor = self.executor.clone();
-        Box::new(move || executor.run(|executor| Some(Box::new(executor.copy()?) as _)))
+        Box::new(move || executor.run(|executor| Some(Box::new(executor.ledger()?.clone()) as _)))
     }
 
     async fn queue(&self, entries: &[Entry], committed_at: u64) {
@@ -107,7 +107,8 @@ impl<R: Rules> StateMachine for Machine<R> {
     }
 
     fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        let (copy, archive) = (self.executor.run(|it| it.copy()), self.outputs.archive.clone());
+        let (copy, archive) =
+            (self.executor.run(|it| it.ledger().map(Ledger::freeze)), self.outputs.archive.clone());
         Box::pin(async move {
             let ledger = copy.await.expect("a state is restored first");
             Box::new(move |writer: &mut dyn Write| {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use host::{Host, Worker};
-use ledger::{Ledger, Rules};
+use ledger::{Frozen, Ledger, Rules};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedSender;
@@ -119,9 +119,9 @@ impl StateHasher {
         if starts_period(previous, ledger.last().stamp, STATE_PERIOD)
             && let Ok(busy) = self.idle.clone().try_acquire_owned()
         {
-            let ledger = ledger.clone();
+            let (block, ledger) = (ledger.last().number, ledger.freeze());
             self.worker.submit(move |news| {
-                let (block, hash) = (ledger.last().number, hash_of(&ledger));
+                let hash = hash_of(&ledger);
                 _ = news.send(News::Fingerprint(Fingerprint {
                     block,
                     subject: Subject::State,
@@ -133,7 +133,7 @@ impl StateHasher {
     }
 }
 
-fn hash_of<R: Rules>(ledger: &Ledger<R>) -> Hash {
+fn hash_of<R: Rules>(ledger: &Frozen<R>) -> Hash {
     let mut hashing = Hashing(Sha256::new());
     let mut writer = io::BufWriter::new(&mut hashing);
     ledger.save(&mut writer).and_then(|()| writer.flush()).expect("hashing cannot fail");

@@ -106,6 +106,10 @@ impl Claims {
         self.seized_places = self.seized.iter().map(|((place, id), _)| (*id, *place)).collect();
     }
 
+    pub fn drop_indexes(&mut self) {
+        (self.places, self.seized_places, self.by_expiry) = Default::default();
+    }
+
     pub fn warm(&self, accounts: &[AccountId]) {
         self.claimed.warm(accounts);
         self.seized.warm(accounts);

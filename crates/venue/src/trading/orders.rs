@@ -106,6 +106,10 @@ impl Orders {
         }
     }
 
+    pub fn drop_indexes(&mut self) {
+        (self.by_id, self.by_client_id) = Default::default();
+    }
+
     pub fn len(&self) -> usize {
         self.by_id.len()
     }
