@@ -16,7 +16,7 @@ const FULL_BLOCKS_MAX: usize = 4;
 /// The gap after a block, in quarters of the time that one takes to execute. Each block that awaits
 /// execution adds a quarter. So full blocks settle at two waiting, and others leave time to spare.
 const FULL_QUARTERS: usize = 2;
-const PARTIAL_QUARTERS: usize = 5;
+const PARTIAL_QUARTERS: usize = 4;
 /// The longest gap that slow execution can cause.
 const GAP_MAX: u64 = 25_000;
 
@@ -90,7 +90,7 @@ mod tests {
         let gaps = [(0, 0), (1, 0), (0, 1), (1, 4), (0, 30)].map(|(uncommitted, unexecuted)| {
             spacing.due(false, uncommitted, unexecuted) - 1_000_000
         });
-        assert_eq!(gaps, [0, 7_500, 9_000, 13_500, GAP_MAX]);
+        assert_eq!(gaps, [0, 6_000, 7_500, 12_000, GAP_MAX]);
     }
 
     #[test]
