@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 import urllib.request
 from datetime import timedelta
 from decimal import Decimal
@@ -31,6 +32,7 @@ def lossy(cluster):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
             headers = {"Content-Type": "application/json"}
             request = urllib.request.Request(cluster.url + self.path, body, headers)
+            time.sleep(server.delay)
             answer = urllib.request.urlopen(request).read()
             if body and server.losses:
                 server.losses -= 1
@@ -45,7 +47,7 @@ def lossy(cluster):
         do_GET = do_POST
 
     server = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
-    server.refusal = None
+    server.refusal, server.delay = None, 0
     server.url = f"http://127.0.0.1:{server.server_port}"
     threading.Thread(target=server.serve_forever).start()
     yield server
@@ -150,6 +152,14 @@ def test_a_price_report_has_a_short_deadline(cluster):
     report = client.sign(0, {"type": "report", "markets": [], "assets": []})
     other = client.sign(0, {"type": "dead_mans_switch", "account": None, "after": None})
     assert other["command"]["deadline"] - report["command"]["deadline"] > 40_000_000
+
+
+def test_waiting_for_the_clock_uses_up_a_deadline(cluster, lossy):
+    lossy.delay = 1.1
+    with Client(lossy.url, cluster.key("reporter-0"), patience=120) as client:
+        report = client.sign(0, {"type": "report", "markets": [], "assets": []})
+    with pytest.raises(Refused, match="deadline_passed"):
+        cluster.client().resend(report)
 
 
 def test_a_feed_and_concurrent_commands_carry_on_when_the_gateway_is_killed(cluster):

@@ -126,6 +126,11 @@ impl Ledger {
     /// An estimate of the ledger's clock. The first call waits for a connection. The clock is read
     /// afresh every few minutes, and after a refused deadline.
     pub async fn now(&self) -> Result<Stamp> {
+        let reading = timeout(self.0.options.patience, self.read_clock()).await;
+        reading.unwrap_or_else(|_| Err(self.unreachable(None)))
+    }
+
+    async fn read_clock(&self) -> Result<Stamp> {
         let clock = self.line().clock();
         if clock.is_stale() {
             let _one_at_a_time = self.0.clock_reading.lock().await;
@@ -134,7 +139,7 @@ impl Ledger {
             }
         }
         if clock.now().is_none() {
-            let _ = timeout(self.0.options.patience, self.connection()).await;
+            self.connection().await;
         }
         clock.now().ok_or_else(|| self.unreachable(None))
     }
@@ -157,9 +162,12 @@ impl Ledger {
         }
     }
 
-    /// Signs `action` as a new command.
+    /// Signs `action` as a new command. Its deadline counts from this call, even if the ledger's
+    /// clock cannot be read until an outage is over.
     pub async fn sign(&self, key: &SecretKey, action: Action) -> Result<Signed> {
-        Ok(self.command(key.public(), action, self.now().await?).sign(key))
+        let (called, now) = (Instant::now(), self.now().await?);
+        let called_at = Stamp(now.0.saturating_sub(Span::from(called.elapsed()).0));
+        Ok(self.command(key.public(), action, called_at).sign(key))
     }
 
     /// Sends a command until the ledger gives its final word, which may be a refusal.

@@ -219,6 +219,7 @@ class AsyncClient:
         """Makes a new command. Save the result first to be able to `resend` it after a crash."""
         if self._key is None:
             raise ValueError("this client has no key, so it can only read")
+        called = time.monotonic()
         if self._deployment is None:
             self._deployment = (await self._transport.json("/v1/deployment"))["id"]
         is_report = action.get("type") == "report"
@@ -228,7 +229,7 @@ class AsyncClient:
             "ledger": ledger,
             "signer": self._key.public,
             "request": secrets.token_hex(16),
-            "deadline": await self._now(ledger) + life,
+            "deadline": await self._stamp_at(ledger, called) + life,
             "action": action,
         }
         return self._key.sign(command)
@@ -256,13 +257,13 @@ class AsyncClient:
                 raise OutcomeUnknown(signed, refusal) from refusal
             raise
 
-    async def _now(self, ledger: int) -> int:
-        """The ledger's clock, which need not agree with this machine's."""
+    async def _stamp_at(self, ledger: int, moment: float) -> int:
+        """The ledger's clock at a `moment` of this machine's, with which it need not agree."""
         clock = self._clocks.get(ledger)
         if clock is None or time.monotonic() - clock[1] > CLOCK_KEPT_SECONDS:
             now = (await self._transport.json(f"/v1/ledgers/{ledger}/clock"))["now"]
             clock = self._clocks[ledger] = (now, time.monotonic())
-        return clock[0] + int((time.monotonic() - clock[1]) * 1e6)
+        return clock[0] + int((moment - clock[1]) * 1e6)
 
     async def _move(self, asset: str | int, kind: str, amount: Number, **fields: str) -> Json:
         found = await self.asset(asset)

@@ -1,8 +1,8 @@
 //! What a caller is told about a command is never more than is known.
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tidewater_client::{Error, Ledger, Options};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use wire::*;
 
 use crate::scripted::*;
@@ -132,8 +132,12 @@ async fn deadlines_follow_the_ledgers_clock_even_when_it_jumps() {
     venue.execute(&trader(), ACTION).await.unwrap();
     replicas.script().clock = Span::hours(25);
     venue.execute(&trader(), ACTION).await.unwrap();
-    let deadlines: Vec<_> =
-        replicas.script().copies.iter().map(|it| it.command.deadline.0 / 1_000_000).collect();
+    let deadlines: Vec<_> = replicas
+        .script()
+        .copies
+        .iter()
+        .map(|it| (it.command.deadline.0 + 500_000) / 1_000_000)
+        .collect();
     assert_eq!(deadlines, [3_620, 3_620, 90_020]);
 }
 
@@ -172,6 +176,44 @@ async fn a_command_that_waited_out_its_deadline_is_not_signed_again() {
     });
     assert_eq!(done, Err(Refusal::DeadlinePassed.into()));
     assert_eq!(replicas.script().receipts.len(), 1);
+}
+
+/// A handle whose reading of the ledger's clock is too old to use, while no replica answers.
+async fn in_a_long_outage(replicas: &Scripted) -> Ledger {
+    let venue = replicas.connect(Options::default());
+    venue.now().await.unwrap();
+    sleep(301_000 * MS).await;
+    replicas.script().moods = [Mood::Paused; KEYS];
+    venue
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_wait_for_the_clock_together_give_up_together() {
+    let replicas = Scripted::start().await;
+    let (venue, key, began) = (in_a_long_outage(&replicas).await, trader(), Instant::now());
+    for done in join_all([ACTION; 10].map(|action| venue.execute(&key, action))).await {
+        assert_eq!(done.unwrap_err().code(), "unreachable");
+    }
+    assert_eq!(began.elapsed(), Options::default().patience);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_for_the_clock_uses_up_a_commands_deadline() {
+    let report = Action::Report { markets: vec![], assets: vec![] };
+    let too_late = || Err(Refusal::DeadlinePassed.into());
+    for (action, outage_ms, expected) in [
+        (ACTION, 3_000, Ok(Done::Accepted)),
+        (ACTION, 25_000, too_late()),
+        (report, 3_000, too_late()),
+    ] {
+        let replicas = Scripted::start().await;
+        let (venue, key) = (in_a_long_outage(&replicas).await, trader());
+        let (done, ()) = tokio::join!(venue.execute(&key, action), async {
+            sleep(outage_ms * MS).await;
+            replicas.script().moods = Default::default();
+        });
+        assert_eq!(done, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
