@@ -21,6 +21,8 @@ use crate::raft::Raft;
 const CHECK_EVERY_MS: Range<u64> = 50..150;
 /// The gap, as a share of the interval. All five fit in one interval, with room to spare.
 const GAP: f64 = 1.0 / 8.0;
+/// How many intervals pass between the snapshots of a replica that has no time to spare.
+const STRAINED_INTERVALS: f64 = 2.5;
 /// Replaying even an empty entry costs as much as this many bytes of a full one.
 const ENTRY_BYTES: u64 = 4 << 10;
 /// The fewest entries that call for a snapshot, however light they are.
@@ -43,9 +45,11 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
             let by_entries = entries as f64 / ENTRIES_MIN.max(size / ENTRY_BYTES) as f64;
             by_entries.max(store.bytes_from(index + 1) as f64 / interval as f64)
         };
+        let due = if node.strained.load(Relaxed) { STRAINED_INTERVALS } else { 1.0 };
         let since_own = intervals_since(index);
-        let is_turn = intervals_since(node.peer_snapshot.load(Relaxed)) >= GAP || since_own >= 2.0;
-        if since_own < 1.0 || !is_turn || !snapshot_past(node, raft, index).await {
+        let is_turn = intervals_since(node.peer_snapshot.load(Relaxed)) >= GAP
+            || since_own >= STRAINED_INTERVALS + 1.0;
+        if since_own < due || !is_turn || !snapshot_past(node, raft, index).await {
             continue;
         }
         // A follower that is being sent a snapshot will need the entries after it.

@@ -48,7 +48,7 @@ impl Consensus {
         let listener = host.net.listen(&config.listen).await?;
         let opened = folder::open_own(&host, &config).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);
-        let (node, channels) = Node::new(host, config, notes);
+        let (node, channels) = Node::new(host, config, notes, machine.strained());
         crate::memo::recall(&node).await?;
         let (orders, pending_orders) = mpsc::unbounded_channel();
         let (readers, pending_readers) = mpsc::unbounded_channel();

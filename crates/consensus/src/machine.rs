@@ -1,6 +1,8 @@
 //! The state machine that committed blocks are delivered to.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -61,6 +63,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// if it keeps anything. A later snapshot is then fetched only if it cannot be done without.
     fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
         Box::pin(async { None })
+    }
+
+    /// Asked for once: a flag that is set while execution has little time to spare. A frozen copy
+    /// would slow it further, so snapshots are put off, for a while.
+    fn strained(&self) -> Arc<AtomicBool> {
+        Arc::default()
     }
 
     /// Asked for once: something to call with each block as it enters this replica's log, so that

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use host::{Folder, Host, Worker};
 use parking_lot::Mutex;
@@ -31,6 +31,8 @@ pub(crate) struct Node {
     pub sending: Arc<()>,
     /// The index of the snapshot that a peer last announced.
     pub peer_snapshot: AtomicU64,
+    /// See [`StateMachine::strained`](crate::StateMachine::strained).
+    pub strained: Arc<AtomicBool>,
     /// Reads the counters of the Raft that is running, if one is.
     pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
     pub rebuild: Notify,
@@ -38,7 +40,12 @@ pub(crate) struct Node {
 
 impl Node {
     /// Also returns the tasks that keep the connections to the peers.
-    pub fn new(host: Host, config: Config, notes: mpsc::Sender<Note>) -> (Arc<Self>, JoinSet<()>) {
+    pub fn new(
+        host: Host,
+        config: Config,
+        notes: mpsc::Sender<Note>,
+        strained: Arc<AtomicBool>,
+    ) -> (Arc<Self>, JoinSet<()>) {
         let config = Arc::new(config);
         let roster = Roster::new(config.clone());
         let (peers, channels) = Peers::dial(&host, &roster);
@@ -52,6 +59,7 @@ impl Node {
             transfers: host.worker("transfer", ()),
             sending: Arc::default(),
             peer_snapshot: AtomicU64::default(),
+            strained,
             progress: Mutex::default(),
             rebuild: Notify::new(),
             config,

@@ -88,6 +88,7 @@ async fn start<R: Rules>(
         head: watch::Sender::new(None),
         replicas: watch::Sender::new(vec![]),
         diverged: Arc::default(),
+        strained: Arc::default(),
         lead: to_lead.clone(),
         sign: to_sign,
         feeds: to_feeds.clone(),

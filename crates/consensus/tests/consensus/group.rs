@@ -2,6 +2,7 @@
 
 use std::io::{self, Read};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +34,7 @@ pub struct Delivered {
     pub restored: usize,
     /// Until then it is too busy to take more.
     pub busy_until: Option<Instant>,
+    pub strained: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Default)]
@@ -51,6 +53,10 @@ impl StateMachine for List {
             list.blocks.extend(entry.block.map(|block| String::from_utf8(block.into()).unwrap()));
         }
         list.busy_until.map_or(future::ready(()).boxed(), |time| sleep_until(time).boxed())
+    }
+
+    fn strained(&self) -> Arc<AtomicBool> {
+        self.0.lock().strained.clone()
     }
 
     fn freeze(&mut self) -> BoxFuture<'_, Frozen> {

@@ -1,5 +1,8 @@
 //! Blocks, reads, notes and snapshots, when little goes wrong.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use tidewater_consensus::{BLOCK_BYTES_MAX, Note, Refusal};
 use tokio::time::{Instant, sleep};
@@ -120,6 +123,22 @@ async fn snapshots_are_staggered_and_a_restart_begins_from_the_last() {
         group.start(seat).await;
     }
     group.settle(&blocks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_strained_replica_puts_its_snapshots_off_but_not_for_ever() {
+    let group = Group::tuned(8, frequent_snapshots()).await;
+    let [_, strained, other, ..] = group.cast().await;
+    group.replica(strained).list.0.lock().strained.store(true, Relaxed);
+    let (mut blocks, mut taken) = (group.blocks(0), [BTreeSet::new(), BTreeSet::new()]);
+    for _ in 0..150 {
+        fill(&group, &mut blocks, 2).await;
+        for (seat, taken) in [strained, other].into_iter().zip(&mut taken) {
+            taken.insert(group.consensus(seat).progress().snapshot_index);
+        }
+    }
+    let [few, many] = taken.map(|indexes| indexes.len() - 1);
+    assert!(few >= 3 && 3 * few < 2 * many, "{few} against {many}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,6 +12,7 @@ use planted::Bug;
 use tokio::sync::OwnedSemaphorePermit;
 use wire::{Action, DeploymentId, Event, Key, LedgerId, Query, View};
 
+use super::strain::Strain;
 use super::{Executed, Head, Outputs};
 use crate::monitor::Stage;
 use crate::serve::FeedNews;
@@ -33,6 +34,7 @@ pub struct Executor<R> {
     state: Option<State<R>>,
     outputs: Outputs,
     hasher: StateHasher,
+    strain: Strain,
     /// For planted bugs only: the state after the log's last entry, committed or not.
     ahead: Option<State<R>>,
 }
@@ -50,6 +52,7 @@ impl<R: Rules> Executor<R> {
             name: (config.deployment.id, config.ledger),
             state: None,
             hasher: StateHasher::new(host, outputs.sign.clone()),
+            strain: Strain::new(outputs.strained.clone(), host.clock.boot_micros()),
             outputs,
             ahead: None,
         }
@@ -103,6 +106,7 @@ impl<R: Rules> Executor<R> {
         metrics.commands.inc_by(block.commands.len() as u64);
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
+        self.strain.executed(executed.took, executed.head.executed_at);
         outputs.archive.add(executed);
         self.hasher.after_block(previous, &state.ledger);
     }

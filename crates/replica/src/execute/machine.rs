@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use consensus::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
 use futures::future::BoxFuture;
@@ -132,6 +133,10 @@ impl<R: Rules> StateMachine for Machine<R> {
 
     fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
         Box::pin(self.outputs.archive.last_on_disk())
+    }
+
+    fn strained(&self) -> Arc<AtomicBool> {
+        self.outputs.strained.clone()
     }
 
     fn preview(&self) -> Preview {

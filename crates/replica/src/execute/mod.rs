@@ -3,6 +3,7 @@
 mod executor;
 mod machine;
 mod recheck;
+mod strain;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -58,6 +59,7 @@ pub struct Outputs {
     pub head: watch::Sender<Option<Head>>,
     pub replicas: watch::Sender<Vec<ReplicaInfo>>,
     pub diverged: Arc<AtomicBool>,
+    pub strained: Arc<AtomicBool>,
     pub lead: UnboundedSender<lead::News>,
     pub sign: UnboundedSender<sign::News>,
     pub feeds: UnboundedSender<serve::FeedNews>,
