@@ -53,6 +53,36 @@ The script that was to stall a ledger from 20 s to 30 s reached the machines at 
 followers at once. The relays were killed on time. The run was not repeated, so a stalled ledger among 20 has been
 shown only on 101 machines.
 
+## Losing machines again
+
+The faults were repeated at `5e67099`, after consensus, snapshots and the cold start had changed. The first run had 16 of
+them. A file that was appended to without a sync lost its end at each of 85 restarts, so writes really were
+dropped. Leadership was handed to a known seat before each fault that was aimed at a leader.
+
+**A power loss of all five looked slower than a reboot, which has more to do.** The time follows the blocks to execute:
+
+| Witness | Blocks after the newest snapshot | From the start until orders were served |
+| --- | --- | --- |
+| Lost | 900, 1,100, 2,600 and 2,800 | 3 to 4 s |
+| Kept | 9,900, 11,700 and 10,500 | 5, 6 and 7 s |
+
+Each slow case came 20 to 25 s after replicas had been restarted, and no snapshot had been taken since the first few
+seconds of that. So snapshots in turn keep the replay short only once the turns are under way, and anything that puts
+snapshots off eats into the 10 s allowed. Replicas also took on feeds while they were replaying. What that cost was not measured.
+
+**Orders stalled for up to 0.5 s while a follower's disk was capped.** The leader's metrics were slow to answer at the same
+moments, and the same machine, as leader, stalled as long twice with no fault. So a second run capped each follower in
+turn, with a timer on every machine to show pauses. No order p99 passed 0.1 s then, and no venue machine paused. The first run's
+stalls may have been its machine's, but that is not shown. The second run had one of its own, of 0.8 s, 4 s after all five
+had come back from a reboot. The timers had died with the power by then.
+
+A follower with a capped disk goes on for some seconds, and then falls behind in executing. It keeps its feeds until their
+clients leave it, which fits the late credits.
+
+The replacement followed the runbook, on a new port, but with the operators' keys on the new machine. Two other replicas were
+to lose power afterwards, to make it vote and sign. That step came after the traffic had ended, so it was shown only
+on an idle venue: blocks committed and links stayed fresh.
+
 ## Open
 
 - **The venue's memory rose by 190 MiB in the soak's hour.** Trading may simply open positions faster than it closes
