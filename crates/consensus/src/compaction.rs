@@ -12,6 +12,7 @@ use std::time::Duration;
 use store::Store;
 use tokio::time::sleep;
 
+use crate::SEATS;
 use crate::net::Lane;
 use crate::net::protocol::Request;
 use crate::node::Node;
@@ -19,8 +20,8 @@ use crate::raft::Raft;
 
 /// Drawn anew each time, so that two replicas rarely decide within one message's delay.
 const CHECK_EVERY_MS: Range<u64> = 50..150;
-/// The gap, as a share of the interval. All five fit in one interval, with room to spare.
-const GAP: f64 = 1.0 / 8.0;
+/// The gap, as a share of the interval. A restart begins from the newest, so they are evenly spread.
+const GAP: f64 = 1.0 / SEATS as f64;
 /// How many intervals pass between the snapshots of a replica that has no time to spare.
 const STRAINED_INTERVALS: f64 = 2.5;
 /// Replaying even an empty entry costs as much as this many bytes of a full one.
@@ -47,7 +48,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
         };
         let due = if node.strained.load(Relaxed) { STRAINED_INTERVALS } else { 1.0 };
         let since_own = intervals_since(index);
-        let is_turn = intervals_since(node.peer_snapshot.load(Relaxed)) >= GAP
+        let is_turn = intervals_since(node.peer_snapshot.load(Relaxed)) >= GAP * due
             || since_own >= STRAINED_INTERVALS + 1.0;
         if since_own < due || !is_turn || !snapshot_past(node, raft, index).await {
             continue;

@@ -131,7 +131,7 @@ async fn a_strained_replica_puts_its_snapshots_off_but_not_for_ever() {
     let [_, strained, other, ..] = group.cast().await;
     group.replica(strained).list.0.lock().strained.store(true, Relaxed);
     let (mut blocks, mut taken) = (group.blocks(0), [BTreeSet::new(), BTreeSet::new()]);
-    for _ in 0..150 {
+    for _ in 0..250 {
         fill(&group, &mut blocks, 2).await;
         for (seat, taken) in [strained, other].into_iter().zip(&mut taken) {
             taken.insert(group.consensus(seat).progress().snapshot_index);
