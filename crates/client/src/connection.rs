@@ -57,11 +57,13 @@ pub enum Overflow {
 }
 
 impl Overflow {
-    /// How many responses may wait for the subscriber.
-    fn queue_max(self) -> usize {
-        match self {
-            Overflow::End => 1_024,
-            Overflow::Wait => 64,
+    /// How many responses may wait for the subscriber, which is also the most that it gets in one
+    /// turn of a busy thread. Feeds send many small ones, and records and proofs few large ones.
+    fn queue_max(self, request: &Request) -> usize {
+        match (self, request) {
+            (Overflow::End, _) => 1_024,
+            (Overflow::Wait, Request::Subscribe { .. }) => 8_192,
+            (Overflow::Wait, _) => 64,
         }
     }
 }
@@ -116,7 +118,7 @@ impl Connection {
 
     /// Sends a request that has many responses. They carry `tag`.
     pub fn subscribe(&self, tag: u64, request: &Request, overflow: Overflow) -> Subscription {
-        let (sender, responses) = mpsc::channel(overflow.queue_max());
+        let (sender, responses) = mpsc::channel(overflow.queue_max(request));
         let mut subscription = Subscription {
             connection: self.clone(),
             ids: vec![],

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use host::frame::{FrameReader, FrameWriter};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::unconstrained;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
@@ -222,7 +223,8 @@ impl Driver {
         let delivery = Delivery { mark: self.mark, response: Some((*tag, Box::new(response))) };
         let taken = match overflow {
             Overflow::End => responses.try_send(delivery).is_ok(),
-            Overflow::Wait => responses.send(delivery).await.is_ok(),
+            // Tokio would end the turn after 128, which on a busy thread is fewer than arrive.
+            Overflow::Wait => unconstrained(responses.send(delivery)).await.is_ok(),
         };
         if !taken {
             self.unsubscribe(id);

@@ -1,6 +1,8 @@
 //! Feeds and records miss nothing, or say so.
 
+use futures::FutureExt;
 use tidewater_client::{Feed, FeedItem, Options};
+use tokio::task::unconstrained;
 use tokio::time::sleep;
 use wire::*;
 
@@ -68,6 +70,18 @@ async fn feeds_on_a_follower_leave_it_when_it_is_paused() {
     let began = tokio::time::Instant::now();
     assert_eq!(read_both().await, [(0, "1".into()), (1, "1".into())]);
     assert!(began.elapsed() < 1_000 * MS, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_of_many_feeds_gets_thousands_of_updates_in_one_turn() {
+    let replicas = Scripted::start().await;
+    let mut feeds = replicas.connect(Options::default()).feeds();
+    feeds.add(0, Topic::Prices);
+    feeds.next().await.1.unwrap();
+    replicas.script().block = 5_000;
+    sleep(100 * MS).await;
+    let ready = std::iter::from_fn(|| unconstrained(feeds.next()).now_or_never());
+    assert_eq!(ready.count(), 5_000);
 }
 
 #[tokio::test(start_paused = true)]

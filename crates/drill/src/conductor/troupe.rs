@@ -15,7 +15,7 @@ use crate::sender::{self, Post};
 use crate::{Error, Result};
 
 /// What one thread does with room to spare: commands in a second, and traders to load.
-const COMMANDS_PER_S: f64 = 15_000.0;
+const COMMANDS_PER_S: f64 = 10_000.0;
 const TRADERS: u64 = 30_000;
 
 pub struct Troupe {

@@ -220,7 +220,6 @@ impl<'a> Traffic<'a> {
 
     fn send_orders(&mut self, mut count: usize, due: Duration) {
         self.crowd.tally.count(Count::OrdersDue, count as u64);
-        self.crowd.tally.waited(Wait::Sending, due, self.crowd.now - due, 1);
         while count > 0
             && let Some((trader, instructions)) = self.orders.compose(&mut self.crowd, count)
         {
@@ -235,7 +234,6 @@ impl<'a> Traffic<'a> {
 
     fn send_lien_operation(&mut self, due: Duration) {
         self.crowd.tally.count(Count::LienOpsDue, 1);
-        self.crowd.tally.waited(Wait::Sending, due, self.crowd.now - due, 1);
         match self.liens.compose(&mut self.crowd, due) {
             Some((trader, ledger, action)) => self.send(trader, ledger, action, due),
             None => self.crowd.tally.count(Count::Unsent, 1),
@@ -322,11 +320,14 @@ impl<'a> Traffic<'a> {
         crowd.now = self.start.elapsed();
         self.wires.in_flight -= usize::from(!matches!(input, Input::Feed { .. }));
         match input {
-            Input::Answer { trader, due, action: Action::Trade { instructions, .. }, result } => {
-                orders.answered(crowd, trader, &instructions, due, &result);
-            }
-            Input::Answer { trader, due, action, result } => {
-                liens.answered(crowd, trader, &action, due, &result)
+            Input::Answer { trader, due, began, action, result } => {
+                crowd.tally.waited(Wait::Sending, due, began - (self.start + due), 1);
+                match action {
+                    Action::Trade { instructions, .. } => {
+                        orders.answered(crowd, trader, &instructions, due, &result);
+                    }
+                    action => liens.answered(crowd, trader, &action, due, &result),
+                }
             }
             Input::Backlog { accepted } => {
                 crowd.tally.count(Count::BacklogAccepted, accepted.into())

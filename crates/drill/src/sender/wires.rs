@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use client::{Client, FeedItem, Feeds, Ledger, Options};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::unconstrained;
+use tokio::time::Instant;
 use wire::{Action, Key, LedgerId, Outcome, SecretKey, Span, Topic};
 
 use crate::caller::Caller;
@@ -19,6 +21,8 @@ pub enum Input {
     Answer {
         trader: usize,
         due: Duration,
+        /// When the thread got round to signing it.
+        began: Instant,
         action: Action,
         result: client::Result<Outcome>,
     },
@@ -101,8 +105,9 @@ impl Wires {
         let (caller, key, queue) = (self.caller.clone(), key.clone(), self.queue.clone());
         self.in_flight += 1;
         tokio::spawn(async move {
+            let began = Instant::now();
             let result = caller.call(&ledger, &key, action.clone()).await;
-            let _ = queue.send(Input::Answer { trader, due, action, result });
+            let _ = queue.send(Input::Answer { trader, due, began, action, result });
         });
     }
 
@@ -117,9 +122,10 @@ impl Wires {
     }
 }
 
+/// Each turn takes all that has arrived. Every command is a task, so in a rush turns are far apart.
 async fn forward_all(ledger: LedgerId, mut feeds: Feeds, queue: mpsc::UnboundedSender<Input>) {
     loop {
-        let (tag, item) = feeds.next().await;
+        let (tag, item) = unconstrained(feeds.next()).await;
         let trader = if tag == u64::MAX { 0 } else { tag as usize };
         let _ = queue.send(Input::Feed { trader, ledger, item });
     }
