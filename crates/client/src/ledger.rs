@@ -178,7 +178,7 @@ impl Ledger {
     }
 
     async fn settle(&self, signed: Signed, holder: Holder) -> Result<Receipt> {
-        let is_first = self.0.unsent.take(&signed.command);
+        self.0.unsent.begin(&signed.command);
         let request = Request::Submit(signed);
         let answer = self.call(&request).await;
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
@@ -188,11 +188,14 @@ impl Ledger {
             self.line().clock().doubt();
         }
         let Request::Submit(signed) = request else { unreachable!("it was made above") };
+        let left_nothing = matches!(&answer, Err(Failure { refusal, in_doubt: false })
+            if *refusal != Some(Refusal::OutcomeForgotten));
+        let is_alone = self.0.unsent.end(&signed.command, left_nothing && holder == Holder::Caller);
         let is_definite = |refusal: &Option<Refusal>| match refusal {
             // These same bytes come within range as time passes.
             Some(Refusal::DeadlineTooFar { .. }) => holder == Holder::ThisCall,
             Some(refusal) if !refusal.is_retryable() => true,
-            _ => is_first,
+            _ => is_alone,
         };
         let cause = match answer {
             Ok(Response::Receipt(Receipt { outcome: Err(Refusal::OutcomeForgotten), .. }))
@@ -202,9 +205,6 @@ impl Ledger {
             Ok(Response::Receipt(receipt)) => return Ok(receipt),
             Ok(_) => Error::Protocol { expected: "a receipt" }.to_string(),
             Err(Failure { refusal, in_doubt: false }) if is_definite(&refusal) => {
-                if is_first && holder == Holder::Caller {
-                    self.0.unsent.add(&signed.command);
-                }
                 return Err(self.error(refusal));
             }
             Err(Failure { refusal, .. }) => self.error(refusal).to_string(),

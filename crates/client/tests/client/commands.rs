@@ -89,6 +89,17 @@ async fn a_command_that_was_sent_before_is_never_called_shed_or_unsent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_command_is_not_called_shed_while_another_call_sends_it() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options { resend_when_overloaded: false, ..Options::default() });
+    let signed = venue.sign(&trader(), ACTION).await.unwrap();
+    replicas.script().refusals = vec![Refusal::Overloaded];
+    let (shed, ran) = tokio::join!(venue.submit(signed.clone()), venue.submit(signed));
+    assert_eq!(shed.unwrap_err().code(), "outcome_unknown");
+    assert_eq!(ran.unwrap().outcome, Ok(Done::Accepted));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_price_report_does_not_wait_out_an_outage() {
     let replicas = Scripted::start().await;
     let venue = replicas.connect(Options::default());
