@@ -34,6 +34,37 @@ system is in trouble, so the progress line, which showed it, was worth more than
 A release had the opposite fault. The venue seizes what is owed before it releases, and when that takes the whole lien
 there is nothing to drop and nothing to refuse. Those waited for ever, and made `release_p99` infinite in calm runs.
 
+## The generator was the bottleneck, and did not say so
+
+On a machine too slow for `cascade`, credits took seconds while proofs took 300 ms. We blamed followers that lagged, and then
+found that only four connections had left theirs in a whole run. The kernel's scheduler statistics showed the busiest sender's
+thread running or waiting to run for 99% of the time.
+
+That alone would delay everything alike. But every command is a task, and the feeds' reader is one task among them, which got
+64 items in its turn: the length of a queue that was meant for records. `sending_p99` was taken before the task was spawned,
+so it read 15 ms throughout.
+
+One run each of `cascade` on 12 threads of a Zen 5, with its data in memory, while a soak ran on the same machine:
+
+| | Senders | Lock to credit p99 | `sending_p99` |
+| --- | --- | --- | --- |
+| Before, twice | 6 | 4.8 and 5.5 s | 21 and 15 ms |
+| Without Tokio's limit of 128 in a turn, twice. The queue still held 64, so this was no cure | 6 | 1.8 and 3.6 s | 12 ms, then 164 ms once it was taken in the task |
+| The same | 11 | 0.37 s | 13 ms |
+| And a queue of 8,192 for feeds | 6 | 0.66 s | 180 ms |
+
+The queue is the client library's, so a trader with many feeds gains too. The venue is no faster for any of this.
+
+## A stall of ten minutes found a fault in the client
+
+When `ten-minute-stall` ended, 190,000 lien operations ran in three seconds, and the drain took 3.6 s where `short-stall`'s
+took 1.6. Their deadline was 45 s, so at most 25,000 should have been waiting.
+
+A client reads a ledger's clock again after five minutes, one caller at a time. With the ledger stalled, each caller in that
+queue waited a whole `patience` in turn, and the rest were signed with fresh deadlines when it came back. An order could have
+run minutes after it was given. The wait is now bounded, and counts against the deadline (`314a9cc`). No shorter outage could
+have shown it.
+
 ## Loading
 
 Each sender's longs and shorts cancel exactly in every market, and all are plain limit orders at the mark, so senders

@@ -39,18 +39,28 @@ The copies were that large because a write to one account copied four, with thei
 
 | | Venue's peak, MiB | Venue's processor time | Collateral ledgers' |
 | --- | --- | --- | --- |
-| mimalloc 3 | 1,361 to 1,461 | 613 s | 255 s |
-| **mimalloc 2** | 1,208 to 1,344 | 622 s | 251 s |
+| **mimalloc 3** | 1,361 to 1,461 | 613 s | 255 s |
+| mimalloc 2 | 1,208 to 1,344 | 622 s | 251 s |
 | jemalloc 5.3 | 1,179 to 1,307 | 632 s | 249 s |
 
-The times are within the machines' noise. Version 2 gives most of jemalloc's saving for one feature flag, and needs no
-`make` to build. The losers differ by that one line, so they have no commit.
+The times were within the machines' noise, so version 2 was chosen for its memory. That was wrong: processor time over a
+whole run hid what it did to the one thread that matters. On a quiet Zen 5 it tripled the page faults, and execution was
+79% busy late in the slide, against 73%.
+
+| Lock to credit p99, ms | A 24 s cut of `cascade` | The whole of it |
+| --- | --- | --- |
+| mimalloc 2 (`fafd886`) | 43.5 | 69.6 and 169 |
+| The same, never giving memory back | 81.4 | |
+| mimalloc 3 (`7c82efb`) | 37.4 | 38.9, 126 and 58.9 |
+
+The runs are few and overlap, so the choice of version 3 rests on the faults and the thread's load. It costs about 150 MiB.
+jemalloc differs by one line, and has no commit.
 
 Having mimalloc 3 keep freed memory for a minute, or for good, spared the execution thread about 500 page faults a
 second, and held 50 or 320 MiB more. The default of one second stays.
 
 With all 20 replicas on one busy machine, a venue replica's peak in `cascade` went from 1,736 to 1,859 MB at `89f50fa`
-to 1,399 to 1,435 MB at `ae93ffb`, in one run each.
+to 1,399 to 1,435 MB at `ae93ffb`, with version 2, in one run each.
 
 ## Huge pages: a wrong guess
 

@@ -25,6 +25,9 @@ AMD EPYC (Zen 5) with a load of 40 or more, where runs of one build differ by a 
 | One codegen unit, and no overflow checks in dependencies | 46% | 46% | For the curve arithmetic only (`9ad3760`): all checking took 8% less |
 | Transparent huge pages | 53% | 47% | No, see below |
 
+Leaving the indexes out of a frozen copy (`352ebe7`) took the whole replay from 24.2 to 23.2 s, which is within the noise. It
+stays because a write then copies less. Fewer stripes of seizures showed no clear gain.
+
 The losers differ by a constant or a flag, so they have no commit.
 
 ## Wrong guesses
