@@ -76,12 +76,6 @@ impl Verified {
             .collect()
     }
 
-    /// Takes the leader's word for a command's signatures.
-    pub fn assume(signed: Signed) -> Verified {
-        let request = Hash::of(&[&signed.command.signer.0, &signed.command.request.0]);
-        Verified { digest: Hash::of(&[&signed.command.signing_bytes()]), request, signed }
-    }
-
     pub fn check(signed: Signed) -> Result<Verified, Refusal> {
         Self::check_all(vec![signed]).remove(0)
     }

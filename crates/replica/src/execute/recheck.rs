@@ -15,6 +15,10 @@ use wire::{Block, Refusal, Verified};
 
 use super::Head;
 
+/// A batch of this size costs little more for each signature than a larger one.
+const BATCH_COMMANDS_MIN: usize = 96;
+/// The most jobs for one block.
+const JOBS_MAX: usize = 6;
 /// Blocks that are further ahead of execution than this are checked when their turn comes.
 const EARLY_BYTES_MAX: usize = 8 << 20;
 
@@ -104,8 +108,13 @@ impl Rechecks {
         if block.commands.is_empty() && block.proofs.is_empty() {
             return Checking::Done(CheckedBlock::check(block, &[]));
         }
-        let commands = std::mem::take(&mut block.commands).into_iter();
-        let rest = vec![self.host.compute(|| commands.map(Verified::assume).map(Ok).collect())];
+        let count = block.commands.len();
+        let jobs = (count / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);
+        let mut rest: Vec<_> = ((1..jobs).rev())
+            .map(|job| block.commands.split_off(job * count / jobs))
+            .map(|commands| self.host.compute(|| Verified::check_all(commands)))
+            .collect();
+        rest.reverse();
         let links = self.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default();
         let first = self.host.compute(move || CheckedBlock::check(block, &links));
         Checking::Running { first, rest }
