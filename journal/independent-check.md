@@ -148,6 +148,24 @@ changed with that work.
 | The leader with a damaged snapshot serves a follower that fell behind, and not a wiped one | Yes | A wiped one now fetches from any peer, and would never make the leader read its file. The assertion is the same |
 | The client's scripted replacement raises the generation | Yes | A ledger refuses one that does not |
 
+### The last changes, from 5e67099 to 1a30d86
+
+These were read, and not run. No wrong answer or broken promise was found. Every test and check that `docs/guarantees.md`
+names exists, none is ignored, and it names every one of the checker's checks.
+
+| Change | As strict? | Why |
+| --- | --- | --- |
+| `bare-majority` asks for 1,000 liquidations, after a run gave 1,821 against 2,000 (4cda672) | **No, though 2,000 was wrong** | A model of the file's 9,750 longs, at 5% maintenance margin and with no trading, puts 1,810 ± 50 in breach. A bound of 1,000 passes with 45% of them missed, and the audit's patrol sees only debtors who are left waiting. Bounds of 1,500 and 2,200 would be strict, with room for a run at a tenth of the size |
+| The test of deadlines rounds to the nearest second, and not down (314a9cc) | Yes | The window is still one second wide, and now ends half a second sooner |
+| The drill times its own delay where a command is signed (9e9a7c6) | Yes, and stricter | That adds the wait for the thread. A command that is never sent or never answered gives no sample, but counts against `traffic` or `served` |
+| The drill has more senders, which read all waiting feed items in a turn (9e9a7c6) | Yes | The load is the same, and times still run from when an operation was due until a trader's feed shows it. But the fall in the credit p99 that follows is the client's, and no evidence of a faster venue |
+
+| Found at 1a30d86 | Effect |
+| --- | --- |
+| `execute` gives its second signing a whole new life | A command can run up to twice its `deadline` after the call |
+| The docs' 1.7 intervals of replay assume that the five snapshots are evenly spread | After all five have restarted from one snapshot it is 2.5. No restart with that much to replay has been timed |
+| A block executes in no simulated time | No seed puts a snapshot off |
+
 ## Wrong guesses
 
 - `heights_paced` at first used only the checker's clock, and missed its planted bug. It now compares stamps as well.
