@@ -165,7 +165,11 @@ impl Ledger {
     /// Signs `action` as a new command. Its deadline counts from this call, even if the ledger's
     /// clock cannot be read until an outage is over.
     pub async fn sign(&self, key: &SecretKey, action: Action) -> Result<Signed> {
-        let (called, now) = (Instant::now(), self.now().await?);
+        self.sign_as_of(Instant::now(), key, action).await
+    }
+
+    async fn sign_as_of(&self, called: Instant, key: &SecretKey, action: Action) -> Result<Signed> {
+        let now = self.now().await?;
         let called_at = Stamp(now.0.saturating_sub(Span::from(called.elapsed()).0));
         Ok(self.command(key.public(), action, called_at).sign(key))
     }
@@ -215,10 +219,11 @@ impl Ledger {
     /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
     /// command was out of time and never ran, signs it once more.
     pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
-        let run = async |action| {
-            Ok(self.settle(self.sign(key, action).await?, Holder::ThisCall).await?.outcome?)
-        };
         let began = Instant::now();
+        let run = async |action| {
+            let signed = self.sign_as_of(began, key, action).await?;
+            Ok(self.settle(signed, Holder::ThisCall).await?.outcome?)
+        };
         match run(action.clone()).await {
             Err(Error::Refused(refusal))
                 if is_out_of_time(&refusal)

@@ -153,6 +153,22 @@ async fn deadlines_follow_the_ledgers_clock_even_when_it_jumps() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_command_that_is_signed_again_gets_no_more_time() {
+    let replicas = Scripted::start().await;
+    let (venue, key) = (replicas.connect(Options::default()), trader());
+    venue.now().await.unwrap();
+    replicas.script().leader = None;
+    let (done, ()) = tokio::join!(venue.execute(&key, ACTION), async {
+        sleep(10_000 * MS).await;
+        replicas.script().clock = Span::hours(25);
+        replicas.elect(1);
+    });
+    assert_eq!(done, Ok(Done::Accepted));
+    let last = replicas.script().copies.last().unwrap().command.deadline;
+    assert_eq!((last.0 + 500_000) / 1_000_000, 90_020);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_caller_that_signs_and_submits_by_itself_is_refused_only_once_after_a_jump() {
     let replicas = Scripted::start().await;
     let venue = replicas.connect(Options::default());
