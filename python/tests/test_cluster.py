@@ -156,10 +156,10 @@ def test_a_price_report_has_a_short_deadline(cluster):
 
 def test_waiting_for_the_clock_uses_up_a_deadline(cluster, lossy):
     lossy.delay = 1.1
-    with Client(lossy.url, cluster.key("reporter-0"), patience=120) as client:
-        report = client.sign(0, {"type": "report", "markets": [], "assets": []})
+    with Client(lossy.url, cluster.trader()[0], patience=120, deadline="2s") as client:
+        signed = client.sign(0, {"type": "dead_mans_switch", "account": None, "after": None})
     with pytest.raises(Refused, match="deadline_passed"):
-        cluster.client().resend(report)
+        cluster.client().resend(signed)
 
 
 def test_a_feed_and_concurrent_commands_carry_on_when_the_gateway_is_killed(cluster):
