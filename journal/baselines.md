@@ -9,41 +9,59 @@ Each side of a comparison uses its own load generator. The one at `first-end-to-
 under overload (`load-generator.md`), which flatters that side.
 
 Both sides ran alternately, three times each, as default release builds on an otherwise idle virtual machine with 32 AMD
-EPYC threads and no AVX-512 IFMA. Runs are listed in order.
+EPYC threads (family 25, Zen 3) and no AVX-512 IFMA. Its host had other tenants. Every run is listed, in order.
 
 ## Against `first-end-to-end`
 
-`tidewater load --duration 20s --json`, at full size. Every run served every order, with a clean audit.
+`tidewater load --duration 20s --json`, at full size. Every run had a clean audit.
 
-| | `first-end-to-end` | `e676c86` | Ratio of medians |
+| | `first-end-to-end` | `f1c9ba9` | Ratio of medians |
 | --- | --- | --- | --- |
-| Lock to credit p99, ms | 106, 586, 295 | 20.1, 24.8, 62.2 | 0.08 |
-| Release p99, ms | 125, 165, 214 | 27.5, 33.3, 75.3 | 0.20 |
-| Order p99, ms | 94, 133, 175 | 13.5, 18.8, 59.6 | 0.14 |
-| Order median, ms | 18.3, 24.4, 22.7 | 6.9, 8.0, 25.2 | 0.35 |
-| Cores, all processes | 24.3, 23.2, 23.3 | 19.1, 20.2, 19.6 | 0.84 |
-| Peak memory of a venue replica, MB | 1,666, 1,702, 1,724 | 1,280, 1,272, 1,333 | 0.75 |
-| Loading, s | 21.2, 19.0, 19.8 | 16.5, 17.8, 23.4 | 0.90 |
+| Orders served, % | 100, 100, 100 | 85.5, 100, 100 | 1.00 |
+| Lock to credit p99, ms | 315, 226, 469 | 922, 63.7, 25.9 | 0.20 |
+| Release p99, ms | 228, 193, 246 | 958, 76.8, 33.3 | 0.34 |
+| Order p99, ms | 223, 165, 154 | 18,219, 60.9, 22.8 | 0.37 |
+| Order median, ms | 68.6, 40.7, 38.7 | 668, 20.7, 7.4 | 0.51 |
+| Cores, all processes | 21.1, 21.4, 21.6 | 15.2, 20.0, 20.1 | 0.93 |
+| Peak memory of a venue replica, MB | 1,719, 1,635, 1,625 | 1,208, 1,134, 1,138 | 0.70 |
+| Loading, s | 29.0, 27.7, 20.6 | 27.3, 21.2, 18.5 | 0.77 |
+| Threads' wait for the host, s in all | 147, 233, 93 | 458, 84, 5 | |
 
-The ranges of the three p99s, the cores and the memory do not overlap. Those of the order median and loading do, through
-the third run, when the host was busiest.
+**The new version's first run was the worst of the six, and did not carry the load.** It waited longest for the host, and
+used 15 cores where the others used 20, which is the likely cause. So every time's ranges overlap, and only memory is
+clearly better here. At like waits, 93 s and 84 s, the credit p99 was 469 ms against 64.
+
+Earlier, `e676c86` served every order in all three runs, with credit p99s of 20.1, 24.8 and 62.2 ms against 106, 586 and 295,
+and order p99s of 13.5, 18.8 and 59.6 ms against 94, 133 and 175.
 
 ## Against `first-drill`
 
 `tidewater drill ../shared/scenarios/cascade.toml --json`, as written. Every run had a clean audit and no missed seizure,
-and **every run missed the headline**.
+and **every run missed the headline**: `served_min` of 99%, `seizure_max` of 4 s, and the goal of 50 ms from lock to credit.
+The old runs also missed `traffic`, for too few accepted orders.
 
-| | `first-drill` | `e001944` | Ratio of medians |
+| | `first-drill` | `153f905` | Ratio of medians |
 | --- | --- | --- | --- |
-| Orders served, % | 46.9, 56.7, 55.7 | 71.0, 85.4, 85.3 | 1.53 |
-| Lock to credit p99, s | 22.2, 16.6, 5.6 | 37.7, 14.8, 9.0 | 0.89 |
-| Lock to credit median, ms | 500, 377, 319 | 440, 188, 81 | 0.50 |
-| Order p99, s | 23.5, 21.2, 25.6 | 18.2, 12.0, 10.4 | 0.51 |
-| Slowest seizure, s | 8.59, 7.54, 6.98 | 1.95, 2.75, 1.48 | 0.26 |
-| Proof p99, ms | 1,262, 664, 881 | 811, 659, 578 | 0.75 |
-| Cores, all processes | 22.3, 24.2, 25.2 | 23.2, 23.7, 23.6 | 0.98 |
-| Threads' wait for the host, s in all | 392, 60, 2 | 140, 1, 0 | |
+| Orders served, % | 50.4, 53.4, 54.3 | 81.8, 86.9, 81.4 | 1.53 |
+| Lock to credit p99, s | 3.59, 8.91, 11.9 | 0.53, 0.45, 0.41 | 0.05 |
+| Lock to credit median, ms | 317, 414, 326 | 171, 147, 153 | 0.47 |
+| Order p99, s | 22.4, 24.1, 23.2 | 15.2, 12.6, 16.2 | 0.66 |
+| Order median, ms | 207, 262, 175 | 255, 241, 213 | 1.16 |
+| Slowest seizure, s | 9.83, 7.47, 7.77 | 4.75, 5.24, 4.18 | 0.61 |
+| Proof p99, ms | 750, 1,028, 602 | 336, 338, 311 | 0.45 |
+| Cores, all processes | 23.9, 23.2, 25.1 | 24.3, 24.5, 24.9 | 1.03 |
+| Peak memory of a venue replica, MB | 2,018, 2,084, 1,961 | 1,700, 1,724, 1,712 | 0.85 |
+| Threads' wait for the host, s in all | 57, 68, 2 | 28, 2, 16 | |
 
-Orders served, the order p99 and the slowest seizure improved, with ranges that do not overlap. **The headline's own
-figure, the p99 from lock to credit, did not**: its ranges overlap, and the new version lost two of the three pairs.
-The drill also missed `traffic`, for too few accepted orders, in all three old runs and the first new one.
+All but the order median and the cores improved, with ranges that do not overlap. **Much of the fall in the credit p99 is not
+the venue's.** Since 9e9a7c6 the client library and the drill read feeds faster, and the drill has more senders.
+
+Two earlier comparisons, on the same kind of machine:
+
+- `5e67099`, before that change, served 70.1, 64.2 and 67.1% against 44.0, 43.3 and 42.0%, with credit p99s of 3.8, 2.3 and
+  5.7 s against 21.9, 7.9 and 20.1, and slowest seizures of 7.3, 3.7 and 6.3 s against 11.9, 14.5 and 12.3.
+- `e001944` served 71.0, 85.4 and 85.3% against 46.9, 56.7 and 55.7%, with credit p99s of 37.7, 14.8 and 9.0 s against 22.2,
+  16.6 and 5.6, and slowest seizures of 1.95, 2.75 and 1.48 s against 8.59, 7.54 and 6.98.
+
+So **the slowest seizure has got worse since `e001944`**, which met the 4 s in all three runs, while the baseline's stayed
+about the same. The two were not run side by side, and the cause was not traced.
