@@ -166,6 +166,19 @@ names exists, none is ignored, and it names every one of the checker's checks.
 | The docs' 1.7 intervals of replay assume that the five snapshots are evenly spread | After all five have restarted from one snapshot it is 2.5, as the docs now say |
 | A block executes in no simulated time | No seed puts a snapshot off |
 
+## Seed 4954
+
+In a run of 10,000 seeds at f1c9ba9, this one failed P2's `bound_below_real_height`: the venue took a ledger to be at height 34 at most,
+when 48 was final. The cause was read from the clock readings in the trace.
+
+The simulator stepped the venue's five clocks 3,550 s ahead, but not those of two successors that were running and had no seats
+yet. Once they had, three of five clocks were an hour behind the stamps, counting the one that may always be wrong.
+After an outage of 3.3 s the new leader read errors of 3,550, 3,549, 0 and −28 s. The lower median was behind the last stamp, so
+it went on from that stamp, as if no time had passed.
+
+That is outside the faults that the simulator means to draw, and is the limit that `docs/protocol.md` gives. But
+`docs/guarantees.md` did not have it among its assumptions, and does now.
+
 ## Wrong guesses
 
 - `heights_paced` at first used only the checker's clock, and missed its planted bug. It now compares stamps as well.
