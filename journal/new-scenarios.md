@@ -73,9 +73,32 @@ no seizure was late. They also passed as `scripts/drills` scales them, on two co
 | `moving-house` | 100 liens to a trader, 60,000 proofs waiting each way behind a cap, and six leaders' disks lost in 23 s | passed | 500 | 46 ms | 0.06 s |
 | `bare-majority` | Two replicas of every ledger out from the start, and a third by turns; 1,000 markets and a fivefold surge | **missed `liquidated_min`** | 1,821 | 1,991 ms | 2.4 s |
 
-**The miss was the file's.** It asked for 2,000 liquidations, which was a guess at what a 14% fall in 600 of the markets
-does to accounts at six to eight times their credit. The audit checks that no debtor in breach is left waiting, and found
-none. The bound is there to show that the drill liquidates at all, and is now 1,000. Nothing else in the five was changed.
+**The miss was the file's, and so was a second one.** It asked for 2,000 liquidations, which was a guess at what a 14%
+fall in 600 of the markets does to accounts at six to eight times their credit. The bound became 1,000, which would pass
+with 45% of the breaches missed. Then f5a79e0 made it 1,500 to 2,200, from a model that gave 1,810 ± 50, without a run.
+The first run of that, at the scale of 0.1 that `scripts/drills` uses, liquidated 221 against a most of 220.
+
+Nobody was liquidated wrongly. The audit values each account from its own books, at every breach and forced close, and
+reports `false_breach` if the account had its margin. It found none, there or in any run below. The bound had allowed
+for an average population, but the seed fixes the population, and at a tenth of the size seed 35 draws a weak one.
+A second model repeats the planner's draws and counts the longs below maintenance margin after the fall, with no trading.
+Over 1,000 seeds at that scale it gives 187 to 196, by the opening fee, with a standard deviation of 12.5. Seed 35 is
+in about the top tenth. The runs were made at f1c9ba9, untimed, at a load average of 70 to 110 on 32 cores.
+
+| Scale | Seed | Model, from no opening fee to the taker's | Liquidated in each run |
+| --- | --- | --- | --- |
+| 0.1 | 35 | 203 to 215 | 206, 209, 215, 216, 217, 217, 220, 220, 220, 221, 224, 230 |
+| 0.1 | 1 to 6 | 174 to 215 | 204, 199, 214, 183, 201, 209 |
+| 1 | 35 | 1,856 to 1,943 | 1,835, 1,839, 1,896 |
+| 1 | 1 | 1,911 to 1,986 | 1,904 |
+
+So the file's seed gives 218 ± 6 at a tenth, and three of those twelve runs missed the most of 220. Runs fall up to 7%
+outside the model's range, above it at a tenth and below it at full size. The likely cause, not traced, is the orders and
+top-ups that the model leaves out, which depend on timing.
+
+The bounds are now 1,650 and 2,500. The least is 9% under the lowest run at full size, and the most is five standard
+deviations over the mean at a tenth. They catch a gross error in the count; the audit judges each liquidation. Three more
+runs, made after they were chosen, passed with 215, 220 and 1,824. Nothing else in the five was changed.
 
 **`bare-majority` met P5 by 9 ms.** A ledger whose third replica had just come back took 1 to 2 s more to serve, and the
 drill counts that time. The likely cause, from reading and not from a trace, is the wait between failed elections, which has
