@@ -155,7 +155,7 @@ names exists, none is ignored, and it names every one of the checker's checks.
 
 | Change | As strict? | Why |
 | --- | --- | --- |
-| `bare-majority` asks for 1,000 liquidations, after a run gave 1,821 against 2,000 (4cda672) | **No, though 2,000 was wrong** | A model of the file's 9,750 longs, at 5% maintenance margin and with no trading, puts 1,810 ± 50 in breach. A bound of 1,000 passes with 45% of them missed, and the audit's patrol sees only debtors who are left waiting. Bounds of 1,500 and 2,200 would be strict, with room for a run at a tenth of the size. It has those since f5a79e0 |
+| `bare-majority` asks for 1,000 liquidations, after a run gave 1,821 against 2,000 (4cda672) | **No, though 2,000 was wrong** | A model of the file's 9,750 longs, at 5% maintenance margin and with no trading, puts 1,810 ± 50 in breach. A bound of 1,000 passes with 45% of them missed, and the audit's patrol sees only debtors who are left waiting. This review proposed 1,500 and 2,200 without a run, and that most was wrong too: it did not allow for the population that the file's seed draws. The bounds are now [1,650 and 2,500](new-scenarios.md#five-more) (f9cf9ad), stricter on both sides than 1,000 alone |
 | The test of deadlines rounds to the nearest second, and not down (314a9cc) | Yes | The window is still one second wide, and now ends half a second sooner |
 | The drill times its own delay where a command is signed (9e9a7c6) | Yes, and stricter | That adds the wait for the thread. A command that is never sent or never answered gives no sample, but counts against `traffic` or `served` |
 | The drill has more senders, which read all waiting feed items in a turn (9e9a7c6) | Yes | The load is the same, and times still run from when an operation was due until a trader's feed shows it. But the fall in the credit p99 that follows is the client's, and no evidence of a faster venue |
