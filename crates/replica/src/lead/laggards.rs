@@ -5,6 +5,8 @@
 //! them ever further behind. Their feeds would show credit late, and in the end every link would be
 //! stale. So traders' commands wait at the leader, where proofs and prices can overtake them.
 //!
+//! The other two serve feeds as well. Nothing waits for them, but blocks come less often while one slips.
+//!
 //! A follower that is replaying its log is another matter. It is gaining fast already, so refusing
 //! commands would hardly hasten it, and would keep traders from cancelling for as long as it takes.
 
@@ -42,6 +44,10 @@ struct Follower {
     judged: Option<(Stamp, Stamp)>,
     /// Until the leader's stamp passes this, it counts as fast.
     fast_until: Stamp,
+    /// The least age of a block when word of it came, which is mostly the distance.
+    quickest: Option<Span>,
+    /// How far behind it was at its last word, beyond that.
+    slip: Span,
 }
 
 impl Laggards {
@@ -61,9 +67,12 @@ impl Laggards {
     }
 
     /// A follower has reached `stamp`.
-    pub fn hear(&mut self, from: Seat, stamp: Stamp) {
+    pub fn hear(&mut self, from: Seat, stamp: Stamp, now: Stamp) {
         let Some(follower) = self.followers.get_mut(usize::from(from)) else { return };
         follower.reached = stamp;
+        let quickest = follower.quickest.unwrap_or(FAR).min(now.since(stamp));
+        follower.quickest = Some(quickest);
+        follower.slip = self.executed.since(stamp.after(quickest));
         let (own, leaders) = *follower.judged.get_or_insert((stamp, self.executed));
         let elapsed = self.executed.since(leaders);
         if elapsed >= JUDGED_OVER {
@@ -72,6 +81,12 @@ impl Laggards {
                 self.executed.after(Span(if is_fast { 2 * JUDGED_OVER.0 } else { 0 }));
             follower.judged = Some((stamp, self.executed));
         }
+    }
+
+    /// How far the slowest follower has slipped. One that is far behind has lost its feeds already.
+    pub fn slip(&self) -> Span {
+        let near = self.followers.iter().filter(|it| self.executed.since(it.reached) < FAR);
+        near.map(|it| it.slip).max().unwrap_or_default()
     }
 
     /// Whether too few followers are in time, or racing there, to sign with the leader.
@@ -97,7 +112,7 @@ mod tests {
             let executed = tenths(200 + passed);
             laggards.executed(executed, Span::millis(250), executed);
             for seat in (1..=2).filter(|_| *passed < tenths_heard) {
-                laggards.hear(seat, tenths(speed * passed).min(executed));
+                laggards.hear(seat, tenths(speed * passed).min(executed), executed);
             }
             laggards.are_too_many()
         };
@@ -109,8 +124,12 @@ mod tests {
         let (mut laggards, at) = (Laggards::new(Stamp(0)), |ms| Stamp(Span::millis(ms).0));
         (1..100).map(|block| block * block_gap_ms).any(|now| {
             laggards.executed(at(now), Span::millis(round_trip_ms), at(now));
-            laggards.hear(1, at(now));
-            laggards.hear(2, at(now.saturating_sub(late_ms) / block_gap_ms * block_gap_ms));
+            laggards.hear(1, at(now), at(now));
+            laggards.hear(
+                2,
+                at(now.saturating_sub(late_ms) / block_gap_ms * block_gap_ms),
+                at(now),
+            );
             laggards.are_too_many()
         })
     }
@@ -121,6 +140,18 @@ mod tests {
         assert!(holds(2, 2, 50));
         assert!(!holds(2, 80, 100));
         assert!(!holds(100, 2, 30));
+    }
+
+    #[test]
+    fn a_follower_slips_by_what_its_distance_does_not_explain_until_it_is_far_behind() {
+        let (mut laggards, at) = (Laggards::new(Stamp(0)), |ms| Stamp(Span::millis(ms).0));
+        let words = [(1_000, 850), (1_100, 950), (1_200, 1_010), (1_300, 1_150), (3_000, 1_200)];
+        let slips = words.map(|(now, reached)| {
+            laggards.executed(at(now), Span(0), at(now));
+            laggards.hear(4, at(reached), at(now));
+            laggards.slip()
+        });
+        assert_eq!(slips, [0, 0, 40, 0, 0].map(Span::millis));
     }
 
     #[test]

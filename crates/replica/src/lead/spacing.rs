@@ -17,6 +17,9 @@ const FULL_BLOCKS_MAX: usize = 4;
 /// execution adds a quarter. So full blocks settle at two waiting, and others leave time to spare.
 const FULL_QUARTERS: usize = 2;
 const PARTIAL_QUARTERS: usize = 4;
+/// Each time that the slowest follower has slipped by this much adds a quarter, up to a limit.
+const SLIP_PER_QUARTER: u64 = 12_000;
+const SLIP_QUARTERS_MAX: u64 = 4;
 /// The longest gap that slow execution can cause.
 const GAP_MAX: u64 = 25_000;
 
@@ -27,12 +30,13 @@ pub struct Spacing {
     rested_at: u64,
     /// How long the last two blocks took to execute. One slow block says little of the next.
     took: [u64; 2],
+    slip_quarters: usize,
 }
 
 impl Spacing {
     pub fn new(ledger: LedgerId) -> Self {
         let interval = if ledger == LedgerId::VENUE { VENUE_INTERVAL } else { COLLATERAL_INTERVAL };
-        Self { interval, last_cut_at: 0, rested_at: 0, took: [0; 2] }
+        Self { interval, last_cut_at: 0, rested_at: 0, took: [0; 2], slip_quarters: 0 }
     }
 
     pub fn cut(&mut self, now: u64) {
@@ -40,8 +44,9 @@ impl Spacing {
         self.rested_at = self.rested_at.clamp(now, now + self.burst()) + self.interval;
     }
 
-    pub fn executed(&mut self, took: u64) {
+    pub fn executed(&mut self, took: u64, slip: u64) {
         self.took = [took, self.took[0]];
+        self.slip_quarters = SLIP_QUARTERS_MAX.min(slip / SLIP_PER_QUARTER) as usize;
     }
 
     /// When the next block is due, given how many await their commit, and how many their execution.
@@ -52,9 +57,9 @@ impl Spacing {
             _ => self.last_cut_at + self.interval,
         };
         let quarters = match uncommitted + unexecuted {
-            0 => 0,
+            0 if self.slip_quarters == 0 => 0,
             _ if is_full => FULL_QUARTERS + unexecuted,
-            _ => PARTIAL_QUARTERS + unexecuted,
+            _ => PARTIAL_QUARTERS + unexecuted + self.slip_quarters,
         };
         let gap = self.took[0].min(self.took[1]) * quarters as u64 / 4;
         rested.max(self.last_cut_at + gap.min(GAP_MAX))
@@ -71,7 +76,7 @@ mod tests {
 
     fn after_blocks_that_took(times: [u64; 2]) -> Spacing {
         let mut spacing = Spacing::new(LedgerId::VENUE);
-        times.into_iter().for_each(|took| spacing.executed(took));
+        times.into_iter().for_each(|took| spacing.executed(took, 0));
         spacing.cut(1_000_000);
         spacing
     }
@@ -99,6 +104,16 @@ mod tests {
         let gaps = [0, 2, 4].map(|unexecuted| spacing.due(true, 1, unexecuted) - 1_000_000);
         assert_eq!(gaps, [4_000, 8_000, 12_000]);
         assert_eq!(after_blocks_that_took([0, 0]).due(true, 3, 0), 1_000_000);
+    }
+
+    #[test]
+    fn a_follower_that_slips_is_left_time_to_catch_up_in_but_cannot_stop_the_ledger() {
+        let mut spacing = after_blocks_that_took([8_000, 8_000]);
+        let gaps = [11_000, 12_000, 30_000, 900_000].map(|slip| {
+            spacing.executed(8_000, slip);
+            spacing.due(false, 0, 0) - 1_000_000
+        });
+        assert_eq!(gaps, [0, 10_000, 12_000, 16_000]);
     }
 
     #[test]

@@ -238,7 +238,9 @@ impl Term {
                 self.stay_until = self.node.now() + TENURE_MIN;
                 self.hand_over(None, "this replica cannot keep up");
             }
-            News::Reached { from, stamp } => self.laggards.hear(from, stamp),
+            News::Reached { from, stamp } => {
+                self.laggards.hear(from, stamp, self.pacing.stamp(self.node.now()))
+            }
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }
@@ -247,7 +249,7 @@ impl Term {
     fn finish(&mut self, block: &Executed) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
-        self.spacing.executed(block.took);
+        self.spacing.executed(block.took, self.laggards.slip().0);
         let now = self.pacing.stamp(self.node.now());
         self.laggards.executed(block.head.block.stamp, flight.round_trip, now);
         match self.node.require_sound() {
