@@ -270,7 +270,13 @@ impl Nemesis {
         let wild = || error(*self.random.pick(&[100_000, 5_000_000, 3_600_000_000]));
         let of_venue = matches!(cluster.nodes[victims[0]].job, Job::Replica((LedgerId::VENUE, _)));
         if of_venue && victims.len() == replicas.len() {
-            self.venue_clock_error += wild().abs();
+            let step = wild().abs();
+            self.venue_clock_error += step;
+            let is_successor =
+                |it: &&Node| matches!(it.job, Job::Successor((LedgerId::VENUE, _), _));
+            for machine in cluster.nodes.iter().filter(is_successor).map(|it| &it.process.machine) {
+                machine.set_wall_error(machine.wall_error() + step);
+            }
         }
         let window = self.setup.deployment.protocol.seizure_window.0;
         for node in victims.iter().map(|&victim| &cluster.nodes[victim]) {
