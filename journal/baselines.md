@@ -10,6 +10,7 @@ under overload (`load-generator.md`), which flatters that side.
 
 Both sides ran alternately, three times each, as default release builds on an otherwise idle virtual machine with 32 AMD
 EPYC threads (family 25, Zen 3) and no AVX-512 IFMA. Its host had other tenants. Every run is listed, in order.
+All are from before 766924e, which spaces blocks wider while a follower slips.
 
 ## Against `first-end-to-end`
 

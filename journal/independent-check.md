@@ -179,6 +179,11 @@ it went on from that stamp, as if no time had passed.
 That is outside the faults that the simulator means to draw, and is the limit that `docs/protocol.md` gives. But
 `docs/guarantees.md` did not have it among its assumptions, and does now.
 
+Successors are stepped too since de45155. That change was read, and is fair: the audit and the random draws are the same, and the only
+runs that it removes are ones that the simulator's page already ruled out. The product still has the limit.
+The wider spacing of 766924e was read with it. It only delays a block, by at most 25 ms, and its older tests assert what they did.
+It is a multiple of the time that a block takes to execute, so no seed exercises it, and it cannot be why 4954 now passes.
+
 ## Wrong guesses
 
 - `heights_paced` at first used only the checker's clock, and missed its planted bug. It now compares stamps as well.
