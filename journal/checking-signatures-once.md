@@ -12,24 +12,22 @@ any account, and the others will execute it and sign the result.
 
 ## Both sides
 
-`880767e` checks on the leader alone, and `ccddadc` undoes it. The scenario is `cascade` cut to 16 s, on 32 AMD
-EPYC threads.
+`5d10494` checks on the leader alone, and `be32e68` undoes it. They ran `cascade` alternately, three times each, on an otherwise
+idle virtual machine with 32 AMD EPYC threads (Zen 3, without AVX-512 IFMA). Every audit was clean.
 
-| | Every replica (`10ea4ed`, three runs) | Once (`880767e`, six runs) |
+| | Every replica (`be32e68`) | Once (`5d10494`) |
 | --- | --- | --- |
-| A venue follower's checking | 2.0 to 2.1 cores | 0.10 to 0.14 cores |
-| The five venue replicas | 13.4 to 14.4 cores | 7.8 to 9.7 cores |
-| Orders served | 78 to 85% | 85 to 100% |
-| Lock to credit, p99 | 460 to 870 ms | 170 to 590 ms |
+| The five venue replicas, cores | 13.5, 13.7, 13.8 | 9.1, 9.3, 8.9 |
+| Orders served, % | 79.2, 86.3, 87.7 | 100, 98.7, 99.1 |
+| Lock to credit p99, ms | 618, 426, 373 | 188, 412, 131 |
+| Lock to credit median, ms | 172, 143, 131 | 21.5, 25.9, 25.3 |
+| Order p99, s | 17.2, 13.3, 12.6 | 0.21, 3.9, 3.4 |
+| Slowest seizure, s | 4.6, 3.4, 4.6 | 2.6, 3.1, 2.9 |
 
-This is not a clean pair. The runs were meant to alternate `880767e` with `ccddadc`, but the two shared a build
-folder and all six used the first binary. The left column is therefore an earlier commit, without the spacing of
-blocks, on another machine of the same kind. The right was built without LTO, and its host took 6 to 17% of
-the processors' time. Only the first row is due to the choice alone. A later commit with the spacing and five
-checks, `5fd6ef3`, served 76 to 84%.
+A first trial (`880767e`) was no clean pair: both sides shared a build folder, and all six runs used one binary.
 
 ## The choice
 
-Every replica checks. Checking once saves about two cores on each follower at 60,000 orders a second, which
-matters only when replicas share a machine, and it still missed the headline. On a machine of its own, a follower
-checks on spare cores while the block is being synced.
+Every replica checks. On that machine, checking once is the difference between shedding a seventh of the orders and hardly any,
+but it still misses the headline, because execution is the next limit. It matters only when replicas share a machine: on one of
+its own, a follower checks on spare cores while the block is being synced.

@@ -55,6 +55,12 @@ behind a minute of locks and releases. Results count as unhindered proofs, so `p
 unconfirmed seizures in stripes, as claims are, took a saved drain from 1.51 to 1.14 s (the best of six each, side by
 side), and with other work on the venue the scenario to 2.29 s. Fewer seizures to a breach would cut it at the root.
 
+With the faster venue it is on the line: 1.76 s at `fafd886`, and 2.11 s at `de45155` on another Zen 5, in one run each. A profile of the
+second has the execution thread full from 0.4 s on, and flat: a fifth is fetching accounts and claims ahead, a quarter the trees of
+claims and seizures, and a tenth revaluing accounts. Not reviewing an account when its seizure merely succeeds might save a
+quarter, but changes the block in which a breach is found, so it needs a versioned rule. Holding orders back during a drain would
+save about 0.3 s, and cost `short-stall` its order p99. Neither was built.
+
 ## Seizures through a megabit
 
 A seizure is 31 bytes and a certificate about 500. The breach's seizures need over four seconds of the path whatever

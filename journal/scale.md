@@ -85,10 +85,8 @@ on an idle venue: blocks committed and links stayed fresh.
 
 ## Open
 
-- **The venue's memory rose by 190 MiB in the soak's hour.** Trading may simply open positions faster than it closes
-  them, but the state was not counted at the end.
-- **Past saturation, some credits reach their feeds tens of seconds late.** The two slowest followers may still fall
-  behind without bound, and they serve feeds. Clients do leave a follower that lags, so this may also be the cost of
-  moving 75,000 feeds at a time, or an error in how the drill matches credits after a snapshot.
-- The progress line's p99 covers only operations that were due in the last second, so it hid those late credits.
-- The soak ran on an early commit, since it had to start an hour before the others ended.
+- **The venue's memory over an hour.** The first soak (`2954f74`, on 15 machines) rose by 190 MiB, which was [the load and one
+  index](memory.md). The second shared its machine with builds and other drills to save time, and that spoiled its peaks as
+  evidence. It needs a quiet hour, and the drill reports only each quarter's peak.
+- **`tenfold` and a restart at its size** have not been run since the client read feeds faster and snapshots were retimed.
+- The progress line's p99 covers only operations that were due in the last second, so it hides very late ones.

@@ -31,20 +31,25 @@ A wider gap, of one and a half times the execution even with nothing in flight, 
 in two runs, where the goal is 1 s. Its credit p99 was worse in one pair (128 against 74 ms) and better in the other (62
 against 125 ms), on a busy machine. It was a change of two constants, and has no commit.
 
-## Followers that write a snapshot
+## The two followers that nobody waits for
 
-What was left of the tail came in the slide's last seconds, from a follower that was writing a snapshot: its blocks take
-longer then, and the leader leaves it little time to catch up. Orders were unaffected, and the credits on that follower's
-feeds were up to 300 ms late. Three runs each of `cascade`, on the quiet Zen 5:
+What was left of the tail came in the slide's last seconds. Orders were unaffected while credits were up to 300 ms late, which
+points to a follower that is behind, with the leader leaving it little time to catch up. We blamed its snapshots, without a trace. Three runs each of `cascade`, on the quiet Zen 5:
 
 | | Lock to credit p99, ms | Slowest seizure, ms |
 | --- | --- | --- |
 | The gap is the execution's time (`5e67099`) | 38.9, 126, 58.9 | 272, 545, 214 |
 | A quarter more (`a4c8cc6`) | 37.1, 47.4, 39.7 | 1,065, 1,081, 1,229 |
-| The first, with snapshots put off while execution is over half busy (`239d677`) | See [performance](../docs/performance.md) | |
+| The first, with snapshots put off while execution is over half busy (`f1c9ba9`) | 60.9, 33.0, 77.8 | 231, 696, 414 |
+| And the gap widens only while some follower slips (`766924e`) | 44.3, 37.9, 45.3 | 791, 266, 881 |
 
-The wider gap buys the followers' time from the liquidations, since each block does a bounded share of them. Putting snapshots
-off buys it from a restart of all five in the same rush, which is far rarer. It is bounded, or the log would not be.
+The wider gap buys the followers' time from the liquidations, since each block does a bounded share of them. The last row spends
+that only when it is needed, and is the only one to meet both goals in every run. Those three runs chose it, so
+[performance](../docs/performance.md) adds later ones.
+
+**Putting snapshots off did not cure the tail by itself,** so they were at most one cause. It has a price: all five, killed at
+the slide's end, took 8.9 s to answer again. It was not measured apart from the last row, and should be taken out if that row
+does as well without it.
 The hash of the whole state also holds a frozen copy, once a minute. It guards a promise, and is never put off.
 
 ## On the followers, and in the run queue
