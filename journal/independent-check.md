@@ -99,6 +99,11 @@ are never reused, P5 in the direction from the venue, and commands for another d
 | --- | --- | --- |
 | 89f50fa | 37,609 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 231 s, of which judging is 11 s. 51,641 commands and 52,558 reads over 41 faults. The slowest of 349 proofs took 187 ms |
 | c47f715 | 39,061 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 221 s. 48,321 commands and 48,557 reads over 41 faults. The slowest proof took 101 ms. One seizure was late, as P4 allows: it was issued in the blackout |
+| de45155, with seed 3 | 39,866 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 213 s, on its only run. 53,328 commands and 53,566 reads over 41 faults. The slowest of 324 proofs took 87 ms, and none of the drill's 63,440 seizures was late |
+
+The checker times proofs only away from faults. The drill's own figures for that last run take the faults in: 97.9% of orders
+served, a longest gap of 5.1 s when all five were killed, and a proof p99 of **2.06 s, just over P5's two**. The likely cause, not
+traced, is the replay after that restart, which P5's limits leave out. Over 1% of releases never finished or were told to try again.
 
 ## Defaults and caveats, read again
 
