@@ -48,7 +48,7 @@ that only when it is needed, and is the only one to meet both goals in every run
 [performance](../docs/performance.md) adds later ones.
 
 **Putting snapshots off did not cure the tail by itself,** so they were at most one cause. It has a price: all five, killed at
-the slide's end, took 8.9 s to answer again. It was not measured apart from the last row, and should be taken out if that row
+the slide's end, took 8.8 s to answer again. It was not measured apart from the last row, and should be taken out if that row
 does as well without it.
 The hash of the whole state also holds a frozen copy, once a minute. It guards a promise, and is never put off.
 
