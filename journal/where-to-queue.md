@@ -52,6 +52,9 @@ the slide's end, took 8.8 s to answer again. It was not measured apart from the 
 does as well without it.
 The hash of the whole state also holds a frozen copy, once a minute. It guards a promise, and is never put off.
 
+The gap between two replicas' snapshots went from an eighth of the interval to a fifth at the same time. At an eighth they could
+bunch in one half, and putting them off would have stretched the empty half to two intervals. That is arithmetic, and was not timed.
+
 ## On the followers, and in the run queue
 
 A machine with half the speed cannot serve `cascade`, and must shed orders. There the credit p99 was 5 to 10 s. The leader
