@@ -17,7 +17,7 @@ use wire::{Query, Refusal, Topic};
 use super::Reply;
 use super::feeds::{self, FeedNews};
 use super::subscribers::Subscriber;
-use crate::execute::{Copier, StateCopy};
+use crate::execute::{Copier, Head, StateCopy};
 use crate::fair::{Fifo, Line, Turns};
 use crate::monitor::Stage;
 use crate::node::Node;
@@ -105,9 +105,17 @@ async fn pass_barriers(
 async fn barrier(node: &Node) -> Result<(), Refusal> {
     node.require_sound()?;
     let index = node.consensus.read_barrier().await.map_err(Refusal::unavailable)?;
-    let mut head = node.head.clone();
-    let reached = head.wait_for(|head| head.as_ref().is_some_and(|it| it.position.index >= index));
+    let is_ready = |head: &Head| head.position.index >= index && is_current(head, node);
+    let mut heads = node.head.clone();
+    let reached = heads.wait_for(|head| head.as_ref().is_some_and(is_ready));
     reached.await.map(drop).map_err(Refusal::unavailable)
+}
+
+/// A state says which links and prices are fresh as of its last block. After an election or a sleep
+/// that may be long ago, and the next block is due at once.
+fn is_current(head: &Head, node: &Node) -> bool {
+    head.block.term == head.position.term
+        && node.now() - head.executed_at <= node.protocol().stale_after.0
 }
 
 async fn answer_in_turn(

@@ -1,9 +1,16 @@
-//! Stamps and heights, as the log shows them.
+//! Stamps and heights, as the log and reads show them.
 
-use wire::{Record, Span};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::group::Group;
-use crate::pass;
+use futures::future::join_all;
+use host::{Clock, Host};
+use wire::stream::{Consistency, Request, Response};
+use wire::{KEYS, Query, Record, Span, Stamp};
+
+use crate::group::{Group, Seat};
+use crate::{pass, until};
 
 const PACE: Span = Span::millis(100);
 
@@ -59,4 +66,45 @@ async fn two_wrong_wall_clocks_do_not_move_the_ledgers_clock() {
     assert_paced(&records);
     let error = records.last().unwrap().block.stamp.0.abs_diff(group.host.clock.wall_micros());
     assert!(Span(error) < Span::millis(500), "{error}");
+}
+
+/// The stamp that each replica names in the first linearizable read that it answers.
+async fn stamps_read(group: &Group) -> Vec<Stamp> {
+    let request = Request::Query { query: Query::Ledger, consistency: Consistency::Linearizable };
+    let read = async |seat| match group.connect(seat).await.call(&request).await? {
+        Response::View { at, .. } => Some(at.stamp),
+        _ => None,
+    };
+    join_all((0..KEYS).map(|seat| until("a replica answers", async move || read(seat).await))).await
+}
+
+/// Clocks that jump when their machine wakes, as timers do not.
+struct Sleeper(Arc<dyn Clock>, Arc<AtomicU64>);
+
+impl Clock for Sleeper {
+    fn wall_micros(&self) -> u64 {
+        self.0.wall_micros() + self.1.load(Relaxed)
+    }
+
+    fn boot_micros(&self) -> u64 {
+        self.0.boot_micros() + self.1.load(Relaxed)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_never_passes_off_the_time_before_a_stop_or_a_sleep_as_now() {
+    let (mut group, slept) = (Group::home().await, Arc::new(AtomicU64::new(0)));
+    group.seats.iter_mut().for_each(Seat::kill);
+    pass(3_600_000).await;
+    let started = Stamp(group.host.clock.wall_micros());
+    for seat in &mut group.seats {
+        let host = seat.machine.start();
+        seat.start_on(Host { clock: Arc::new(Sleeper(host.clock, slept.clone())), ..host });
+    }
+    let stamps = stamps_read(&group).await;
+    assert!(stamps.iter().all(|stamp| *stamp >= started), "{stamps:?} before {started:?}");
+
+    slept.store(Span::hours(1).0, Relaxed);
+    let (woke, stamps) = (started.after(Span::hours(1)), stamps_read(&group).await);
+    assert!(stamps.iter().all(|stamp| *stamp >= woke), "{stamps:?} before {woke:?}");
 }
