@@ -4,11 +4,13 @@ mod clock;
 mod commands;
 mod feeds;
 mod group;
+mod held;
 mod links;
 mod notebook;
 mod operations;
 mod overload;
 mod records;
+mod snapshots;
 
 use std::time::Duration;
 

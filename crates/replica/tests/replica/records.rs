@@ -1,15 +1,14 @@
 //! Records on disk.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex};
 
 use host::simulated::{DiskFault, World};
-use host::{Executor, Job, Threads};
 use tidewater_replica::Options;
 use wire::stream::{Request, Response};
 use wire::{Operation, Record, Refusal, ReplicaId, decode};
 
 use crate::group::{Group, Seat, next};
+use crate::held::Held;
 use crate::notebook::add;
 use crate::overload::bulky;
 use crate::{HOME, alice, pass, until};
@@ -83,42 +82,13 @@ async fn a_wiped_replica_serves_records_from_the_snapshot_that_it_was_sent() {
     assert_eq!(first_after(&group, wiped, oldest).await.unwrap().effects.previous, oldest);
 }
 
-/// Threads of which the one that writes records never gets anywhere.
-struct StuckRecords(Arc<dyn Threads>);
-
-#[derive(Default)]
-struct Stuck(Mutex<Vec<Job>>);
-
-impl Executor for Stuck {
-    fn execute(&self, job: Job) {
-        self.0.lock().unwrap().push(job);
-    }
-}
-
-impl Threads for StuckRecords {
-    fn pool(&self, priority: host::Priority) -> &dyn Executor {
-        self.0.pool(priority)
-    }
-
-    fn parallelism(&self) -> usize {
-        self.0.parallelism()
-    }
-
-    fn dedicated(&self, name: &str) -> Arc<dyn Executor> {
-        if name == "record-write" { Arc::new(Stuck::default()) } else { self.0.dedicated(name) }
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_leader_whose_records_cannot_keep_up_hands_over() {
     let mut options = Options::default();
     options.tuning.snapshot_after_bytes = 1 << 30;
     let mut group = Group::start(&World::new(2), HOME, options).await;
     let [_, slow, ..] = group.ranks().await;
-    group.seats[slow].kill();
-    let mut host = group.seats[slow].machine.start();
-    host.threads = Arc::new(StuckRecords(host.threads));
-    group.seats[slow].start_on(host);
+    Held::restart(&mut group.seats[slow], "record-write").hold();
     group.serving(slow).await;
     group.operate(Operation::HandOver { to: ReplicaId(slow as u8) }).await.unwrap();
     until("the slow one leads", async || (group.leader().await == slow).then_some(())).await;
