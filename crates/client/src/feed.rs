@@ -5,11 +5,15 @@
 
 use std::collections::BTreeMap;
 
+use tokio::task::coop::{consume_budget, unconstrained};
 use wire::stream::{FeedPosition, Request, Response};
 use wire::{BlockInfo, Event, Topic, View};
 
 use crate::resumable::Resumable;
 use crate::{Error, Ledger, Overflow, Result};
+
+/// Tokio gives a task 128 steps in a turn, which on a busy thread is too few for many feeds.
+const ITEMS_PER_STEP: u64 = 64;
 
 /// One step of a feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +34,7 @@ pub struct Feed {
 pub struct Feeds {
     source: Resumable,
     places: BTreeMap<u64, Place>,
+    read: u64,
 }
 
 /// How far a reader has come in a topic.
@@ -54,7 +59,8 @@ impl Ledger {
 
     /// An empty set of feeds.
     pub fn feeds(&self) -> Feeds {
-        Feeds { source: Resumable::new(self.separate(), Overflow::Wait), places: BTreeMap::new() }
+        let source = Resumable::new(self.separate(), Overflow::Wait);
+        Feeds { source, places: BTreeMap::new(), read: 0 }
     }
 }
 
@@ -119,9 +125,13 @@ impl Feeds {
     /// The next item of any feed. One whose topic is refused leaves the set. Cancel-safe.
     pub async fn next(&mut self) -> (u64, Result<FeedItem>) {
         loop {
+            self.read += 1;
+            if self.read.is_multiple_of(ITEMS_PER_STEP) {
+                consume_budget().await;
+            }
             let resume =
                 |read| self.places.iter().map(move |(tag, place)| (*tag, place.request(read)));
-            let (tag, response) = self.source.next(resume).await;
+            let (tag, response) = unconstrained(self.source.next(resume)).await;
             match self.places.get_mut(&tag).map(|place| place.advance(response)) {
                 Some(Ok(Some(item))) => return (tag, Ok(item)),
                 Some(Err(error)) => {

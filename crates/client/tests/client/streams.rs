@@ -2,7 +2,6 @@
 
 use futures::FutureExt;
 use tidewater_client::{Feed, FeedItem, Options};
-use tokio::task::unconstrained;
 use tokio::time::sleep;
 use wire::*;
 
@@ -80,7 +79,7 @@ async fn a_reader_of_many_feeds_gets_thousands_of_updates_in_one_turn() {
     feeds.next().await.1.unwrap();
     replicas.script().block = 5_000;
     sleep(100 * MS).await;
-    let ready = std::iter::from_fn(|| unconstrained(feeds.next()).now_or_never());
+    let ready = std::iter::from_fn(|| feeds.next().now_or_never());
     assert_eq!(ready.count(), 5_000);
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use client::{Client, FeedItem, Feeds, Ledger, Options};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::task::unconstrained;
 use tokio::time::Instant;
 use wire::{Action, Key, LedgerId, Outcome, SecretKey, Span, Topic};
 
@@ -122,10 +121,9 @@ impl Wires {
     }
 }
 
-/// Each turn takes all that has arrived. Every command is a task, so in a rush turns are far apart.
 async fn forward_all(ledger: LedgerId, mut feeds: Feeds, queue: mpsc::UnboundedSender<Input>) {
     loop {
-        let (tag, item) = unconstrained(feeds.next()).await;
+        let (tag, item) = feeds.next().await;
         let trader = if tag == u64::MAX { 0 } else { tag as usize };
         let _ = queue.send(Input::Feed { trader, ledger, item });
     }
