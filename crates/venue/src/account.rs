@@ -196,6 +196,18 @@ impl Accounts {
         }
     }
 
+    /// Warms what judging some accounts will read, which is less for those judged at these prices.
+    pub fn warm_standings(&self, ids: &[AccountId], listings: &Listings) {
+        ids.iter().for_each(|id| self.list.warm(id.0));
+        for account in ids.iter().map(|id| &self[*id]) {
+            prefetch(account.holdings.as_slice());
+            if account.memo.0 != listings.epoch {
+                prefetch(account.positions());
+                prefetch(account.quotes());
+            }
+        }
+    }
+
     pub fn open(&mut self, key: Key) -> AccountId {
         self.find(&key).unwrap_or_else(|| {
             let id = AccountId(self.list.push(Account::new(key)));

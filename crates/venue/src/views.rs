@@ -77,7 +77,7 @@ impl Venue {
                 .map(|(place, amount)| self.claim_view(place, amount))
                 .collect(),
             seizures: (assets().flat_map(|asset| self.claims.seizures_of(id, asset, ..)))
-                .map(|(_, seizure)| *seizure)
+                .map(|(_, seizure)| seizure)
                 .collect(),
             orders: orders.map(Order::view).collect(),
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),

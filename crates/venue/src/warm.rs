@@ -85,18 +85,18 @@ impl Venue {
                 self.accounts.warm_key(owner);
             }
         }
-        let owner = |(_, message): &(_, Message)| match message {
+        let owner = |(source, message): &(_, Message)| match message {
             Message::Locked { owner, .. } | Message::ReleaseAsked { owner, .. } => {
                 self.accounts.find(owner)
             }
             Message::SeizureResult { seizure, .. } => {
-                let place = self.claims.seized_place(*seizure)?;
-                self.claims.warm_lien(place.lien());
-                Some(place.account)
+                self.claims.seized_place(*source, *seizure).map(|place| place.account)
             }
             _ => None,
         };
-        self.warm_owners(&Vec::from_iter(messages.iter().filter_map(owner)));
+        let owners = Vec::from_iter(messages.iter().filter_map(owner));
+        self.accounts.warm_standings(&owners, &self.listings);
+        self.claims.warm(&owners);
     }
 
     /// Warms some accounts, and their claims.

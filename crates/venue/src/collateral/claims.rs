@@ -48,7 +48,7 @@ pub(crate) struct Claims {
     #[borsh(skip)]
     places: Lookup<LienId, Place>,
     #[borsh(skip)]
-    seized_places: Sorted<SeizureId, Place>,
+    seized_places: Sorted<(LedgerId, SeizureId), Place>,
     #[borsh(skip)]
     pub(super) by_expiry: Sorted<(LedgerId, Height, u64)>,
 }
@@ -98,12 +98,13 @@ impl Claims {
         let seized = self.seized.iter().map(|((place, _), _)| place);
         let mut expiries = vec![];
         for place in self.claimed.iter().map(|(place, _)| place).chain(seized) {
-            if self.places.insert_new(place.lien(), *place) {
+            if self.places.insert_new(place.lien(), place) {
                 expiries.push(((place.ledger, place.expiry, place.serial), ()));
             }
         }
         self.by_expiry = expiries.into_iter().collect();
-        self.seized_places = self.seized.iter().map(|((place, id), _)| (*id, *place)).collect();
+        self.seized_places =
+            self.seized.iter().map(|((place, id), _)| ((place.ledger, id), place)).collect();
     }
 
     pub fn drop_indexes(&mut self) {
@@ -124,7 +125,7 @@ impl Claims {
     }
 
     pub fn get(&self, place: &Place) -> Option<Claimed> {
-        self.claimed.of(place.account)?.get(place).copied()
+        self.claimed.get(place)
     }
 
     pub fn amount(&self, place: &Place) -> Amount {
@@ -139,9 +140,7 @@ impl Claims {
         expiries: impl RangeBounds<Height>,
     ) -> impl Iterator<Item = (Place, Amount)> {
         let (first, last) = Place::span(account, asset, expiries);
-        let claims =
-            self.claimed.of(account).into_iter().flat_map(move |it| it.range(first..=last));
-        claims.map(|(place, claimed)| (*place, claimed.amount))
+        self.claimed.range(first..=last).map(|(place, claimed)| (place, claimed.amount))
     }
 
     pub fn seizures_of(
@@ -149,33 +148,25 @@ impl Claims {
         account: AccountId,
         asset: AssetId,
         expiries: impl RangeBounds<Height>,
-    ) -> impl Iterator<Item = (Place, &Seizure)> {
+    ) -> impl Iterator<Item = (Place, Seizure)> {
         self.seizures_between(Place::span(account, asset, expiries))
     }
 
-    pub fn seizures_on(&self, place: Place) -> impl Iterator<Item = &Seizure> {
+    pub fn seizures_on(&self, place: Place) -> impl Iterator<Item = Seizure> {
         self.seizures_between((place, place)).map(|(_, seizure)| seizure)
     }
 
     fn seizures_between(
         &self,
         (first, last): (Place, Place),
-    ) -> impl Iterator<Item = (Place, &Seizure)> {
+    ) -> impl Iterator<Item = (Place, Seizure)> {
         let range = (first, SeizureId(0))..=(last, SeizureId(u64::MAX));
-        let stripe = self.seized.of(first.account).into_iter();
-        stripe
-            .flat_map(move |it| it.range(range.clone()))
-            .map(|((place, _), seizure)| (*place, seizure))
+        self.seized.range(range).map(|((place, _), seizure)| (place, seizure))
     }
 
     /// The lien of an unconfirmed seizure.
-    pub fn seized_place(&self, id: SeizureId) -> Option<Place> {
-        self.seized_places.get(&id).copied()
-    }
-
-    pub fn seizure(&self, id: SeizureId) -> Option<(Place, Seizure)> {
-        let place = self.seized_place(id)?;
-        Some((place, *self.seized.of(place.account)?.get(&(place, id))?))
+    pub fn seized_place(&self, ledger: LedgerId, id: SeizureId) -> Option<Place> {
+        self.seized_places.get(&(ledger, id)).copied()
     }
 
     pub(super) fn remember(&mut self, place: Place) {
@@ -248,9 +239,9 @@ impl Venue {
         let count = &mut self.accounts[place.account].claims;
         *count = *count + u32::from(amount > Amount::ZERO) - u32::from(before.is_some());
         if amount == Amount::ZERO {
-            self.claims.claimed.of_mut(place.account).remove(&place);
+            self.claims.claimed.remove(&place);
             self.claims.forget_if_spent(place);
-        } else if self.claims.claimed.of_mut(place.account).insert(place, claimed).is_none() {
+        } else if self.claims.claimed.insert(place, claimed).is_none() {
             self.claims.remember(place);
         }
     }
@@ -259,16 +250,24 @@ impl Venue {
     pub(super) fn add_seizure(&mut self, place: Place, seizure: Seizure) {
         self.retally_account(place, Tally::seizure(&seizure), Tally::default());
         self.listings[place.asset].in_flight += seizure.amount;
-        self.claims.seized.of_mut(place.account).insert((place, seizure.id), seizure);
-        self.claims.seized_places.insert(seizure.id, place);
+        self.claims.seized.insert((place, seizure.id), seizure);
+        self.claims.seized_places.insert((place.ledger, seizure.id), place);
     }
 
-    pub(super) fn remove_seizure(&mut self, place: Place, seizure: &Seizure) {
-        self.retally_account(place, Tally::default(), Tally::seizure(seizure));
+    /// Forgets a seizure, if `ledger` has yet to confirm it.
+    pub(super) fn take_seizure(
+        &mut self,
+        ledger: LedgerId,
+        id: SeizureId,
+    ) -> Option<(Place, Seizure)> {
+        let place = self.claims.seized_places.remove(&(ledger, id))?;
+        // Restaging moves its amount between tallies only while it is listed.
+        self.restage(place.account);
+        let seizure = self.claims.seized.remove(&(place, id)).expect("it had a place");
+        self.retally_account(place, Tally::default(), Tally::seizure(&seizure));
         self.listings[place.asset].in_flight -= seizure.amount;
-        self.claims.seized.of_mut(place.account).remove(&(place, seizure.id));
-        self.claims.seized_places.remove(&seizure.id);
         self.claims.forget_if_spent(place);
+        Some((place, seizure))
     }
 
     /// Takes `amount` off a claim, and tells its owner why.

@@ -77,8 +77,8 @@ impl Venue {
             return old;
         }
         let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));
-        let seizures: Vec<_> = self.claims.seizures_on(old).copied().collect();
-        seizures.iter().for_each(|seizure| self.remove_seizure(old, seizure));
+        let seizures: Vec<_> = self.claims.seizures_on(old).collect();
+        seizures.iter().for_each(|seizure| _ = self.take_seizure(old.ledger, seizure.id));
         self.set_claim(old, Amount::ZERO);
         self.set_claim(new, amount);
         self.claims.remember(new);

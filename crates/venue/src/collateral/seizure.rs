@@ -119,10 +119,8 @@ impl Venue {
         number: SeizureId,
         executed: bool,
     ) {
-        let found = self.claims.seizure(number).filter(|(place, _)| place.ledger == source);
-        let Some((place, seizure)) = found else { return };
+        let Some((place, seizure)) = self.take_seizure(source, number) else { return };
         let id = place.account;
-        self.remove_seizure(place, &seizure);
         context.emit(Event::SeizureSettled { account: self.accounts[id].key, seizure, executed });
         if executed {
             self.listings[place.asset].pool += seizure.amount;

@@ -85,7 +85,7 @@ impl Venue {
             let crossed = old[line].min(new[line])..old[line].max(new[line]);
             let mut sum =
                 Tally::claim(self.claims.of(id, asset, crossed.clone()).map(|it| it.1).sum());
-            self.claims.seizures_of(id, asset, crossed).for_each(|it| sum += Tally::seizure(it.1));
+            self.claims.seizures_of(id, asset, crossed).for_each(|it| sum += Tally::seizure(&it.1));
             let (from, to) = if forwards { (line, line + 1) } else { (line + 1, line) };
             holding.tallies[from] -= sum;
             holding.tallies[to] += sum;

@@ -1,15 +1,19 @@
 //! Every claim, or every seizure, in many small ordered maps. An account's are all in one, which is
-//! seldom more than a leaf, so finding them costs one trip to memory where one tree would cost three.
+//! nearly always a short list, so they can be fetched ahead where a tree would have to be walked.
 
-use std::hint::black_box;
 use std::io;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use either::Either::{Left, Right};
 
 use crate::account::AccountId;
 use crate::collections::{Pages, Sorted};
+use crate::warm::prefetch;
 
 const STRIPES_MAX: u32 = 1 << 16;
+/// A longer list becomes a tree, so that no write moves or copies more than this many entries.
+const LIST_MAX: usize = 64;
 
 /// A key that is ordered by its account first.
 pub(super) trait Owned: Ord + Copy {
@@ -18,47 +22,120 @@ pub(super) trait Owned: Ord + Copy {
 
 /// It is encoded as one ordered map.
 #[derive(Clone)]
-pub(super) struct Stripes<K, V>(Pages<Sorted<K, V>, 16>);
+pub(super) struct Stripes<K, V>(Pages<Stripe<K, V>, 4>);
 
-impl<K, V> Default for Stripes<K, V> {
+#[derive(Clone)]
+enum Stripe<K, V> {
+    List(Vec<(K, V)>),
+    Tree(Sorted<K, V>),
+}
+
+impl<K: Owned, V: Copy> Default for Stripes<K, V> {
     fn default() -> Self {
         Self(Pages::default())
     }
 }
 
+impl<K, V> Default for Stripe<K, V> {
+    fn default() -> Self {
+        Self::List(vec![])
+    }
+}
+
 impl<K: Owned, V: Copy> Stripes<K, V> {
-    /// The entries of `account`, among those of some others.
-    pub fn of(&self, account: AccountId) -> Option<&Sorted<K, V>> {
-        let index = account.0 % STRIPES_MAX;
-        (index < self.0.len()).then(|| &self.0[index])
+    pub fn get(&self, key: &K) -> Option<V> {
+        match self.of(key.account())? {
+            Stripe::List(list) => find(list, key).ok().map(|index| list[index].1),
+            Stripe::Tree(tree) => tree.get(key).copied(),
+        }
     }
 
-    pub fn of_mut(&mut self, account: AccountId) -> &mut Sorted<K, V> {
-        let index = account.0 % STRIPES_MAX;
-        while index >= self.0.len() {
-            self.0.push(Sorted::default());
-        }
-        &mut self.0[index]
+    /// The entries within `keys`, which must all be one account's.
+    pub fn range(&self, keys: RangeInclusive<K>) -> impl Iterator<Item = (K, V)> {
+        let list = match self.of(keys.start().account()) {
+            Some(Stripe::Tree(tree)) => return Right(tree.range(keys).map(copied)),
+            Some(Stripe::List(list)) => list.as_slice(),
+            None => &[],
+        };
+        let first = list.partition_point(|(key, _)| key < keys.start());
+        Left(list[first..].iter().copied().take_while(move |(key, _)| key <= keys.end()))
     }
 
     /// In no useful order.
-    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.0.iter().flat_map(|stripe| stripe.iter())
+    pub fn iter(&self) -> impl Iterator<Item = (K, V)> {
+        self.0.iter().flat_map(|stripe| match stripe {
+            Stripe::List(list) => Left(list.iter().copied()),
+            Stripe::Tree(tree) => Right(tree.iter().map(copied)),
+        })
+    }
+
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        let stripe = self.of_mut(key.account());
+        if let Stripe::List(list) = stripe
+            && list.len() == LIST_MAX
+        {
+            *stripe = Stripe::Tree(list.drain(..).collect());
+        }
+        match stripe {
+            Stripe::Tree(tree) => tree.insert(key, value),
+            Stripe::List(list) => match find(list, &key) {
+                Ok(index) => Some(std::mem::replace(&mut list[index].1, value)),
+                Err(index) => {
+                    list.insert(index, (key, value));
+                    None
+                }
+            },
+        }
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let stripe = self.of_mut(key.account());
+        let (removed, left) = match stripe {
+            Stripe::List(list) => (find(list, key).ok().map(|at| list.remove(at).1), list.len()),
+            Stripe::Tree(tree) => (tree.remove(key), tree.len()),
+        };
+        if left == 0 {
+            *stripe = Stripe::default();
+        }
+        removed
     }
 
     pub fn warm(&self, accounts: &[AccountId]) {
         let indexes = accounts.iter().map(|account| account.0 % STRIPES_MAX);
         let indexes = indexes.filter(|index| *index < self.0.len());
         indexes.clone().for_each(|index| self.0.warm(index));
-        for stripe in indexes.map(|index| &self.0[index]) {
-            black_box([stripe.get_min(), stripe.get_max()].map(|it| it.map(|it| it.0.account())));
+        for index in indexes {
+            if let Stripe::List(list) = &self.0[index] {
+                prefetch(list.as_slice());
+            }
         }
     }
+
+    fn of(&self, account: AccountId) -> Option<&Stripe<K, V>> {
+        let index = account.0 % STRIPES_MAX;
+        (index < self.0.len()).then(|| &self.0[index])
+    }
+
+    fn of_mut(&mut self, account: AccountId) -> &mut Stripe<K, V> {
+        let index = account.0 % STRIPES_MAX;
+        while index >= self.0.len() {
+            self.0.push(Stripe::default());
+        }
+        &mut self.0[index]
+    }
+}
+
+fn find<K: Ord, V>(list: &[(K, V)], key: &K) -> Result<usize, usize> {
+    list.binary_search_by(|(held, _)| held.cmp(key))
+}
+
+fn copied<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
+    (*key, *value)
 }
 
 impl<K: Owned + BorshSerialize, V: Copy + BorshSerialize> BorshSerialize for Stripes<K, V> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut entries = Vec::from_iter(self.iter().map(|(key, value)| (*key, *value)));
+        let mut entries = Vec::from_iter(self.iter());
         entries.sort_by_key(|(key, _)| key.account());
         entries.serialize(writer)
     }
@@ -68,8 +145,47 @@ impl<K: Owned + BorshDeserialize, V: Copy + BorshDeserialize> BorshDeserialize f
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut stripes = Self::default();
         for (key, value) in Vec::<(K, V)>::deserialize_reader(reader)? {
-            stripes.of_mut(key.account()).insert(key, value);
+            stripes.insert(key, value);
         }
         Ok(stripes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    impl Owned for (u32, u8) {
+        fn account(&self) -> AccountId {
+            AccountId(self.0)
+        }
+    }
+
+    #[test]
+    fn it_acts_as_one_map_while_lists_become_trees_and_empty_again() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut stripes, mut map) = (Stripes::default(), BTreeMap::new());
+        let mut was_tree = vec![];
+        for share_inserted in [0.1, 0.9, 0.0, 0.1] {
+            let frozen = (stripes.clone(), map.clone());
+            for value in 0..5_000_u32 {
+                let account = [1, 2, 1 + STRIPES_MAX][random.random_range(0..3)];
+                let key = (account, random.random_range(0..100_u8));
+                match random.random_bool(share_inserted) {
+                    true => assert_eq!(stripes.insert(key, value), map.insert(key, value)),
+                    false => assert_eq!(stripes.remove(&key), map.remove(&key)),
+                }
+                let keys = key..=(account, key.1 + random.random_range(0..20));
+                assert_eq!(stripes.get(keys.end()), map.get(keys.end()).copied());
+                assert!(stripes.range(keys.clone()).eq(map.range(keys).map(copied)));
+            }
+            assert_eq!(borsh::to_vec(&frozen.0).unwrap(), borsh::to_vec(&frozen.1).unwrap());
+            was_tree.push(matches!(stripes.0[1], Stripe::Tree(_)));
+        }
+        assert_eq!(was_tree, [false, true, false, false]);
     }
 }

@@ -173,7 +173,7 @@ impl Venue {
             touched.dedup();
             for batch in touched.chunks(WARM_BATCH) {
                 if touched.len() > WARM_BATCH {
-                    self.accounts.warm(batch);
+                    self.accounts.warm_standings(batch, &self.listings);
                 }
                 batch.iter().for_each(|id| self.review(context, *id));
             }
