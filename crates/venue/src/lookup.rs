@@ -7,23 +7,52 @@
 use std::hash::{BuildHasher, Hash};
 use std::io;
 
+use foldhash::quality::RandomState;
 use smallvec::SmallVec;
+use wire::{ClientOrderId, Key, LienId, OrderId};
 
+use crate::account::AccountId;
 use crate::collections::Pages;
 
 /// A bucket is added for each this many keys.
 const KEYS_PER_BUCKET: usize = 2;
 
+/// Numbers that are given out in order share neighbouring buckets in runs of this many.
+const RUN: u64 = 64;
+
 type Bucket<K, V> = SmallVec<[(K, V); 5]>;
+
+/// A key whose bucket nobody can choose without knowing `hasher`.
+pub(crate) trait Spread: Copy + Eq + Hash {
+    fn spread(&self, hasher: &RandomState) -> u64 {
+        hasher.hash_one(self)
+    }
+}
+
+impl Spread for Key {}
+
+impl Spread for (AccountId, ClientOrderId) {}
+
+impl Spread for OrderId {
+    fn spread(&self, hasher: &RandomState) -> u64 {
+        hasher.hash_one(self.0 / RUN).wrapping_add(self.0 % RUN)
+    }
+}
+
+impl Spread for LienId {
+    fn spread(&self, hasher: &RandomState) -> u64 {
+        hasher.hash_one((self.ledger, self.serial / RUN)).wrapping_add(self.serial % RUN)
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Lookup<K, V> {
     buckets: Pages<Bucket<K, V>, 8>,
     len: usize,
-    hasher: foldhash::quality::RandomState,
+    hasher: RandomState,
 }
 
-impl<K: Copy + Eq + Hash, V: Copy> Default for Lookup<K, V> {
+impl<K: Spread, V: Copy> Default for Lookup<K, V> {
     fn default() -> Self {
         let mut buckets = Pages::default();
         buckets.push(Bucket::new());
@@ -31,7 +60,7 @@ impl<K: Copy + Eq + Hash, V: Copy> Default for Lookup<K, V> {
     }
 }
 
-impl<K: Copy + Eq + Hash, V: Copy> Lookup<K, V> {
+impl<K: Spread, V: Copy> Lookup<K, V> {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -82,7 +111,7 @@ impl<K: Copy + Eq + Hash, V: Copy> Lookup<K, V> {
 
     /// The hash's low bits, or one bit fewer if the bucket that they name is yet to be split off.
     fn home(&self, key: &K) -> u32 {
-        let (hash, count) = (self.hasher.hash_one(key) as u32, self.buckets.len());
+        let (hash, count) = (key.spread(&self.hasher) as u32, self.buckets.len());
         let mask = count.next_power_of_two() - 1;
         hash & (mask >> u32::from(hash & mask >= count))
     }
@@ -99,6 +128,8 @@ impl<K: Copy + Eq + Hash, V: Copy> Lookup<K, V> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Spread for u64 {}
 
     #[test]
     fn keys_are_found_as_it_grows_and_a_clone_keeps_what_it_had() {

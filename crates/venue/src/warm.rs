@@ -14,8 +14,8 @@ use crate::trading::orders::{Slot, limit_of};
 /// How many commands, messages or accounts to warm at a time.
 pub(crate) const WARM_BATCH: usize = 32;
 const LINE_BYTES: usize = 64;
-/// The processor sees for itself that anything longer is being read through.
-const PREFETCH_BYTES_MAX: usize = 1_024;
+/// Enough for a full list of claims, which is searched. Anything longer is mostly read through.
+const PREFETCH_BYTES_MAX: usize = 3_072;
 
 /// Starts fetching `value`, and does not wait for it.
 #[inline]
