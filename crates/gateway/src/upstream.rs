@@ -149,9 +149,10 @@ impl Upstream {
 
 async fn listen(follower: Ledger, pulses: watch::Sender<Option<Pulse>>, executed: Gauge) {
     loop {
-        // A replica without a leader may have just restarted, and its last stamp may be days old.
+        // Until a replica has executed a block of its leader's, its last stamp may be days old.
         if let Response::Status(status) = follower.forward(&Request::Status).await
             && status.leader.is_some()
+            && status.executed.term == status.term
         {
             executed.set(status.executed.number as i64);
             pulses.send_modify(|pulse| {

@@ -12,6 +12,7 @@ use rustix::process::Signal;
 use tokio::sync::watch;
 use wire::*;
 
+use crate::gateway::web::Web;
 use crate::harness::*;
 use crate::shell::{PROGRAM, Shell};
 use crate::up::Up;
@@ -100,6 +101,9 @@ async fn a_cluster_stopped_for_a_day_comes_back_with_its_traders_as_they_were() 
     let (_, (traders, before, stopped_at)) = tokio::join!(replicas, yesterday);
 
     let up = Up::start(&shell, "--no-maker").await;
+    let mut web = Web::open(&site.gateway().unwrap().http).await;
+    let clock = web.get("/v1/ledgers/0/clock").await;
+    assert!(Stamp(clock["now"].as_u64().unwrap()).since(stopped_at) >= DAY);
     assert!(client.venue().overview().await.unwrap().at.stamp.since(stopped_at) >= DAY);
     assert_eq!(join_all(traders.iter().map(standing)).await, before);
     persist(|| traders[1].place(limit(Side::Sell, 1, 103))).await.unwrap();

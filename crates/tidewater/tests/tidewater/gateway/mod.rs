@@ -5,7 +5,7 @@ mod history;
 mod http;
 mod stream;
 mod tls;
-mod web;
+pub mod web;
 
 use serde_json::{Value, json};
 use wire::*;
