@@ -2,7 +2,7 @@
 
 use ledger::testing::{Puppet, Solo, deployment, key};
 use rand::{RngExt, SeedableRng};
-use tidewater_collateral::Collateral;
+use tidewater_collateral::{Collateral, LIENS_PER_OWNER_MAX};
 use wire::*;
 
 const HOME: LedgerId = LedgerId(1);
@@ -319,4 +319,22 @@ fn supply_is_conserved_over_random_histories_with_restarts() {
         world.home.commit(vec![], vec![]);
         assert_eq!(world.holdings().liens, [], "seed {seed}");
     }
+}
+
+#[test]
+fn an_owner_at_the_limit_of_liens_can_top_up_and_can_lock_again_once_one_is_gone() {
+    let mut world = World::new();
+    let first = world.lock(1, HOUR);
+    let lock = Action::Lock { asset: USD, amount: Amount(1), life: HOUR };
+    let rest = (1..LIENS_PER_OWNER_MAX).map(|_| world.home.sign(&world.alice, lock.clone()));
+    let rest = rest.collect();
+    world.home.commit(vec![], rest);
+    assert_eq!(world.holdings().liens.len(), 50_000);
+
+    let before = world.totals();
+    assert_eq!(world.ask(lock.clone()).unwrap_err().code(), "past_limit");
+    assert_eq!(world.totals(), before);
+    world.ask(Action::TopUp { lien: first, amount: usd(1), life: None }).unwrap();
+    world.prove([Message::Drop { lien: first, amount: usd(2) }]);
+    world.ask(lock).unwrap();
 }

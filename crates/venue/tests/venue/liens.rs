@@ -1,5 +1,6 @@
 //! Claims: their stages, releases, lapses, and what a collateral ledger is not believed about.
 
+use tidewater_venue::ACCOUNT_CLAIMS_MAX;
 use wire::Side::Buy;
 use wire::*;
 
@@ -251,4 +252,19 @@ fn a_venue_restored_from_a_backup_reuses_no_id() {
     backup.inbox.push((ledger_of(ALT), Message::SeizureResult { seizure, executed: true }));
     backup.tick();
     assert_eq!((backup.account('A').seizures.len(), backup.risk().assets[2].pool), (1, n("0")));
+}
+
+#[test]
+fn a_lock_past_an_accounts_millionth_claim_is_sent_back_and_a_top_up_is_not() {
+    let mut desk = Desk::new();
+    desk.shadow = None;
+    let first = desk.lock('A', USD, "1");
+    for _ in 1..ACCOUNT_CLAIMS_MAX {
+        desk.queue_lock(key('A'), USD, n("1"), DAY);
+    }
+    let extra = desk.lock('A', USD, "7");
+    desk.queue_top_up('A', first, "5", DAY);
+    desk.tick();
+    assert_eq!((desk.dropped(extra), desk.dropped(first)), (n("7"), n("0")));
+    assert_eq!(desk.claimed('A'), n("1000005"));
 }
