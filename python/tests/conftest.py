@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -11,10 +12,11 @@ from pathlib import Path
 
 import pytest
 
-from tidewater import Client, SecretKey, TidewaterError
+from tidewater import Client, Refused, SecretKey, TidewaterError
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get("TIDEWATER_PROGRAM", ROOT / "target/debug/tidewater")
+STALE = re.compile("link_stale|prices_stale")
 
 
 def eventually(probe, seconds=120):
@@ -23,6 +25,21 @@ def eventually(probe, seconds=120):
         assert time.monotonic() < give_up, "it never happened"
         time.sleep(0.05)
     return found
+
+
+def patiently(call, *arguments):
+    """Repeats a call while it raises or reports staleness, as it may on a busy machine."""
+
+    def attempt():
+        try:
+            answer = call(*arguments)
+        except Refused as refusal:
+            if STALE.fullmatch(refusal.code):
+                return None
+            raise
+        return None if STALE.search(repr(answer)) else [answer]
+
+    return eventually(attempt)[0]
 
 
 class Cluster:

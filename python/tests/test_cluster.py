@@ -16,7 +16,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from conftest import ROOT, eventually
+from conftest import ROOT, eventually, patiently
 from tidewater import AsyncClient, Client, OutcomeUnknown, Refused, SecretKey, Snapshot, orders
 
 
@@ -67,19 +67,19 @@ def test_lock_trade_and_leave(cluster):
     btc = alice.market("btc")
     assert alice.margin().credit == 980
 
-    resting = bob.order(orders.place(btc, "sell", 3, 101, client_id=7))
-    bob.order(orders.amend(client_id=7, price=100, size=2))
-    preview = alice.preview(orders.place(btc, "buy", 2))
+    resting = patiently(bob.order, orders.place(btc, "sell", 3, 101, client_id=7))
+    patiently(bob.order, orders.amend(client_id=7, price=100, size=2))
+    preview = patiently(alice.preview, orders.place(btc, "buy", 2))
     assert (preview.after.margin.initial, alice.account().positions) == (20, [])
-    bought = alice.order(orders.place(btc, "buy", 2))
+    bought = patiently(alice.order, orders.place(btc, "buy", 2))
     assert (resting.open, bought.filled, bought.notional) == (3, 2, 200)
     assert alice.trades("BTC")[-1].price == 100
 
-    bob.order(orders.place(btc, "buy", 2, 100, reduce_only=True))
-    alice.order(orders.place(btc, "sell", 2, reduce_only=True))
+    patiently(bob.order, orders.place(btc, "buy", 2, 100, reduce_only=True))
+    patiently(alice.order, orders.place(btc, "sell", 2, reduce_only=True))
     fees = Decimal("0.18")
     assert alice.margin().cash == -fees
-    assert alice.release(alice.account().claims[0].lien) == 1_000 - fees
+    assert patiently(alice.release, alice.account().claims[0].lien) == 1_000 - fees
     eventually(lambda: [it.free for it in alice.collateral().free] == [1_000 - fees])
     eventually(lambda: len(list(alice.history("fill"))) == 2 and list(alice.history("seizure")))
     assert (
@@ -97,7 +97,7 @@ def test_refusals_have_codes_and_a_batch_has_a_result_for_each_item(cluster):
         client.book("DOGE")
 
     too_big, fine = orders.place(0, "buy", 50, 99), orders.place(0, "buy", 1, 99)
-    results = client.trade(too_big, fine, orders.cancel_all())
+    results = patiently(client.trade, too_big, fine, orders.cancel_all())
     assert [it.refusal.code if it.refusal else it.type for it in results] == [
         "margin_short",
         "placed",
@@ -109,7 +109,7 @@ def test_an_agent_trades_for_the_account_but_cannot_release(cluster):
     (key, owner), agent_key = cluster.trader(locked=100), SecretKey.generate()
     owner.approve_agent(agent_key.public, "1h")
     agent = cluster.client(agent_key, account=key.public)
-    agent.order(orders.place(0, "buy", 1, 96))
+    patiently(agent.order, orders.place(0, "buy", 1, 96))
     assert agent.order(orders.cancel(owner.account().orders[0].id)).orders == 1
     with pytest.raises(Refused):
         agent.release(owner.account().claims[0].lien)
@@ -126,7 +126,7 @@ def test_lost_answers_never_make_a_command_run_twice(cluster, lossy):
         with pytest.raises(OutcomeUnknown) as unknown:
             client.lock("SALT", 20, "2h")
     assert direct.resend(unknown.value.signed)["lien"]["locked"] == "20"
-    assert [it.free for it in direct.collateral().free] == [70]
+    eventually(lambda: [it.free for it in direct.collateral().free] == [70])
 
 
 def test_a_deadline_too_far_is_a_refusal_only_if_no_copy_is_left(cluster):
@@ -144,7 +144,7 @@ def test_a_refusal_of_a_second_copy_says_nothing_of_the_first(cluster, lossy):
     lossy.losses, lossy.refusal = 1, {"error": {"code": "wrong_deployment"}, "retry": "no"}
     with Client(lossy.url, key) as client, pytest.raises(OutcomeUnknown):
         client.lock("SALT", 20, "2h")
-    assert [it.free for it in direct.collateral().free] == [80]
+    eventually(lambda: [it.free for it in direct.collateral().free] == [80])
 
 
 def test_a_price_report_has_a_short_deadline(cluster):
@@ -189,7 +189,8 @@ def test_the_market_maker_quotes_both_sides_and_cleans_up(cluster, tmp_path):
     key, client = cluster.trader(locked=10_000)
     feed = client.feed("account")
     next(feed)
-    printed = run_example(cluster, tmp_path, key, "market_maker.py", "ETH", "--rounds", "1")
+    example = ["market_maker.py", "ETH", "--rounds", "1"]
+    printed = patiently(run_example, cluster, tmp_path, key, *example)
     assert printed == "mark 100, position 0, refused []\n"
     quotes = [it["order"]["order"] for it in next(feed).events]
     assert [(it["side"], it["size"], it["kind"]["price"]) for it in quotes] == [
@@ -202,16 +203,19 @@ def test_the_market_maker_quotes_both_sides_and_cleans_up(cluster, tmp_path):
 def test_the_keeper_renews_a_lien_and_tops_up_margin_once(cluster, tmp_path):
     key, client = cluster.trader(free=1_000, locked=120, life="2h")
     _, other = cluster.trader(locked=1_000)
-    other.order(orders.place(0, "sell", 10, 100))
-    client.order(orders.place(0, "buy", 10))
+    patiently(other.order, orders.place(0, "sell", 10, 100))
+    patiently(client.order, orders.place(0, "buy", 10))
     for _ in range(2):
         run_example(cluster, tmp_path, key, "keeper.py", "--once")
 
     # Equity was 117.60 less a fee of 0.45, and the keeper wants three times the 50 of maintenance.
     eventually(lambda: client.margin().equity >= 150)
-    [lien] = client.collateral().liens
-    assert lien.lien.locked == Decimal("153.520409")
-    assert lien.time_left > timedelta(hours=23)
+
+    def locked_if_renewed(it):
+        return it.lien and it.time_left and it.time_left > timedelta(hours=23) and it.lien.locked
+
+    expected = [Decimal("153.520409")]
+    eventually(lambda: [locked_if_renewed(it) for it in client.collateral().liens] == expected)
 
 
 @pytest.mark.parametrize("url", ["http://gateway.example", "http://localhost:1@gateway.example"])

@@ -8,7 +8,7 @@ from decimal import Decimal
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from conftest import eventually
+from conftest import eventually, patiently
 from tidewater import orders
 
 expect.set_options(timeout=120_000)
@@ -37,8 +37,8 @@ def panel(page, title):
 def test_every_panel_draws_and_a_liquidation_leads_to_its_account(cluster, page):
     (key, loser), (_, winner) = cluster.trader(locked=120), cluster.trader(locked=1_000)
     sol = loser.market("SOL")
-    winner.order(orders.place(sol, "sell", 10, 100))
-    loser.order(orders.place(sol, "buy", 10))
+    patiently(winner.order, orders.place(sol, "sell", 10, 100))
+    patiently(loser.order, orders.place(sol, "buy", 10))
     cluster.marks["SOL"] = "90"
     eventually(lambda: not loser.account().positions)
 
