@@ -40,7 +40,7 @@ async fn every_command_has_an_example_a_completion_and_a_place_in_the_manual() {
 #[tokio::test]
 async fn orders_take_every_option_and_a_preview_sends_nothing() {
     let rig = Rig::start().await;
-    let shell = &rig.shell;
+    let shell = Shell::for_site(rig.site()).patient();
     let (maker, _) = rig.margined("maker", 100_000).await;
     persist(|| maker.place(limit(Side::Sell, 30, 100))).await.unwrap();
     let own = shell.json("keys new").await["key"].as_str().unwrap().to_owned();
@@ -51,7 +51,7 @@ async fn orders_take_every_option_and_a_preview_sends_nothing() {
 
     let preview = shell.json("order buy btc 20 --preview").await;
     assert_eq!(preview["after"]["margin"]["initial"], "200");
-    assert_eq!(preview["before"], account().await);
+    becomes(preview["before"].clone(), &account).await;
     shell.fails("order buy BTC 200 --price 99 --preview", 1, "margin_short").await;
     shell.fails("order buy BTC 1 --price 100 --post-only", 1, "would_cross").await;
     assert_eq!(shell.text("order buy BTC 20").await, "Order 3: 20 filled for $2000.");

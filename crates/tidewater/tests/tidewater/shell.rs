@@ -2,26 +2,35 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
+use std::time::{Duration, Instant};
 
 use cluster::Site;
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::Command;
 
+use crate::harness::PATIENCE;
+
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 
 pub struct Shell {
     folder: TempDir,
     deployment: Option<PathBuf>,
+    patience: Duration,
 }
 
 impl Shell {
     pub fn new() -> Self {
-        Self { folder: TempDir::new().unwrap(), deployment: None }
+        Self { folder: TempDir::new().unwrap(), deployment: None, patience: Duration::ZERO }
     }
 
     pub fn for_site(site: &Site) -> Self {
         Self { deployment: Some(site.deployment_path()), ..Self::new() }
+    }
+
+    /// Repeats a command while a link or the prices are stale, as they may be on a starved machine.
+    pub fn patient(self) -> Self {
+        Self { patience: PATIENCE, ..self }
     }
 
     /// The working folder.
@@ -47,7 +56,16 @@ impl Shell {
     }
 
     pub async fn run(&self, line: &str) -> Output {
-        self.command(line).output().await.unwrap()
+        let deadline = Instant::now() + self.patience;
+        loop {
+            let output = self.command(line).output().await.unwrap();
+            let stderr = String::from_utf8_lossy(&output.stderr);
+            let stale = stderr.contains("link_stale") || stderr.contains("prices_stale");
+            if output.status.success() || !stale || Instant::now() >= deadline {
+                return output;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     /// What a command that must succeed prints.

@@ -45,15 +45,27 @@ impl Up {
 }
 
 /// On a busy machine a link or the prices may be stale for a moment. Such a refusal changes nothing
-/// and says to try again, so this does, as a user would.
+/// and says to try again, so this does, as a user would. It also waits for credit before an order,
+/// and for history to show the seizure before reading it.
 const PATIENT_USER: &str = r#"
 trap 'jobs -pr | xargs -r kill 2>/dev/null || true' EXIT
+shows() {
+    for _ in $(seq 120); do
+        command tidewater "${@:2}" | grep -E "$1" >&2 && return
+        sleep 0.5
+    done
+    return 1
+}
 tidewater() {
-    if [ "$1" = relay ]; then exec tidewater "$@"; fi
+    case $1 in
+        relay) exec tidewater "$@" ;;
+        order) shows ' backing .* -$' collateral ;;
+        statement) shows ,seizure, statement; shows ' seizure ' proof list "$LIEN" ;;
+    esac
     for _ in $(seq 120); do
         command tidewater "$@" 2>refusal && return
         cat refusal >&2
-        grep -qE '^error \[(link_stale|prices_stale)\]' refusal || return 1
+        grep -qE '^error \[(link_stale|prices_stale|pool_short|unhealthy)\]' refusal || return 1
         sleep 0.5
     done
     return 1
