@@ -171,13 +171,13 @@ async fn what_is_in_flight_stale_or_unreachable_is_shown_as_such() {
     rig.link_becomes_fresh(false).await;
     rig.funded("alice", 200).await.top_up(lien, Amount::whole(200), None).await.unwrap();
     let route = format!("/v1/accounts/{}/collateral", alice.key());
-    becomes(json!([null, null]), async || each(&web.peek(&route).await["ledgers"], "/error")).await;
-    let shown = web.get(&route).await["liens"][0].take();
-    assert_eq!([&shown["lien"]["remaining"], &shown["claim"]["amount"]], ["1200", "1000"]);
-    assert_eq!(
-        shown["in_flight"],
-        json!({"seizing": "0", "locking": "200", "releasing": "0", "extension": false})
-    );
+    let moving = json!({"seizing": "0", "locking": "200", "releasing": "0", "extension": false});
+    becomes(json!([[null, null], "1200", "1000", moving]), async || {
+        let shown = web.peek(&route).await;
+        let (errors, it) = (each(&shown["ledgers"], "/error"), &shown["liens"][0]);
+        json!([errors, it["lien"]["remaining"], it["claim"]["amount"], it["in_flight"]])
+    })
+    .await;
     let link = async |web: &Web| {
         let link = web.peek("/v1/status").await["links"][0].take();
         json!([link["state"], link["backlog_to_venue"].as_u64().map(|backlog| backlog > 0)])
@@ -216,7 +216,7 @@ async fn what_is_in_flight_stale_or_unreachable_is_shown_as_such() {
 
 #[tokio::test]
 async fn a_top_up_a_release_and_a_payout_in_flight_together_are_told_apart() {
-    let (rig, mut web) = open().await;
+    let (rig, web) = open().await;
     let ((alice, lien), (bob, _)) =
         (rig.margined("alice", 1_000).await, rig.margined("bob", 1_000).await);
     rig.funded("donor", 100).await.fund_pool(SALT, Amount::whole(100)).await.unwrap();
@@ -230,15 +230,18 @@ async fn a_top_up_a_release_and_a_payout_in_flight_together_are_told_apart() {
     alice.release(lien, Some(Amount::whole(30))).await.unwrap();
     rig.funded("alice", 200).await.top_up(lien, Amount::whole(200), None).await.unwrap();
     let route = format!("/v1/accounts/{}/collateral", alice.key());
-    becomes(json!([null, null]), async || each(&web.peek(&route).await["ledgers"], "/error")).await;
-    let shown = web.get(&route).await;
+    let shown = async |field: &str| {
+        let shown = web.peek(&route).await;
+        json!([each(&shown["ledgers"], "/error"), shown.pointer(field)])
+    };
     let moving = json!({"seizing": "0", "locking": "200", "releasing": "30", "extension": false});
-    assert_eq!(shown["liens"][0]["in_flight"], moving);
-    assert_eq!(shown["payouts"], json!([{"id": payout.id, "asset": 0, "amount": payout.amount}]));
+    becomes(json!([[null, null], moving]), || shown("/liens/0/in_flight")).await;
+    let payouts = json!([{"id": payout.id, "asset": 0, "amount": payout.amount}]);
+    becomes(json!([[null, null], payouts]), || shown("/payouts")).await;
 
     rig.cluster.start(RELAY).unwrap();
     becomes(Amount::whole(30) + payout.amount, || free(&alice)).await;
-    assert_eq!(web.get(&route).await["payouts"], json!([]));
+    becomes(json!([[null, null], []]), || shown("/payouts")).await;
     rig.finish().await;
 }
 

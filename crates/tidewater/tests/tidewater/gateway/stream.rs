@@ -141,8 +141,13 @@ async fn a_reader_that_stops_delays_nobody_and_later_carries_on_without_a_gap() 
     let order = persist(|| alice.place(limit(Side::Buy, 5, 98))).await.unwrap().order;
     let is_last =
         |events: &[Event]| matches!(events, [Event::Order { order: open, .. }] if open.id == order);
-    while !matches!(feed.next().await.unwrap(), FeedItem::Update { events, .. } if is_last(&events))
-    {
+    let has_last = |view: &View| matches!(view, View::Account(it) if it.orders.iter().any(|open| open.id == order));
+    loop {
+        match tokio::time::timeout(PATIENCE, feed.next()).await.expect("it comes").unwrap() {
+            FeedItem::Update { events, .. } if is_last(&events) => break,
+            FeedItem::Snapshot { view, .. } if has_last(&view) => break,
+            _ => {}
+        }
     }
 
     let (mut expected, mut snapshots, mut caught_up) = (1, 0, false);
@@ -151,9 +156,9 @@ async fn a_reader_that_stops_delays_nobody_and_later_carries_on_without_a_gap() 
         let sequence;
         (sequence, caught_up) = match response {
             Response::Update { sequence, events, .. } => (sequence, is_last(&events)),
-            Response::Snapshot { sequence, view: View::Account(account), .. } => {
+            Response::Snapshot { sequence, view: view @ View::Account(_), .. } => {
                 snapshots += 1;
-                (sequence, account.orders.iter().any(|open| open.id == order))
+                (sequence, has_last(&view))
             }
             other => panic!("{other:?}"),
         };
