@@ -44,7 +44,8 @@ async def requote(client: AsyncClient, market: Market, options: argparse.Namespa
     # One batch, so that the old quotes go and the new ones come in the same block.
     results = await client.trade(orders.cancel_all(market), *fresh)
     refused = [it.refusal.code for it in results if it.refusal]
-    print(f"mark {listed.mark}, position {position}, refused {refused}", flush=True)
+    outcome = f"refused {refused}" if listed.fresh else "no quotes: prices_stale"
+    print(f"mark {listed.mark}, position {position}, {outcome}", flush=True)
 
 
 async def main(options: argparse.Namespace) -> None:
