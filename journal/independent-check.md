@@ -47,7 +47,7 @@ All on one shared 32-core machine, with a load average of 80 to 190 from other w
 | Heights that race after a stall | `heights_paced` |
 | A payout from an unconfirmed seizure; no rejoin rule | None, and nor did the drill's audit in these runs |
 
-## A second check, by someone who wrote none of it
+## A second check, by a model that wrote none of the code
 
 Full size, seed 1, once for each build, with a limit of 480 s. The machine was not quiet: a build ran beside the first,
 and the second began at a load average of 64.
@@ -100,10 +100,16 @@ are never reused, P5 in the direction from the venue, and commands for another d
 | 89f50fa | 37,609 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 231 s, of which judging is 11 s. 51,641 commands and 52,558 reads over 41 faults. The slowest of 349 proofs took 187 ms |
 | c47f715 | 39,061 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 221 s. 48,321 commands and 48,557 reads over 41 faults. The slowest proof took 101 ms. One seizure was late, as P4 allows: it was issued in the blackout |
 | de45155, with seed 3 | 39,866 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 213 s, on its only run. 53,328 commands and 53,566 reads over 41 faults. The slowest of 324 proofs took 87 ms, and none of the drill's 63,440 seizures was late |
+| 0bf6d47, with seed 4 | 38,828 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 241 s, on its only run. 49,258 commands and 49,383 reads over 41 faults. The slowest of 317 proofs took 85 ms, and none of the drill's 63,290 seizures was late. Two of the checker's own were, as P4 allows: both were issued in the blackout |
 
-The checker times proofs only away from faults. The drill's own figures for that last run take the faults in: 97.9% of orders
+The checker times proofs only away from faults. The drill's own figures for de45155 take the faults in: 97.9% of orders
 served, a longest gap of 5.1 s when all five were killed, and a proof p99 of **2.06 s, just over P5's two**. The likely cause, not
 traced, is the replay after that restart, which P5's limits leave out. Over 1% of releases never finished or were told to try again.
+
+At 0bf6d47 they were worse: 95.0% served, a gap of 8.3 s at the same fault, and a proof p99 of **4.15 s, twice P5's two**, again with
+over 1% of releases unfinished or told to try again. The venue answered no order for about 6.5 s after its replicas were started, so the
+likely cause is the same. Loading took 21 s against 11 s, and the drill and the relays too used about half as much processor time again.
+That suggests a slower machine, but one run of each, with different seeds, cannot rule out a slower build.
 
 ## Defaults and caveats, read again
 
