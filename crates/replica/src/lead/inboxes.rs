@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use link::{CheckedProof, LightClient, Link};
 use wire::{BlockInfo, Cursor, LedgerId, Proof, Protocol, Refusal, URGENT_LANE};
 
+use super::drain::Drain;
 use crate::execute::Head;
 use crate::fair::{self, Fifo, Line};
 use crate::limits::{
@@ -45,6 +46,7 @@ struct Lane {
     waiting: Fifo<CheckedProof>,
     /// The term's blocks that took proofs from here and are not executed, with the bytes taken.
     taken: VecDeque<(u64, usize)>,
+    drain: Drain,
 }
 
 impl Inboxes {
@@ -81,18 +83,24 @@ impl Inboxes {
         pressing.map(|inbox| inbox.ready_bytes(self.committed)).sum()
     }
 
+    /// Whether some backlog is landing too slowly.
+    pub fn are_late(&self, now: u64) -> bool {
+        let mut lanes = self.inboxes.iter().flat_map(|inbox| [&inbox.urgent, &inbox.ordinary]);
+        lanes.any(|lane| lane.drain.is_late(lane.waiting.weight(), now))
+    }
+
     /// The proofs for the term's block number `block`.
-    pub fn take(&mut self, block: u64) -> Vec<CheckedProof> {
+    pub fn take(&mut self, block: u64, now: u64) -> Vec<CheckedProof> {
         let (mut proofs, mut bytes) = (vec![], 0);
         for inbox in self.inboxes.iter_mut().filter(|inbox| inbox.ready_bytes(self.committed) > 0) {
             if bytes >= BLOCK_PROOF_BYTES_MAX {
                 break;
             }
-            let urgent = inbox.urgent.take(BLOCK_LINK_BYTES_MAX, block, &mut proofs);
+            let urgent = inbox.urgent.take(BLOCK_LINK_BYTES_MAX, block, now, &mut proofs);
             bytes += urgent;
             if inbox.ordinary.is_keeping_up(self.committed) {
                 let left = BLOCK_LINK_BYTES_MAX.saturating_sub(urgent);
-                bytes += inbox.ordinary.take(left, block, &mut proofs);
+                bytes += inbox.ordinary.take(left, block, now, &mut proofs);
             }
         }
         self.inboxes.rotate_left(1);
@@ -202,10 +210,17 @@ impl Lane {
     }
 
     /// Moves about `share` bytes into the term's block number `block`, and says how many.
-    fn take(&mut self, share: usize, block: u64, proofs: &mut Vec<CheckedProof>) -> usize {
+    fn take(
+        &mut self,
+        share: usize,
+        block: u64,
+        now: u64,
+        proofs: &mut Vec<CheckedProof>,
+    ) -> usize {
         let before = self.waiting.weight();
         proofs.extend(fair::take(&mut self.waiting, share));
         let bytes = before - self.waiting.weight();
+        self.drain.took(bytes, self.waiting.weight(), now);
         self.taken.extend((bytes > 0).then_some((block, bytes)));
         bytes
     }

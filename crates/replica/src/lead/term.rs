@@ -148,12 +148,13 @@ impl Term {
         proposed.chain(self.intake.into_replies()).for_each(|it| it.refuse(refusal.clone()));
     }
 
-    /// Whether traders' commands must wait. While the followers lag, only the blocks that raise the
-    /// height take any: enough to cancel by, and few enough for the followers to catch up.
+    /// Whether traders' commands must wait. While the followers lag, or a backlog at the venue does,
+    /// only the blocks that raise the height take any: enough to cancel by, and few enough to catch up.
     fn is_holding(&self, now: u64) -> bool {
         let raises = self.pacing.raise_due().is_some_and(|due| due <= now);
+        let drains_late = self.node.config.ledger == LedgerId::VENUE && self.inboxes.are_late(now);
         (!self.awaited.is_empty() && now < self.hold_until)
-            || (!raises && self.laggards.are_too_many())
+            || (!raises && (drains_late || self.laggards.are_too_many()))
     }
 
     /// When the next block is due, unless it must wait for a commit or an execution.
@@ -188,7 +189,7 @@ impl Term {
         let (commands, replies) = ready.into_iter().map(|it| (Ok(it.command), it.reply)).unzip();
         let (stamp, height) = self.pacing.next(now);
         let handovers = std::mem::take(&mut self.handovers);
-        let proofs = self.inboxes.take(self.blocks_cut);
+        let proofs = self.inboxes.take(self.blocks_cut, now);
         let block = CheckedBlock { stamp, height, handovers, proofs, commands };
         let bytes = encode(&block);
         let (proposed_at, round_trip) = (now, Span(0));

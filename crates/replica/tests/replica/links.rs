@@ -187,6 +187,41 @@ async fn an_order_waits_behind_only_a_few_runs_of_a_backlog() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn orders_give_way_to_a_backlog_that_is_late_but_only_for_three_seconds() {
+    let (venue, home) = pair().await;
+    home.run(&alice(), send_urgent(900_000)).await;
+    let backlog = proofs(&home, VENUE, URGENT_LANE, 900_000).await;
+    let leader = venue.leader().await;
+    venue.seats[leader].machine.set_job_delay(Span::millis(25).into()..Span::millis(26).into());
+    let (connection, mut calls) = (venue.connect(leader).await, vec![]);
+    let trading = async {
+        for _ in 0..500 {
+            let order = Request::Submit(venue.sign(&alice(), add(alice().public(), 1)).await);
+            calls.push(connection.call(&order));
+            pass(10).await;
+        }
+    };
+    tokio::join!(deliver_at_once(&venue, &backlog), trading);
+    let answers = futures::future::join_all(calls).await;
+    assert!(answers.iter().all(|it| matches!(it, Some(Response::Receipt(_)))));
+    has_received(&venue, 900_000).await;
+
+    // In each second of the drain: whether every block with orders raised the height.
+    let records = venue.records().await;
+    let began = records.iter().find(|it| !it.block.proofs.is_empty()).unwrap().block.stamp;
+    let only_in_raises = [1, 2, 3, 4].map(|second| {
+        let with_orders = records.windows(2).filter(|pair| {
+            let block = &pair[1].block;
+            block.stamp.since(began).0 / Span::seconds(1).0 == second && !block.commands.is_empty()
+        });
+        let raises = Vec::from_iter(with_orders.map(|it| it[0].block.height < it[1].block.height));
+        assert!(raises.len() >= 7, "orders were in {} blocks", raises.len());
+        raises.iter().all(|raises| *raises)
+    });
+    assert_eq!(only_in_raises, [true, true, false, false]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_keys_are_picked_up_without_a_restart_and_a_backlog_follows_two_rotations() {
     let (venue, home) = pair().await;
     home.run(&alice(), send_urgent(2_000)).await;
