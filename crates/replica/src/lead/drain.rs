@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 /// P5's two seconds, less the journey here and a follower's time to execute.
-const DUE: u64 = 1_300_000;
+const DUE: u64 = 1_500_000;
 /// The ages at which a backlog can be late. A younger one has no rate to go by.
 const JUDGED_AT: Range<u64> = 150_000..3_000_000;
 
@@ -54,8 +54,8 @@ mod tests {
 
     #[test]
     fn a_backlog_is_late_only_until_it_is_back_on_schedule_and_never_for_long() {
-        assert!(late_tenths(130).is_empty());
-        assert_eq!(late_tenths(160), [2, 5, 9]);
+        assert!(late_tenths(150).is_empty());
+        assert_eq!(late_tenths(180), [2, 6, 11]);
         assert_eq!(late_tenths(100_000), Vec::from_iter(2..30));
     }
 }
