@@ -10,7 +10,6 @@ under overload (`load-generator.md`), which flatters that side.
 
 Both sides ran alternately, three times each, as default release builds on an otherwise idle virtual machine with 32 AMD
 EPYC threads (family 25, Zen 3) and no AVX-512 IFMA. Its host had other tenants. Every run is listed, in order.
-All are from before 766924e, which spaces blocks wider while a follower slips.
 
 ## Against `first-end-to-end`
 
@@ -31,6 +30,18 @@ All are from before 766924e, which spaces blocks wider while a follower slips.
 **The new version's first run was the worst of the six, and did not carry the load.** It waited longest for the host, and
 used 15 cores where the others used 20, which is the likely cause. So every time's ranges overlap, and only memory is
 clearly better here. At like waits, 93 s and 84 s, the credit p99 was 469 ms against 64.
+
+Later, `0bf6d47` served every order in all three runs, as did the baseline:
+
+| | `first-end-to-end` | `0bf6d47` | Ratio of medians |
+| --- | --- | --- | --- |
+| Lock to credit p99, ms | 189, 213, 356 | 29.1, 102, 48.4 | 0.23 |
+| Release p99, ms | 195, 136, 199 | 36.9, 121, 58.9 | 0.30 |
+| Order p99, ms | 145, 99.3, 161 | 30.5, 94.7, 47.6 | 0.33 |
+| Order median, ms | 35.8, 29.4, 41.2 | 8.7, 35.3, 14.9 | 0.42 |
+| Cores, all processes | 24.0, 23.4, 22.1 | 21.2, 20.0, 21.0 | 0.90 |
+| Peak memory of a venue replica, MB | 1,746, 1,644, 1,639 | 1,083, 1,170, 1,069 | 0.66 |
+| Threads' wait for the host, s in all | 27, 32, 200 | 9, 118, 45 | |
 
 Earlier, `e676c86` served every order in all three runs, with credit p99s of 20.1, 24.8 and 62.2 ms against 106, 586 and 295,
 and order p99s of 13.5, 18.8 and 59.6 ms against 94, 133 and 175.
@@ -57,6 +68,20 @@ The old runs also missed `traffic`, for too few accepted orders.
 All but the order median and the cores improved, with ranges that do not overlap. **Much of the fall in the credit p99 is not
 the venue's.** Since 9e9a7c6 the client library and the drill read feeds faster, and the drill has more senders.
 
+`0bf6d47` was timed on a far busier host. All six runs missed `seizure_max`, `served_min` and `traffic`, with clean audits.
+
+| | `first-drill` | `0bf6d47` | Ratio of medians |
+| --- | --- | --- | --- |
+| Orders served, % | 43.2, 44.2, 46.1 | 55.1, 57.2, 59.5 | 1.29 |
+| Lock to credit p99, s | Never, 40.4, 23.6 | 1.12, 1.04, 1.28 | 0.03 |
+| Order median, ms | 692, 418, 334 | 1,114, 537, 791 | 1.89 |
+| Slowest seizure, s | 12.6, 10.4, 12.5 | 8.39, 7.44, 5.67 | 0.60 |
+| Proof p99, ms | 1,229, 709, 1,040 | 512, 498, 428 | 0.48 |
+| Peak memory of a venue replica, MB | 1,953, 1,919, 1,952 | 1,439, 1,500, 1,561 | 0.77 |
+| Threads' wait for the host, s in all | 378, 319, 309 | 309, 278, 276 | |
+
+Both sides served less than above, and the new one lost more. The host is the likely cause, but these runs cannot rule out a regression since `153f905`.
+
 Two earlier comparisons, on the same kind of machine:
 
 - `5e67099`, before that change, served 70.1, 64.2 and 67.1% against 44.0, 43.3 and 42.0%, with credit p99s of 3.8, 2.3 and
@@ -65,4 +90,4 @@ Two earlier comparisons, on the same kind of machine:
   16.6 and 5.6, and slowest seizures of 1.95, 2.75 and 1.48 s against 8.59, 7.54 and 6.98.
 
 So **the slowest seizure has got worse since `e001944`**, which met the 4 s in all three runs, while the baseline's stayed
-about the same. The two were not run side by side, and the cause was not traced.
+about the same. The two were not run side by side, and [the likely cause](missed-goals.md#the-slowest-seizure-on-a-slow-machine) was not traced.

@@ -15,6 +15,22 @@ machines of their own, and read their resident memory every 5 s.
   hash table under churn fills with tombstones, and doubles if it is over half full by then. A slot held the request
   and its page in 33 bytes. It now holds 32 bits of a keyed hash and a page number, and the page decides (`4b3cdf6`).
 
+## A staircase
+
+A second hour (`cb0df5b`) read each venue replica's resident memory every 2 s. The snapshot grew by 5% from the fifth minute on, and the replica
+that ran for 54 minutes by 23%, from 1,305 to 1,610 MB. It was flat for up to 13 minutes at a time, and took three steps of about 80 MB, each at a
+kill, a partition or a pause on the venue. A restarted replica climbed the same way.
+
+The guess is that catching up beside a frozen copy sets a new high-water mark, and that the allocator cannot give back pages in which a few accounts remain.
+If so, the steps must end. To see, a quarter of full size ran with replicas paused or cut off for 8 s in every 20, and none restarted (`0bf6d47`):
+
+| Minute | 0 | 2 | 4 | 8 | 12 | 16 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Faults so far | 2 | 8 | 14 | 26 | 38 | 50 |
+| Peak of the five, MB | 517 | 536 | 623 | 609 | 603 | 598 |
+
+They end after about a dozen, and the hour had five such faults. That run was stopped there, before its audit ended. Which allocations hold the pages was not traced.
+
 ## What it holds
 
 From jemalloc's sampling profiler in a follower during `cascade`, and `heaptrack` on a loaded snapshot.

@@ -55,11 +55,38 @@ behind a minute of locks and releases. Results count as unhindered proofs, so `p
 unconfirmed seizures in stripes, as claims are, took a saved drain from 1.51 to 1.14 s (the best of six each, side by
 side), and with other work on the venue the scenario to 2.29 s. Fewer seizures to a breach would cut it at the root.
 
-With the faster venue it is on the line: 1.76 s at `fafd886`, and 2.11 s at `de45155` on another Zen 5, in one run each. A profile of the
-second has the execution thread full from 0.4 s on, and flat: a fifth is fetching accounts and claims ahead, a quarter the trees of
-claims and seizures, and a tenth revaluing accounts. Not reviewing an account when its seizure merely succeeds might save a
-quarter, but changes the block in which a breach is found, so it needs a versioned rule. Holding orders back during a drain would
-save about 0.3 s, and cost `short-stall` its order p99. Neither was built.
+With the faster venue it was on the line: 1.76 s at `fafd886`, and 2.11 and 1.74 s at `de45155` on another Zen 5. The execution thread was
+full from 0.4 s on, with 386,000 results. A saved record of the last run was replayed, with three builds side by side on a loaded machine:
+
+| The 2.4 s of the drain, orders included | Thread's time |
+| --- | --- |
+| `de45155` | 2.69 s |
+| An account's claims and seizures in short lists, not small trees; one search for a result, not three; no fetch of its lien | 2.43 s |
+| And no second fetch of positions for an account that has just been valued (`f7e55f1`) | 1.92 s |
+
+Runs of one build differ by a fifth there, and the last build alone took 1.9 to 2.7 s in three more rounds. Neighbouring buckets for consecutive
+liens, with whole lists fetched ahead (`e2d8a45`), took 500,000 locks from 0.82 to 0.68 s (medians of five, whose ranges overlap), and made no clear
+difference to results. Every block of the record does what it did.
+
+**It has not been timed on a quiet host since.** On [a busy one](missed-goals.md#a-busy-host), `proof_p99` was 2.88 s before and 2.18 s after, in one run each,
+and a build had run beside the first until shortly before its drain. Not reviewing an account when its seizure merely succeeds might save a
+quarter, but changes the block in which a breach is found, so it needs a versioned rule. It was not built.
+
+## Orders give way
+
+On that host `short-stall` missed P5's two seconds as well. Orders take 40% of the thread there, and a promise comes before a goal for latency.
+So while a lane's backlog would not land in time at its rate so far, orders go in one block each `pace`. Three runs each, the last two in turn:
+
+| `short-stall` | `proof_p99`, s | `drain_max`, s | `order_p99`, ms |
+| --- | --- | --- | --- |
+| Orders never wait (`0bf6d47`) | 2.26, 1.98, 2.06 | 2.77, 2.62, 2.57 | 252, 31, 26 |
+| They wait if it would take over 1.3 s (`d4231e9`) | 1.46, 1.65, 1.56 | 1.97, 2.17, 2.13 | 758, 819, 815 |
+
+The second is kept, with 1.5 s, so that a machine which can meet both goals should hold nothing. The first run of all met the hash of the state, which
+all five replicas take at the turn of each minute.
+
+**It did not help `lagging-relays`,** which took 2.49 s, and 2.74 s under a profiler. For its first second, proofs arrive no faster than blocks take them, so the leader sees
+no backlog. After that the thread is full even with a third of the orders.
 
 ## Seizures through a megabit
 
@@ -98,6 +125,12 @@ test in which a seizure overtakes a backlog caught it. It is now for each lane.
 
 The same blocks take about twice as long in a cluster as alone on one core, where five replicas do not compete for
 the caches. What remains of the profile is flat: inserting into the claims' trees, and first touches of new memory.
+
+## More relays
+
+Each relay that goes straight to a leader brings it every proof, and all but the first are dropped before any signature is checked.
+In 8 s of `steady` at `0bf6d47`, once each, with 1, 3 and 12 relays, the venue leader's networking thread used 0.81, 0.80 and 0.91 cores, and a
+collateral leader's 0.41, 0.40 and 0.51. Relays behind a gateway share one delivery.
 
 ## The hops of a lock
 

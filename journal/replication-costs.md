@@ -25,4 +25,4 @@ The middle row is noise: a starved replica batches more, which costs less for ea
 
 The first version gave each seat a different first interval. The interval grows with the state, and the
 offsets drifted together: one test run ended with snapshots at indexes 74, 87, 87, 87 and 68. Replicas now
-announce a snapshot, and each waits an eighth of an interval after another's.
+announce a snapshot, and each waited an eighth of an interval after another's, and [later a fifth](where-to-queue.md).

@@ -1,6 +1,6 @@
 # A review of the design
 
-Everything that changed in the crates after 89f50fa was read against the design and the house style, by a reader who wrote
+Everything that changed in the crates after 89f50fa was read against the design and the house style, by a model that wrote
 none of it. So was every test that changed. Only the first fault below was reproduced; the rest is from reading.
 
 ## What was wrong

@@ -1,7 +1,7 @@
 # Review of the infrastructure
 
 `host`, `store`, `consensus`, `replica`, `client`, `relay`, `gateway`, `api` and the command line were read by
-someone who wrote none of them, against what they rely on and against every "must" of replication and links.
+a model that wrote none of them, against what they rely on and against every "must" of replication and links.
 
 ## Faults, each shown by a test that failed before its fix
 

@@ -83,10 +83,17 @@ The replacement followed the runbook, on a new port, but with the operators' key
 to lose power afterwards, to make it vote and sign. That step came after the traffic had ended, so it was shown only
 on an idle venue: blocks committed and links stayed fresh.
 
+## Three soaks
+
+The first (`2954f74`, on 15 machines) rose by 190 MiB, which was [the load and one index](memory.md). The second (`5e67099`) shared its machine with builds and other
+full-size drills, and its peaks went from 1.5 to 2.1 GB, which could not be told from growth. The third is in the docs, and showed [a staircase](memory.md#a-staircase).
+
+## Restarting at ten times the state
+
+On separate machines it took 76 to 135 s, because a snapshot was due only after its own size in log. Since `6c54047` a large state settles for a quarter of that,
+and a starting replica fetches its group's newest. The docs' figure is from after both, on one machine and at full size's traffic, so it is not the same test.
+
 ## Open
 
-- **The venue's memory over an hour.** The first soak (`2954f74`, on 15 machines) rose by 190 MiB, which was [the load and one
-  index](memory.md). The second shared its machine with builds and other drills to save time, and that spoiled its peaks as
-  evidence. It needs a quiet hour, and the drill reports only each quarter's peak.
-- **`tenfold` and a restart at its size** have not been run since the client read feeds faster and snapshots were retimed.
+- **`tenfold`** has not been run on separate machines since the client read feeds faster.
 - The progress line's p99 covers only operations that were due in the last second, so it hides very late ones.

@@ -85,5 +85,5 @@ and [moving feeds](moving-feeds.md) take it from there.
 - `ring` signs more slowly than `ed25519-zebra` here (33 against 22 µs on a busy machine), so it would not have
   lightened the load generator.
 - `commonware-cryptography-curve25519` is reported to check a signature in a third of the time, but only with
-  IFMA, and is slower without. It was not tried: it calls itself alpha, and it frames every message in its own way, so each
+  IFMA, and is slower without. It was [timed alone](signature-library.md), and not tried in a replica: it calls itself alpha, and it frames every message in its own way, so each
   client's signed bytes would change.
