@@ -101,6 +101,7 @@ are never reused, P5 in the direction from the venue, and commands for another d
 | c47f715 | 39,061 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 221 s. 48,321 commands and 48,557 reads over 41 faults. The slowest proof took 101 ms. One seizure was late, as P4 allows: it was issued in the blackout |
 | de45155, with seed 3 | 39,866 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 213 s, on its only run. 53,328 commands and 53,566 reads over 41 faults. The slowest of 324 proofs took 87 ms, and none of the drill's 63,440 seizures was late |
 | 0bf6d47, with seed 4 | 38,828 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 241 s, on its only run. 49,258 commands and 49,383 reads over 41 faults. The slowest of 317 proofs took 85 ms, and none of the drill's 63,290 seizures was late. Two of the checker's own were, as P4 allows: both were issued in the blackout |
+| 68e015b, with seed 5 | 39,349 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 245 s, on its only run. 50,696 commands and 50,992 reads over 41 faults. The slowest of 273 proofs took 58 ms. Two of the checker's own seizures were late, on liens that had expired, and were not traced further |
 
 The checker times proofs only away from faults. The drill's own figures for de45155 take the faults in: 97.9% of orders
 served, a longest gap of 5.1 s when all five were killed, and a proof p99 of **2.06 s, just over P5's two**. The likely cause, not
@@ -110,6 +111,14 @@ At 0bf6d47 they were worse: 95.0% served, a gap of 8.3 s at the same fault, and 
 over 1% of releases unfinished or told to try again. The venue answered no order for about 6.5 s after its replicas were started, so the
 likely cause is the same. Loading took 21 s against 11 s, and the drill and the relays too used about half as much processor time again.
 That suggests a slower machine, but one run of each, with different seeds, cannot rule out a slower build.
+
+At 68e015b the venue answered no order for six whole seconds of the drill's log after all five were killed, against seven at 0bf6d47,
+and for one more when a stall came with a partition. The slowest proof of a release took 48 ms, against 15. The drill's share served, proof
+p99 and late seizures were not read from the record, so **the miss of P5's two seconds above is not shown to be gone.**
+
+That build lets orders give way to a late backlog. They did not dip when the relays came back, so the run says little about that change. It was
+read, and no broken promise, overflow or missed wake-up was found. Prices are never held, but cancels wait with the orders. The 3 s bound
+is for each backlog, and starts again once its lane has emptied, so repeated bursts on one link can hold orders for most of the time.
 
 ## Defaults and caveats, read again
 
