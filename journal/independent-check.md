@@ -113,7 +113,7 @@ likely cause is the same. Loading took 21 s against 11 s, and the drill and the 
 That suggests a slower machine, but one run of each, with different seeds, cannot rule out a slower build.
 
 At 68e015b the venue answered no order for six whole seconds of the drill's log after all five were killed, against seven at 0bf6d47,
-and for one more when a stall came with a partition. The slowest proof of a release took 48 ms, against 15. The drill's share served, proof
+and in both runs for one more during a stall. The slowest proof of a release took 48 ms, against 15. The drill's share served, proof
 p99 and late seizures were not read from the record, so **the miss of P5's two seconds above is not shown to be gone.**
 
 That build lets orders give way to a late backlog. They did not dip when the relays came back, so the run says little about that change. It was
