@@ -29,7 +29,7 @@ If so, the steps must end. To see, a quarter of full size ran with replicas paus
 | Faults so far | 2 | 8 | 14 | 26 | 38 | 50 |
 | Peak of the five, MB | 517 | 536 | 623 | 609 | 603 | 598 |
 
-They end after about a dozen, and the hour had five such faults. That run was stopped there, before its audit ended. Which allocations hold the pages was not traced.
+They end after about a dozen, and the hour had seven such faults. That run was stopped there, before its audit ended. Which allocations hold the pages was not traced.
 
 ## What it holds
 

@@ -32,7 +32,7 @@ The profile is flat, and is mostly waits for memory.
 | --- | --- |
 | Twice etcd's best rate, or 350,000 orders/s | The thread is full at about 300,000. One earlier commit served 361,000 to 370,000 on another Zen 5, where etcd was not run. The two were never timed side by side, so a regression is not ruled out, but [hosts differ by more](#a-busy-host) |
 | `tenfold`'s 400,000 | With ten times the state, more of each order misses the caches, and the thread is full at 233,000. Past that point orders queue, so the latencies miss too. Its late credits were probably [the client's](load-generator.md#the-generator-was-the-bottleneck-and-did-not-say-so), but it has not been run since |
-| `fivefold`'s p99, in one run of three | Two thirds of the thread is in use, so there is little room to catch up. The bad run had 13 seconds over 50 ms, ten of them in its last 20, and the others three and one. A frozen copy makes an order [nearly twice as dear](freezing-the-venue.md), and the state is hashed once a minute, but that run was not traced |
+| `fivefold`'s p99, in one run of three | Two thirds of the thread is in use, so there is little room to catch up. The bad run had 13 seconds over 50 ms, nine of them in its last 20, and the others three and one. A frozen copy makes an order [nearly twice as dear](freezing-the-venue.md), and the state is hashed once a minute, but that run was not traced |
 | A drain within 2 s | Half a million locks take over a second of the thread, orders take a third of it meanwhile, and the stalled ledger needs about half a second to send the first. [Holding orders back](relay.md#orders-give-way) trades this goal for that of their p99. `ten-minute-stall`'s further 0.8 s was not traced |
 
 Matching markets in parallel is the design that would move all four. Cross margin makes every fill depend on the account's other markets, so it

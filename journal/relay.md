@@ -64,7 +64,7 @@ full from 0.4 s on, with 386,000 results. A saved record of the last run was rep
 | An account's claims and seizures in short lists, not small trees; one search for a result, not three; no fetch of its lien | 2.43 s |
 | And no second fetch of positions for an account that has just been valued (`f7e55f1`) | 1.92 s |
 
-Runs of one build differ by a fifth there, and the last build alone took 1.9 to 2.7 s in three more rounds. Neighbouring buckets for consecutive
+Runs of one build differ by a fifth there, and the last build took 1.9 to 2.7 s in three more rounds. Neighbouring buckets for consecutive
 liens, with whole lists fetched ahead (`e2d8a45`), took 500,000 locks from 0.82 to 0.68 s (medians of five, whose ranges overlap), and made no clear
 difference to results. Every block of the record does what it did.
 

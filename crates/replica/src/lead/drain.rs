@@ -1,7 +1,7 @@
 //! Whether a lane's backlog will have landed in time for P5. Times are boot-time microseconds.
 //!
 //! New proofs wait behind it, and it shares the thread of execution with orders. So orders give way
-//! while it is behind schedule, but only briefly, or one busy link could hold them up for good.
+//! while it is behind schedule, but only briefly, since a lane may never empty.
 
 use std::ops::Range;
 
