@@ -86,7 +86,7 @@ The second is kept, with 1.5 s, so that a machine which can meet both goals shou
 all five replicas take at the turn of each minute.
 
 **It did not help `lagging-relays`,** which took 2.49 s, and 2.74 s under a profiler. For its first second, proofs arrive no faster than blocks take them, so the leader sees
-no backlog. After that the thread is full even with a third of the orders.
+no backlog. After that the thread is full even with a third of the orders. With 1.5 s it took 2.26 s.
 
 ## Seizures through a megabit
 
