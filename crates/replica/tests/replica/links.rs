@@ -158,13 +158,21 @@ async fn a_seizure_and_an_order_overtake_a_backlog_of_releases() {
     assert!(records.iter().all(|record| record.block.proofs.len() <= 7));
 }
 
+/// The two ledgers, the venue's leader, whose jobs take `job_ms`, and `count` undelivered messages.
+async fn slow_venue_and_backlog(count: u64, job_ms: u64) -> (Group, Group, usize, Vec<Proof>) {
+    let (venue, home) = pair().await;
+    home.run(&alice(), send_urgent(count)).await;
+    let backlog = proofs(&home, VENUE, URGENT_LANE, count).await;
+    let leader = venue.leader().await;
+    venue.seats[leader]
+        .machine
+        .set_job_delay(Span::millis(job_ms).into()..Span::millis(job_ms + 1).into());
+    (venue, home, leader, backlog)
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_order_waits_behind_only_a_few_runs_of_a_backlog() {
-    let (venue, home) = pair().await;
-    home.run(&alice(), send_urgent(400_000)).await;
-    let backlog = proofs(&home, VENUE, URGENT_LANE, 400_000).await;
-    let leader = venue.leader().await;
-    venue.seats[leader].machine.set_job_delay(Span::millis(5).into()..Span::millis(6).into());
+    let (venue, _home, leader, backlog) = slow_venue_and_backlog(400_000, 5).await;
     deliver_at_once(&venue, &backlog).await;
     let (connection, mut waits) = (venue.connect(leader).await, vec![]);
     for _ in 0..5 {
@@ -188,11 +196,7 @@ async fn an_order_waits_behind_only_a_few_runs_of_a_backlog() {
 
 #[tokio::test(start_paused = true)]
 async fn orders_give_way_to_a_backlog_that_is_late_but_only_for_three_seconds() {
-    let (venue, home) = pair().await;
-    home.run(&alice(), send_urgent(900_000)).await;
-    let backlog = proofs(&home, VENUE, URGENT_LANE, 900_000).await;
-    let leader = venue.leader().await;
-    venue.seats[leader].machine.set_job_delay(Span::millis(25).into()..Span::millis(26).into());
+    let (venue, _home, leader, backlog) = slow_venue_and_backlog(900_000, 25).await;
     let (connection, mut calls) = (venue.connect(leader).await, vec![]);
     let trading = async {
         for _ in 0..500 {
