@@ -188,20 +188,19 @@ impl Accounts {
     }
 
     pub fn warm(&self, ids: &[AccountId]) {
-        ids.iter().for_each(|id| self.list.warm(id.0));
-        for account in ids.iter().map(|id| &self[*id]) {
-            prefetch(account.holdings.as_slice());
-            prefetch(account.positions());
-            prefetch(account.quotes());
-        }
+        self.warm_with_stakes_if(ids, |_| true);
     }
 
     /// Warms what judging some accounts will read, which is less for those judged at these prices.
     pub fn warm_standings(&self, ids: &[AccountId], listings: &Listings) {
+        self.warm_with_stakes_if(ids, |account| account.memo.0 != listings.epoch);
+    }
+
+    fn warm_with_stakes_if(&self, ids: &[AccountId], wanted: impl Fn(&Account) -> bool) {
         ids.iter().for_each(|id| self.list.warm(id.0));
         for account in ids.iter().map(|id| &self[*id]) {
             prefetch(account.holdings.as_slice());
-            if account.memo.0 != listings.epoch {
+            if wanted(account) {
                 prefetch(account.positions());
                 prefetch(account.quotes());
             }
