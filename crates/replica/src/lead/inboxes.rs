@@ -28,6 +28,7 @@ pub struct Inboxes {
     inboxes: VecDeque<Inbox>,
     /// How many of the term's blocks have committed.
     committed: u64,
+    drain: Drain,
 }
 
 struct Inbox {
@@ -35,6 +36,8 @@ struct Inbox {
     proposed: LightClient,
     urgent: Lane,
     ordinary: Lane,
+    /// How many messages wait in the two.
+    messages: u64,
     /// The last certificate whose signatures were good. A backlog's runs share one.
     last_good: Option<CheckedProof>,
     /// Whether all that is queued may wait for a block that is cut for another reason.
@@ -46,12 +49,12 @@ struct Lane {
     waiting: Fifo<CheckedProof>,
     /// The term's blocks that took proofs from here and are not executed, with the bytes taken.
     taken: VecDeque<(u64, usize)>,
-    drain: Drain,
 }
 
 impl Inboxes {
     pub fn new(links: &[Link]) -> Self {
-        Self { inboxes: links.iter().map(Inbox::new).collect(), committed: 0 }
+        let inboxes = links.iter().map(Inbox::new).collect();
+        Self { inboxes, committed: 0, drain: Drain::default() }
     }
 
     /// Where a relay should resume.
@@ -83,10 +86,9 @@ impl Inboxes {
         pressing.map(|inbox| inbox.ready_bytes(self.committed)).sum()
     }
 
-    /// Whether some backlog is landing too slowly.
-    pub fn are_late(&self, now: u64) -> bool {
-        let mut lanes = self.inboxes.iter().flat_map(|inbox| [&inbox.urgent, &inbox.ordinary]);
-        lanes.any(|lane| lane.drain.is_late(lane.waiting.weight(), now))
+    /// Whether orders should give way to a backlog.
+    pub fn are_late(&self) -> bool {
+        self.drain.holds_orders()
     }
 
     /// The proofs for the term's block number `block`.
@@ -96,13 +98,17 @@ impl Inboxes {
             if bytes >= BLOCK_PROOF_BYTES_MAX {
                 break;
             }
-            let urgent = inbox.urgent.take(BLOCK_LINK_BYTES_MAX, block, now, &mut proofs);
+            let first = proofs.len();
+            let urgent = inbox.urgent.take(BLOCK_LINK_BYTES_MAX, block, &mut proofs);
             bytes += urgent;
             if inbox.ordinary.is_keeping_up(self.committed) {
                 let left = BLOCK_LINK_BYTES_MAX.saturating_sub(urgent);
-                bytes += inbox.ordinary.take(left, block, now, &mut proofs);
+                bytes += inbox.ordinary.take(left, block, &mut proofs);
             }
+            inbox.messages -= messages_in(&proofs[first..]);
         }
+        let left = self.inboxes.iter().map(|inbox| inbox.messages).sum();
+        self.drain.took(messages_in(&proofs), left, now);
         self.inboxes.rotate_left(1);
         proofs
     }
@@ -139,6 +145,10 @@ fn link_of(links: &[Link], peer: LedgerId) -> &Link {
     links.iter().find(|link| link.peer() == peer).expect("a ledger's links never change")
 }
 
+fn messages_in(proofs: &[CheckedProof]) -> u64 {
+    proofs.iter().map(|it| it.proof().run.messages.len() as u64).sum()
+}
+
 impl Inbox {
     fn new(link: &Link) -> Self {
         Self {
@@ -146,6 +156,7 @@ impl Inbox {
             proposed: link.inbox().clone(),
             urgent: Lane::default(),
             ordinary: Lane::default(),
+            messages: 0,
             last_good: None,
             can_wait: false,
         }
@@ -196,6 +207,7 @@ impl Inbox {
             self.urgent.waiting.push((), earlier, bytes);
         }
         let messages = admitted.proof().run.messages.iter();
+        self.messages += messages.len() as u64;
         let bytes = CERTIFICATE_BYTES + messages.map(|it| 4 + it.0.len()).sum::<usize>();
         let lane = if is_urgent { &mut self.urgent } else { &mut self.ordinary };
         lane.waiting.push((), admitted, bytes);
@@ -210,17 +222,10 @@ impl Lane {
     }
 
     /// Moves about `share` bytes into the term's block number `block`, and says how many.
-    fn take(
-        &mut self,
-        share: usize,
-        block: u64,
-        now: u64,
-        proofs: &mut Vec<CheckedProof>,
-    ) -> usize {
+    fn take(&mut self, share: usize, block: u64, proofs: &mut Vec<CheckedProof>) -> usize {
         let before = self.waiting.weight();
         proofs.extend(fair::take(&mut self.waiting, share));
         let bytes = before - self.waiting.weight();
-        self.drain.took(bytes, self.waiting.weight(), now);
         self.taken.extend((bytes > 0).then_some((block, bytes)));
         bytes
     }

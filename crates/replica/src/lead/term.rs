@@ -152,7 +152,7 @@ impl Term {
     /// only the blocks that raise the height take any: enough to cancel by, and few enough to catch up.
     fn is_holding(&self, now: u64) -> bool {
         let raises = self.pacing.raise_due().is_some_and(|due| due <= now);
-        let drains_late = self.node.config.ledger == LedgerId::VENUE && self.inboxes.are_late(now);
+        let drains_late = self.node.config.ledger == LedgerId::VENUE && self.inboxes.are_late();
         (!self.awaited.is_empty() && now < self.hold_until)
             || (!raises && (drains_late || self.laggards.are_too_many()))
     }
