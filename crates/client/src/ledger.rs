@@ -282,28 +282,6 @@ impl Ledger {
             .collect()
     }
 
-    /// The replicas by the latest news, after asking a linked ledger for notices under the `known`
-    /// keys, the founders by default, or their successors. Empty through a gateway.
-    pub async fn announced_replicas(&self, known: Option<link::Signers>) -> Vec<ReplicaInfo> {
-        match self.line().route() {
-            Route::Replicas(finder, _) => finder.consult(known).await,
-            Route::Gateway(_) => vec![],
-        }
-    }
-
-    /// For a replica of a linked ledger: leaves `notice` with each of this one's that answers.
-    pub fn announce(&self, notice: Notice) -> impl Future<Output = ()> + use<> {
-        let (ledger, request) = (self.clone(), Request::Announce(Box::new(notice)));
-        async move {
-            if let Route::Replicas(finder, _) = ledger.line().route() {
-                finder.survey();
-            }
-            let dialer = ledger.line().dialer();
-            let tell = async |at: Endpoint| dialer.open(&at).await.ok()?.call(&request).await;
-            join_all(ledger.endpoints().into_iter().map(tell)).await;
-        }
-    }
-
     pub(crate) fn pace(&self) -> Duration {
         self.0.pace.into()
     }

@@ -29,6 +29,7 @@ mod finder;
 mod lateness;
 mod ledger;
 mod line;
+mod notices;
 mod proofs;
 mod queries;
 mod records;

@@ -102,7 +102,8 @@ impl Link {
         if !self.wants(proposed, checked.proof())? {
             return Ok(None);
         }
-        proposed.authenticate(&checked)?;
+        // Before the run is hashed, so that a forgery costs no more, and cannot pass for evidence.
+        checked.require_quorum(proposed.keys())?;
         let new = proposed.unapplied(checked.proof()).map(<[_]>::len);
         let checked = checked.cut_to(new.unwrap_or(0)).hashed();
         let checkpoint = &checked.proof().certificate.checkpoint;

@@ -6,35 +6,29 @@
 //! a relay can spoil only its own.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 use wire::stream::Response;
 use wire::{Cursor, LedgerId, Proof, Refusal};
 
+use super::waste::WasteBudget;
 use super::{Reply, Services};
 use crate::lead::{RelayCall, Verdict};
-use crate::limits::WASTE_ONE_IN;
-
-/// How far a connection's wasted time may run ahead before it is made to wait, in microseconds.
-const WASTE_BURST: u64 = 100_000;
 
 pub struct Deliveries {
     services: Arc<Services>,
+    waste: Arc<WasteBudget>,
     /// The proofs that have no answer yet. Each continues the one before.
     parts: Vec<(Reply, Proof)>,
     /// All of them as one, if there are several.
     joined: Option<Proof>,
     /// The microseconds that they took to decode.
     decoding: u64,
-    /// When the time that the connection has wasted will have been made up for.
-    forgiven_at: u64,
 }
 
 impl Deliveries {
-    pub fn new(services: Arc<Services>) -> Self {
-        Self { services, parts: vec![], joined: None, decoding: 0, forgiven_at: 0 }
+    pub fn new(services: Arc<Services>, waste: Arc<WasteBudget>) -> Self {
+        Self { services, waste, parts: vec![], joined: None, decoding: 0 }
     }
 
     /// Takes a proof, which is answered by the next [`settle`](Self::settle) at the latest.
@@ -68,15 +62,6 @@ impl Deliveries {
         reply.answer(self.call(source, lane, None).await.map(Response::Cursor));
     }
 
-    /// Slows the connection down if too much of its time goes on calls that achieve nothing.
-    pub async fn make_up_for(&mut self, wasted: u64) {
-        let now = self.services.node.now();
-        self.forgiven_at = self.forgiven_at.max(now) + wasted * WASTE_ONE_IN;
-        if let Some(excess) = self.forgiven_at.checked_sub(now + WASTE_BURST) {
-            sleep(Duration::from_micros(excess)).await;
-        }
-    }
-
     async fn deliver(&mut self, proof: Proof) -> Result<Cursor, Refusal> {
         self.call(proof.certificate.checkpoint.source, proof.run.lane, Some(Box::new(proof))).await
     }
@@ -93,7 +78,7 @@ impl Deliveries {
             answer.await.map_err(|_| Refusal::unavailable("this replica is stopping"))?;
         let decoding = std::mem::take(&mut self.decoding);
         if let Some(checking) = wasted {
-            self.make_up_for(decoding + checking).await;
+            self.waste.make_up_for(decoding + checking).await;
         }
         cursor
     }

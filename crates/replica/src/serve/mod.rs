@@ -9,6 +9,7 @@ mod reads;
 mod session;
 mod streams;
 mod subscribers;
+mod waste;
 
 use std::sync::Arc;
 

@@ -19,6 +19,7 @@ use wire::stream::{CALL_BYTES_MAX, Call, Request, Response};
 use super::connection::{Connection, Reply};
 use super::deliveries::Deliveries;
 use super::feeds::Opening;
+use super::waste::WasteBudget;
 use super::{FeedNews, Services, streams};
 use crate::lead::Submission;
 use crate::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX, QUESTIONS_MAX};
@@ -75,14 +76,16 @@ struct Session {
     streams: JoinSet<()>,
     by_call: BTreeMap<u64, AbortHandle>,
     deliveries: Deliveries,
+    waste: Arc<WasteBudget>,
 }
 
 impl Session {
     fn new(connection: Arc<Connection>, services: Arc<Services>) -> Self {
         let questions = Arc::new(Semaphore::new(QUESTIONS_MAX));
         let (streams, by_call) = Default::default();
-        let deliveries = Deliveries::new(services.clone());
-        Self { connection, services, questions, streams, by_call, deliveries }
+        let waste = Arc::new(WasteBudget::new(services.node.host.clock.clone()));
+        let deliveries = Deliveries::new(services.clone(), waste.clone());
+        Self { connection, services, questions, streams, by_call, deliveries, waste }
     }
 
     fn reply(&self, call: u64) -> Reply {
@@ -135,7 +138,7 @@ impl Session {
         let (node, bytes) = (&services.node, frame.len());
         let began = node.now();
         let Some(Call { id, request }) = self.decode(frame) else {
-            return self.deliveries.make_up_for(node.now() - began).await;
+            return self.waste.make_up_for(node.now() - began).await;
         };
         let reply = self.reply(id);
         match request {
@@ -165,7 +168,7 @@ impl Session {
                 reply.answer(
                     services.notices.post(node, *notice).map(|()| Response::Notices(vec![])),
                 );
-                self.deliveries.make_up_for(node.now() - began).await;
+                self.waste.make_up_for(node.now() - began).await;
             }
             Request::Notices { ledger } => {
                 reply.send(Response::Notices(services.notices.read(node, ledger)))

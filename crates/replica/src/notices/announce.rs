@@ -1,0 +1,49 @@
+//! Signs who holds this ledger's seats, and leaves that with each linked ledger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::Client;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use wire::{Attestation, LedgerId, Notice, NoticeBody, ReplicaInfo};
+
+use crate::node::Node;
+
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(5);
+
+/// Announces the `replicas` when they change, and from then on every few seconds.
+pub async fn announce(node: Arc<Node>, mut replicas: watch::Receiver<Vec<ReplicaInfo>>) {
+    if replicas.wait_for(|all| all.iter().any(|it| it.generation > 0)).await.is_err() {
+        return;
+    }
+    let client = Client::new(node.host.clone(), node.config.deployment.clone());
+    loop {
+        let current = replicas.borrow_and_update().clone();
+        for peer in node.config.deployment.peers_of(node.config.ledger) {
+            if let Some(notice) = notice_for(&node, peer, current.clone()).await {
+                tokio::spawn(timeout(
+                    ANNOUNCE_EVERY,
+                    client.ledgers()[peer.index()].announce(notice),
+                ));
+            }
+        }
+        if let Ok(Err(_)) = timeout(ANNOUNCE_EVERY, replicas.changed()).await {
+            return;
+        }
+    }
+}
+
+async fn notice_for(node: &Node, peer: LedgerId, replicas: Vec<ReplicaInfo>) -> Option<Notice> {
+    let links = node.head.borrow().as_ref()?.links.clone();
+    let handovers = links.iter().find(|link| link.peer() == peer)?.outbox().handovers().to_vec();
+    let (config, replica) = (&node.config, node.config.replica);
+    let founding = config.deployment.ledgers[config.ledger.index()].link_keys;
+    let keys = handovers.last().map_or(Some(founding), |it| it.checkpoint.next_keys)?;
+    let ring = config.link_keys.clone();
+    let secret = node.host.compute(move || ring.find(keys.0[replica.index()])).await?;
+    let body =
+        NoticeBody { deployment: config.deployment.id, ledger: config.ledger, replicas, handovers };
+    let signer = Attestation { replica, signature: secret.sign(&body.signing_bytes()) };
+    Some(Notice { body, signer })
+}
