@@ -1,6 +1,7 @@
 //! The calls that only replicas make: leaving a notice with a linked ledger, and reading their own.
 
 use futures::future::join_all;
+use link::Signers;
 use wire::stream::Request;
 use wire::{Notice, ReplicaInfo};
 
@@ -9,10 +10,10 @@ use crate::{Endpoint, Ledger};
 
 impl Ledger {
     /// The replicas by the latest news, after asking a linked ledger for notices under the `known`
-    /// keys, the founders by default, or their successors. Empty through a gateway.
-    pub async fn announced_replicas(&self, known: Option<link::Signers>) -> Vec<ReplicaInfo> {
+    /// keys or their successors. Empty through a gateway.
+    pub async fn announced_replicas(&self, known: Signers) -> Vec<ReplicaInfo> {
         match self.line().route() {
-            Route::Replicas(finder, _) => finder.consult(known).await,
+            Route::Replicas(finder, _) => finder.consult(Some(known)).await,
             Route::Gateway(_) => vec![],
         }
     }

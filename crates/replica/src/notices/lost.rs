@@ -1,4 +1,7 @@
 //! How a replica finds peers that were all replaced without its knowledge.
+//!
+//! Retired keys can sign anything, so notices are checked from the latest keys on its disk. The
+//! founding keys serve only a replica that has no state at all, never one that is still loading.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +15,8 @@ use wire::{KEYS, QUORUM};
 use crate::node::Node;
 
 const LOST_AFTER: Duration = Duration::from_secs(2);
+/// The file that holds a data folder's state. The store renames one that is damaged.
+const SNAPSHOT_FILE: &str = "snapshot";
 
 /// Asks where its peers are now, whenever this replica has been without a leader for a while.
 pub async fn find_peers(node: Arc<Node>) {
@@ -23,18 +28,34 @@ pub async fn find_peers(node: Arc<Node>) {
             // Fewer may be replaced replicas that are as lost as this one.
             let has_peers = matches!(&node.status.borrow().standing,
                 Standing::InDoubt { waiting_for } if KEYS - 1 - waiting_for.len() >= QUORUM);
-            if !has_peers {
+            if !has_peers && let Some(known) = latest_signers(&node).await {
                 let own = &client.ledgers()[node.config.ledger.index()];
-                node.seat(&own.announced_replicas(own_signers(&node)).await);
+                node.seat(&own.announced_replicas(known).await);
             }
         }
     }
 }
 
-fn own_signers(node: &Node) -> Option<Signers> {
-    let head = node.head.borrow().clone()?;
+/// This ledger's latest keys by this replica's disk, or `None` while that has yet to be loaded.
+async fn latest_signers(node: &Node) -> Option<Signers> {
+    let (deployment, ledger) = (&node.config.deployment, node.config.ledger);
+    let head = node.head.borrow().clone();
+    let Some(head) = head else {
+        return is_stateless(node).await.then(|| Signers::founding(deployment, ledger));
+    };
     let latest =
         head.links.iter().map(|link| link.view(&head.block)).max_by_key(|it| it.own_epoch)?;
-    let (deployment, ledger) = (node.config.deployment.id, node.config.ledger);
-    Some(Signers { deployment, ledger, epoch: latest.own_epoch, keys: latest.own_keys })
+    Some(Signers {
+        deployment: deployment.id,
+        ledger,
+        epoch: latest.own_epoch,
+        keys: latest.own_keys,
+    })
+}
+
+/// Whether the data folder is known to hold no state.
+async fn is_stateless(node: &Node) -> bool {
+    let (disk, path) = (node.host.disk.clone(), node.config.folder.clone());
+    let names = node.host.compute(move || disk.folder(&path)?.list()).await;
+    names.is_ok_and(|names| names.iter().all(|name| name != SNAPSHOT_FILE))
 }

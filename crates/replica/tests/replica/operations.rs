@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use client::Client;
+use host::simulated::World;
 use ledger::testing::{deployment, key, key_set};
 use tidewater_replica::Options;
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
-use crate::group::Group;
+use crate::group::{Group, Seat};
+use crate::held::Held;
 use crate::notebook::{CURSED, add, counter};
 use crate::{HOME, VENUE, alice, pass, until};
 
@@ -94,6 +96,25 @@ async fn a_client_whose_file_lists_only_replaced_replicas_asks_a_linked_ledger()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_founder_that_was_away_finds_its_new_peers_with_a_good_or_a_damaged_snapshot() {
+    for is_damaged in [false, true] {
+        let mut home = Group::home().await;
+        let _venue = Group::start(&home.world, VENUE, Options::default()).await;
+        home.seats[0].power_off();
+        for seat in 1..KEYS {
+            replace(&mut home, seat).await;
+        }
+        let founder = &mut home.seats[0];
+        if is_damaged {
+            founder.machine.flip_bit("data/snapshot".as_ref(), 1_000);
+        }
+        founder.config.deployment = Arc::new(deployment(1));
+        founder.start();
+        home.serving(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_last_founder_finds_its_new_peers_after_losing_its_disk() {
     let mut home = Group::home().await;
     let _venue = Group::start(&home.world, VENUE, Options::default()).await;
@@ -106,6 +127,55 @@ async fn the_last_founder_finds_its_new_peers_after_losing_its_disk() {
     founder.config.deployment = Arc::new(deployment(1));
     founder.start();
     home.serving(0).await;
+}
+
+/// Has the founding keys of `HOME` tell the `venue` that a stranger holds the seat `place`.
+async fn announce_a_stranger(venue: &Group, place: usize) {
+    let deployment = deployment(1);
+    let mut replicas = deployment.ledgers[HOME.index()].replicas.clone();
+    replicas[place].identity = SecretKey::from_phrase("stranger").public();
+    replicas[place].generation = 1;
+    let body = NoticeBody { deployment: deployment.id, ledger: HOME, replicas, handovers: vec![] };
+    for keeper in 0..KEYS {
+        for seat in 0..QUORUM {
+            let signature = key("link", HOME, seat).sign(&body.signing_bytes());
+            let signer = Attestation { replica: ReplicaId(seat as u8), signature };
+            let request = Request::Announce(Box::new(Notice { body: body.clone(), signer }));
+            let answer = venue.connect(keeper).await.call(&request).await;
+            assert_eq!(answer, Some(Response::Notices(vec![])));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retired_keys_cannot_unseat_a_replica_that_is_slow_to_load() {
+    let mut options = Options::default();
+    options.tuning.snapshot_after_bytes = 8 << 10;
+    let mut home = Group::start(&World::new(1), HOME, options).await;
+    // With no relay, the venue never hears that the founding keys are retired.
+    let venue = Group::start(&home.world, VENUE, Options::default()).await;
+    for seat in 0..KEYS {
+        home.seats[seat].ring.0.lock().unwrap().push(key("second", HOME, seat));
+    }
+    let rotation = Operation::RotateKeys { keys: key_set("second", HOME) };
+    assert_eq!(home.operate(rotation).await, Ok(Done::Accepted));
+    let rotated = home.client.overview().await.unwrap().at.number as f64;
+    let [_, slow, ..] = home.ranks().await;
+    while home.metric(slow, "snapshot_index").await < rotated {
+        home.run(&alice(), add(alice().public(), 1)).await;
+    }
+    announce_a_stranger(&venue, slow).await;
+
+    // It loads as a sound replica after the first, and in doubt after the second.
+    for stop in [Seat::kill, Seat::power_off] {
+        stop(&mut home.seats[slow]);
+        let loading = Held::restart(&mut home.seats[slow], "execute");
+        loading.hold();
+        pass(10_000).await;
+        assert!(loading.has_work());
+        loading.release();
+        assert_eq!(home.serving(slow).await.role, Role::Follower);
+    }
 }
 
 #[tokio::test(start_paused = true)]
