@@ -20,3 +20,12 @@ A gateway's clock had the same fault, since a follower names its leader before i
 **What is left.** A block that is in flight when all five machines sleep executes on waking, and counts as recent. A read can get its old stamp until
 the next block, at most a `pace` later. Tracking when each block was stamped would close that, but a follower would then refuse reads for
 a long time after its leader's clock had stood still, so it was not built.
+
+**The same cause, in `/readyz`.** A head's age counts from its execution, so a follower that restarted within a term was "ready" from the
+first old block that it replayed, and a rolling upgrade would have gone on to the next replica.
+
+| Option | Verdict |
+| --- | --- |
+| Count age from the stamp, by the term's smallest `executed_at − stamp` | Replay outruns the clock, so each replayed block sets a new smallest offset and has age zero. It would close only the window above, at the same risk |
+| Compare execution with the replica's own commit index | That index stops at the end of its own log, which is short after an absence |
+| `/readyz` passes the barrier of a linearizable read | **Chosen**. It needs no clock and no threshold. A probe costs a round of heartbeats, and may take 2 s |

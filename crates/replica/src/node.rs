@@ -2,15 +2,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use consensus::{Consensus, Standing, Status};
 use host::Host;
 use tokio::sync::watch;
-use wire::{Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Span, Stamp};
+use tokio::time::timeout;
+use wire::{Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Stamp};
 
 use crate::execute::Head;
 use crate::monitor::Metrics;
 use crate::{Config, config};
+
+/// How long a [barrier](Node::barrier) may wait for a leader and for execution.
+const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub struct Node {
     pub host: Host,
@@ -61,10 +66,29 @@ impl Node {
     /// The ledger's clock now, unless this replica has lost touch with its leader.
     pub fn ledger_clock(&self) -> Option<Stamp> {
         let term = self.status.borrow().term;
-        let head = self.head.borrow();
-        let head = head.as_ref().filter(|head| head.block.term == term)?;
-        let age = Span(self.now().saturating_sub(head.executed_at));
-        (age <= self.protocol().stale_after).then(|| head.block.stamp.after(age))
+        self.head.borrow().as_ref()?.clock(term, self.now(), self.protocol().stale_after)
+    }
+
+    /// Waits until this replica has executed all that its leader had committed before this call.
+    ///
+    /// A state says which links and prices are fresh as of its last block. After an election or a
+    /// sleep that may be long ago, so this also waits for the next block, which is due at once.
+    pub async fn barrier(&self) -> Result<(), Refusal> {
+        self.require_sound()?;
+        let passing = async {
+            let index = self.consensus.read_barrier().await.map_err(Refusal::unavailable)?;
+            let is_current = |head: &Head| {
+                head.position.index >= index
+                    && head
+                        .clock(head.position.term, self.now(), self.protocol().stale_after)
+                        .is_some()
+            };
+            let mut heads = self.head.clone();
+            let reached = heads.wait_for(|head| head.as_ref().is_some_and(is_current));
+            reached.await.map(drop).map_err(Refusal::unavailable)
+        };
+        let passed = timeout(BARRIER_TIME_MAX, passing).await;
+        passed.unwrap_or_else(|_| Err(Refusal::unavailable("this replica is behind")))
     }
 
     /// The ledger's clock, or else what a new leader would start it from.

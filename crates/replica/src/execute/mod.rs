@@ -14,7 +14,7 @@ use ledger::Gate;
 use link::{Link, Unsigned};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{OwnedSemaphorePermit, watch};
-use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo};
+use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo, Span, Stamp};
 
 pub use machine::{Copier, Machine, StateCopy};
 pub use recheck::Rechecks;
@@ -37,6 +37,20 @@ pub struct Head {
     pub privileged: Arc<[Key]>,
     /// Whether the rules want another block at once.
     pub has_work: bool,
+}
+
+impl Head {
+    /// How long before `now` its block was executed here.
+    pub fn age(&self, now: u64) -> Span {
+        Span(now.saturating_sub(self.executed_at))
+    }
+
+    /// The ledger's clock at `now`, if its block is of `term` and was executed within `stale_after`.
+    /// A replica that is replaying old blocks passes too, so this does not show that it keeps up.
+    pub fn clock(&self, term: u64, now: u64, stale_after: Span) -> Option<Stamp> {
+        let age = self.age(now);
+        (self.block.term == term && age <= stale_after).then(|| self.block.stamp.after(age))
+    }
 }
 
 /// A committed block and all that it produced.

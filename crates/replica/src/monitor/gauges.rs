@@ -30,7 +30,7 @@ pub fn read(node: &Node) -> Registry {
     let mut registry = Registry::with_prefix("tidewater");
     let (status, progress) = (node.describe(), node.consensus.progress());
     let head = node.head.borrow().clone();
-    let age = head.as_ref().map(|head| Span(node.now().saturating_sub(head.executed_at)));
+    let age = head.as_ref().map(|head| head.age(node.now()));
     let offset = node.ledger_clock().map(|it| it.0 as f64 - node.host.clock.wall_micros() as f64);
     let readings = [
         ("sound", "1 while it may sign and answer", node.require_sound().is_ok().into()),

@@ -18,6 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use wire::Refusal;
 
 pub use metrics::{Metrics, Stage};
 
@@ -57,10 +58,16 @@ async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
 }
 
 async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
-    let cause = match node.require_sound() {
-        Ok(()) if node.ledger_clock().is_some() => return (StatusCode::OK, "ready\n".to_owned()),
-        Ok(()) => wire::Refusal::unavailable("this replica has executed no recent block"),
-        Err(refusal) => refusal,
-    };
-    (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n"))
+    match require_ready(&node).await {
+        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n")),
+    }
+}
+
+/// Only the leader can tell a replica that it keeps up: its own log may end far short of the leader's.
+async fn require_ready(node: &Node) -> Result<(), Refusal> {
+    node.require_sound()?;
+    node.ledger_clock()
+        .ok_or_else(|| Refusal::unavailable("this replica has executed no recent block"))?;
+    node.barrier().await
 }

@@ -5,25 +5,21 @@
 //! was committed when it arrived, and the reads that arrive together share that wait.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 use wire::stream::{Consistency, Response};
 use wire::{Query, Refusal, Topic};
 
 use super::Reply;
 use super::feeds::{self, FeedNews};
 use super::subscribers::Subscriber;
-use crate::execute::{Copier, Head, StateCopy};
+use crate::execute::{Copier, StateCopy};
 use crate::fair::{Fifo, Line, Turns};
 use crate::monitor::Stage;
 use crate::node::Node;
 
-/// How long a linearizable read may wait for a leader and for execution.
-const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
 /// Newcomers get their turn, on a newer copy, after this many reads or microseconds.
 const BATCH_READS_MAX: usize = 256;
 const BATCH_TIME_MAX: u64 = 2_000;
@@ -91,8 +87,7 @@ async fn pass_barriers(
 ) {
     let mut batch = vec![];
     while reads.recv_many(&mut batch, usize::MAX).await > 0 {
-        let passed = timeout(BARRIER_TIME_MAX, barrier(&node)).await;
-        let passed = passed.unwrap_or_else(|_| Err(Refusal::unavailable("this replica is behind")));
+        let passed = node.barrier().await;
         for read in std::mem::take(&mut batch) {
             match &passed {
                 Ok(()) => _ = desk.send(read),
@@ -100,22 +95,6 @@ async fn pass_barriers(
             }
         }
     }
-}
-
-async fn barrier(node: &Node) -> Result<(), Refusal> {
-    node.require_sound()?;
-    let index = node.consensus.read_barrier().await.map_err(Refusal::unavailable)?;
-    let is_ready = |head: &Head| head.position.index >= index && is_current(head, node);
-    let mut heads = node.head.clone();
-    let reached = heads.wait_for(|head| head.as_ref().is_some_and(is_ready));
-    reached.await.map(drop).map_err(Refusal::unavailable)
-}
-
-/// A state says which links and prices are fresh as of its last block. After an election or a sleep
-/// that may be long ago, and the next block is due at once.
-fn is_current(head: &Head, node: &Node) -> bool {
-    head.block.term == head.position.term
-        && node.now() - head.executed_at <= node.protocol().stale_after.0
 }
 
 async fn answer_in_turn(

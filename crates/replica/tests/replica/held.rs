@@ -31,6 +31,14 @@ impl Held {
         self.0.lock().unwrap().as_ref().is_some_and(|jobs| !jobs.is_empty())
     }
 
+    /// Lets the oldest waiting job run, if there is one.
+    pub fn step(&self) {
+        if let Some(jobs) = self.0.lock().unwrap().as_mut().filter(|jobs| !jobs.is_empty()) {
+            let (thread, job) = jobs.remove(0);
+            thread.execute(job);
+        }
+    }
+
     pub fn release(&self) {
         let jobs = self.0.lock().unwrap().take().unwrap_or_default();
         jobs.into_iter().for_each(|(thread, job)| thread.execute(job));

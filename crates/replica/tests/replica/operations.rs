@@ -211,6 +211,31 @@ async fn readiness_follows_the_replicas_touch_with_its_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_follower_is_not_ready_while_it_replays_its_leaders_term() {
+    let mut group = Group::home().await;
+    let [leader, follower, ..] = group.ranks().await;
+    group.seats[follower].kill();
+    pass(30_000).await;
+    let ahead = group.serving(leader).await;
+    let execution = Held::restart(&mut group.seats[follower], "execute");
+    execution.hold();
+    let replaying = until("it has executed a block of this term", async || {
+        execution.step();
+        let status = group.status(follower).await?;
+        (status.role == Role::Follower && status.executed.term == ahead.term).then_some(status)
+    })
+    .await;
+    assert!(replaying.executed.number < ahead.executed.number);
+    let (code, cause) = group.get(follower, "/readyz").await;
+    assert!(code == 503 && cause.contains("is behind"), "{code} {cause}");
+
+    execution.release();
+    until("it is ready", async || (group.get(follower, "/readyz").await.0 == 200).then_some(()))
+        .await;
+    assert!(group.serving(follower).await.executed.number >= ahead.executed.number);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_taken_port_and_a_second_founding_are_named() {
     let mut group = Group::home().await;
     let (seat, host) = (&mut group.seats[0], group.host.clone());
