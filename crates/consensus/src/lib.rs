@@ -32,6 +32,7 @@ pub use error::{Refusal, StartError};
 pub use folder::{Contents, found, override_doubt, read_folder, skip_terms};
 pub use handle::{Consensus, Note};
 pub use machine::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
+pub use memo::RETIRED;
 pub use status::{Progress, Standing, Status};
 
 /// The largest block that may be proposed.

@@ -15,8 +15,9 @@ use crate::raft::{decode, encode};
 use crate::{Member, SEATS};
 
 const FILE: &str = "holders";
-/// Present once a majority has recorded that this replica is replaced.
-const RETIRED: &str = "retired";
+/// Present once a majority has recorded that this replica is replaced. It is true of this replica
+/// alone, so a copy of the folder must leave it out.
+pub const RETIRED: &str = "retired";
 const VERSION: u32 = 1;
 
 /// The version, the group and its holders. A CRC-32 follows it in the file.

@@ -157,6 +157,8 @@ impl<R: Rules> Copy<R> {
 /// new as the start of the log.
 fn copy_files(source: &Path, destination: &Path) -> io::Result<()> {
     let mut entries = fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()?;
+    // With that mark, whoever restored the copy would leave too soon when replaced in its turn.
+    entries.retain(|entry| entry.file_name() != consensus::RETIRED);
     entries.sort_by_key(fs::DirEntry::file_name);
     for entry in entries.iter().filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_file())) {
         let copy = destination.join(entry.file_name());

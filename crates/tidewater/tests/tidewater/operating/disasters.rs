@@ -85,6 +85,23 @@ async fn a_backup_with_all_that_the_venue_accepted_is_restored_and_its_backlog_l
 }
 
 #[tokio::test]
+async fn the_mark_of_a_retired_replica_is_neither_backed_up_nor_restored() {
+    let rig = Rig::start().await;
+    let shell = &rig.shell;
+    rig.cluster.stop([replica(SALTMARSH, 0)]).await;
+    let mut source = rig.site().data(replica(SALTMARSH, 0));
+    let back_up = format!("operator backup --data {} --out backup", text(&source));
+    for (command, copy) in
+        [(&*back_up, "backup"), ("operator restore backup --rewind --data new", "new")]
+    {
+        fs::write(source.join("retired"), "").unwrap();
+        shell.text(&format!("{command} --ledger saltmarsh")).await;
+        source = shell.path().join(copy);
+        assert!(source.join("snapshot").exists() && !source.join("retired").exists(), "{copy}");
+    }
+}
+
+#[tokio::test]
 async fn a_restore_that_rewinds_is_refused_and_if_forced_freezes_the_link_until_it_is_repaired() {
     let rig = Rig::start().await;
     let (ann, lien) = rig.margined("ann", 100).await;
