@@ -82,13 +82,12 @@ impl Charter {
     }
 }
 
-/// Fails unless `deployment` carries each of `charters` and, if they are several, no other ledger:
-/// the venue grants credit on the word of every one.
+/// Fails unless `deployment` carries each of `charters` and no other ledger: the venue grants credit
+/// on the word of every one.
 pub fn check(deployment: &Deployment, charters: &[Charter]) -> Result<()> {
     charters.iter().try_for_each(|charter| charter.check_carried_by(deployment))?;
     let is_invited = |name: &str| charters.iter().any(|charter| charter.ledger.name == name);
-    let uninvited = deployment.ledgers.iter().find(|ledger| !is_invited(&ledger.name));
-    match uninvited.filter(|_| charters.len() > 1) {
+    match deployment.ledgers.iter().find(|ledger| !is_invited(&ledger.name)) {
         Some(ledger) => Err(Error::Uninvited(ledger.name.clone())),
         None => Ok(()),
     }

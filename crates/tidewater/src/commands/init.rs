@@ -93,7 +93,7 @@ Example:
 Example:
   tidewater init check tidewater.toml saltmarsh.toml --deployment deployment.toml")]
     Check {
-        /// Your own copies of every party's charter. With only one, other ledgers go unchecked
+        /// Your own copies of every party's charter, as that party sent it
         #[arg(required = true)]
         charters: Vec<PathBuf>,
         #[command(flatten)]
@@ -157,9 +157,8 @@ impl Init {
                 founding::check(&deployment, &charters)?;
                 let names: Vec<_> = deployment.ledgers.iter().map(|it| it.name.as_str()).collect();
                 let next = format!(
-                    "Of its ledgers ({}), {} checked. Found once every party reads out the same one.",
+                    "Its ledgers ({}) are all checked. Found once every party reads out the same one.",
                     names.join(", "),
-                    if charters.len() > 1 { "all are" } else { "only yours is" },
                 );
                 show_fingerprint(&deployment, &file.path, &next, output)
             }

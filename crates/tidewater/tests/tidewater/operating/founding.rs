@@ -153,7 +153,7 @@ async fn a_party_notices_when_the_deployment_alters_its_charter() {
 
     let (path, check) = (
         office.path().join("deployment.toml"),
-        "init check saltmarsh.toml --deployment deployment.toml",
+        "init check tidewater.toml saltmarsh.toml --deployment deployment.toml",
     );
     let honest = cluster::read_deployment(&path).unwrap();
     let fingerprint = office.json(check).await;
@@ -179,8 +179,11 @@ async fn a_party_notices_when_the_deployment_alters_its_charter() {
     enlarged.ledgers.push(smuggled);
     enlarged.assets.push(Asset::stable(AssetId(1), "FAKE", LedgerId(2), thief));
     fs::write(&path, enlarged.to_toml()).unwrap();
-    let check_both = "init check tidewater.toml saltmarsh.toml --deployment deployment.toml";
-    assert!(office.fails(check_both, 1, "deployment_altered").await.contains("smuggled"));
+    assert!(office.fails(check, 1, "deployment_altered").await.contains("smuggled"));
+    for own in ["tidewater", "saltmarsh"] {
+        let alone = format!("init check {own}.toml --deployment deployment.toml");
+        office.fails(&alone, 1, "deployment_altered").await;
+    }
 
     let machine = &home.replicas[0].0;
     machine
