@@ -1,10 +1,10 @@
 //! What owners, issuers and operators ask of a collateral ledger. Each checks first, then changes.
 
-use ledger::Context;
+use ledger::{Basis, Context, Gate};
 use planted::Bug;
 use wire::{
     Action, Amount, Asset, AssetId, Command, Done, Event, Height, Key, LIEN_LIFE_MAX, LedgerId,
-    Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span,
+    Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, RequestId, Span,
 };
 
 use crate::{Collateral, LIENS_PER_OWNER_MAX, funds};
@@ -32,10 +32,7 @@ impl Collateral {
                 self.funds.mint(context, asset, grants)?;
             }
             Action::Transfer { asset, to, amount } => {
-                Refusal::unless(
-                    !to.is_weak(),
-                    "the recipient is not a usable key; check it for typos",
-                )?;
+                Gate::check_recipient(&to)?;
                 self.funds.transfer(context, signer, to, asset, amount)?;
             }
             Action::FundPool { asset, amount } => {
@@ -47,7 +44,7 @@ impl Collateral {
                 let Operation::SetAsset { asset } = &**operation else {
                     return Err(Refusal::WrongLedger);
                 };
-                self.set_asset(asset)?;
+                self.set_asset(asset, command.request)?;
                 context.emit(Event::Operated { operation: operation.clone() });
             }
             _ => return Err(Refusal::WrongLedger),
@@ -139,7 +136,9 @@ impl Collateral {
         Ok(())
     }
 
-    fn set_asset(&mut self, asset: &Asset) -> Result<(), Refusal> {
+    fn set_asset(&mut self, asset: &Asset, request: RequestId) -> Result<(), Refusal> {
+        let current = self.funds.supply(asset.id).ok().map(|it| &it.asset);
+        Basis::of_asset(current, asset).require_unchanged(request)?;
         asset.check()?;
         if asset.ledger != self.id {
             return Err(Refusal::WrongLedger);

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Action, Command, DEADLINE_MAX, DeploymentId, KeySet, LedgerId, OPERATOR_DEADLINE_MAX, QUORUM,
-    Refusal, Signed, Stamp,
+    Action, Command, DEADLINE_MAX, DeploymentId, Key, KeySet, LedgerId, OPERATOR_DEADLINE_MAX,
+    QUORUM, Refusal, Signed, Stamp,
 };
 
 /// Who a ledger is, and who operates it.
@@ -37,12 +37,16 @@ impl Gate {
         Ok(())
     }
 
-    /// Refuses a mint to a key that nobody, or everybody, can sign for. Logs hold such mints, and must
-    /// replay as they ran, so this is for a leader alone. It costs a point's decoding for each grant.
+    /// Refuses a mint to an unusable key. Logs hold such mints, and must replay as they ran, so this
+    /// is for a leader alone. It costs a point's decoding for each grant.
     pub fn check_grants(command: &Command) -> Result<(), Refusal> {
         let Action::Mint { grants, .. } = &command.action else { return Ok(()) };
-        let usable = grants.iter().all(|grant| !grant.to.is_weak());
-        Refusal::unless(usable, "a recipient is not a usable key; check it for typos")
+        grants.iter().try_for_each(|grant| Self::check_recipient(&grant.to))
+    }
+
+    /// Refuses a key that nobody, or everybody, can sign for. Transfers' receipts store the wording.
+    pub fn check_recipient(to: &Key) -> Result<(), Refusal> {
+        Refusal::unless(!to.is_weak(), "the recipient is not a usable key; check it for typos")
     }
 
     /// Requires three different operators among the signers of an operator command.

@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
 use wire::{
     Action, BlockInfo, Bound, Delivery, Deployment, Done, Effects, Event, Key, KeySet, LedgerId,
-    LedgerView, Message, Operation, Outcome, Payload, Protocol, Query, Queued, Receipt, Refusal,
-    ReplicaInfo, Sent, Verified, View,
+    LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued, Receipt,
+    Refusal, ReplicaInfo, RequestId, Sent, Verified, View,
 };
 
+use crate::basis::{Basis, latest_keys};
 use crate::checked::CheckedBlock;
 use crate::gate::Gate;
 use crate::receipts::{Found, Receipts, Seen};
@@ -189,7 +190,7 @@ impl<R: Rules> Ledger<R> {
             Query::Ledger => Ok(View::Ledger(Box::new(LedgerView {
                 replicas: self.replicas.clone(),
                 operators: self.gate.operators,
-                links: self.links.iter().map(|link| link.view(&self.last)).collect(),
+                links: self.link_views(),
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::SentFrontier { peer, lane, size } => {
@@ -217,6 +218,10 @@ impl<R: Rules> Ledger<R> {
             peers: self.links.iter().map(peer).collect(),
             ..Context::default()
         }
+    }
+
+    fn link_views(&self) -> Vec<LinkView> {
+        self.links.iter().map(|link| link.view(&self.last)).collect()
     }
 
     fn link_index(&self, peer: LedgerId) -> Result<usize, Refusal> {
@@ -264,7 +269,9 @@ impl<R: Rules> Ledger<R> {
         let Action::Operate { operation } = &command.command().action else {
             return Ok(Verdict::New);
         };
-        let Some(result) = self.operate(operation) else { return Ok(Verdict::New) };
+        let Some(result) = self.operate(operation, command.command().request) else {
+            return Ok(Verdict::New);
+        };
         if result.is_ok() {
             events.push(Event::Operated { operation: operation.clone() });
         }
@@ -272,16 +279,17 @@ impl<R: Rules> Ledger<R> {
     }
 
     /// Runs an operation on the frame itself, or returns `None` for one that is for the rules.
-    fn operate(&mut self, operation: &Operation) -> Option<Result<(), Refusal>> {
+    fn operate(
+        &mut self,
+        operation: &Operation,
+        request: RequestId,
+    ) -> Option<Result<(), Refusal>> {
         let seat = |replica: &wire::ReplicaId| {
             Refusal::unless(replica.index() < wire::KEYS, "replicas are numbered from 0 to 4")
         };
         Some(match operation {
-            Operation::RotateKeys { keys } => self.rotate(keys),
-            Operation::SetOperators { operators } => operators.check().map(|()| {
-                self.gate.former_operators =
-                    std::mem::replace(&mut self.gate.operators, *operators);
-            }),
+            Operation::RotateKeys { keys } => self.rotate(keys, request),
+            Operation::SetOperators { operators } => self.set_operators(operators, request),
             Operation::ReplaceReplica { replica, with } => seat(replica).and_then(|()| {
                 let last = self.replicas[replica.index()].generation;
                 let cause = format_args!("the generation must be above {last}");
@@ -298,7 +306,15 @@ impl<R: Rules> Ledger<R> {
         })
     }
 
-    fn rotate(&mut self, keys: &KeySet) -> Result<(), Refusal> {
+    fn set_operators(&mut self, operators: &KeySet, request: RequestId) -> Result<(), Refusal> {
+        Basis::of(&self.gate.operators, operators).require_unchanged(request)?;
+        operators.check()?;
+        self.gate.former_operators = std::mem::replace(&mut self.gate.operators, *operators);
+        Ok(())
+    }
+
+    fn rotate(&mut self, keys: &KeySet, request: RequestId) -> Result<(), Refusal> {
+        Basis::of(&latest_keys(&self.link_views()), keys).require_unchanged(request)?;
         keys.check()?;
         for link in &self.links {
             let waiting = link.outbox().unsigned_handovers().len();

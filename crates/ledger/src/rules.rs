@@ -16,8 +16,8 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
     /// Executes one block, and returns one outcome for each command, in the same order.
     ///
     /// `inbox` holds newly proven messages with their senders. The commands are signed, new and
-    /// within their deadlines, and any operator command among them has its quorum: the rules emit
-    /// `Event::Operated` at the point where they apply one.
+    /// within their deadlines, and any operator command among them has its quorum: the rules check its
+    /// [`Basis`](crate::Basis) and emit `Event::Operated` at the point where they apply one.
     fn execute(
         &mut self,
         context: &mut Context,

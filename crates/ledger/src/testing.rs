@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use link::{Link, Unsigned};
 use wire::*;
 
-use crate::{CheckedBlock, Context, Ledger, Rules};
+use crate::{Basis, CheckedBlock, Context, Ledger, Rules};
 
 /// The secret of `name`'s key number `index`, as in `key("operator", ledger, 2)`.
 pub fn key(name: &str, ledger: LedgerId, index: usize) -> SecretKey {
@@ -111,10 +111,20 @@ impl<R: Rules> Solo<R> {
 
     /// An operator command with three signatures.
     pub fn sign_operation(&mut self, operation: Operation) -> Signed {
+        self.sign_proposal(operation, None)
+    }
+
+    /// The same, stamped with what it was drawn up from.
+    pub fn sign_proposal(&mut self, operation: Operation, basis: Option<Basis>) -> Signed {
         let [first, second, third] = [0, 2, 4].map(|index| key("operator", self.id(), index));
-        self.sign(&first, Action::Operate { operation: Box::new(operation) })
-            .cosign(&second)
-            .cosign(&third)
+        let action = Action::Operate { operation: Box::new(operation) };
+        let mut command = self.sign(&first, action).command;
+        if let Some(basis) = basis {
+            // The count's low bytes go where the stamp leaves them be.
+            command.request.0.rotate_left(6);
+            basis.stamp(&mut command.request);
+        }
+        command.sign(&first).cosign(&second).cosign(&third)
     }
 
     /// Commits one block, along with any handovers that the key ring can sign.

@@ -24,10 +24,8 @@ pub enum Error {
     #[error("the deployment does not carry {0} as it was written; do not found it")]
     Altered(String),
     #[error(
-        "what this proposal sets has changed since it was drawn up, and running it now would undo that; if it is still wanted, propose it again"
+        "the deployment has a ledger, {0}, that is in none of these charters; check it against every party's, and if none names that ledger, do not found it"
     )]
-    Outdated,
-    #[error("the deployment has a ledger, {0}, that is in none of these charters; do not found it")]
     Uninvited(String),
     #[error("no repair can be drawn up: {0}")]
     Unrepairable(String),
@@ -48,7 +46,6 @@ impl Error {
             Self::Exists(_) => "file_exists",
             Self::NotOperator { .. } => "not_operator",
             Self::Altered(_) | Self::Uninvited(_) => "deployment_altered",
-            Self::Outdated => "proposal_outdated",
             Self::Unrepairable(_) => "unrepairable",
             Self::BadBackup { .. } => "bad_backup",
             Self::WouldRewind(_) => "would_rewind",

@@ -4,7 +4,6 @@
 //! machines and parties is public files.
 
 pub mod backup;
-mod basis;
 mod card;
 pub mod doctor;
 mod error;
@@ -13,6 +12,5 @@ pub mod founding;
 pub mod proposal;
 pub mod repair;
 
-pub use basis::latest_keys;
 pub use card::Card;
 pub use error::{Error, Result};

@@ -5,9 +5,9 @@
 use std::path::Path;
 
 use client::Ledger;
+use ledger::{Basis, latest_keys};
 use wire::*;
 
-use crate::basis::Basis;
 use crate::{Error, Result, files};
 
 /// An operator command whose signatures are all good.
@@ -28,7 +28,7 @@ impl Proposal {
         if !overview.value.operators.0.contains(&key.public()) {
             return Err(Error::NotOperator { key: key.public(), ledger: ledger.name().to_owned() });
         }
-        let basis = Basis::read(ledger, &operation).await?;
+        let basis = read_basis(ledger, &operation).await?;
         let (now, action) = (overview.at.stamp, Action::Operate { operation: Box::new(operation) });
         let mut command =
             Command { deadline: now.after(life), ..ledger.command(key.public(), action, now) };
@@ -89,14 +89,75 @@ impl Proposal {
         Ok(())
     }
 
-    /// Runs it, and returns the block that did. Submitting it again gives the same answer, until
-    /// something else changes what it set.
+    /// Lists the holder that this proposal is about to seat, for that holder's own start.
+    ///
+    /// The result must never be saved, or given to a replica that has a seat: its peers would take
+    /// its word, and unseat the true holder with no operator's consent. They turn a newcomer away.
+    pub fn seat_successor(
+        &self,
+        deployment: &mut Deployment,
+        (ledger, seat): (LedgerId, ReplicaId),
+        identity: Key,
+    ) -> Result<()> {
+        let Operation::ReplaceReplica { replica, with } = self.operation() else {
+            return Err(Error::invalid("that proposal replaces no replica"));
+        };
+        Refusal::unless(
+            (self.0.command.ledger, *replica, with.identity) == (ledger, seat, identity),
+            "that proposal does not give this seat to these keys; it is for the new machine alone",
+        )?;
+        let listed = &mut deployment.ledgers[ledger.index()].replicas[seat.index()];
+        if listed.generation < with.generation {
+            Refusal::unless(
+                listed.identity != identity,
+                "these keys hold the seat already; submit the proposal, run `tidewater operator refresh`, and start without it",
+            )?;
+            *listed = with.clone();
+        }
+        Ok(deployment.check()?)
+    }
+
+    /// Runs it, and returns the block that did. Submitting it again gives the same answer.
     pub async fn submit(&self, ledger: &Ledger) -> Result<u64> {
-        if let Some(basis) = Basis::read(ledger, self.operation()).await? {
-            basis.require_unchanged(self.0.command.request)?;
+        // 0.1.0 drew proposals up with no basis, so the ledger cannot tell what one would undo.
+        if !Basis::is_stamped(self.0.command.request)
+            && read_basis(ledger, self.operation()).await?.is_some()
+        {
+            return Err(client::Error::Refused(Refusal::ProposalOutdated).into());
         }
         let receipt = ledger.submit(self.0.clone()).await?;
         receipt.outcome.map_err(client::Error::Refused)?;
         Ok(receipt.block)
     }
+}
+
+/// Reads what `operation` would overwrite now, if it is of a kind that does.
+async fn read_basis(ledger: &Ledger, operation: &Operation) -> Result<Option<Basis>> {
+    Ok(Some(match operation {
+        Operation::SetMarket { market } => {
+            let listed = ledger.listings().await?.value.markets;
+            let current = listed.iter().map(|it| &it.market).find(|it| it.id == market.id);
+            Basis::of_market(current, market)
+        }
+        Operation::SetAsset { asset } => {
+            Basis::of_asset(assets(ledger).await?.iter().find(|it| it.id == asset.id), asset)
+        }
+        Operation::SetTerms { terms } => Basis::of(&ledger.listings().await?.value.terms, terms),
+        Operation::RotateKeys { keys } => {
+            Basis::of(&latest_keys(&ledger.overview().await?.value.links), keys)
+        }
+        Operation::SetOperators { operators } => {
+            Basis::of(&ledger.overview().await?.value.operators, operators)
+        }
+        _ => return Ok(None),
+    }))
+}
+
+async fn assets(ledger: &Ledger) -> Result<Vec<Asset>> {
+    Ok(match ledger.id() {
+        LedgerId::VENUE => {
+            ledger.listings().await?.value.assets.into_iter().map(|it| it.asset).collect()
+        }
+        _ => ledger.supply().await?.value.into_iter().map(|it| it.asset).collect(),
+    })
 }

@@ -1,7 +1,9 @@
 //! What three operators may change while the venue runs: markets, assets, terms, and the fund.
 
-use ledger::Context;
-use wire::{Asset, Done, Event, Market, Operation, Outcome, Refusal, Size, VenueTerms};
+use ledger::{Basis, Context};
+use wire::{
+    Action, Asset, Command, Done, Event, Market, Operation, Outcome, Refusal, Size, VenueTerms,
+};
 
 use crate::Venue;
 use crate::account::FUND;
@@ -9,6 +11,23 @@ use crate::listings::{AssetState, MarketState};
 use crate::oracle::Feed;
 
 impl Venue {
+    /// Refuses a proposal that another change has overtaken, in this block or before it.
+    pub(crate) fn require_current(&self, command: &Command) -> Result<(), Refusal> {
+        let Action::Operate { operation } = &command.action else { return Ok(()) };
+        let (markets, assets) = (&self.listings.markets, &self.listings.assets);
+        let basis = match &**operation {
+            Operation::SetMarket { market } => {
+                Basis::of_market(markets.get(market.id.index()).map(|it| &it.terms), market)
+            }
+            Operation::SetAsset { asset } => {
+                Basis::of_asset(assets.get(asset.id.index()).map(|it| &it.terms), asset)
+            }
+            Operation::SetTerms { terms } => Basis::of(&self.terms, terms),
+            _ => return Ok(()),
+        };
+        basis.require_unchanged(command.request)
+    }
+
     pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
         let operated = Event::Operated { operation: Box::new(operation.clone()) };
         match operation {

@@ -127,7 +127,10 @@ impl Rules for Venue {
             self.warm_commands(batch);
             outcomes.extend(batch.iter().map(|command| match is_report(command) {
                 true => reported.next().expect("an outcome for each report"),
-                false => self.act(context, &command.signer, &command.action),
+                false => {
+                    self.require_current(command)?;
+                    self.act(context, &command.signer, &command.action)
+                }
             }));
         }
         self.review_touched(context);

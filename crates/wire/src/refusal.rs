@@ -103,6 +103,10 @@ pub enum Refusal {
     CutTooLarge { cut: Rate },
     #[error("this replica keeps records only after block {oldest}; ask another")]
     RecordsGone { oldest: u64 },
+    #[error(
+        "what this proposal sets may have changed since it was drawn up, and running it now would undo that; if it is still wanted, propose it again"
+    )]
+    ProposalOutdated,
 }
 
 /// Why a light client would not take a proof.

@@ -2,6 +2,7 @@
 
 mod doctored;
 mod honest;
+mod proposals;
 mod random;
 mod saved;
 mod story;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cluster::keys;
 use host::Host;
+use operations::proposal::Proposal;
 use wire::{KEYS, LedgerId, ReplicaId, Span};
 
 use crate::failure::Outcome;
@@ -36,6 +37,9 @@ pub struct Replica {
     /// Write the ledger's first state and exit. Only for a new deployment, never for a lost disk
     #[arg(long)]
     found: bool,
+    /// On a new machine that the deployment file does not list yet: the proposal that seats it
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_PROPOSAL", conflicts_with = "found")]
+    proposal: Option<PathBuf>,
     /// Listen on this interface, where the listed addresses are not the machine's own
     #[arg(long, value_name = "IP")]
     bind: Option<IpAddr>,
@@ -63,19 +67,25 @@ impl Replica {
     }
 
     fn config(&self) -> Outcome<replica::Config> {
-        let deployment = self.deployment.read()?;
+        let mut deployment = self.deployment.read()?;
         let key_folder = keys::Folder(self.keys.clone());
         for path in key_folder.link_paths()? {
             keys::read(&path)?; // Later reads pass over a bad file in silence.
+        }
+        let (ledger, replica) = (ledger_named(&deployment, &self.ledger)?, ReplicaId(self.replica));
+        let identity = keys::read(&key_folder.identity_path())?;
+        if let Some(path) = &self.proposal {
+            let proposal = Proposal::read(path, &deployment)?;
+            proposal.seat_successor(&mut deployment, (ledger, replica), identity.public())?;
         }
         let mut options = replica::Options { bind: self.bind, ..Default::default() };
         options.records_bytes_max = u64::from(self.records_mib) << 20;
         options.tuning.silence = self.silence.into();
         Ok(replica::Config {
-            ledger: ledger_named(&deployment, &self.ledger)?,
+            ledger,
             deployment: Arc::new(deployment),
-            replica: ReplicaId(self.replica),
-            identity: keys::read(&key_folder.identity_path())?,
+            replica,
+            identity,
             link_keys: Arc::new(key_folder),
             folder: self.data.clone(),
             options,

@@ -15,7 +15,7 @@ use crate::commands::trader::Catalog;
 use crate::failure::{Failure, Outcome};
 use crate::target::{ledger_named, unknown};
 
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 pub enum Change {
     /// At the venue: list a market, or change its terms
     #[command(
@@ -162,7 +162,7 @@ impl Change {
                 Operation::DrawFund { asset, value, to }
             }
             Self::RotateKeys { cards } => {
-                let keys = operations::latest_keys(&view);
+                let keys = ledger::latest_keys(&view.links);
                 Operation::RotateKeys { keys: Card::seat_keys(&read_cards(&cards)?, &view, keys)? }
             }
             Self::Operators { keys } => {

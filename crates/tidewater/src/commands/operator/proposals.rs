@@ -7,7 +7,7 @@ use cluster::keys;
 use operations::files;
 use operations::proposal::Proposal;
 use serde_json::json;
-use wire::{Deployment, QUORUM, Span};
+use wire::{Deployment, QUORUM, Refusal, Span};
 
 use super::OwnLedger;
 use super::changes::Change;
@@ -77,8 +77,12 @@ impl Propose {
         files::require_absent(&self.out)?;
         let key = keys::read(&self.key)?;
         let (client, ledger) = self.ledger.open()?;
-        let operation = self.change.operation(&client, &ledger).await?;
+        let operation = self.change.clone().operation(&client, &ledger).await?;
         let proposal = Proposal::draft(&ledger, operation, self.life, &key).await?;
+        // A change that ran between those two readings would be in the basis, and yet be undone.
+        if self.change.operation(&client, &ledger).await? != *proposal.operation() {
+            return Err(Refusal::ProposalOutdated.into());
+        }
         files::create(&self.out, &files::to_json(proposal.signed()))?;
         show(&proposal, &self.out, client.deployment(), output)
     }

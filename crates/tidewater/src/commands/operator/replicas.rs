@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use cluster::keys;
 use operations::doctor::{LedgerFacts, blockers_to_stopping};
-use operations::proposal::Proposal;
 use operations::{Card, files};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
-use wire::{Operation, ReplicaId, Span};
+use wire::{ReplicaId, Span};
 
 use super::OwnLedger;
 use crate::failure::{Failure, Outcome};
@@ -54,9 +53,6 @@ pub struct MayStop {
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater operator refresh --deployment deployment.toml")]
 pub struct Refresh {
-    /// On a new machine: also list the holder that this proposal is about to seat
-    #[arg(long, value_name = "FILE")]
-    proposal: Option<PathBuf>,
     #[command(flatten)]
     deployment: DeploymentFile,
 }
@@ -95,7 +91,6 @@ impl Refresh {
     pub async fn run(self, output: Output) -> Outcome {
         let client = self.deployment.connect()?;
         let mut deployment = (**client.deployment()).clone();
-        let proposal = self.proposal.map(|path| Proposal::read(&path, &deployment)).transpose()?;
         let answers =
             futures::future::join_all(client.ledgers().iter().map(|it| it.overview())).await;
         let (mut replaced, mut silence) = (vec![], None);
@@ -111,18 +106,6 @@ impl Refresh {
                     ));
                     *listed = current;
                 }
-            }
-        }
-        if let Some(proposal) = proposal {
-            let Operation::ReplaceReplica { replica, with } = proposal.operation() else {
-                return Err(Failure::bad_input("invalid", "that proposal replaces no replica"));
-            };
-            let info = &mut deployment.ledgers[proposal.signed().command.ledger.index()];
-            let listed = info.replicas.get_mut(replica.index());
-            if let Some(listed) = listed.filter(|listed| listed.generation < with.generation) {
-                *listed = with.clone();
-                let address = &with.client_address;
-                replaced.push(format!("{} replica {replica} will be at {address}", info.name));
             }
         }
         let mut text = "No replica has been replaced.".to_owned();

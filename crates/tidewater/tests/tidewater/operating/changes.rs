@@ -55,9 +55,23 @@ async fn a_proposal_never_undoes_a_change_that_ran_after_it_was_drawn_up() {
                 rig.shell.text(&format!("operator sign {file} --key {key}.key")).await;
             }
         }
-        rig.shell.text(&format!("operator submit {}", files[0])).await;
+        let ran = rig.shell.text(&format!("operator submit {}", files[0])).await;
+        // The ledger refuses it, whatever brings it there.
+        let second = fs::read(rig.shell.path().join(&files[1])).unwrap();
+        let receipt = rig.client.venue().submit(serde_json::from_slice(&second).unwrap()).await;
+        assert_eq!(receipt.unwrap().outcome, Err(Refusal::ProposalOutdated));
+        assert_eq!(rig.shell.text(&format!("operator submit {}", files[0])).await, ran);
         rig.shell.fails(&format!("operator submit {}", files[1]), 1, "proposal_outdated").await;
     }
+
+    // As 0.1.0 drew them up, with nothing to say from what.
+    let keys = rig.site().operators(VENUE).unwrap();
+    let operation = Box::new(Operation::SetMarket { market: Market::standard(MarketId(3), "OLD") });
+    let old = rig.client.venue().sign(&keys[0], Action::Operate { operation }).await.unwrap();
+    let old = serde_json::to_vec(&old.cosign(&keys[1]).cosign(&keys[2])).unwrap();
+    fs::write(rig.shell.path().join("old.json"), old).unwrap();
+    rig.shell.fails("operator submit old.json", 1, "proposal_outdated").await;
+
     let listings = rig.client.venue().listings().await.unwrap().value;
     assert_eq!(listings.markets[3].market.name, "DOGE");
     assert_eq!(listings.markets[0].market.initial_margin, Rate(200_000));

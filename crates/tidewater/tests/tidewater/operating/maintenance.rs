@@ -100,14 +100,19 @@ async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
     convene(&rig, SALTMARSH);
     run(shell, section.next(), &new_machine).await;
 
-    // Only the new machine's copy of the file is brought up to date.
-    let own_copy = shell.path().join("deployment.toml");
-    fs::copy(rig.site().deployment_path(), &own_copy).unwrap();
-    run(shell, section.next(), &[("TIDEWATER_DEPLOYMENT", text(&own_copy))]).await;
-    let start = format!(
-        "replica --deployment deployment.toml --ledger saltmarsh --replica {seat} --keys new-keys --data new-data"
-    );
-    let _newcomer = founding::Service::start(shell.command(&start), shell.path().join("new-data"));
+    // The new machine keeps its own copies, of which only the deployment file is ever rewritten.
+    let own = Shell::new();
+    let own_file = own.path().join("deployment.toml");
+    fs::copy(rig.site().deployment_path(), &own_file).unwrap();
+    fs::copy(shell.path().join("change.json"), own.path().join("change.json")).unwrap();
+    let data = own.path().join("data");
+    let there = [
+        ("TIDEWATER_DEPLOYMENT", text(&own_file)),
+        ("KEYS", text(&shell.path().join("new-keys"))),
+        ("DATA", text(&data)),
+        ("SEAT", seat.to_string()),
+    ];
+    let _newcomer = founding::Service::start(script(&own, section.next(), &there), data);
     sign_and_submit(&rig).await.unwrap();
     becomes(None, async || rig.cluster.pid(replica(SALTMARSH, seat))).await;
     rig.cluster.check().expect("a replica that was replaced has not died, and is not restarted");
@@ -118,9 +123,46 @@ async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
     enact(&rig, SALTMARSH, section.next(), &[]).await;
     let handovers = async || rig.ledger(SALTMARSH).handovers(VENUE).await.unwrap().value.len();
     becomes(1, handovers).await;
+    let generation = || {
+        cluster::read_deployment(&own_file).unwrap().ledgers[1].replicas[seat as usize].generation
+    };
+    assert_eq!(generation(), 0);
+    run(&own, section.next(), &there).await;
+    assert_eq!(generation(), 1);
 
     // With two more gone, nothing commits or is signed without the newcomer.
     rig.cluster.kill_all([1, 2].map(|after| replica(SALTMARSH, (seat + after) % 5)));
     backlog.lands(&rig).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_replacement_that_has_not_run_reaches_no_file_and_no_sitting_replica() {
+    let rig = Rig::start().await;
+    let (shell, file) = (&rig.shell, rig.site().deployment_path());
+    let before = fs::read(&file).unwrap();
+    let keys = |seat| text(&rig.site().replica_keys(SALTMARSH, ReplicaId(seat)).0);
+    convene(&rig, SALTMARSH);
+    let host = founding::unused_host();
+    shell.text(&format!("init replica --keys new-keys --host {host} --out new.card")).await;
+    shell.text(&format!("operator new-link-key --keys {} --out same.card", keys(0))).await;
+    for card in ["new", "same"] {
+        let propose = "operator propose --ledger saltmarsh --key ann.key";
+        shell.text(&format!("{propose} --out {card}.json replace-replica 0 {card}.card")).await;
+    }
+
+    assert!(!shell.run("operator refresh --proposal new.json").await.status.success());
+    for (ledger, seat, keys, proposal) in [
+        ("saltmarsh", 1, keys(1), "new"),
+        ("saltmarsh", 0, keys(0), "new"),
+        ("saltmarsh", 0, keys(0), "same"),
+        ("saltmarsh", 1, "new-keys".into(), "new"),
+        ("tidewater", 0, "new-keys".into(), "new"),
+    ] {
+        let start = format!("replica --ledger {ledger} --replica {seat} --keys {keys} --data data");
+        let why = shell.fails(&format!("{start} --proposal {proposal}.json"), 2, "invalid").await;
+        assert!(why.contains("proposal"), "{why}");
+    }
+    assert_eq!(fs::read(&file).unwrap(), before);
     rig.finish().await;
 }
