@@ -92,10 +92,6 @@ impl CheckedProof {
         Self { cover: None, ..self }
     }
 
-    pub fn into_proof(self) -> Proof {
-        self.proof
-    }
-
     /// Whether the signatures have been checked under `keys`, and were good.
     pub fn is_good_under(&self, keys: &KeySet) -> bool {
         self.verdict == Some((*keys, Ok(())))

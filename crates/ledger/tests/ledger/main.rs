@@ -47,7 +47,7 @@ fn admit(
 ) -> Result<Option<Proof>, ProofFault> {
     let link = receiver.link(source);
     let admitted = link.admit(&mut link.inbox().clone(), CheckedProof::unchecked(proof.clone()))?;
-    Ok(admitted.map(CheckedProof::into_proof))
+    Ok(admitted.map(|it| it.proof().clone()))
 }
 
 /// Requires that a leader refuses `proof`, and that it does nothing even if it reaches the log.

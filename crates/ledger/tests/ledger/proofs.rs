@@ -46,7 +46,7 @@ fn only_what_is_new_enters_the_log_counting_what_is_proposed() {
     let mut proposed = link.inbox().clone();
     let mut offer = |proof: &Proof| {
         let admitted = link.admit(&mut proposed, CheckedProof::unchecked(proof.clone()));
-        admitted.unwrap().map(CheckedProof::into_proof)
+        admitted.unwrap().map(|it| it.proof().clone())
     };
 
     let log: Vec<_> =
