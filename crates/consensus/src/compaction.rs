@@ -30,11 +30,14 @@ const ENTRY_BYTES: u64 = 4 << 10;
 const ENTRIES_MIN: u64 = 2_048;
 /// A transfer holds back this many purges at most, so that a slow one cannot fill the disk.
 const PURGES_HELD_MAX: u32 = 8;
+/// Raft puts a purge off for as long as it is sending those entries to a follower. After this many
+/// snapshots it is made to stop, so that a hung or slow follower cannot fill the disk either.
+const PURGES_PUT_OFF_MAX: u32 = 8;
 /// See [`log_worth`].
 const LARGE_STATE_BYTES: u64 = 512 << 20;
 
 pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
-    let mut purges_held = 0;
+    let (mut purges_held, mut purges_put_off, mut asked) = (0, 0, None);
     loop {
         sleep(Duration::from_millis(node.host.random.range(CHECK_EVERY_MS))).await;
         let Some(previous) = store.snapshot() else { continue };
@@ -53,6 +56,11 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
         if since_own < due || !is_turn || !snapshot_past(node, raft, index).await {
             continue;
         }
+        match asked.filter(|_| store.purged().map(|id| id.index) < asked) {
+            None => purges_put_off = 0,
+            Some(_) if purges_put_off + 1 < PURGES_PUT_OFF_MAX => purges_put_off += 1,
+            Some(through) => _ = node.overdue_purge.send_replace(through),
+        }
         // A follower that is being sent a snapshot will need the entries after it.
         if Arc::strong_count(&node.sending) > 1 && purges_held < PURGES_HELD_MAX {
             purges_held += 1;
@@ -60,6 +68,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
             purges_held = 0;
             if let Some(through) = purge_point(store, index, interval) {
                 drop(raft.trigger().purge_log(through).await);
+                asked = asked.max(Some(through));
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use host::{Folder, Host, Worker};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::election::Pulse;
@@ -29,6 +29,8 @@ pub(crate) struct Node {
     pub transfers: Worker<()>,
     /// Has a clone for each snapshot that is being sent.
     pub sending: Arc<()>,
+    /// Announces the index of a purge that can wait no longer for the followers behind it.
+    pub overdue_purge: watch::Sender<u64>,
     /// The index of the snapshot that a peer last announced.
     pub peer_snapshot: AtomicU64,
     /// See [`StateMachine::strained`](crate::StateMachine::strained).
@@ -58,6 +60,7 @@ impl Node {
             snapshots: host.worker("snapshot", ()),
             transfers: host.worker("transfer", ()),
             sending: Arc::default(),
+            overdue_purge: watch::Sender::default(),
             peer_snapshot: AtomicU64::default(),
             strained,
             progress: Mutex::default(),

@@ -1,5 +1,10 @@
 //! The channels to the peers, as `openraft`'s network.
+//!
+//! No append has a deadline. A hung follower cannot be told from a slow one, and whatever was sent
+//! again would pile up behind the first copy. A follower is given up only when it holds up a purge,
+//! and is then sent one snapshot, at its own pace.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -72,6 +77,19 @@ impl Client {
         }
     }
 
+    /// The purges that fall overdue from now on. Heartbeats hold none up.
+    fn overdue_purges(&self) -> BoxStream<'static, u64> {
+        if self.lane != Lane::Log {
+            return stream::pending().boxed();
+        }
+        let purges = stream::unfold(self.node.overdue_purge.subscribe(), async |mut purge| {
+            purge.changed().await.ok()?;
+            let through = *purge.borrow_and_update();
+            Some((through, purge))
+        });
+        purges.fuse().boxed()
+    }
+
     fn acknowledged(&self, answer: Result<Response, NoAnswer>) -> RpcResult<AppendResult<Types>> {
         let Ok(Response::Appended(result)) = answer else { return Err(unreachable().into()) };
         self.node.pulse.answered(self.seat);
@@ -90,7 +108,10 @@ impl NetStreamAppend<Types> for Client {
     {
         let mut requests = requests.fuse();
         let mut window = FuturesOrdered::new();
+        // The index that each request in the window follows.
+        let mut follows = VecDeque::new();
         let (mut window_bytes, mut has_begun) = (0, false);
+        let mut overdue_purges = self.overdue_purges();
         let results = stream::poll_fn(move |context| {
             while window_bytes < WINDOW_BYTES
                 && window.len() < WINDOW_REQUESTS
@@ -105,12 +126,22 @@ impl NetStreamAppend<Types> for Client {
                 }
                 let bytes = append.payload_bytes();
                 window_bytes += bytes;
+                follows.push_back(append.previous.map(|it| it.index));
                 let call = self.node.peers.call(self.seat, self.lane, Request::Append(append));
                 window.push_back(call.map(move |answer| (bytes, answer)));
+            }
+            while let Poll::Ready(Some(through)) = overdue_purges.poll_next_unpin(context) {
+                if follows.front().is_some_and(|&oldest| oldest < Some(through)) {
+                    tracing::warn!(seat = self.seat, "a follower is too far behind for the log");
+                    // Raft reads a closed stream to its end.
+                    (window, follows, window_bytes) = Default::default();
+                    return Poll::Ready(Some(Err(unreachable().into())));
+                }
             }
             match window.poll_next_unpin(context) {
                 Poll::Ready(Some((bytes, answer))) => {
                     window_bytes -= bytes;
+                    follows.pop_front();
                     Poll::Ready(Some(self.acknowledged(answer)))
                 }
                 Poll::Ready(None) if requests.is_done() => Poll::Ready(None),

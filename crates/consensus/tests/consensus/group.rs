@@ -50,7 +50,9 @@ impl StateMachine for List {
         for entry in entries {
             assert_eq!(entry.position.index, list.position.index + 1, "a gap in the log");
             list.position = entry.position;
-            list.blocks.extend(entry.block.map(|block| String::from_utf8(block.into()).unwrap()));
+            // Trailing spaces take room in the log but not in the state.
+            let text = |block: Bytes| str::from_utf8(block.trim_ascii_end()).unwrap().to_owned();
+            list.blocks.extend(entry.block.map(text));
         }
         list.busy_until.map_or(future::ready(()).boxed(), |time| sleep_until(time).boxed())
     }

@@ -3,6 +3,7 @@
 mod disks;
 mod elections;
 mod group;
+mod laggards;
 mod replacing;
 mod replicating;
 mod storms;
