@@ -42,9 +42,9 @@ impl Format {
             return Some(stored);
         }
         let (length, packed) = lz4_flex::block::uncompressed_size(&stored).ok()?;
-        let plain = (length <= RATIO_MAX * packed.len())
-            .then(|| lz4_flex::block::decompress(packed, length));
-        plain?.ok().map(Bytes::from)
+        let mut plain = (length <= RATIO_MAX * packed.len()).then(|| vec![0; length])?;
+        let unpacked = lz4_flex::block::decompress_into(packed, &mut plain).ok()?;
+        (unpacked == length).then(|| plain.into())
     }
 }
 

@@ -54,6 +54,11 @@ impl Shelf {
             Some((end, newest)) => {
                 newest.size = end;
                 newest.file.resize(end)?;
+                // A sync may have failed, in this process or an earlier one. That leaves bytes that
+                // can be read, but that no later sync stores unless they are written again.
+                let mut kept = vec![0; end as usize];
+                newest.file.read_at(0, &mut kept)?;
+                newest.file.write_at(0, &kept)?;
                 newest.file.sync()?;
                 shelf.outdated = Format::of(&*newest.file) != Some(Format::Compressed);
             }
@@ -196,7 +201,7 @@ impl Contents {
 
 #[cfg(test)]
 mod tests {
-    use host::simulated::World;
+    use host::simulated::{DiskFault, World};
 
     use super::*;
 
@@ -231,6 +236,40 @@ mod tests {
         let mut bookmark = Bookmark::new(0);
         assert_eq!(contents.read(&mut bookmark, 100).unwrap(), ["first", "second"]);
         assert_eq!(contents.read(&mut bookmark, 100).unwrap(), ["third"]);
+    }
+
+    #[test]
+    fn records_whose_sync_failed_are_written_again() {
+        let machine = World::stepped(1).machine("replica");
+        let restart = |last| {
+            let folder = machine.start().disk.folder("records".as_ref()).unwrap();
+            Shelf::open(folder, u64::MAX, last).unwrap()
+        };
+        let mut shelf = restart(0);
+        append(&mut shelf, 1, b"first");
+        machine.fail_disk_after(0, DiskFault::SyncFails);
+        shelf.sync().unwrap_err();
+        machine.mend_disk();
+        restart(1).sync().unwrap();
+        machine.power_off();
+        assert_eq!(restart(1).contents().read(&mut Bookmark::new(0), 100).unwrap(), ["first"]);
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_record_or_its_lengths_is_damage() {
+        let (file, mut sound) = (folder().create("file").unwrap(), MAGIC.to_vec());
+        segment::put(&mut sound, 1, b"one record, with one record in it, and a tail");
+        let size = sound.len() as u64;
+        for bit in 8 * MAGIC.len()..8 * sound.len() {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            file.write_at(0, &bytes).unwrap();
+            // LZ4 ignores half of its last token, so a few flips change nothing.
+            let is_lz4 = bit / 8 >= MAGIC.len() + 20;
+            if let Ok(mut records) = segment::read(&*file, START, size, size) {
+                assert!(is_lz4 && records.next().unwrap().bytes.ends_with(b"a tail"), "bit {bit}");
+            }
+        }
     }
 
     #[test]
