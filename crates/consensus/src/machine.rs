@@ -54,6 +54,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// A cheap copy of the state after every entry applied so far.
     fn freeze(&mut self) -> BoxFuture<'_, Frozen>;
 
+    /// Makes durable whatever is kept about the entries so far, since a restart will not apply them
+    /// again. The state that was just frozen is written once this ends, and entries go on meanwhile.
+    fn save_history(&self) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Replaces the whole state with the one frozen at `position`, which may be an earlier one.
     ///
     /// Pass on the reader's errors unchanged: they are how a damaged snapshot is noticed and healed.

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::{Stream, TryStreamExt};
 use host::Worker;
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -104,8 +105,9 @@ impl RaftStateMachine<Types> for State {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
+        let frozen = self.machine.freeze().await;
         Builder {
-            frozen: parking_lot::Mutex::new(Some(self.machine.freeze().await)),
+            work: parking_lot::Mutex::new(Some((self.machine.save_history(), frozen))),
             label: (&self.applied).into(),
             store: self.store.clone(),
             writer: self.writer.clone(),
@@ -133,7 +135,8 @@ impl RaftStateMachine<Types> for State {
 }
 
 pub(crate) struct Builder {
-    frozen: parking_lot::Mutex<Option<Frozen>>,
+    /// Saving the history, and then the state.
+    work: parking_lot::Mutex<Option<(BoxFuture<'static, ()>, Frozen)>>,
     label: SnapshotLabel,
     store: Store,
     writer: Worker<()>,
@@ -143,8 +146,9 @@ impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotFile;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let frozen = self.frozen.get_mut().take().expect("a builder builds once");
+        let (history, frozen) = self.work.get_mut().take().expect("a builder builds once");
         let began = Instant::now();
+        history.await;
         let file = folder::write_snapshot(&self.store, &self.writer, &self.label, frozen).await?;
         let (index, bytes, took) = (file.last().index, file.size(), began.elapsed());
         tracing::info!(index, bytes, ?took, "took a snapshot");

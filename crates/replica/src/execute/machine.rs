@@ -108,18 +108,19 @@ impl<R: Rules> StateMachine for Machine<R> {
     }
 
     fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        let (copy, archive) =
-            (self.executor.run(|it| it.ledger().map(Ledger::freeze)), self.outputs.archive.clone());
+        let copy = self.executor.run(|it| it.ledger().map(Ledger::freeze));
         Box::pin(async move {
             let ledger = copy.await.expect("a state is restored first");
             Box::new(move |writer: &mut dyn Write| {
-                // After a restart, only the records that follow the snapshot can be made again.
-                archive.sync()?;
                 let mut writer = io::BufWriter::with_capacity(BUFFER_BYTES, writer);
                 ledger.save(&mut writer)?;
                 writer.flush()
             }) as Frozen
         })
+    }
+
+    fn save_history(&self) -> BoxFuture<'static, ()> {
+        Box::pin(self.outputs.archive.clone().save())
     }
 
     fn restore(&mut self, position: Position, state: Thawing) -> BoxFuture<'_, io::Result<()>> {

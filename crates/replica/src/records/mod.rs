@@ -2,6 +2,8 @@
 //!
 //! Records are synced before any snapshot that covers them, and the later ones are made again from
 //! the log. So a reader can resume after any restart, as long as it is within the retention.
+//! If they cannot be written, the snapshot waits for a while and then goes ahead: a replica must not
+//! stop voting, or fill its disk with log, for the sake of records that its peers hold too.
 
 pub mod fuzzing;
 mod segment;
@@ -18,6 +20,7 @@ use host::{Disk, Host, Pending, Worker};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
 use wire::Refusal;
 
 pub use shelf::Bookmark;
@@ -32,6 +35,9 @@ use crate::{Config, sign};
 const WRITE_REST: Duration = Duration::from_millis(10);
 /// How much is held back for another try while writes fail. Past that, the chain starts again.
 const RETRY_BYTES_MAX: usize = 64 << 20;
+/// How long a snapshot waits for records that cannot be written, and the rest between tries.
+const SAVE_PATIENCE: Duration = Duration::from_secs(30);
+const SAVE_REST: Duration = Duration::from_millis(250);
 const READ_BYTES: u64 = 256 << 10;
 
 pub struct Archive {
@@ -51,6 +57,10 @@ pub struct Archive {
 struct Scribe {
     /// `None` before the first state, and after a failure.
     shelf: Option<Shelf>,
+    /// The block that the shelf is opened at again after a failure. `None` before the first state.
+    last: Option<u64>,
+    /// Whether the folder still holds records of a state that was found to be wrong.
+    tainted: bool,
     closed: bool,
     hasher: EffectsHasher,
     buffer: Vec<u8>,
@@ -74,6 +84,8 @@ impl Archive {
             added: Notify::new(),
             scribe: Mutex::new(Scribe {
                 shelf: None,
+                last: None,
+                tainted: false,
                 closed: false,
                 hasher,
                 buffer: vec![],
@@ -97,12 +109,26 @@ impl Archive {
             self.added.notified().await;
             let archive = self.clone();
             self.writer.run(move |()| drop(archive.write(|_| Ok(())))).await;
-            tokio::time::sleep(WRITE_REST).await;
+            sleep(WRITE_REST).await;
+        }
+    }
+
+    /// Makes every block added so far durable, unless that fails for all of [`SAVE_PATIENCE`].
+    pub async fn save(self: Arc<Self>) {
+        let deadline = Instant::now() + SAVE_PATIENCE;
+        loop {
+            let archive = self.clone();
+            let Err(error) = self.writer.run(move |()| archive.sync()).await else { return };
+            if Instant::now() >= deadline {
+                tracing::error!(%error, "taking a snapshot over records that are not on disk");
+                return;
+            }
+            sleep(SAVE_REST).await;
         }
     }
 
     /// Makes every block added so far durable. It blocks.
-    pub fn sync(&self) -> io::Result<()> {
+    fn sync(&self) -> io::Result<()> {
         self.write(Shelf::sync)
     }
 
@@ -113,11 +139,10 @@ impl Archive {
         let mut scribe = self.scribe.lock();
         scribe.buffered = None;
         scribe.hasher.forget();
+        scribe.last = Some(last);
+        scribe.tainted |= !trusted;
         if !scribe.closed {
-            let opened = self.open(last).and_then(|mut shelf| match trusted {
-                true => Ok(shelf),
-                false => shelf.restart(last).map(|()| shelf),
-            });
+            let opened = self.open(last, &mut scribe.tainted);
             drop(self.publish(&mut scribe, opened));
         }
     }
@@ -152,8 +177,13 @@ impl Archive {
         records.map_err(|oldest| Refusal::RecordsGone { oldest })
     }
 
-    fn open(&self, last: u64) -> io::Result<Shelf> {
-        Shelf::open(self.disk.folder(&self.path)?, self.bytes_max, last)
+    fn open(&self, last: u64, tainted: &mut bool) -> io::Result<Shelf> {
+        let mut shelf = Shelf::open(self.disk.folder(&self.path)?, self.bytes_max, last)?;
+        if *tainted {
+            shelf.restart(last)?;
+            *tainted = false;
+        }
+        Ok(shelf)
     }
 
     fn write(&self, then: impl FnOnce(&mut Shelf) -> io::Result<()>) -> io::Result<()> {
@@ -177,14 +207,19 @@ impl Archive {
         }
         let shelf = match (scribe.buffered, scribe.shelf.take()) {
             (Some((previous, last)), shelf) => {
-                let shelf = shelf.map_or_else(|| self.open(previous), Ok);
+                let shelf = shelf.map_or_else(|| self.open(previous, &mut scribe.tainted), Ok);
                 shelf.and_then(|mut it| it.append(previous, last, &scribe.buffer).map(|()| it))
             }
             (None, Some(shelf)) => Ok(shelf),
-            (None, None) => return Ok(()),
+            (None, None) => match scribe.last {
+                Some(last) => self.open(last, &mut scribe.tainted),
+                None => return Ok(()),
+            },
         };
         self.publish(scribe, shelf.and_then(|mut shelf| then(&mut shelf).map(|()| shelf)))?;
-        scribe.buffered = None;
+        if let Some((_, last)) = scribe.buffered.take() {
+            scribe.last = Some(last);
+        }
         Ok(())
     }
 

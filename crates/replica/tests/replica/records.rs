@@ -1,8 +1,11 @@
 //! Records on disk.
 
+use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use host::simulated::{DiskFault, World};
+use host::simulated::{DiskFault, Machine, World};
+use host::{Disk, Folder};
 use tidewater_replica::Options;
 use wire::stream::{Request, Response};
 use wire::{Operation, Record, Refusal, ReplicaId, decode};
@@ -145,4 +148,95 @@ async fn a_reader_of_records_leaves_a_follower_that_lags() {
     };
     let lags = tokio::select! { lags = readers => lags, never = traffic => never };
     assert!(lags.iter().all(|blocks| *blocks < 50), "{lags:?}");
+}
+
+/// A machine's disk, with another mounted at `records/`.
+struct Mounted {
+    data: Arc<dyn Disk>,
+    records: Arc<dyn Disk>,
+}
+
+impl Disk for Mounted {
+    fn folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
+        if path.ends_with("records") { &self.records } else { &self.data }.folder(path)
+    }
+
+    fn witness_folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
+        self.data.witness_folder(path)
+    }
+
+    fn witness_folders(&self) -> io::Result<Vec<Arc<dyn Folder>>> {
+        self.data.witness_folders()
+    }
+
+    fn remove_witness_folder(&self, path: &Path) -> io::Result<()> {
+        self.data.remove_witness_folder(path)
+    }
+}
+
+fn restart_with_records_on(seat: &mut Seat, volume: &Machine) {
+    seat.kill();
+    let mut host = seat.machine.start();
+    host.disk = Arc::new(Mounted { data: host.disk, records: volume.start().disk });
+    seat.start_on(host);
+}
+
+/// A ledger with a follower that is due a snapshot, and whose records alone have met `fault`.
+async fn ledger_with_failing_records(fault: DiskFault) -> (Group, usize, Machine) {
+    let mut options = Options::default();
+    options.tuning.snapshot_after_bytes = 8 << 10;
+    let mut group = Group::start(&World::new(2), HOME, options).await;
+    let (seat, volume) = (group.ranks().await[1], group.world.machine("volume"));
+    restart_with_records_on(&mut group.seats[seat], &volume);
+    group.serving(seat).await;
+    group.run(&alice(), add(alice().public(), 1)).await;
+    pass(50).await;
+    volume.fail_disk_after(0, fault);
+    for _ in 0..200 {
+        group.run(&alice(), add(alice().public(), 1)).await;
+    }
+    pass(1_000).await;
+    group.serving(seat).await;
+    assert!(group.metric(seat, "record_failures_total").await > 0.0);
+    assert_eq!(group.metric(seat, "snapshot_index").await, 0.0);
+    (group, seat, volume)
+}
+
+async fn snapshot_taken(group: &Group, seat: usize) {
+    let taken = async || (group.metric(seat, "snapshot_index").await > 0.0).then_some(());
+    until("it takes a snapshot", taken).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_waits_for_records_that_fail_for_a_while() {
+    for fault in [DiskFault::Full, DiskFault::SyncFails] {
+        let (mut group, seat, volume) = ledger_with_failing_records(fault).await;
+        let before = group.records().await;
+        volume.mend_disk();
+        snapshot_taken(&group, seat).await;
+        group.seats[seat].power_off();
+        volume.power_off();
+        restart_with_records_on(&mut group.seats[seat], &volume);
+        group.serving(seat).await;
+        let mut stream = group.subscribe(seat, Request::Records { after: 0 }).await;
+        for record in &before {
+            assert_eq!(next(&mut stream).await, Response::Record(wire::encode(record).into()));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_can_keep_no_records_still_votes_and_takes_snapshots() {
+    let (mut group, seat, volume) = ledger_with_failing_records(DiskFault::Full).await;
+    pass(30_000).await;
+    snapshot_taken(&group, seat).await;
+    let others = group.ranks().await.into_iter().skip(1).filter(|&other| other != seat);
+    others.take(2).for_each(|other| group.seats[other].kill());
+    group.run(&alice(), add(alice().public(), 1)).await.outcome.unwrap();
+
+    // They were held in memory meanwhile.
+    volume.mend_disk();
+    group.run(&alice(), add(alice().public(), 1)).await;
+    pass(50).await;
+    assert_eq!(first_after(&group, seat, 0).await.unwrap().effects.previous, 0);
 }
