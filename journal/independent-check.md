@@ -127,7 +127,7 @@ says? The faults were nearly all in the operators' procedures, which no load or 
 
 | Fault at 89f50fa | How it showed | Now |
 | --- | --- | --- |
-| A proposal holds a whole value, filled in when it is drafted | Of two new markets proposed together, the second took over the first. A change of fee put a margin back from 20% to 10% | `submit` refuses an outdated one. The ledger still does not, so whoever holds a signed proposal can send it over HTTP |
+| A proposal holds a whole value, filled in when it is drafted | Of two new markets proposed together, the second took over the first. A change of fee put a margin back from 20% to 10% | `submit` refused an outdated one, and [now the ledger does](#a-third-reading) |
 | "If one survives, start all five as they are" | With the survivor behind, an acknowledged lien vanished and its id went to another owner, with no override | Three empty disks wait for a restore or an override |
 | A proposal of former operators got a `quorum_short` receipt, and ran later with more signatures | `tidewater audit` exited with 3 | It gets no receipt |
 | Exit status 1 means that nothing changed | A transfer whose output went to a full disk moved the money and exited with 1 | It exits with 4 |
@@ -144,6 +144,30 @@ adapters, the rejoin rule, batch verification, excerpts, sync and rename, the cl
 | --- | --- |
 | A fetched snapshot could be of a later term than the saved vote. `openraft` takes any index below its commit for a match, so a deposed leader could append older entries after it | The replica enters that term first (4f38360) |
 | Notices of where a ledger's replicas are were checked from the founding keys, and taken from any one replica of a linked ledger. So retired keys could unseat replicas | Narrowed (cb97ff6). A replica with a state goes by its current keys. Others need three replicas of the linked ledger, but learn who those are from one, which `docs/guarantees.md` gives as a limit |
+
+## A third reading
+
+Two models that wrote none of the code read 6ab8316: one its defaults, caveats and design, and one its use of `openraft`, `ed25519-zebra` and
+`lz4_flex`, with their sources open. TLS, the WebSocket and RFC 6962 were read from memory of their contracts this time. Neither found a way to
+lose an acknowledged write without an operator's mistake. Four of their findings had been known, and left with a warning.
+
+| Fault | Effect | Now |
+| --- | --- | --- |
+| Only `operator submit` checked that a proposal was current | Sent over HTTP or in a race, one could take over a market, replace an issuer or restore a retired key | The ledger checks as it applies each operation. The reviewer's place for it, where a block's commands are first judged, would have passed two rivals in one block |
+| `refresh --proposal` wrote an unapproved holder into the deployment file | A sitting replica that was restarted with it would unseat the true holder | `replica --proposal` holds it in memory, and only for the keys that it names |
+| `init check` with one charter passed an uninvited ledger | The venue would give credit on that ledger's word | Every ledger needs a charter |
+| A replica that took over 2 s to load checked notices from the founding keys | Retired keys could unseat it | It asks for none until its state is loaded |
+| `/readyz` gave 200 from the first block that a follower replayed | A rolling upgrade could have three replaying at once | It passes the barrier of a linearizable read |
+| A hung follower's open stream put off every purge | The healthy leader's disk would fill | The stream fails after eight snapshots. A deadline, which `openraft` suggests, would resend 16 MiB at each try and could stall a thin link for good |
+| Unwritable records made the next snapshot fatal | A replica stopped for the sake of records that four others hold | The snapshot waits 30 s, and goes ahead |
+| A failed sync of records was retried and believed | A later reboot could lose them at that replica | The newest file is written again at each opening |
+| Records were unpacked by a call that may panic, and that accepts an overstated length | No panic was shown | `decompress_into`, with an exact length |
+| A backup copied the `retired` mark | A restored replica, when replaced, would stop before three others knew | It is left out |
+| Nothing bounded how often orders gave way to backlogs | Bursts could hold cancels for most of the time | [3 s in any 10](relay.md#orders-give-way) |
+
+Each has a test. Three things remain. An operator command whose request id was built by hand, with no digest, runs unchecked, because the logs of
+0.1.0 hold such commands. Replicas that start together [may fetch one snapshot](review-design.md#left-as-it-is) before it is compared. And a block that is
+in flight when all five machines sleep [leaves a window](old-state-after-a-stop.md) of one `pace`.
 
 ## Fault tests that their authors changed
 

@@ -62,12 +62,10 @@ Every public function and constant is used somewhere. The new options, `refresh 
 
 ## Left as it is
 
+Four more were left at first, and [fixed later](independent-check.md#a-third-reading).
+
 | What | Why it matters | Why it stays |
 | --- | --- | --- |
 | Replicas that start together may fetch one snapshot | A state that went wrong since the last comparison then has a majority | It needs a fault and a restart of three within one interval. A cure is to offer only snapshots whose hashes were compared |
 | With fewer than three listed replicas of a linked ledger answering, one of them can name the rest | With three retired keys it can then mislead a client or an empty replica | Otherwise clients are lost once every ledger has replaced three founders. [The guarantees](../docs/guarantees.md) say so |
-| A proposal's basis is checked by `submit`, not by the ledger | Two sent at the same moment, or one posted over HTTP, can still undo another | The check would be replicated behaviour |
-| `refresh --proposal` writes an unapproved holder into a file | A sitting replica started with that file would tell its peers | The runbook has it on the new machine alone |
-| `serve/deliveries.rs` also keeps a connection's budget for junk | Two jobs | It is eight lines |
-| `client/src/ledger.rs` also posts and reads notices | Replicas' business in the traders' handle | It owns the connections that this needs |
-| The newest link keys are picked in `basis.rs` and `notices.rs` | One line, twice | The two start from different types |
+| The newest link keys are picked in `basis.rs` and `notices/lost.rs` | One line, twice | The two start from different types |

@@ -38,7 +38,7 @@ These were found by reading, and their tests were written with the fix.
 
 | Relied on | What was checked |
 | --- | --- |
-| `openraft`'s network | Responses may be fewer than requests, so leaving a commit's announcement unanswered is allowed. Its queue credits a response with the *earliest* request that ends at that entry, so no read barrier is confirmed early. We do not enforce `soft_ttl`: a dead connection fails after 3 s, and a follower with a stuck disk holds only its own bounded window |
+| `openraft`'s network | Responses may be fewer than requests, so leaving a commit's announcement unanswered is allowed. Its queue credits a response with the *earliest* request that ends at that entry, so no read barrier is confirmed early. We do not enforce `soft_ttl`: a dead connection fails after 3 s, and a follower with a stuck disk was thought to hold only its own window, [wrongly](independent-check.md#a-third-reading) |
 | `openraft`'s storage | Entries are readable when `append` returns, and the callback follows the sync and the witness. The commit index is not saved, which its docs allow if reads wait; linearizable ones do, and `committed` ones are documented as possibly old |
 | Ed25519 | One library and ZIP-215, alone and in batches. Batch weights come from the system's generator, never the simulator's seed |
 | RFC 6962 | Leaf and node prefixes, the empty root, and a boundary whose shape the sizes alone decide |

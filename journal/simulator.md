@@ -27,7 +27,7 @@ process's sockets now die before its tasks.
 | 5816, 3842 | **A fork that lost acknowledged writes.** Three replaced replicas were still being restarted, and forgot each time that they were replaced. When two current replicas lost their disks, the five formed the old group again and elected a leader | A replica keeps the roster on disk, and a replaced one never runs again |
 | 3842 | After rebuilding its state, a follower never named its leader again | The leader is news again when Raft restarts |
 | 3939, 6844, 7250, 1839, 2532, 8428 | A successor that was seated through the deployment files became leader before the ledger listed it, and no client could find it. Even a client with the new file went back to the ledger's older list | A client never goes back to an earlier holder, and the operators resend the change with their new file |
-| 7337 | Three disks were full for a moment, and the other two replicas were behind. A failed write of records dropped them, so some committed blocks had no record anywhere, and the audit could not go on | Records are held back and written again, and no snapshot is taken over them until they are |
+| 7337 | Three disks were full for a moment, and the other two replicas were behind. A failed write of records dropped them, so some committed blocks had no record anywhere, and the audit could not go on | Records are held back and written again, and a snapshot waits up to 30 s for them |
 | 174, 3, 8428, 5957, 6493 | With every seat replaceable, clients and wiped replicas could not find a ledger. In 8428 a wiped founder took a replaced one, as lost as itself, for its group | [Notices at linked ledgers](replacing-a-replica.md#when-every-listed-replica-is-gone), read unless three peers answer |
 | 4954 | [The simulator's own fault](independent-check.md#seed-4954): a step of all the venue's clocks missed two successors, so three clocks were an hour wrong, which P2 does not allow for | Successors are stepped too. No replica code changed |
 
