@@ -102,6 +102,7 @@ are never reused, P5 in the direction from the venue, and commands for another d
 | de45155, with seed 3 | 39,866 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 213 s, on its only run. 53,328 commands and 53,566 reads over 41 faults. The slowest of 324 proofs took 87 ms, and none of the drill's 63,440 seizures was late |
 | 0bf6d47, with seed 4 | 38,828 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 241 s, on its only run. 49,258 commands and 49,383 reads over 41 faults. The slowest of 317 proofs took 85 ms, and none of the drill's 63,290 seizures was late. Two of the checker's own were, as P4 allows: both were issued in the blackout |
 | 68e015b, with seed 5 | 39,349 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 245 s, on its only run. 50,696 commands and 50,992 reads over 41 faults. The slowest of 273 proofs took 58 ms. Two of the checker's own seizures were late, on liens that had expired, and were not traced further |
+| 5c89f01, with seed 6 | 39,299 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in about 250 s, on its only run. 49,562 commands and 50,194 reads over 41 faults. The slowest of 343 proofs took 76 ms, and none of the drill's 63,907 seizures was late. Two of the checker's own were, as P4 allows: both were issued in the blackout |
 
 The checker times proofs only away from faults. The drill's own figures for de45155 take the faults in: 97.9% of orders
 served, a longest gap of 5.1 s when all five were killed, and a proof p99 of **2.06 s, just over P5's two**. The likely cause, not
@@ -119,6 +120,12 @@ p99 and late seizures were not read from the record, so **the miss of P5's two s
 That build lets orders give way to a late backlog. They did not dip when the relays came back, so the run says little about that change. It was
 read, and no broken promise, overflow or missed wake-up was found. Prices are never held, but cancels wait with the orders. The 3 s bound
 is for each backlog, and starts again once its lane has emptied, so repeated bursts on one link can hold orders for most of the time.
+
+At 5c89f01 the miss is still there. The drill's audit was clean, with 96.5% of orders served, a longest gap of 7.7 s and a proof p99 of
+**3.80 s, against P5's two**. Over 1% of releases again never finished or were told to try again. The record has no time for each of the
+drill's proofs, so the cause is inferred from its log: the late ones belong to the kill of all five replicas of every ledger. The venue's were
+started after 1.1 s and answered nothing for 6.6 s more, and for about the last four of those the collateral ledgers were taking 3,000 lien
+operations a second. At no other fault did orders stop for even two whole seconds. P5's limits leave out that replay, and the README says so.
 
 ## Defaults and caveats, read again
 
@@ -209,6 +216,27 @@ names exists, none is ignored, and it names every one of the checker's checks.
 | `execute` gives its second signing a whole new life | A command can run up to twice its `deadline` after the call. Fixed in f1c9ba9 |
 | The docs' 1.7 intervals of replay assume that the five snapshots are evenly spread | After all five have restarted from one snapshot it is 2.5, as the docs now say |
 | A block executes in no simulated time | No seed puts a snapshot off |
+
+### The fixes of the third reading, from 6ab8316 to 5c89f01
+
+These were read by a model that wrote none of them, and not run. All 118 tests and 35 checks that `docs/guarantees.md` names exist, and none
+is ignored. P1 to P6 and each promise in the README have a test there. The other pages were searched for promises, and not read whole.
+The page has no row for what `docs/storage.md` says of records that fail only for a while, though
+`a_snapshot_waits_for_records_that_fail_for_a_while` tests it.
+
+| Change | As strict? | Why |
+| --- | --- | --- |
+| Three unit tests replace the one in `lead/drain.rs` | Yes, for a rule that changed | They still give exact tenths of a second for a backlog that is in time, late and endless, and add a pause and repeated bursts. The rule itself now waits for 1.7 s, not 1.5, so it leaves P5 less room. The ten seconds are pinned only to between about 7 and 10.5. The test of the hold on a whole replica is unchanged |
+| The consensus tests' state machine trims white space from the end of a block | Yes, in effect | It lets a new test fill the log and not the state. It would hide only damage that added or removed white space there |
+| An outdated proposal is also sent straight to the ledger | Yes, and stricter | The old assertions stay. A resend must repeat its answer, and `submit` must refuse a proposal with no digest |
+| `init check` is given both charters | Yes, and stricter | Every alteration must still be refused, and so must a smuggled ledger when either charter is given alone |
+| The leader's replacement starts with `--proposal` | Yes, and stricter | The start is now the runbook's own command, and the deployment file must not change until `refresh` |
+| The ledger's tests clone a proof, and sign through `sign_proposal` | Yes | The values and assertions are the same |
+
+`lead/drain.rs` and `lead/inboxes.rs` showed no underflow and no hold without an end. A link's count of messages rises and falls with its
+queues, and is reset with them. A hold is judged again at every block, and the blocks that raise the height go on during it. So it ends at
+the first block after its 3 s, and **can pass "3 s in any 10" by the wait for that block**. A backlog that is over 3 s old, and never
+lets up for a second, gets no more help, which P5's limits allow.
 
 ## Seed 4954
 
