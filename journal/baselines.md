@@ -8,10 +8,34 @@
 Each side of a comparison uses its own load generator. The one at `first-end-to-end` could time a credit too early
 under overload (`load-generator.md`), which flatters that side.
 
+## The current code
+
+Both sides ran alternately, three times each, on the busy Zen 5 of [performance](../docs/performance.md). Every run had a clean audit, and is listed in order.
+First `tidewater load --duration 20s --json`:
+
+| | `first-end-to-end` | `5c89f01` | Ratio of medians |
+| --- | --- | --- | --- |
+| Orders served, % | 100, 100, 100 | 100, 100, 100 | 1.00 |
+| Lock to credit p99, ms | 86.5, 81.9, 57.1 | 21.0, 20.1, 21.4 | 0.26 |
+| Order p99, ms | 44.5, 66.0, 30.8 | 14.5, 15.2, 19.5 | 0.34 |
+| Peak memory of a venue replica, MB | 1,622, 1,639, 1,604 | 1,062, 1,127, 1,094 | 0.67 |
+
+Then `cascade`, which the new version passed as written in all three runs, and the old in none:
+
+| | `first-drill` | `5c89f01` | Ratio of medians |
+| --- | --- | --- | --- |
+| Orders served, % | 58.0, 63.7, 53.7 | 100, 100, 100 | 1.72 |
+| Lock to credit p99, ms | 20,054, 12,452, 24,642 | 274, 94.2, 186 | 0.01 |
+| Order p99, ms | 24,117, 24,773, 23,855 | 393, 63.0, 227 | 0.01 |
+| Peak memory of a venue replica, MB | 1,996, 2,043, 1,965 | 1,662, 1,601, 1,669 | 0.83 |
+| Slowest seizure, s | 8.5, 9.6, 11.0 | 3.5, 2.2, 3.1 | 0.33 |
+
+## Earlier commits
+
 Both sides ran alternately, three times each, as default release builds on an otherwise idle virtual machine with 32 AMD
 EPYC threads (family 25, Zen 3) and no AVX-512 IFMA. Its host had other tenants. Every run is listed, in order.
 
-## Against `first-end-to-end`
+### Against `first-end-to-end`
 
 `tidewater load --duration 20s --json`, at full size. Every run had a clean audit.
 
@@ -46,7 +70,7 @@ Later, `0bf6d47` served every order in all three runs, as did the baseline:
 Earlier, `e676c86` served every order in all three runs, with credit p99s of 20.1, 24.8 and 62.2 ms against 106, 586 and 295,
 and order p99s of 13.5, 18.8 and 59.6 ms against 94, 133 and 175.
 
-## Against `first-drill`
+### Against `first-drill`
 
 `tidewater drill ../shared/scenarios/cascade.toml --json`, as written. Every run had a clean audit and no missed seizure,
 and **every run missed the headline**: `served_min` of 99%, `seizure_max` of 4 s, and the goal of 50 ms from lock to credit.

@@ -1,6 +1,6 @@
 # The goals that are missed, and why
 
-[Performance](../docs/performance.md) has the figures. This is where the time goes in each, what was tried, and what it would take.
+[Performance](../docs/performance.md) has the current figures, from a busy host. This page is about the goals that are missed [even on a quiet one](quiet-host.md), but for its last section. It is where the time goes in each, what was tried, and what it would take.
 
 ## Each stage beside its floor
 
@@ -32,8 +32,8 @@ The profile is flat, and is mostly waits for memory.
 | --- | --- |
 | Twice etcd's best rate, or 350,000 orders/s | The thread is full at about 300,000. One earlier commit served 361,000 to 370,000 on another Zen 5, where etcd was not run. The two were never timed side by side, so a regression is not ruled out, but [hosts differ by more](#a-busy-host) |
 | `tenfold`'s 400,000 | With ten times the state, more of each order misses the caches, and the thread is full at 233,000. Past that point orders queue, so the latencies miss too. Its late credits were probably [the client's](load-generator.md#the-generator-was-the-bottleneck-and-did-not-say-so), but it has not been run since |
-| `fivefold`'s p99, in one run of three | Two thirds of the thread is in use, so there is little room to catch up. The bad run had 13 seconds over 50 ms, nine of them in its last 20, and the others three and one. A frozen copy makes an order [nearly twice as dear](freezing-the-venue.md), and the state is hashed once a minute, but that run was not traced |
-| A drain within 2 s | Half a million locks take over a second of the thread, orders take a third of it meanwhile, and the stalled ledger needs about half a second to send the first. [Holding orders back](relay.md#orders-give-way) trades this goal for that of their p99. `ten-minute-stall`'s further 0.8 s was not traced |
+| `fivefold`'s p99, in one run of three | Two thirds of the thread is in use, so there is little room to catch up. The bad run had 13 seconds over 50 ms, nine of them in its last 20, and the others three and one. A frozen copy makes an order [nearly twice as dear](freezing-the-venue.md), and the state is hashed once a minute, but that run was not traced. One on a busy host was: execution took about 90 to 100% of the thread from the first seconds, with no snapshot until the end, and the queue grew at 182,000 orders/s |
+| A drain within 2 s | Half a million locks take over a second of the thread, orders take a third of it meanwhile, and the stalled ledger must elect a leader before it takes the releases that waited. That took 0.29 s after a stall of 11 s, and 0.88 s after ten minutes, once each, which may be most of `ten-minute-stall`'s further 0.8 s. The locks do not wait for it. With the faster venue, [a cut of `short-stall`](relay.md#orders-give-way) met both this goal and its orders' p99, once |
 
 Matching markets in parallel is the design that would move all four. Cross margin makes every fill depend on the account's other markets, so it
 needs speculation and rollback inside a block. It was not built.
@@ -52,8 +52,9 @@ cost the headline. Latency came first.
 ## The slowest seizure on a slow machine
 
 A block seizes from at most 256 accounts, so seizures go only as fast as blocks. A machine that is behind cuts fewer and larger ones, at
-[gaps of up to 25 ms](where-to-queue.md), so that its followers keep up. At 40 blocks a second, a queue of 50,000 accounts takes 5 s. That is
-arithmetic, and fits the 4 to 8 s that Zen 3 takes. It would also explain why `e001944` did better, with blocks of half the size and no such gap.
+[gaps of up to 25 ms](where-to-queue.md), so that its followers keep up. `cascade` was traced on 14 threads, with builds running. From the breach of 20,000 accounts
+to the end of the slide, the venue cut 22 to 53 blocks a second, where it can cut 500, and sent at most 23,000 messages a second. The slowest seizure took 6.8 s.
+That would also explain why `e001944` did better, with blocks of half the size and no such gap.
 A share that grows with the time since the last block would cure it, but changes what a block does, so it needs a versioned rule.
 
 ## Idling on Zen 3
@@ -65,4 +66,5 @@ replicas. Fewer would loosen the clock that liens are measured by, or the margin
 
 One virtual machine loaded full size in 9.5 s and, an hour later, in 19.5 s with the same binary. Nothing else ran on it, and it showed no stolen
 time. `ics23`'s benchmark, which is one thread of hashing, went from 2.05 s to between 2.6 and 2.9. So its host had other tenants on the same cores.
+A loop of independent additions, on a core that has six adders, did four a cycle at such times, which fits a busy sibling thread.
 A drill's `loading_s` shows which kind of run it was, and figures from the two kinds cannot be compared.

@@ -68,7 +68,7 @@ Runs of one build differ by a fifth there, and the last build took 1.9 to 2.7 s 
 liens, with whole lists fetched ahead (`e2d8a45`), took 500,000 locks from 0.82 to 0.68 s (medians of five, whose ranges overlap), and made no clear
 difference to results. Every block of the record does what it did.
 
-**It has not been timed on a quiet host since.** On [a busy one](missed-goals.md#a-busy-host), `proof_p99` was 2.88 s before and 2.18 s after, in one run each,
+On a quiet host, `6ab8316` then took 1.70 s, in one run. On [a busy one](missed-goals.md#a-busy-host), `proof_p99` was 2.88 s before and 2.18 s after, in one run each,
 and a build had run beside the first until shortly before its drain. Not reviewing an account when its seizure merely succeeds might save a
 quarter, but changes the block in which a breach is found, so it needs a versioned rule. It was not built.
 
@@ -82,11 +82,19 @@ So while a lane's backlog would not land in time at its rate so far, orders go i
 | Orders never wait (`0bf6d47`) | 2.26, 1.98, 2.06 | 2.77, 2.62, 2.57 | 252, 31, 26 |
 | They wait if it would take over 1.3 s (`d4231e9`) | 1.46, 1.65, 1.56 | 1.97, 2.17, 2.13 | 758, 819, 815 |
 
-The second is kept, with 1.5 s, so that a machine which can meet both goals should hold nothing. The first run of all met the hash of the state, which
+The second was kept, with 1.5 s, so that a machine which can meet both goals should hold nothing. The first run of all met the hash of the state, which
 all five replicas take at the turn of each minute.
 
 **It did not help `lagging-relays`,** which took 2.49 s, and 2.74 s under a profiler. For its first second, proofs arrive no faster than blocks take them, so the leader sees
 no backlog. After that the thread is full even with a third of the orders. With 1.5 s it took 2.26 s.
+
+**Wrong guess: a quiet host did hold orders.** At `6ab8316` the backlog of `short-stall` landed in 1.51 s, and `order_p99` was 350 ms. With the rule off, a 32 s cut of
+it gave 1.48 s and 16.5 ms. A trace of each block showed that the first 300 ms are a fifth slower than the rest, so an early estimate says late of
+a backlog that is not. The rule now waits until even a quarter more speed would only just land it within 1.7 s. It counts messages and not bytes,
+since a seizure's result is small and dear, and it takes all lanes together, since they share the thread. One limit, of 3 s in any 10, covers all backlogs.
+
+Waiting has a price on a slow machine, where orders should have given way sooner. The rule also cannot see results that have yet to arrive, though the
+seizures in flight would tell it how many there will be. That was not built.
 
 ## Seizures through a megabit
 

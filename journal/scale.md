@@ -1,6 +1,6 @@
 # What separate machines showed
 
-The results are in [docs/scale.md](../docs/scale.md). This is what went wrong on the way, and what is still open.
+The results are in [separate-machines.md](separate-machines.md). This is what went wrong on the way, and what is still open.
 
 ## The deployment guide
 

@@ -48,8 +48,9 @@ that only when it is needed, and is the only one to meet both goals in every run
 [performance](../docs/performance.md) adds later ones.
 
 **Putting snapshots off did not cure the tail by itself,** so they were at most one cause. It has a price: all five, killed at
-the slide's end, took 8.8 s to answer again. It was not measured apart from the last row, and should be taken out if that row
-does as well without it.
+the slide's end, took 8.8 s to answer again. It was later measured apart from the last row, alternately and three times each, on a host
+so busy that five of the six runs missed. With it, 93, 95 and 93% of orders were served, and without it 90, 96 and 100%, so any effect is smaller than the host's.
+The venue's peak memory was 1,573 to 1,640 MB with it, and 1,669 to 1,727 without. It stays for that, though on that host the restart at the slide's end took 25 s (`5c89f01`, once). The other build sets `STRAINED_INTERVALS` to 1, and has no commit.
 The hash of the whole state also holds a frozen copy, once a minute. It guards a promise, and is never put off.
 
 The gap between two replicas' snapshots went from an eighth of the interval to a fifth at the same time. At an eighth they could

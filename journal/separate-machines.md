@@ -1,13 +1,14 @@
-# Scale
+# Runs on separate machines, and an hour of faults
 
-What Tidewater does on separate machines. Figures from one machine are in [performance.md](performance.md).
+These runs are of earlier commits, and have not been repeated. [Performance](../docs/performance.md) has the current figures, from one machine, and
+[scale.md](scale.md) what went wrong on the way.
 
 All runs but the last section's used shared virtual machines (AMD EPYC, 4 GiB a core) with default settings, real syncs and TLS. Traffic went
 through tunnels that use each machine's own cores and add about 2 ms to a round trip, and the machines' speeds differed
-by up to a factor of two. **Each figure is from one run, unless it says otherwise, and of the commit beside it.** Every run had a clean [audit](audit.md).
+by up to a factor of two. **Each figure is from one run, unless it says otherwise, and of the commit beside it.** Every run had a clean [audit](../docs/audit.md).
 
 Full size is 180,000 traders, 2.4 million positions, 40,000 orders/s and 3,000 lien operations/s. The clusters were
-founded as in [deployment.md](deployment.md), and [driven](drills.md#a-cluster-that-is-already-running) with:
+founded as in [deployment.md](../docs/deployment.md), and [driven](../docs/drills.md#a-cluster-that-is-already-running) with:
 
 ```sh
 tidewater drill SCENARIO --cluster site --machines N --listen 0.0.0.0:7400 --json    # conducts and audits
@@ -16,7 +17,7 @@ tidewater drill --cluster site --join conductor:7400                            
 
 Faults were caused from outside, so the drill could not leave their time out of its percentiles.
 
-## Sizing machines
+## What each role used
 
 Measured use is the process's own: mean cores and peak memory, for the busiest process of its role.
 
@@ -39,7 +40,7 @@ all five alike: execution is one thread, and checkpoints wait for the third fast
 
 Each of the 20 replicas had its own machine, with 6 cores at the venue and 2 elsewhere. The scenario was `steady`, in two
 runs of 550 s and 200 s (`5e67099`). A power loss drops every write that was not synced, and a reboot also loses the
-[witness](replication.md#old-empty-and-damaged-disks). Replicas were started again after 2 to 3 s, partitions lasted 5 s,
+[witness](../docs/replication.md#old-empty-and-damaged-disks). Replicas were started again after 2 to 3 s, partitions lasted 5 s,
 and disk caps 15 s. **None of 32 million receipts was lost**, both audits were whole, and every restarted replica came back.
 
 A wait is the worst p99 in the drill's timeline. Away from faults, that of orders was typically 7 to 8 ms.
@@ -52,12 +53,12 @@ A wait is the worst p99 in the drill's timeline. Away from faults, that of order
 | All five are rebooted, once along with the other 15 | 4 | The same, after 3 to 4 s |
 | All five of a collateral ledger lose power, or are rebooted | 2 | Its credits waited 4.2 and 3.4 s, 2 s of that before the replicas were started. Other ledgers went on |
 | The leader is cut off: from all, from its peers only, with a follower, or one way in either direction | 5 | Orders waited 0.3 to 0.4 s |
-| A follower's disk is capped at 20 operations a second | 5 | Credits waited up to 1.2 s. Orders waited under 0.1 s, except once, [0.5 s](../journal/scale.md#losing-machines-again) |
+| A follower's disk is capped at 20 operations a second | 5 | Credits waited up to 1.2 s. Orders waited under 0.1 s, except once, [0.5 s](scale.md#losing-machines-again) |
 | The leader's disk is capped so | 1 | It handed over after 5 s, and orders waited under 0.1 s |
-| The leader's machine is destroyed | 1 | Orders waited 0.3 s. Its [replacement](runbook.md#replace-a-replica) was ready 7 s after it started |
+| The leader's machine is destroyed | 1 | Orders waited 0.3 s. Its [replacement](../docs/runbook.md#replace-a-replica) was ready 7 s after it started |
 
 - **Restarting all five takes as long as the log since the newest snapshot takes to execute.** That was 10,000 to 12,000 blocks
-  in the three slower cases, and under 3,000 in the others. [Performance](performance.md#costs) has a restart at the peak of a crash.
+  in the three slower cases, and under 3,000 in the others. [Performance](../docs/performance.md#costs) has a restart at the peak of a crash.
 - While the whole venue was down, orders waited up to 10 s, and the queue had gone within 3 s of its return. Over those seven
   outages, 990,000 orders were refused as `overloaded`.
 - Whenever the venue lost its leader, over 1% of the releases then due failed, as one does that is told to try again.
@@ -95,7 +96,7 @@ The rest of this section is of the two commits in the table, which saturate at a
 The first row's medians were 18 ms for an order and 38 ms for a credit. So 140,000 holds, though not within 100 ms
 and 250 ms.
 
-[Performance](performance.md#on-a-busy-host) has memory and restart time at this size.
+[Performance](../docs/performance.md#ten-times-the-state) has memory and restart time at this size.
 
 The limit is the venue's one thread of execution. At saturation it is fully busy, while the replica as a whole uses about
 two of its eight cores. Its profile near saturation is flat:
@@ -108,9 +109,9 @@ two of its eight cores. Its profile near saturation is flat:
 | 7% | Claims: locks, releases and seizures |
 | 31% | Everything else |
 
-Past saturation the busiest senders are refused, and the leader [waits for its followers](limits.md#how-a-replica-is-shared),
+Past saturation the busiest senders are refused, and the leader [waits for its followers](../docs/limits.md#how-a-replica-is-shared),
 so the links stay fresh. But from 180,000 on, over 1% of credits took tens of seconds to show on their traders' feeds,
-though their proofs landed in time. The likely cause is a [limit in those commits' client](../journal/load-generator.md#the-generator-was-the-bottleneck-and-did-not-say-so).
+though their proofs landed in time. The likely cause is a [limit in those commits' client](load-generator.md#the-generator-was-the-bottleneck-and-did-not-say-so).
 
 ## A thousand machines
 
@@ -131,14 +132,14 @@ were killed in two waves, and 6,000 accounts were put in breach.
 | Order, median and p99 | 20 ms, 175 ms | 21 ms, 2.3 s |
 | Slowest seizure | 121 ms | 96 ms |
 
-P5 held in both. Each role's use is under [sizing](#sizing-machines), and a sender took 0.02 cores and 46 MiB. The
+P5 held in both. Each role's use is under [its own heading](#what-each-role-used), and a sender took 0.02 cores and 46 MiB. The
 busiest gateways' machines were full, mostly with their tunnels. That is the likely cause of the slowest orders, since
 one trader sends 8% of them through one gateway. With 20 links, the venue's leader also keeps its networking thread
 over 80% busy, a fifth of it checking certificates.
 
 ## An hour of random faults
 
-This ran on the one machine of [performance.md](performance.md), at `cb0df5b`: full size for an hour, with the 118 events of
+This ran on the one machine of [performance.md](../docs/performance.md), at `cb0df5b`: full size for an hour, with the 118 events of
 `scripts/soak --seed 7`. They are kills with kept, old and empty disks, pauses, partitions, stalls, clock steps, stopped and slow
 relays, price moves, breaches and surges, with two hostile relays throughout. From its fifth minute the drill holds the
 number of positions level, at about 2.9 million. Builds and tests ran beside it, at the lowest priority, on up to 13 of the 32 threads.
@@ -159,6 +160,6 @@ served, and the longest gap between answers was 359 ms.
 | Its disk, largest | 719 | 1,154 | 1,603 | 2,073 |
 
 A venue replica's memory is flat between faults, and takes a step when it falls behind and catches up. The steps
-[end after about a dozen faults](../journal/memory.md#a-staircase), in a test at a quarter of this size. Here the largest stayed between 1.59 and 1.67 GB
+[end after about a dozen faults](memory.md#a-staircase), in a test at a quarter of this size. Here the largest stayed between 1.59 and 1.67 GB
 from minute 42 until a fault killed it at minute 54, and the others were still climbing toward that at the end. **The goal of a flat 1.5 GB is missed.**
 A collateral disk grows until its records reach their 2 GiB.
