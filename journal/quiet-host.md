@@ -13,7 +13,17 @@ virtual machine, by the same method, when loading full size took 10 to 13 s. Eve
 | `lagging-relays` | Passed, with a `proof_p99` of 1.70 s |
 | `short-stall` | Passed. `drain_max` 1.51 s, `proof_p99` 0.98 s, and `order_p99` **350 ms**, which led to that change |
 
-Twenty minutes later the host was busy, and a build with that change and half of those fixes served 93 to 95% of `cascade`. The rest of this page is of `de45155`, unless it names another commit.
+The two commits were then run alternately on the busy host, to see whether the host or the code had made the difference. Both are far slower there. The newer served
+more orders, and its credits were later in all three pairs, though its three earlier runs had 94 to 274 ms. So a smaller regression is not ruled out.
+
+| Each run, in order | `6ab8316` | `5c89f01` |
+| --- | --- | --- |
+| `cascade`, orders served, % | 97.2, 99.8, 100 | 100, 100, 99.8 |
+| Its `lock_to_credit_p99`, ms | 362, 211, 216 | 512, 385, 281 |
+| Its `seizure_max`, s | 3.2, 4.6, 3.2 | 3.2, 3.2, 3.7 |
+| `lagging-relays`, `proof_p99`, s | 3.57 | 3.10 |
+
+The rest of this page is of `de45155`, unless it names another commit.
 
 ## The headline
 

@@ -94,7 +94,8 @@ a backlog that is not. The rule now waits until even a quarter more speed would 
 since a seizure's result is small and dear, and it takes all lanes together, since they share the thread. One limit, of 3 s in any 10, covers all backlogs.
 
 Waiting has a price on a slow machine, where orders should have given way sooner. The rule also cannot see results that have yet to arrive, though the
-seizures in flight would tell it how many there will be. That was not built.
+seizures in flight would tell it how many there will be. That was not built. On a busy host, `lagging-relays` took 3.57 s under the old rule, and 2.93 and 3.10 s under
+the new one (`5c89f01`), which has not been timed on a quiet host.
 
 ## Seizures through a megabit
 
