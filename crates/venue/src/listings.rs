@@ -9,7 +9,7 @@ use wire::{
     Amount, Asset, AssetId, MICRO, Market, MarketId, Price, Rate, Refusal, Side, Size, Trade, Usd,
 };
 
-use crate::collections::Sorted;
+use crate::collateral::expiries::Expiries;
 use crate::funding::Funding;
 use crate::loss::holders::Holders;
 use crate::math::{clamp_unsigned, mul_div_ceil, worth_floor};
@@ -46,7 +46,7 @@ pub(crate) struct AssetState {
     /// The part of `claimed` that gives credit, as last announced.
     pub credited: Amount,
     /// `claimed`, by coarse expiry.
-    pub expiries: Sorted<u64, Amount>,
+    pub expiries: Expiries,
     /// What is proven to be in the pool, less the payouts issued.
     pub pool: Amount,
     /// Seizures whose result has not arrived.
@@ -130,7 +130,7 @@ impl AssetState {
             feed: Feed::default(),
             claimed: Amount::ZERO,
             credited: Amount::ZERO,
-            expiries: Sorted::default(),
+            expiries: Expiries::default(),
             pool: Amount::ZERO,
             in_flight: Amount::ZERO,
         }

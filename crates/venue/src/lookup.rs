@@ -9,7 +9,7 @@ use std::io;
 
 use foldhash::quality::RandomState;
 use smallvec::SmallVec;
-use wire::{ClientOrderId, Key, LienId, OrderId};
+use wire::{ClientOrderId, Key, LienId, OrderId, SeizureId};
 
 use crate::account::AccountId;
 use crate::collections::Pages;
@@ -35,14 +35,24 @@ impl Spread for (AccountId, ClientOrderId) {}
 
 impl Spread for OrderId {
     fn spread(&self, hasher: &RandomState) -> u64 {
-        hasher.hash_one(self.0 / RUN).wrapping_add(self.0 % RUN)
+        in_runs(hasher, (), self.0)
+    }
+}
+
+impl Spread for SeizureId {
+    fn spread(&self, hasher: &RandomState) -> u64 {
+        in_runs(hasher, (), self.0)
     }
 }
 
 impl Spread for LienId {
     fn spread(&self, hasher: &RandomState) -> u64 {
-        hasher.hash_one((self.ledger, self.serial / RUN)).wrapping_add(self.serial % RUN)
+        in_runs(hasher, self.ledger, self.serial)
     }
+}
+
+fn in_runs(hasher: &RandomState, series: impl Hash, number: u64) -> u64 {
+    hasher.hash_one((series, number / RUN)).wrapping_add(number % RUN)
 }
 
 #[derive(Clone)]

@@ -8,7 +8,6 @@ use wire::{
 
 use crate::Venue;
 use crate::account::{Account, AccountId};
-use crate::collateral::claims::EXPIRY_STEP;
 use crate::listings::{AssetState, MarketState};
 use crate::math::mul_div_floor;
 use crate::stake::Position;
@@ -126,8 +125,7 @@ impl Venue {
         let expiring = |within: Span| {
             let last =
                 bound.upper.unwrap_or(bound.proven).plus(self.links.protocol.heights_ceil(within));
-            let steps = asset.expiries.range(..=last.0 / EXPIRY_STEP);
-            Expiring { within, amount: steps.map(|(_, amount)| *amount).sum() }
+            Expiring { within, amount: asset.expiries.by(last) }
         };
         AssetRisk {
             asset: asset.terms.id,

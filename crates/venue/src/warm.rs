@@ -78,23 +78,36 @@ impl Venue {
     /// Warms the accounts and claims that `messages` are about.
     pub(crate) fn warm_messages(&self, messages: &[(LedgerId, Message)]) {
         for (_, message) in messages {
-            if let Message::Locked { lien, owner, .. } | Message::ReleaseAsked { lien, owner, .. } =
-                message
-            {
-                self.claims.warm_lien(*lien);
-                self.accounts.warm_key(owner);
+            match message {
+                Message::Locked { lien, owner, .. } => {
+                    self.claims.warm_lien(*lien);
+                    self.accounts.warm_key(owner);
+                }
+                Message::ReleaseAsked { lien, .. } => self.claims.warm_lien(*lien),
+                Message::SeizureResult { seizure, .. } => self.claims.warm_seizure(*seizure),
+                _ => {}
             }
         }
-        let owner = |(source, message): &(_, Message)| match message {
-            Message::Locked { owner, .. } | Message::ReleaseAsked { owner, .. } => {
-                self.accounts.find(owner)
+        let mut owners = Vec::with_capacity(messages.len());
+        let mut expiries = Vec::with_capacity(messages.len());
+        for (source, message) in messages {
+            match *message {
+                Message::Locked { ref owner, expiry, .. } => {
+                    owners.extend(self.accounts.find(owner));
+                    expiries.push((*source, expiry));
+                }
+                Message::ReleaseAsked { lien, .. } => {
+                    let Some(place) = self.claims.place(lien) else { continue };
+                    owners.push(place.account);
+                    expiries.push((place.ledger, place.expiry));
+                }
+                Message::SeizureResult { seizure, .. } => {
+                    owners.extend(self.claims.seized_place(*source, seizure).map(|it| it.account));
+                }
+                _ => {}
             }
-            Message::SeizureResult { seizure, .. } => {
-                self.claims.seized_place(*source, *seizure).map(|place| place.account)
-            }
-            _ => None,
-        };
-        let owners = Vec::from_iter(messages.iter().filter_map(owner));
+        }
+        self.claims.warm_expiries(&expiries);
         self.accounts.warm_standings(&owners, &self.listings);
         self.claims.warm(&owners);
     }

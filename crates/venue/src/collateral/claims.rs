@@ -12,16 +12,13 @@ use wire::{
     Stage, Usd,
 };
 
+use super::calendar::Calendar;
 use super::holding::{Holding, Tally, retally};
-use super::stripes::{Owned, Stripes};
+use super::stripes::{Grouped, Stripes};
 use crate::Venue;
 use crate::account::AccountId;
-use crate::collections::Sorted;
 use crate::listings::AssetState;
 use crate::lookup::Lookup;
-
-/// Expiries are counted for the risk view in steps of this many heights.
-pub(crate) const EXPIRY_STEP: u64 = 128;
 
 /// Everything that is known of a lien, in the order that claims are kept in.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -48,9 +45,9 @@ pub(crate) struct Claims {
     #[borsh(skip)]
     places: Lookup<LienId, Place>,
     #[borsh(skip)]
-    seized_places: Sorted<(LedgerId, SeizureId), Place>,
+    seized_places: Lookup<SeizureId, Place>,
     #[borsh(skip)]
-    pub(super) by_expiry: Sorted<(LedgerId, Height, u64)>,
+    pub(super) calendar: Calendar,
 }
 
 impl Place {
@@ -81,39 +78,43 @@ impl Place {
     }
 }
 
-impl Owned for Place {
-    fn account(&self) -> AccountId {
-        self.account
+impl Grouped for Place {
+    fn group(&self) -> u32 {
+        self.account.0
     }
 }
 
-impl Owned for (Place, SeizureId) {
-    fn account(&self) -> AccountId {
-        self.0.account
+impl Grouped for (Place, SeizureId) {
+    fn group(&self) -> u32 {
+        self.0.group()
     }
 }
 
 impl Claims {
     fn index_liens(&mut self) {
-        let seized = self.seized.iter().map(|((place, _), _)| place);
-        let mut expiries = vec![];
-        for place in self.claimed.iter().map(|(place, _)| place).chain(seized) {
-            if self.places.insert_new(place.lien(), place) {
-                expiries.push(((place.ledger, place.expiry, place.serial), ()));
-            }
+        let (claimed, seized) = (self.claimed.clone(), self.seized.clone());
+        claimed.iter().for_each(|(place, _)| self.remember(place));
+        for ((place, id), _) in seized.iter() {
+            self.remember(place);
+            self.seized_places.insert_new(id, place);
         }
-        self.by_expiry = expiries.into_iter().collect();
-        self.seized_places =
-            self.seized.iter().map(|((place, id), _)| ((place.ledger, id), place)).collect();
     }
 
     pub fn drop_indexes(&mut self) {
-        (self.places, self.seized_places, self.by_expiry) = Default::default();
+        (self.places, self.seized_places, self.calendar) = Default::default();
     }
 
     pub fn warm(&self, accounts: &[AccountId]) {
-        self.claimed.warm(accounts);
-        self.seized.warm(accounts);
+        self.claimed.warm(accounts.iter().map(|account| account.0));
+        self.seized.warm(accounts.iter().map(|account| account.0));
+    }
+
+    pub fn warm_expiries(&self, expiries: &[(LedgerId, Height)]) {
+        self.calendar.warm(expiries);
+    }
+
+    pub fn warm_seizure(&self, id: SeizureId) {
+        self.seized_places.warm(&id);
     }
 
     pub fn warm_lien(&self, lien: LienId) {
@@ -166,19 +167,19 @@ impl Claims {
 
     /// The lien of an unconfirmed seizure.
     pub fn seized_place(&self, ledger: LedgerId, id: SeizureId) -> Option<Place> {
-        self.seized_places.get(&(ledger, id)).copied()
+        self.seized_places.get(&id).filter(|place| place.ledger == ledger)
     }
 
     pub(super) fn remember(&mut self, place: Place) {
         if self.places.insert_new(place.lien(), place) {
-            self.by_expiry.add((place.ledger, place.expiry, place.serial));
+            self.calendar.add(place.ledger, (place.expiry, place.serial));
         }
     }
 
     fn forget_if_spent(&mut self, place: Place) {
         if self.get(&place).is_none() && self.seizures_on(place).next().is_none() {
             self.places.remove(&place.lien());
-            self.by_expiry.remove(&(place.ledger, place.expiry, place.serial));
+            self.calendar.remove(place.ledger, (place.expiry, place.serial));
         }
     }
 }
@@ -193,15 +194,7 @@ impl AssetState {
         let before = old.map_or(Amount::ZERO, |old| old.amount);
         self.claimed = self.claimed - before + new.amount;
         self.credited = self.credited - old.map_or(Amount::ZERO, credited) + credited(new);
-        let step = expiry.0 / EXPIRY_STEP;
-        let total = match self.expiries.get_mut(&step) {
-            Some(total) => total,
-            None => self.expiries.entry(step).or_default(),
-        };
-        *total = *total - before + new.amount;
-        if *total == Amount::ZERO {
-            self.expiries.remove(&step);
-        }
+        self.expiries.recount(expiry, before, new.amount);
     }
 }
 
@@ -251,7 +244,7 @@ impl Venue {
         self.retally_account(place, Tally::seizure(&seizure), Tally::default());
         self.listings[place.asset].in_flight += seizure.amount;
         self.claims.seized.insert((place, seizure.id), seizure);
-        self.claims.seized_places.insert((place.ledger, seizure.id), place);
+        self.claims.seized_places.insert(seizure.id, place);
     }
 
     /// Forgets a seizure, if `ledger` has yet to confirm it.
@@ -260,7 +253,8 @@ impl Venue {
         ledger: LedgerId,
         id: SeizureId,
     ) -> Option<(Place, Seizure)> {
-        let place = self.claims.seized_places.remove(&(ledger, id))?;
+        let place = self.claims.seized_place(ledger, id)?;
+        self.claims.seized_places.remove(&id);
         // Restaging moves its amount between tallies only while it is listed.
         self.restage(place.account);
         let seizure = self.claims.seized.remove(&(place, id)).expect("it had a place");

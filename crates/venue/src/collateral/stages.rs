@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{Amount, ClaimChange, Height, LedgerId, LienId, Usd};
 
-use super::claims::{EXPIRY_STEP, Place};
+use super::calendar::Date;
+use super::claims::Place;
 use super::holding::{Holding, Tally};
 use crate::Venue;
 use crate::account::AccountId;
@@ -15,7 +16,7 @@ use crate::budget::Budget;
 use crate::listings::AssetState;
 
 /// A point in one ledger's liens, ordered by expiry and serial. Those before it have been swept.
-type Cursor = (Height, u64);
+type Cursor = Date;
 
 /// What a ledger is swept for, most urgent first.
 const LINES: usize = 5;
@@ -113,8 +114,7 @@ impl Venue {
     /// At least what the claims would fetch that are proven expired, and not written off yet.
     pub(super) fn expired_unswept(&self) -> Usd {
         let expired = |asset: &AssetState| {
-            let step = self.links.bound(asset.terms.ledger).proven.0 / EXPIRY_STEP;
-            asset.fetch(asset.expiries.range(..=step).map(|(_, amount)| *amount).sum())
+            asset.fetch(asset.expiries.by(self.links.bound(asset.terms.ledger).proven))
         };
         if self.sweeps.behind { self.listings.assets.iter().map(expired).sum() } else { Usd::ZERO }
     }
@@ -136,11 +136,12 @@ impl Venue {
         budget: &mut Budget,
     ) {
         while *cursor != target {
-            let (forwards, key) = (*cursor < target, |(expiry, serial)| (ledger, expiry, serial));
-            let between = key(target.min(*cursor))..key(target.max(*cursor));
-            let mut liens = self.claims.by_expiry.range(between);
-            let next = if forwards { liens.next() } else { liens.next_back() };
-            let Some(&(_, expiry, serial)) = next.map(|(key, ())| key) else {
+            let forwards = *cursor < target;
+            let next = match forwards {
+                true => self.claims.calendar.between(ledger, *cursor..target).next(),
+                false => self.claims.calendar.between(ledger, target..*cursor).next_back(),
+            };
+            let Some((expiry, serial)) = next else {
                 *cursor = target;
                 return;
             };

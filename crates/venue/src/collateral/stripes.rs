@@ -1,5 +1,5 @@
-//! Every claim, or every seizure, in many small ordered maps. An account's are all in one, which is
-//! nearly always a short list, so they can be fetched ahead where a tree would have to be walked.
+//! One large ordered map as many small ones. A group of keys, such as an account's claims, is all in
+//! one, which is nearly always a short list. That can be fetched ahead, where a tree must be walked.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -7,7 +7,6 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
 
-use crate::account::AccountId;
 use crate::collections::{Pages, Sorted};
 use crate::warm::prefetch;
 
@@ -15,12 +14,12 @@ const STRIPES_MAX: u32 = 1 << 16;
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
 const LIST_MAX: usize = 64;
 
-/// A key that is ordered by its account first.
-pub(super) trait Owned: Ord + Copy {
-    fn account(&self) -> AccountId;
+/// A key that is searched for only among those of its group.
+pub(super) trait Grouped: Ord + Copy {
+    fn group(&self) -> u32;
 }
 
-/// It is encoded as one ordered map.
+/// It is encoded in order of group, and then of key.
 #[derive(Clone)]
 pub(super) struct Stripes<K, V>(Pages<Stripe<K, V>, 4>);
 
@@ -30,7 +29,7 @@ enum Stripe<K, V> {
     Tree(Sorted<K, V>),
 }
 
-impl<K: Owned, V: Copy> Default for Stripes<K, V> {
+impl<K: Grouped, V: Copy> Default for Stripes<K, V> {
     fn default() -> Self {
         Self(Pages::default())
     }
@@ -42,23 +41,23 @@ impl<K, V> Default for Stripe<K, V> {
     }
 }
 
-impl<K: Owned, V: Copy> Stripes<K, V> {
+impl<K: Grouped, V: Copy> Stripes<K, V> {
     pub fn get(&self, key: &K) -> Option<V> {
-        match self.of(key.account())? {
+        match self.of(key.group())? {
             Stripe::List(list) => find(list, key).ok().map(|index| list[index].1),
             Stripe::Tree(tree) => tree.get(key).copied(),
         }
     }
 
-    /// The entries within `keys`, which must all be one account's.
-    pub fn range(&self, keys: RangeInclusive<K>) -> impl Iterator<Item = (K, V)> {
-        let list = match self.of(keys.start().account()) {
+    /// The entries within `keys`, which must all be in one group.
+    pub fn range(&self, keys: RangeInclusive<K>) -> impl DoubleEndedIterator<Item = (K, V)> {
+        let list = match self.of(keys.start().group()) {
             Some(Stripe::Tree(tree)) => return Right(tree.range(keys).map(copied)),
             Some(Stripe::List(list)) => list.as_slice(),
             None => &[],
         };
-        let first = list.partition_point(|(key, _)| key < keys.start());
-        Left(list[first..].iter().copied().take_while(move |(key, _)| key <= keys.end()))
+        let list = &list[list.partition_point(|(key, _)| key < keys.start())..];
+        Left(list[..list.iter().take_while(|(key, _)| key <= keys.end()).count()].iter().copied())
     }
 
     /// In no useful order.
@@ -70,7 +69,7 @@ impl<K: Owned, V: Copy> Stripes<K, V> {
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        let stripe = self.of_mut(key.account());
+        let stripe = self.of_mut(key.group());
         if let Stripe::List(list) = stripe
             && list.len() == LIST_MAX
         {
@@ -89,7 +88,7 @@ impl<K: Owned, V: Copy> Stripes<K, V> {
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let stripe = self.of_mut(key.account());
+        let stripe = self.of_mut(key.group());
         let (removed, left) = match stripe {
             Stripe::List(list) => (find(list, key).ok().map(|at| list.remove(at).1), list.len()),
             Stripe::Tree(tree) => (tree.remove(key), tree.len()),
@@ -100,9 +99,8 @@ impl<K: Owned, V: Copy> Stripes<K, V> {
         removed
     }
 
-    pub fn warm(&self, accounts: &[AccountId]) {
-        let indexes = accounts.iter().map(|account| account.0 % STRIPES_MAX);
-        let indexes = indexes.filter(|index| *index < self.0.len());
+    pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
+        let indexes = groups.map(|group| group % STRIPES_MAX).filter(|index| *index < self.0.len());
         indexes.clone().for_each(|index| self.0.warm(index));
         for index in indexes {
             if let Stripe::List(list) = &self.0[index] {
@@ -111,13 +109,13 @@ impl<K: Owned, V: Copy> Stripes<K, V> {
         }
     }
 
-    fn of(&self, account: AccountId) -> Option<&Stripe<K, V>> {
-        let index = account.0 % STRIPES_MAX;
+    fn of(&self, group: u32) -> Option<&Stripe<K, V>> {
+        let index = group % STRIPES_MAX;
         (index < self.0.len()).then(|| &self.0[index])
     }
 
-    fn of_mut(&mut self, account: AccountId) -> &mut Stripe<K, V> {
-        let index = account.0 % STRIPES_MAX;
+    fn of_mut(&mut self, group: u32) -> &mut Stripe<K, V> {
+        let index = group % STRIPES_MAX;
         while index >= self.0.len() {
             self.0.push(Stripe::default());
         }
@@ -133,15 +131,15 @@ fn copied<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
     (*key, *value)
 }
 
-impl<K: Owned + BorshSerialize, V: Copy + BorshSerialize> BorshSerialize for Stripes<K, V> {
+impl<K: Grouped + BorshSerialize, V: Copy + BorshSerialize> BorshSerialize for Stripes<K, V> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut entries = Vec::from_iter(self.iter());
-        entries.sort_by_key(|(key, _)| key.account());
+        entries.sort_by_key(|(key, _)| key.group());
         entries.serialize(writer)
     }
 }
 
-impl<K: Owned + BorshDeserialize, V: Copy + BorshDeserialize> BorshDeserialize for Stripes<K, V> {
+impl<K: Grouped + BorshDeserialize, V: Copy + BorshDeserialize> BorshDeserialize for Stripes<K, V> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut stripes = Self::default();
         for (key, value) in Vec::<(K, V)>::deserialize_reader(reader)? {
@@ -159,9 +157,9 @@ mod tests {
 
     use super::*;
 
-    impl Owned for (u32, u8) {
-        fn account(&self) -> AccountId {
-            AccountId(self.0)
+    impl Grouped for (u32, u8) {
+        fn group(&self) -> u32 {
+            self.0
         }
     }
 
@@ -173,13 +171,13 @@ mod tests {
         for share_inserted in [0.1, 0.9, 0.0, 0.1] {
             let frozen = (stripes.clone(), map.clone());
             for value in 0..5_000_u32 {
-                let account = [1, 2, 1 + STRIPES_MAX][random.random_range(0..3)];
-                let key = (account, random.random_range(0..100_u8));
+                let group = [1, 2, 1 + STRIPES_MAX][random.random_range(0..3)];
+                let key = (group, random.random_range(0..100_u8));
                 match random.random_bool(share_inserted) {
                     true => assert_eq!(stripes.insert(key, value), map.insert(key, value)),
                     false => assert_eq!(stripes.remove(&key), map.remove(&key)),
                 }
-                let keys = key..=(account, key.1 + random.random_range(0..20));
+                let keys = key..=(group, key.1 + random.random_range(0..20));
                 assert_eq!(stripes.get(keys.end()), map.get(keys.end()).copied());
                 assert!(stripes.range(keys.clone()).eq(map.range(keys).map(copied)));
             }
