@@ -13,11 +13,10 @@ use wire::stream::{Request, Response};
 use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
 
 use crate::merge::merged;
-use crate::recent::{Recent, implied};
+use crate::recent::{Recent, implied, weight};
+use crate::window::Window;
 use crate::{Passage, ProofStream, Route};
 
-/// The most proofs sent and not yet answered.
-const IN_FLIGHT_MAX: usize = 32;
 /// How often the cursor is asked for, which is how an idle lane notices a restore or a repair.
 const CURSOR_POLL: Duration = Duration::from_secs(1);
 /// When other relays are this many messages ahead, it is quicker to skip to where they are.
@@ -103,21 +102,22 @@ impl Carrier {
 
     /// Delivers proofs on one connection until something is amiss.
     async fn push(&mut self, to: &Connection, supply: &mut Supply, mut known: Cursor) -> Setback {
-        let mut in_flight = FuturesOrdered::new();
+        let (mut in_flight, mut window) = (FuturesOrdered::new(), Window::default());
         let mut expected = known;
         let mut polls = interval_at(Instant::now() + CURSOR_POLL, CURSOR_POLL);
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let has_room = in_flight.len() < IN_FLIGHT_MAX;
-            let request = tokio::select! {
+            let has_room = window.has_room();
+            let (weight, request) = tokio::select! {
                 proof = supply.next(), if has_room => {
                     let Some(proof) = proof else { return Setback::Useless };
                     expected = implied(expected, &proof);
                     let Some(proof) = without_applied(proof, known) else { continue };
-                    Request::Deliver(proof)
+                    (weight(&proof), Request::Deliver(proof))
                 }
-                _ = polls.tick(), if has_room => self.cursor_request(),
+                _ = polls.tick(), if has_room => (0, self.cursor_request()),
                 Some((answer, expected)) = in_flight.next() => {
+                    window.answered();
                     match self.judge(answer, expected, supply.recent.head()) {
                         Ok(cursor) => (known, self.pause) = (cursor, Duration::ZERO),
                         Err(setback) => return setback,
@@ -126,6 +126,7 @@ impl Carrier {
                 }
                 () = to.closed() => return Setback::Moved,
             };
+            window.sent(weight);
             in_flight.push_back(to.call(&request).map(move |answer| (answer, expected)));
         }
     }

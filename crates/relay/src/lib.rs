@@ -8,6 +8,7 @@ mod carrier;
 mod merge;
 mod precedence;
 mod recent;
+mod window;
 
 use std::sync::Arc;
 

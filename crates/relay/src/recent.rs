@@ -65,6 +65,7 @@ pub(crate) fn implied(cursor: Cursor, proof: &Proof) -> Cursor {
     Cursor { applied: past.applied.max(size.unwrap_or_default()), ..past }
 }
 
-fn weight(proof: &Proof) -> usize {
+/// What a proof counts for, in messages.
+pub(crate) fn weight(proof: &Proof) -> usize {
     CERTIFICATE_WEIGHT + proof.run.messages.len()
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::{StreamExt, future};
+use futures::{StreamExt, future, stream};
 use tidewater_relay::Passage;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -176,6 +176,32 @@ async fn a_slow_path_keeps_up_because_waiting_runs_are_merged() {
         "{:?}, where 200 proofs would take a minute",
         sent.elapsed()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_proofs_that_a_lag_lets_go_together_land_in_a_few_round_trips() {
+    const BLOCKS: u64 = 800;
+    let ledgers = Ledgers::start().await;
+    ledgers.relay(Arc::new(|_, mut proofs| {
+        let held = async move {
+            let mut held: Vec<Proof> = vec![];
+            while held.last().is_none_or(|last| last.run.end() < BLOCKS) {
+                held.extend(proofs.next().await);
+            }
+            assert!(held.len() as u64 > BLOCKS * 9 / 10, "they were joined before the lag");
+            stream::iter(held).chain(proofs)
+        };
+        stream::once(held).flatten().boxed()
+    }));
+    sleep(1_000 * MS).await;
+    for _ in 1..BLOCKS {
+        ledgers.send(Flow::ToVenue, 1).await;
+    }
+    ledgers.world.set_delay(10 * MS..11 * MS);
+    ledgers.send(Flow::ToVenue, 1).await;
+    let sent = Instant::now();
+    ledgers.wait_for(Flow::ToVenue, BLOCKS).await;
+    assert!(sent.elapsed() < 250 * MS, "{:?}, where 32 to a trip take 500 ms", sent.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
