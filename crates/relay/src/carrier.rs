@@ -64,7 +64,12 @@ impl Carrier {
             if let Some(cursor) = self.cursor().await {
                 let rewound = kept.take().and_then(|supply| supply.rewound_to(cursor));
                 let mut supply = rewound.unwrap_or_else(|| self.supply_from(cursor));
-                let setback = self.push(&connection, &mut supply, cursor).await;
+                let mut window = Window::default();
+                let setback = self.push(&connection, &mut window, &mut supply, cursor).await;
+                if window.is_wide() {
+                    // They may all be refused, and a gateway makes a connection wait for each.
+                    connection.close();
+                }
                 tracing::debug!(route = ?self.route, ?setback, "resuming from the cursor");
                 kept = matches!(setback, Setback::Moved).then_some(supply);
             }
@@ -101,8 +106,14 @@ impl Carrier {
     }
 
     /// Delivers proofs on one connection until something is amiss.
-    async fn push(&mut self, to: &Connection, supply: &mut Supply, mut known: Cursor) -> Setback {
-        let (mut in_flight, mut window) = (FuturesOrdered::new(), Window::default());
+    async fn push(
+        &mut self,
+        to: &Connection,
+        window: &mut Window,
+        supply: &mut Supply,
+        mut known: Cursor,
+    ) -> Setback {
+        let mut in_flight = FuturesOrdered::new();
         let mut expected = known;
         let mut polls = interval_at(Instant::now() + CURSOR_POLL, CURSOR_POLL);
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);

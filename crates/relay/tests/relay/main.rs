@@ -197,11 +197,11 @@ async fn short_proofs_that_a_lag_lets_go_together_land_in_a_few_round_trips() {
     for _ in 1..BLOCKS {
         ledgers.send(Flow::ToVenue, 1).await;
     }
-    ledgers.world.set_delay(10 * MS..11 * MS);
+    ledgers.world.set_delay(5 * MS..6 * MS);
     ledgers.send(Flow::ToVenue, 1).await;
     let sent = Instant::now();
     ledgers.wait_for(Flow::ToVenue, BLOCKS).await;
-    assert!(sent.elapsed() < 250 * MS, "{:?}, where 32 to a trip take 500 ms", sent.elapsed());
+    assert!(sent.elapsed() < 170 * MS, "{:?}, where 32 to a trip take 250 ms", sent.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -244,7 +244,7 @@ impl Venue {
         self.retally_account(place, Tally::seizure(&seizure), Tally::default());
         self.listings[place.asset].in_flight += seizure.amount;
         self.claims.seized.insert((place, seizure.id), seizure);
-        self.claims.seized_places.insert(seizure.id, place);
+        self.claims.seized_places.insert_new(seizure.id, place);
     }
 
     /// Forgets a seizure, if `ledger` has yet to confirm it.
