@@ -151,6 +151,7 @@ impl<R: Rules> Ledger<R> {
         self.last = now;
 
         let inbox = self.receive(block, &mut effects);
+        effects.events.reserve(inbox.len());
         self.receipts.advance(now.stamp, block.commands.len());
         self.receipts.warm(block.commands.iter().flatten());
         let verdicts: Vec<_> = (block.commands.iter().enumerate())

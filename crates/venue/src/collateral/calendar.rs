@@ -63,7 +63,10 @@ impl Calendar {
     }
 
     fn is_empty_around(&self, ledger: LedgerId, date: Date) -> bool {
-        self.within(ledger, dates_in(step_of(date))).next().is_none()
+        let (dates, first) =
+            (dates_in(step_of(date)), self.liens.first_near((ledger, date).group()));
+        !first.is_some_and(|it| it.0 == ledger && dates.contains(&it.1))
+            && self.within(ledger, dates).next().is_none()
     }
 
     /// `dates` must be in one step.

@@ -60,6 +60,14 @@ impl<K: Grouped, V: Copy> Stripes<K, V> {
         Left(list[..list.iter().take_while(|(key, _)| key <= keys.end()).count()].iter().copied())
     }
 
+    /// The least key of `group`, or of one that shares its stripe. It is cheaper than a search.
+    pub fn first_near(&self, group: u32) -> Option<K> {
+        match self.of(group)? {
+            Stripe::List(list) => list.first().map(|(key, _)| *key),
+            Stripe::Tree(tree) => tree.get_min().map(|(key, _)| *key),
+        }
+    }
+
     /// In no useful order.
     pub fn iter(&self) -> impl Iterator<Item = (K, V)> {
         self.0.iter().flat_map(|stripe| match stripe {
