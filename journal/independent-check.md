@@ -103,6 +103,7 @@ are never reused, P5 in the direction from the venue, and commands for another d
 | 0bf6d47, with seed 4 | 38,828 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 241 s, on its only run. 49,258 commands and 49,383 reads over 41 faults. The slowest of 317 proofs took 85 ms, and none of the drill's 63,290 seizures was late. Two of the checker's own were, as P4 allows: both were issued in the blackout |
 | 68e015b, with seed 5 | 39,349 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 245 s, on its only run. 50,696 commands and 50,992 reads over 41 faults. The slowest of 273 proofs took 58 ms. Two of the checker's own seizures were late, on liens that had expired, and were not traced further |
 | 5c89f01, with seed 6 | 39,299 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in about 250 s, on its only run. 49,562 commands and 50,194 reads over 41 faults. The slowest of 343 proofs took 76 ms, and none of the drill's 63,907 seizures was late. Two of the checker's own were, as P4 allows: both were issued in the blackout |
+| 1cac0bb, with seed 7 | 39,671 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in about 230 s, on its only run. 51,457 commands and 52,022 reads over 41 faults. The slowest of 306 proofs took 152 ms, and none of the drill's 64,905 seizures was late. One of the checker's own was, as P4 allows: it was issued in the blackout |
 
 The checker times proofs only away from faults. The drill's own figures for de45155 take the faults in: 97.9% of orders
 served, a longest gap of 5.1 s when all five were killed, and a proof p99 of **2.06 s, just over P5's two**. The likely cause, not
@@ -126,6 +127,11 @@ At 5c89f01 the miss is still there. The drill's audit was clean, with 96.5% of o
 drill's proofs, so the cause is inferred from its log: the late ones belong to the kill of all five replicas of every ledger. The venue's were
 started after 1.1 s and answered nothing for 6.6 s more, and for about the last four of those the collateral ledgers were taking 3,000 lien
 operations a second. At no other fault did orders stop for even two whole seconds. P5's limits leave out that replay, and the README says so.
+
+At 1cac0bb the drill's audit was clean, with 97.6% of orders served, a longest gap of 6.65 s when all five were killed, and a proof p99 of
+1.17 s, within P5's two. With the faults taken in, the p99 was 6.3 s for an order and 5.3 s from lock to credit, and **over 1% of releases again
+never finished or were told to try again.** It is one run with a new seed, and de45155 missed with a shorter gap, so it does not show that the
+earlier misses of P5 are gone.
 
 ## Defaults and caveats, read again
 
