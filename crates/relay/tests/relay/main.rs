@@ -4,7 +4,7 @@ mod counting;
 mod ledgers;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
@@ -178,17 +178,24 @@ async fn a_slow_path_keeps_up_because_waiting_runs_are_merged() {
     );
 }
 
-#[tokio::test(start_paused = true)]
-async fn short_proofs_that_a_lag_lets_go_together_land_in_a_few_round_trips() {
+/// How long 800 blocks' proofs take to land, over round trips of 10 ms, once a lag lets them all go.
+/// The one at place `lost` never arrives.
+async fn after_a_lag(lost: Option<usize>) -> Duration {
     const BLOCKS: u64 = 800;
-    let ledgers = Ledgers::start().await;
-    ledgers.relay(Arc::new(|_, mut proofs| {
+    let (ledgers, is_over) = (Ledgers::start().await, Arc::new(AtomicBool::new(false)));
+    ledgers.relay(Arc::new(move |route, mut proofs| {
+        if route.source == LedgerId::VENUE || is_over.load(Relaxed) {
+            return proofs;
+        }
+        let is_over = is_over.clone();
         let held = async move {
             let mut held: Vec<Proof> = vec![];
             while held.last().is_none_or(|last| last.run.end() < BLOCKS) {
                 held.extend(proofs.next().await);
             }
             assert!(held.len() as u64 > BLOCKS * 9 / 10, "they were joined before the lag");
+            is_over.store(true, Relaxed);
+            lost.map(|place| held.remove(place));
             stream::iter(held).chain(proofs)
         };
         stream::once(held).flatten().boxed()
@@ -201,7 +208,19 @@ async fn short_proofs_that_a_lag_lets_go_together_land_in_a_few_round_trips() {
     ledgers.send(Flow::ToVenue, 1).await;
     let sent = Instant::now();
     ledgers.wait_for(Flow::ToVenue, BLOCKS).await;
-    assert!(sent.elapsed() < 170 * MS, "{:?}, where 32 to a trip take 250 ms", sent.elapsed());
+    sent.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_proofs_that_a_lag_lets_go_together_land_in_a_few_round_trips() {
+    let took = after_a_lag(None).await;
+    assert!(took < 170 * MS, "{took:?}, where 32 to a trip take 250 ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lane_resumes_at_once_when_a_proof_is_lost_from_a_wide_window() {
+    let took = after_a_lag(Some(500)).await;
+    assert!(took < 500 * MS, "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
