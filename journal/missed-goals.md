@@ -1,6 +1,6 @@
 # The goals that are missed, and why
 
-[Performance](../docs/performance.md) has the current figures, from a busy host. This page is about the goals that are missed [even on a quiet one](quiet-host.md), but for its last section. It is where the time goes in each, what was tried, and what it would take.
+[Performance](../docs/performance.md) has the current figures. This page is about the goals that are missed [even on a quiet host](quiet-host.md), but for its last section. It is where the time goes in each, what was tried, and what it would take.
 
 ## Each stage beside its floor
 

@@ -1,9 +1,9 @@
 # Earlier commits, on a quiet host
 
-[Performance](../docs/performance.md) has the current code, which has been timed only while [its host was busy](missed-goals.md#a-busy-host). These runs are of the same
+[Performance](../docs/performance.md) has the current code, timed while its host was between quiet and [busy](missed-goals.md#a-busy-host). These runs are of the same
 virtual machine, by the same method, when loading full size took 10 to 13 s. Every one had a clean audit.
 
-## The last commit that met a quiet host
+## From `6ab8316` to `5c89f01`
 
 `6ab8316`, once each. It differs from `5c89f01` in [when orders give way](relay.md#orders-give-way), and by [fixes](independent-check.md#a-third-reading) that are off the path of an order or a lock.
 
@@ -110,6 +110,17 @@ killed for 1 s at 45 s, once each at `0bf6d47`:
 | A venue replica's peak memory | 1.21 GB | 6.47 GB | 5.3 |
 | From their start until orders are answered | 5.9 s | 18.8 s | 3.2 |
 | Until the slowest replica has caught up | 10.4 s | 83 s | 8.0 |
+
+`5c89f01` met a busier host, where loading took 16 to 22 s. Each cell is the median (worst).
+
+| Scenario | Runs | Figures |
+| --- | --- | --- |
+| `cascade` | 6 | At least 99.8% served. `lock_to_credit_p99` **278 (512) ms**, `order_p99` **388 (1,909) ms**, `seizure_max` **3.2 (3.7) s** |
+| `steady` | 3 | `lock_to_credit_p99` 23.0 (**25.6**) ms, `order_p99` **17.9 (22.7) ms** |
+| `fivefold` | 1 | Failed, with **91%** served |
+| `short-stall` | 2 | Failed once. `proof_p99` 1.81 and **2.05 s** |
+| `ten-minute-stall` | 1 | Failed. `proof_p99` **3.85 s**, `drain_max` **5.2 s** |
+| `lagging-relays` | 2 | Failed. `proof_p99` **2.93 and 3.10 s** |
 
 ## Beside the peers
 

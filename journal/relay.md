@@ -95,7 +95,39 @@ since a seizure's result is small and dear, and it takes all lanes together, sin
 
 Waiting has a price on a slow machine, where orders should have given way sooner. The rule also cannot see results that have yet to arrive, though the
 seizures in flight would tell it how many there will be. That was not built. On a busy host, `lagging-relays` took 3.57 s under the old rule, and 2.93 and 3.10 s under
-the new one (`5c89f01`), which has not been timed on a quiet host.
+the new one (`5c89f01`). On a nearly quiet host it still holds orders in `short-stall`, whose drain then takes 1.8 s.
+
+## The window, and three trees
+
+**Problem.** `lagging-relays` still failed on a busy host. The blame had been on the seizures' results, and the cure was thought to be a versioned rule.
+
+**That was a wrong guess.** A saved record, counted by tenths of a second, showed the results landing at 1.6 µs each, in the last third of the drain.
+Before them, the minute's 180,000 locks and releases took 2.4 s. They came in proofs of about 190 messages, 200 a second on each link, which is
+the relay's window of 32 short proofs once a round trip. So the leader saw no backlog, and orders did not give way until 2.7 s.
+A profile with call stacks then put about a quarter of the thread in three B-trees. It had looked flat because their time is spread over many functions.
+
+| Change | Verdict |
+| --- | --- |
+| Join in the relay, after the drill's lag | Not built, for the reason above: it would ease the fault |
+| Widen the window while no call has waited 25 ms (`2ca4da3`) | **Lost,** to a reading. It opens before any answer, so a path of 1 Mbit/s could queue 2 s of certificates |
+| Widen it to as many as were answered in the last 50 ms | **Chosen.** A thin or distant path keeps 32, and gains nothing |
+| Unconfirmed seizures in a hash index, liens by expiry in short lists, and totals by expiry in rows (`5e3bf5e`) | **Chosen.** Replayed side by side, once, the drain's three full seconds took 1.32 s of the thread against 1.67 s. Every block did what it did |
+
+The same reading found that a gateway would make a lane wait 20 ms for each of a wide window's refused proofs, after a rotation of keys. So a lane
+now closes its connection on a setback while the window is wide. A test shows that the lane resumes, but none does so through a gateway. The hash index keeps its size, about 85 bytes for each seizure at the peak.
+
+The two builds ran alternately on a 68 s cut of the scenario, at full size. Eight processes wrote to random memory beside them, to stand in for a busy host.
+
+| Each run, in order | `5c89f01` | `1cac0bb` |
+| --- | --- | --- |
+| `proof_p99`, s | **2.28**, 1.83, **2.15** | 1.65, 1.58, 1.65 |
+| `order_p99`, ms | 420, 332, 561 | 463, 590, 778 |
+
+Orders wait longer, since they now give way in time. The real host has been busier than this stand-in, when the old build took up to 3.5 s, and the new one has not met it.
+
+`short-stall` did not gain: its cut drained in 1.78 s before and 1.80 s after, once each, since liens that expire together were already cheap to add.
+A second search for each of them took 0.1 s of that, and `1cac0bb` spares it. `cascade` ran alternately too, with no added load. Its
+`lock_to_credit_p99` was 66, 39 and 44 ms after, and 49, 54 and 64 ms before, which is within the noise. One run of `2ca4da3` had 90 ms.
 
 ## Seizures through a megabit
 

@@ -50,7 +50,7 @@ that only when it is needed, and is the only one to meet both goals in every run
 **Putting snapshots off did not cure the tail by itself,** so they were at most one cause. It has a price: all five, killed at
 the slide's end, took 8.8 s to answer again. It was later measured apart from the last row, alternately and three times each, on a host
 so busy that five of the six runs missed. With it, 93, 95 and 93% of orders were served, and without it 90, 96 and 100%, so any effect is smaller than the host's.
-The venue's peak memory was 1,573 to 1,640 MB with it, and 1,669 to 1,727 without. It stays for that, though on that host the restart at the slide's end took 25 s (`5c89f01`, once). The other build sets `STRAINED_INTERVALS` to 1, and has no commit.
+The venue's peak memory was 1,573 to 1,640 MB with it, and 1,669 to 1,727 without. It stays for that, though on that host the restart at the slide's end took about 31 s (`5c89f01`, once). That was first reported as 25 s, which was only the time left in the run. `1cac0bb` took about 25 s, by its drain too. The other build sets `STRAINED_INTERVALS` to 1, and has no commit.
 The hash of the whole state also holds a frozen copy, once a minute. It guards a promise, and is never put off.
 
 The gap between two replicas' snapshots went from an eighth of the interval to a fifth at the same time. At an eighth they could
