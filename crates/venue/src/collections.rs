@@ -39,10 +39,7 @@ impl<K, V> Default for Sorted<K, V> {
 }
 
 impl<K: Ord + Clone, V: Clone> FromIterator<(K, V)> for Sorted<K, V> {
-    /// Sorts first, because a tree is built several times faster in order.
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
-        let mut entries = Vec::from_iter(entries);
-        entries.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         Self(entries.into_iter().collect())
     }
 }

@@ -103,7 +103,7 @@ mod tests {
         for share_added in [0.1, 0.9, 0.0] {
             for _ in 0..4_000 {
                 let [date, other] = [(); 2].map(|()| {
-                    // The last three eras share their lists with the first.
+                    // The two middle eras share their lists with the first.
                     let era = [0, STEP << 14, STEP << 40, u64::MAX - 2 * STEP];
                     let height = era[random.random_range(0..4)] + 16 * random.random_range(0..=8);
                     let height = height.saturating_sub(random.random_range(0..2));
