@@ -104,6 +104,7 @@ are never reused, P5 in the direction from the venue, and commands for another d
 | 68e015b, with seed 5 | 39,349 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 245 s, on its only run. 50,696 commands and 50,992 reads over 41 faults. The slowest of 273 proofs took 58 ms. Two of the checker's own seizures were late, on liens that had expired, and were not traced further |
 | 5c89f01, with seed 6 | 39,299 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in about 250 s, on its only run. 49,562 commands and 50,194 reads over 41 faults. The slowest of 343 proofs took 76 ms, and none of the drill's 63,907 seizures was late. Two of the checker's own were, as P4 allows: both were issued in the blackout |
 | 1cac0bb, with seed 7 | 39,671 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in about 230 s, on its only run. 51,457 commands and 52,022 reads over 41 faults. The slowest of 306 proofs took 152 ms, and none of the drill's 64,905 seizures was late. One of the checker's own was, as P4 allows: it was issued in the blackout |
+| 2a59484, with seed 8 | 39,167 of 40,000 orders/s, and all 3,000 lien operations/s | Clean, in 233 s, on its only run. 51,141 commands and 51,467 reads over 41 faults. The slowest of 297 proofs took 43 ms. With the faults taken in, the drill's proof p99 was **3.85 s, which misses P5's two**. The likely cause, not traced, is the replay after all five were killed, which P5's limits leave out. The drill served 95.5% of orders, with a longest gap of 7.35 s, and over 1% of releases never finished or were told to try again. Its audit was clean, and none of its 63,433 seizures was late. One of the checker's own was, on a lien that had expired, and was not traced further |
 
 The checker times proofs only away from faults. The drill's own figures for de45155 take the faults in: 97.9% of orders
 served, a longest gap of 5.1 s when all five were killed, and a proof p99 of **2.06 s, just over P5's two**. The likely cause, not
