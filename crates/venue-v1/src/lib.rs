@@ -1,0 +1,44 @@
+//! The venue: linear perpetuals with cross margin, backed by liens on other ledgers.
+//!
+//! [`Venue`] is a pure function of its state and a block. It knows nothing of I/O, clocks or
+//! proofs, and nothing that a trader or a collateral ledger sends can make it panic.
+//!
+//! Start at `venue.rs`, which gives the order of a block. An order goes through `trading/`, a lien
+//! through `collateral/`, and a breach through `loss/`. All three are judged by `margin.rs`.
+
+mod account;
+mod budget;
+mod collateral;
+mod collections;
+mod funding;
+mod links;
+mod listings;
+mod lookup;
+mod loss;
+mod margin;
+mod math;
+mod operators;
+mod oracle;
+mod settlement;
+mod stake;
+mod trading;
+mod venue;
+mod views;
+mod warm;
+
+pub use venue::Venue;
+
+/// The most open orders, held ones included, in one account.
+pub const ACCOUNT_ORDERS_MAX: usize = 100_000;
+/// The most open orders in the whole venue.
+pub const VENUE_ORDERS_MAX: usize = 10_000_000;
+/// The most resting orders that one incoming order meets. What is left of it is then cancelled.
+pub const MAKERS_MAX: u32 = 10_000;
+/// The most claims in one account. A lock past this is dropped as soon as it is proven.
+pub const ACCOUNT_CLAIMS_MAX: u32 = 1_000_000;
+/// The most agents in one account.
+pub const AGENTS_MAX: usize = 32;
+/// The longest that an agent may be approved for.
+pub const AGENT_LIFE_MAX: wire::Span = wire::Span::hours(366 * 24);
+/// The soonest that a dead-man's switch may fire.
+pub const SWITCH_DELAY_MIN: wire::Span = wire::Span::seconds(5);

@@ -1,0 +1,112 @@
+//! Integer arithmetic, with the rounding in each name.
+
+use ethnum::I256;
+use wire::{Amount, MICRO, Price, Rate, Size, Usd};
+
+/// `a` × `b` ÷ `c` for a positive `c`. The product may be any size, and the result saturates.
+pub(crate) fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
+    match a.checked_mul(b) {
+        // Dividing without a sign takes half as long.
+        Some(product @ 0..) => (product.cast_unsigned() / c.cast_unsigned()).cast_signed(),
+        Some(product) => product.div_euclid(c),
+        None => {
+            let quotient = (I256::new(a) * I256::new(b)).div_euclid(I256::new(c));
+            quotient.clamp(I256::new(-i128::MAX), I256::new(i128::MAX)).as_i128()
+        }
+    }
+}
+
+pub(crate) fn mul_div_ceil(a: i128, b: i128, c: i128) -> i128 {
+    -mul_div_floor(-a, b, c)
+}
+
+/// `a` × `b` ÷ a million. Most products fit 64 bits, where dividing is a multiplication.
+#[inline]
+fn scale_floor(a: i128, b: i128) -> Usd {
+    #[cold]
+    fn wide(a: i128, b: i128) -> i128 {
+        (a * b).div_euclid(MICRO)
+    }
+    let narrow = i64::try_from(a).ok().zip(i64::try_from(b).ok());
+    Usd(match narrow.and_then(|(a, b)| a.checked_mul(b)) {
+        Some(product) => product.div_euclid(MICRO as i64).into(),
+        None => wide(a, b),
+    })
+}
+
+/// What `size` costs at `price`, with its sign.
+#[inline]
+pub(crate) fn value_floor(size: Size, price: Price) -> Usd {
+    scale_floor(size.wide(), price.wide())
+}
+
+#[inline]
+pub(crate) fn value_ceil(size: Size, price: Price) -> Usd {
+    -value_floor(-size, price)
+}
+
+#[inline]
+pub(crate) fn share_floor(value: Usd, rate: Rate) -> Usd {
+    scale_floor(value.0, rate.wide())
+}
+
+#[inline]
+pub(crate) fn share_ceil(value: Usd, rate: Rate) -> Usd {
+    -share_floor(-value, rate)
+}
+
+/// What `amount` is worth at `price` less `discount`.
+pub(crate) fn worth_floor(amount: Amount, price: Price, discount: Rate) -> Usd {
+    if amount == Amount::ZERO {
+        return Usd::ZERO;
+    }
+    Usd(mul_div_floor(amount.wide() * price.wide(), MICRO - discount.wide(), MICRO * MICRO))
+}
+
+/// The least amount that is worth `value` at a positive `price` less `discount`.
+pub(crate) fn amount_ceil(value: Usd, price: Price, discount: Rate) -> Amount {
+    let unit = price.wide() * (MICRO - discount.wide());
+    Amount(clamp_unsigned(mul_div_ceil(value.0, MICRO * MICRO, unit)))
+}
+
+/// The most that `value` buys at a positive `price`.
+pub(crate) fn amount_floor(value: Usd, price: Price) -> Amount {
+    Amount(clamp_unsigned(mul_div_floor(value.0, MICRO, price.wide())))
+}
+
+pub(crate) fn clamp_unsigned(number: i128) -> u64 {
+    number.clamp(0, u64::MAX.into()) as u64
+}
+
+#[inline]
+pub(crate) fn magnitude(size: Size) -> Size {
+    Size(size.0.abs())
+}
+
+/// `size`, rounded down to whole lots.
+pub(crate) fn lots_floor(size: Size, lot: Size) -> Size {
+    Size(size.0 - size.0 % lot.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn products_past_128_bits_are_exact() {
+        let big = 10_i128.pow(30);
+        assert_eq!(mul_div_floor(big, big, 3 * big), big / 3);
+        assert_eq!(mul_div_ceil(big, big, 3 * big), big / 3 + 1);
+        assert_eq!(mul_div_floor(-big, big, 3 * big), -(big / 3) - 1);
+        assert_eq!(mul_div_floor(big, big, 1), i128::MAX);
+        assert_eq!(worth_floor(Amount::MAX, Price::MAX, Rate(250_000)), Usd(75 * 10_i128.pow(25)));
+    }
+
+    #[test]
+    fn rounding_keeps_its_direction_on_both_sides_of_zero() {
+        assert_eq!(value_floor(Size(1), Price(1_500_000)), Usd(1));
+        assert_eq!(value_ceil(Size(1), Price(1_500_000)), Usd(2));
+        assert_eq!(value_floor(Size(-1), Price(1_500_000)), Usd(-2));
+        assert_eq!(value_floor(-Size::MAX - Size(1), Price(1_500_000)).0 % 10, -2);
+    }
+}
