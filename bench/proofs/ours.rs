@@ -20,8 +20,10 @@ impl Runs {
         for message in messages {
             sender.send(URGENT_LANE, message.clone());
         }
-        let checkpoint =
-            sender.finish_block(&BlockInfo::default()).expect("a first checkpoint").checkpoint;
+        let checkpoint = sender
+            .finish_block(&BlockInfo::default(), Version::CURRENT)
+            .expect("a first checkpoint")
+            .checkpoint;
         let signed = [0, 1, 2]
             .map(|seat| attest(&checkpoint, ReplicaId(seat), &key("link", SOURCE, seat.into())));
         let certificate = certify(&checkpoint, &signed).expect("three signatures");
@@ -44,7 +46,7 @@ impl Proofs for Runs {
         let mut receiver = self.receiver.clone();
         let receive = |bytes: &Vec<u8>| {
             let proof = CheckedProof::unchecked(decode(bytes).ok()?);
-            match receiver.receive(&proof, &BlockInfo::default()).ok()? {
+            match receiver.receive(&proof, &BlockInfo::default(), Version::CURRENT).ok()? {
                 Received::Messages { messages, .. } => Some(messages.len() as u64),
                 Received::Contradiction => None,
             }

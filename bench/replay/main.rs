@@ -17,7 +17,7 @@ use clap::Parser;
 use cpu_time::ThreadTime;
 use ledger::{CheckedBlock, Ledger};
 use link::Link;
-use venue::Venue;
+use venue::Versioned;
 use wire::{Effects, Event, LedgerId, Record, Span, Stamp};
 
 /// As in the product.
@@ -113,7 +113,7 @@ fn read(
 }
 
 fn execute(
-    mut ledger: Ledger<Venue>,
+    mut ledger: Ledger<Versioned>,
     checks: Receiver<JoinHandle<Checked>>,
     every: Span,
 ) -> Result<Duration> {
@@ -145,7 +145,7 @@ fn execute(
 fn main() -> Result<()> {
     let options = Options::parse();
     let (deployment, reader) = saved::Reader::open(BufReader::new(File::open(&options.record)?))?;
-    let ledger = Ledger::<Venue>::found(&deployment, LedgerId::VENUE)?;
+    let ledger = Ledger::<Versioned>::found(&deployment, LedgerId::VENUE)?;
     let (links, (sender, checks)) = (ledger.links().to_vec(), mpsc::sync_channel(CHECKED_AHEAD));
     let reading = thread::Builder::new().name("check".into());
     let reading = reading.spawn(move || read(reader, links, &sender))?;

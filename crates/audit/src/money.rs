@@ -33,7 +33,7 @@ impl Executed<'_> {
     /// What the operators did in this block.
     pub fn operations(&self) -> impl Iterator<Item = &Operation> {
         self.accepted.iter().filter_map(|(signed, _)| match &signed.command.action {
-            Action::Operate { operation } => Some(&**operation),
+            Action::Operate { operation } | Action::Propose { operation, .. } => Some(&**operation),
             _ => None,
         })
     }

@@ -63,7 +63,7 @@ impl Signers {
                 Unauthorised,
                 "request {request} was meant for another ledger"
             );
-            if matches!(action, Action::Operate { .. }) || self.commands.takes(stamp) {
+            if action.operation().is_some() || self.commands.takes(stamp) {
                 let bytes = signed.command.signing_bytes();
                 let good =
                     signed.signers().all(|(key, signature)| key.verifies(&bytes, &signature));
@@ -76,11 +76,11 @@ impl Signers {
     /// Checks that three operators were behind each operation, and follows changes of keys.
     pub fn check_operations(&mut self, accepted: &[Accepted], out: &mut Findings) {
         for (signed, _) in accepted {
-            let Action::Operate { operation } = &signed.command.action else { continue };
+            let Some(operation) = signed.command.action.operation() else { continue };
             let signed_by = |operator: &&Key| signed.signers().any(|(key, _)| key == **operator);
             let count = self.operators.0.iter().filter(signed_by).count();
             require!(out, count >= QUORUM, Unauthorised, "{count} operators signed {operation:?}");
-            match &**operation {
+            match operation {
                 Operation::SetOperators { operators } => self.operators = *operators,
                 Operation::RotateKeys { keys } => self.link_keys.push(*keys),
                 Operation::RepairLink { repair } => self.link_keys.push(repair.own_keys),

@@ -32,6 +32,15 @@ impl Ledger {
         }
     }
 
+    /// The operators' action for `operation`, drawn up from the ledger's present state.
+    pub async fn propose(&self, operation: Operation) -> Result<Action> {
+        let answer = match operation.basis_query(self.id()) {
+            Some(query) => Some(self.query(query, Consistency::Linearizable).await?.value),
+            None => None,
+        };
+        Ok(operation.into_action(answer.as_ref()))
+    }
+
     typed! {
         /// Either ledger: its replicas, operators and links.
         overview(): Ledger -> Ledger(Box<LedgerView>);

@@ -1,10 +1,10 @@
 //! What owners, issuers and operators ask of a collateral ledger. Each checks first, then changes.
 
-use ledger::{Basis, Context, Gate};
+use ledger::{Context, Gate};
 use planted::Bug;
 use wire::{
-    Action, Amount, Asset, AssetId, Command, Done, Event, Height, Key, LIEN_LIFE_MAX, LedgerId,
-    Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, RequestId, Span,
+    Action, Amount, Asset, AssetId, Basis, Command, Done, Event, Height, Key, LIEN_LIFE_MAX,
+    LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span, Version,
 };
 
 use crate::{Collateral, LIENS_PER_OWNER_MAX, funds};
@@ -40,11 +40,11 @@ impl Collateral {
                 self.funds.fund_pool(context, signer, asset, amount)?;
                 context.send(LedgerId::VENUE, Message::PoolFunded { asset, amount });
             }
-            Action::Operate { ref operation } => {
+            Action::Operate { ref operation } | Action::Propose { ref operation, .. } => {
                 let Operation::SetAsset { asset } = &**operation else {
                     return Err(Refusal::WrongLedger);
                 };
-                self.set_asset(asset, command.request)?;
+                self.set_asset(context, asset, command)?;
                 context.emit(Event::Operated { operation: operation.clone() });
             }
             _ => return Err(Refusal::WrongLedger),
@@ -136,10 +136,18 @@ impl Collateral {
         Ok(())
     }
 
-    fn set_asset(&mut self, asset: &Asset, request: RequestId) -> Result<(), Refusal> {
+    fn set_asset(
+        &mut self,
+        context: &Context,
+        asset: &Asset,
+        command: &Command,
+    ) -> Result<(), Refusal> {
         let current = self.funds.supply(asset.id).ok().map(|it| &it.asset);
-        Basis::of_asset(current, asset).require_unchanged(request)?;
-        asset.check()?;
+        Basis::of_asset(current, asset).require_unchanged(command)?;
+        match context.version {
+            Version::V1 => wire::v1::check_asset(asset)?,
+            _ => asset.check()?,
+        }
         if asset.ledger != self.id {
             return Err(Refusal::WrongLedger);
         }

@@ -80,6 +80,6 @@ fn commit<R: Rules>(
         Vec::from_iter(actions.into_iter().map(|(by, action)| solo.sign(signer(by), action)));
     let effects = solo.commit(proofs.clone(), commands.clone());
     let BlockInfo { number, term, stamp, height } = solo.now;
-    let block = Block { stamp, height, handovers: vec![], proofs, commands };
+    let block = Block { stamp, height, proofs, commands, ..Block::default() };
     (solo.id() == HOME, Record { number, term, block, effects })
 }

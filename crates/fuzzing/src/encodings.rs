@@ -70,8 +70,7 @@ pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
     ]);
     examples.extend(responses.map(|response| encode(&Answer { id: 1, response })));
 
-    let block =
-        Block { stamp: at.stamp, height: at.height, handovers: vec![], proofs: vec![], commands };
+    let block = Block { stamp: at.stamp, height: at.height, commands, ..Block::default() };
     examples.push(encode(&block));
     examples.push(encode(&Record { number: at.number, term: at.term, block, effects }));
     examples

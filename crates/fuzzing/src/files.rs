@@ -7,7 +7,7 @@ use collateral::Collateral;
 use host::simulated::{DiskImage, Machine, World};
 use ledger::Ledger;
 use store::{Entry, LogId, Options, Store};
-use venue::Venue;
+use venue::Versioned;
 use wire::Deployment;
 
 use crate::ledgers::saved;
@@ -15,7 +15,7 @@ use crate::pair::{DEPLOYMENT, Pair};
 
 /// The contents of a snapshot.
 pub(crate) fn state(bytes: &[u8]) {
-    drop(Ledger::<Venue>::load(&mut &bytes[..]));
+    drop(Ledger::<Versioned>::load(&mut &bytes[..]));
     drop(Ledger::<Collateral>::load(&mut &bytes[..]));
 }
 
@@ -83,7 +83,7 @@ pub(crate) fn store_examples() -> Vec<Vec<u8>> {
 pub(crate) fn deployment(bytes: &[u8]) {
     let Ok(deployment) = Deployment::from_toml(&String::from_utf8_lossy(bytes)) else { return };
     assert_eq!(Deployment::from_toml(&deployment.to_toml()).as_ref(), Ok(&deployment));
-    Ledger::<Venue>::found(&deployment, wire::LedgerId::VENUE).expect("it was accepted");
+    Ledger::<Versioned>::found(&deployment, wire::LedgerId::VENUE).expect("it was accepted");
 }
 
 pub(crate) fn deployment_examples() -> Vec<Vec<u8>> {

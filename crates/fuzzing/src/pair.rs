@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use collateral::Collateral;
 use ledger::Rules;
 use ledger::testing::{Solo, deployment, key};
-use venue::Venue;
+use venue::Versioned;
 use wire::*;
 
 pub(crate) const HOME: LedgerId = LedgerId(1);
@@ -40,7 +40,7 @@ pub(crate) fn signer(number: u8) -> &'static SecretKey {
 
 #[derive(Clone)]
 pub(crate) struct Pair {
-    pub(crate) venue: Solo<Venue>,
+    pub(crate) venue: Solo<Versioned>,
     pub(crate) home: Solo<Collateral>,
 }
 

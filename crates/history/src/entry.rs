@@ -107,7 +107,7 @@ pub(crate) fn filing(event: &Event) -> Option<(Key, Kind)> {
     Some(match *event {
         Event::Fill { account, .. } => (account, Kind::Fill),
         Event::Cash { account, reason, .. } => (account, kind_of(reason)),
-        Event::Breach { account } => (account, Kind::Breach),
+        Event::Breach { account, .. } => (account, Kind::Breach),
         Event::Seizure { account, .. } | Event::SeizureSettled { account, .. } => {
             (account, Kind::Seizure)
         }

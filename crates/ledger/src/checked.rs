@@ -1,13 +1,15 @@
 //! A block with its signatures checked, which is the only kind that a ledger executes.
 
 use link::{CheckedProof, Link};
-use wire::{Block, Certificate, Height, Refusal, Stamp, Verified};
+use wire::{Block, Certificate, Height, Refusal, Stamp, Verified, Version};
 
 /// The costly part of a block's checking needs no state, so it can be done early and in parallel.
 #[derive(Clone, Debug, Default)]
 pub struct CheckedBlock {
+    pub version: Version,
     pub stamp: Stamp,
     pub height: Height,
+    pub allowance: u32,
     pub handovers: Vec<Certificate>,
     pub proofs: Vec<CheckedProof>,
     pub commands: Vec<Result<Verified, Refusal>>,
@@ -30,8 +32,10 @@ impl CheckedBlock {
         }
         let commands = Verified::check_all(block.commands);
         Self {
+            version: block.version,
             stamp: block.stamp,
             height: block.height,
+            allowance: block.allowance,
             handovers: block.handovers,
             proofs,
             commands,

@@ -29,12 +29,22 @@ impl Gate {
         if command.ledger != self.ledger {
             return Err(Refusal::WrongLedger);
         }
-        let by_operators = matches!(command.action, Action::Operate { .. });
+        let by_operators = command.action.operation().is_some();
         let limit = if by_operators { OPERATOR_DEADLINE_MAX } else { DEADLINE_MAX };
         if command.deadline > now.after(limit) {
             return Err(Refusal::DeadlineTooFar { limit });
         }
         Ok(())
+    }
+
+    /// Refuses an operation that overwrites a value without naming it.
+    pub fn check_basis(command: &Command) -> Result<(), Refusal> {
+        match &command.action {
+            Action::Operate { operation } if operation.basis_query(command.ledger).is_some() => {
+                Err(Refusal::BasisMissing)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Refuses a mint to an unusable key. Logs hold such mints, and must replay as they ran, so this
@@ -61,7 +71,7 @@ impl Gate {
 }
 
 fn require_quorum(operators: &KeySet, signed: &Signed) -> Result<(), Refusal> {
-    if !matches!(signed.command.action, Action::Operate { .. }) {
+    if signed.command.action.operation().is_none() {
         return Ok(());
     }
     let count =

@@ -5,19 +5,18 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
 use wire::{
-    Action, BlockInfo, Bound, Delivery, Deployment, Done, Effects, Event, Key, KeySet, LedgerId,
-    LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued, Receipt,
-    Refusal, ReplicaInfo, RequestId, Sent, Verified, View,
+    Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key, KeySet,
+    LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued,
+    Receipt, Refusal, ReplicaInfo, Sent, Verified, Version, View, latest_keys,
 };
 
-use crate::basis::{Basis, latest_keys};
 use crate::checked::CheckedBlock;
 use crate::gate::Gate;
 use crate::receipts::{Found, Receipts, Seen};
 use crate::rules::{Context, Peer, Rules};
 
 /// The version of the state's encoding, which is its first two bytes.
-const STATE_FORMAT: u16 = 1;
+const STATE_FORMAT: u16 = 2;
 /// How many key rotations may wait for their signatures at once.
 const UNSIGNED_HANDOVERS_MAX: usize = 16;
 
@@ -28,6 +27,8 @@ pub const TERMS_SKIPPED_BY_RESTORE: u64 = 1_000_000;
 /// One ledger's whole replicated state. A clone is a cheap, frozen snapshot.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Ledger<R> {
+    /// The version of the last block's rules.
+    version: Version,
     gate: Gate,
     protocol: Protocol,
     replicas: Vec<ReplicaInfo>,
@@ -72,6 +73,7 @@ impl<R: Rules> Ledger<R> {
         deployment.check()?;
         let info = deployment.ledger(ledger)?;
         Ok(Self {
+            version: Version::CURRENT,
             gate: Gate {
                 deployment: deployment.id,
                 ledger,
@@ -90,6 +92,12 @@ impl<R: Rules> Ledger<R> {
         })
     }
 
+    pub(crate) fn found_v1(deployment: &Deployment, ledger: LedgerId, mut rules: &[u8]) -> Self {
+        let rules = R::load_v1(&mut rules).expect("sound rules");
+        let founded = Self::found(deployment, ledger).expect("a sound deployment");
+        Self { version: Version::V1, rules, ..founded }
+    }
+
     /// Writes the whole state. Equal states give equal bytes.
     pub fn save(&self, writer: &mut impl io::Write) -> io::Result<()> {
         (STATE_FORMAT, self).serialize(writer)
@@ -104,9 +112,22 @@ impl<R: Rules> Ledger<R> {
     /// Reads what [`save`](Self::save) wrote. The reader should be buffered.
     pub fn load(reader: &mut impl io::Read) -> io::Result<Self> {
         match u16::deserialize_reader(reader)? {
+            1 => Self::load_v1(reader),
             STATE_FORMAT => Self::deserialize_reader(reader),
             other => Err(io::Error::other(format!("state format {other} needs a newer Tidewater"))),
         }
+    }
+
+    fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
+        let (gate, protocol, replicas, last, links, receipts) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let rules = R::load_v1(reader)?;
+        Ok(Self { version: Version::V1, gate, protocol, replicas, last, links, receipts, rules })
+    }
+
+    /// The version of the last block's rules.
+    pub fn version(&self) -> Version {
+        self.version
     }
 
     pub fn gate(&self) -> &Gate {
@@ -140,6 +161,7 @@ impl<R: Rules> Ledger<R> {
         let now = BlockInfo { number, term, stamp: block.stamp, height: block.height };
         assert!(
             number > self.last.number
+                && block.version >= self.version
                 && now.stamp >= self.last.stamp
                 && now.height >= self.last.height,
             "block {now:?} cannot follow {:?}",
@@ -148,7 +170,7 @@ impl<R: Rules> Ledger<R> {
         let mut effects = Effects { previous: self.last.number, ..Effects::default() };
         let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
-        self.last = now;
+        (self.last, self.version) = (now, block.version);
 
         let inbox = self.receive(block, &mut effects);
         effects.events.reserve(inbox.len());
@@ -164,7 +186,8 @@ impl<R: Rules> Ledger<R> {
             .flat_map(|(command, _)| command.as_ref().map(Verified::command))
             .collect();
 
-        let mut context = Context { events: effects.events, restored, ..self.context() };
+        let (events, allowance) = (effects.events, block.allowance);
+        let mut context = Context { events, allowance, restored, ..self.context() };
         if self.gate.ledger == LedgerId::VENUE {
             let moved =
                 context.peers.iter().zip(bounds_before).filter(|(it, was)| it.bound != *was);
@@ -179,8 +202,11 @@ impl<R: Rules> Ledger<R> {
         effects.events = context.events;
         effects.sent =
             context.sent.into_iter().map(|(to, message)| self.send(to, message)).collect();
-        let checkpoints =
-            self.links.iter_mut().filter_map(|link| link.finish_block(&now)).collect();
+        let checkpoints = self
+            .links
+            .iter_mut()
+            .filter_map(|link| link.finish_block(&now, block.version))
+            .collect();
         Executed { effects, checkpoints }
     }
 
@@ -216,6 +242,7 @@ impl<R: Rules> Ledger<R> {
         };
         Context {
             block: self.last,
+            version: self.version,
             peers: self.links.iter().map(peer).collect(),
             ..Context::default()
         }
@@ -239,7 +266,7 @@ impl<R: Rules> Ledger<R> {
         for (proof, checked) in (0..).zip(&block.proofs) {
             let peer = checked.proof().certificate.checkpoint.source;
             let Ok(index) = self.link_index(peer) else { continue };
-            match self.links[index].receive(checked, &self.last) {
+            match self.links[index].receive(checked, &self.last, self.version) {
                 Ok(Received::Messages { messages: [], .. }) | Err(_) => {}
                 Ok(Received::Messages { before, messages }) => {
                     effects.deliveries.push(Delivery { proof, before });
@@ -267,30 +294,28 @@ impl<R: Rules> Ledger<R> {
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
         self.receipts.reserve(request, command, place, &self.last);
-        let Action::Operate { operation } = &command.command().action else {
-            return Ok(Verdict::New);
-        };
-        let Some(result) = self.operate(operation, command.command().request) else {
-            return Ok(Verdict::New);
-        };
+        let command = command.command();
+        let Some(operation) = command.action.operation() else { return Ok(Verdict::New) };
+        if self.version > Version::V1
+            && let Err(refusal) = Gate::check_basis(command)
+        {
+            return Ok(Verdict::Operated(Err(refusal)));
+        }
+        let Some(result) = self.operate(operation, command) else { return Ok(Verdict::New) };
         if result.is_ok() {
-            events.push(Event::Operated { operation: operation.clone() });
+            events.push(Event::Operated { operation: Box::new(operation.clone()) });
         }
         Ok(Verdict::Operated(result.map(|()| Done::Accepted)))
     }
 
     /// Runs an operation on the frame itself, or returns `None` for one that is for the rules.
-    fn operate(
-        &mut self,
-        operation: &Operation,
-        request: RequestId,
-    ) -> Option<Result<(), Refusal>> {
+    fn operate(&mut self, operation: &Operation, command: &Command) -> Option<Result<(), Refusal>> {
         let seat = |replica: &wire::ReplicaId| {
             Refusal::unless(replica.index() < wire::KEYS, "replicas are numbered from 0 to 4")
         };
         Some(match operation {
-            Operation::RotateKeys { keys } => self.rotate(keys, request),
-            Operation::SetOperators { operators } => self.set_operators(operators, request),
+            Operation::RotateKeys { keys } => self.rotate(keys, command),
+            Operation::SetOperators { operators } => self.set_operators(operators, command),
             Operation::ReplaceReplica { replica, with } => seat(replica).and_then(|()| {
                 let last = self.replicas[replica.index()].generation;
                 let cause = format_args!("the generation must be above {last}");
@@ -307,21 +332,21 @@ impl<R: Rules> Ledger<R> {
         })
     }
 
-    fn set_operators(&mut self, operators: &KeySet, request: RequestId) -> Result<(), Refusal> {
-        Basis::of(&self.gate.operators, operators).require_unchanged(request)?;
+    fn set_operators(&mut self, operators: &KeySet, command: &Command) -> Result<(), Refusal> {
+        Basis::of(&self.gate.operators, operators).require_unchanged(command)?;
         operators.check()?;
         self.gate.former_operators = std::mem::replace(&mut self.gate.operators, *operators);
         Ok(())
     }
 
-    fn rotate(&mut self, keys: &KeySet, request: RequestId) -> Result<(), Refusal> {
-        Basis::of(&latest_keys(&self.link_views()), keys).require_unchanged(request)?;
+    fn rotate(&mut self, keys: &KeySet, command: &Command) -> Result<(), Refusal> {
+        Basis::of(&latest_keys(&self.link_views()), keys).require_unchanged(command)?;
         keys.check()?;
         for link in &self.links {
             let waiting = link.outbox().unsigned_handovers().len();
             Refusal::unless_within("unsigned rotations", waiting + 1, UNSIGNED_HANDOVERS_MAX)?;
         }
-        self.links.iter_mut().for_each(|link| link.rotate(*keys, &self.last));
+        self.links.iter_mut().for_each(|link| link.rotate(*keys, &self.last, self.version));
         Ok(())
     }
 

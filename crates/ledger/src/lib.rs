@@ -4,7 +4,6 @@
 //! links, deadlines, resends and the operators' quorum. Its [`Rules`] do the rest. A proof's cursor,
 //! its effects and its replies all change in one call, which is why each message acts exactly once.
 
-mod basis;
 mod checked;
 mod gate;
 mod ledger;
@@ -13,7 +12,6 @@ mod rules;
 pub mod stored;
 pub mod testing;
 
-pub use basis::{Basis, latest_keys};
 pub use checked::CheckedBlock;
 pub use gate::Gate;
 pub use ledger::{Executed, Frozen, Ledger, TERMS_SKIPPED_BY_RESTORE};

@@ -1,8 +1,11 @@
 //! What a kind of ledger must supply, and what it is given.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Command, Deployment, Event, LedgerId, Message, Outcome, Query, Refusal, View,
+    BlockInfo, Bound, Command, Deployment, Event, LedgerId, Message, Outcome, Query, Refusal,
+    Version, View,
 };
 
 /// The business of one kind of ledger.
@@ -13,11 +16,16 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
     /// The state of `ledger` before its first block. `deployment` has passed its checks.
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self;
 
+    /// Reads the rules' part of a state in format 1, which a released program wrote.
+    fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
+        Self::deserialize_reader(reader)
+    }
+
     /// Executes one block, and returns one outcome for each command, in the same order.
     ///
     /// `inbox` holds newly proven messages with their senders. The commands are signed, new and
     /// within their deadlines, and any operator command among them has its quorum: the rules check its
-    /// [`Basis`](crate::Basis) and emit `Event::Operated` at the point where they apply one.
+    /// [`Basis`](wire::Basis) and emit `Event::Operated` at the point where they apply one.
     fn execute(
         &mut self,
         context: &mut Context,
@@ -43,6 +51,9 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
 #[derive(Clone, Debug, Default)]
 pub struct Context {
     pub block: BlockInfo,
+    pub version: Version,
+    /// How many units of background work the block may do.
+    pub allowance: u32,
     /// Whether this is the first block after a restore from a backup.
     pub restored: bool,
     /// The links, after this block's proofs, in order of ledger.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use link::{Link, Unsigned};
 use wire::*;
 
-use crate::{Basis, CheckedBlock, Context, Ledger, Rules};
+use crate::{CheckedBlock, Context, Ledger, Rules};
 
 /// The secret of `name`'s key number `index`, as in `key("operator", ledger, 2)`.
 pub fn key(name: &str, ledger: LedgerId, index: usize) -> SecretKey {
@@ -63,6 +63,8 @@ pub struct Solo<R> {
     pub ledger: Ledger<R>,
     /// The term, stamp and height of the next block. Tests move them by hand.
     pub now: BlockInfo,
+    /// The version of the next block.
+    pub version: Version,
     /// The keys that its replicas hold.
     pub key_ring: Vec<SecretKey>,
     /// Every checkpoint so far, oldest first.
@@ -72,8 +74,19 @@ pub struct Solo<R> {
 
 impl<R: Rules> Solo<R> {
     pub fn found(deployment: &Deployment, id: LedgerId) -> Self {
+        Self::of(Ledger::found(deployment, id).expect("a sound deployment"))
+    }
+
+    /// As version 1 founded it, with `rules` in that version's encoding.
+    pub fn found_v1(deployment: &Deployment, id: LedgerId, rules: &[u8]) -> Self {
+        Self::of(Ledger::found_v1(deployment, id, rules))
+    }
+
+    fn of(ledger: Ledger<R>) -> Self {
+        let id = ledger.gate().ledger;
         Self {
-            ledger: Ledger::found(deployment, id).expect("a sound deployment"),
+            version: ledger.version(),
+            ledger,
             now: BlockInfo { term: 1, stamp: Stamp(1_800_000_000_000_000), ..BlockInfo::default() },
             key_ring: (0..KEYS).map(|index| key("link", id, index)).collect(),
             certificates: vec![],
@@ -109,31 +122,30 @@ impl<R: Rules> Solo<R> {
         command.sign(signer)
     }
 
-    /// An operator command with three signatures.
+    /// An operator command with three signatures, drawn up from the present state.
     pub fn sign_operation(&mut self, operation: Operation) -> Signed {
-        self.sign_proposal(operation, None)
+        let answer = operation.basis_query(self.id()).and_then(|it| self.ledger.query(&it).ok());
+        self.sign_as_operators(operation.into_action(answer.as_ref()))
     }
 
-    /// The same, stamped with what it was drawn up from.
-    pub fn sign_proposal(&mut self, operation: Operation, basis: Option<Basis>) -> Signed {
+    pub fn sign_as_operators(&mut self, action: Action) -> Signed {
         let [first, second, third] = [0, 2, 4].map(|index| key("operator", self.id(), index));
-        let action = Action::Operate { operation: Box::new(operation) };
-        let mut command = self.sign(&first, action).command;
-        if let Some(basis) = basis {
-            // The count's low bytes go where the stamp leaves them be.
-            command.request.0.rotate_left(6);
-            basis.stamp(&mut command.request);
-        }
-        command.sign(&first).cosign(&second).cosign(&third)
+        self.sign(&first, action).cosign(&second).cosign(&third)
+    }
+
+    /// The next block, as a leader would cut it.
+    pub fn block(&self, proofs: Vec<Proof>, commands: Vec<Signed>) -> Block {
+        let waiting =
+            self.ledger.links().iter().flat_map(|link| link.outbox().unsigned_handovers());
+        let handovers = waiting.filter_map(|unsigned| self.certify(unsigned)).collect();
+        let BlockInfo { stamp, height, .. } = self.now;
+        let (version, allowance) = (self.version, Block::ALLOWANCE_USUAL);
+        Block { version, stamp, height, allowance, handovers, proofs, commands }
     }
 
     /// Commits one block, along with any handovers that the key ring can sign.
     pub fn commit(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) -> Effects {
-        let waiting =
-            self.ledger.links().iter().flat_map(|link| link.outbox().unsigned_handovers());
-        let handovers = waiting.filter_map(|unsigned| self.certify(unsigned)).collect();
-        let block =
-            Block { stamp: self.now.stamp, height: self.now.height, handovers, proofs, commands };
+        let block = self.block(proofs, commands);
         self.now.number += 1;
         let block = CheckedBlock::check(block, self.ledger.links());
         let executed = self.ledger.apply(self.now.number, self.now.term, &block);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
     BlockInfo, Bound, Certificate, Checkpoint, Deployment, Frontier, KeySet, LaneRepair, LaneView,
     LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Refusal, Repair,
-    Stamp, lanes_from,
+    Stamp, Version, lanes_from,
 };
 
 use crate::bound::HeightBound;
@@ -79,6 +79,7 @@ impl Link {
     /// Whether a relay's proof is worth checking the signatures of, counting what is `proposed`.
     pub fn wants(&self, proposed: &LightClient, proof: &Proof) -> Result<bool, ProofFault> {
         self.require_thawed()?;
+        require_version(proof, Version::CURRENT)?;
         proposed.check_shape(proof)?;
         let (checkpoint, run) = (&proof.certificate.checkpoint, &proof.run);
         let reaches = run.end() == checkpoint.lanes[usize::from(run.lane)].size;
@@ -121,8 +122,10 @@ impl Link {
         &mut self,
         checked: &'a CheckedProof,
         now: &BlockInfo,
+        version: Version,
     ) -> Result<Received<'a>, ProofFault> {
         self.require_thawed()?;
+        require_version(checked.proof(), version)?;
         let authentic = self.inbox.authenticate(checked)?;
         let Proof { certificate, run } = checked.proof();
         let checkpoint = &certificate.checkpoint;
@@ -152,7 +155,7 @@ impl Link {
     }
 
     /// Ends the block `now`, and returns its checkpoint if it gets one.
-    pub fn finish_block(&mut self, now: &BlockInfo) -> Option<Unsigned> {
+    pub fn finish_block(&mut self, now: &BlockInfo, version: Version) -> Option<Unsigned> {
         // A handover is made in the middle of its block, but like any checkpoint describes the end.
         for waiting in 0..self.outbox.unsigned_handovers.len() {
             if self.outbox.unsigned_handovers[waiting].checkpoint.block == now.number {
@@ -170,13 +173,13 @@ impl Link {
         });
         due.then(|| {
             self.last_checkpoint = Some((now.stamp, occasion));
-            self.checkpoint(now, None)
+            self.checkpoint(now, version, None)
         })
     }
 
     /// Starts signing with `keys`. The old ones still have to sign the handover.
-    pub fn rotate(&mut self, keys: KeySet, now: &BlockInfo) {
-        let handover = self.checkpoint(now, Some(keys));
+    pub fn rotate(&mut self, keys: KeySet, now: &BlockInfo, version: Version) {
+        let handover = self.checkpoint(now, version, Some(keys));
         self.outbox.unsigned_handovers.push(handover);
         self.outbox.epoch += 1;
         self.outbox.keys = keys;
@@ -242,8 +245,9 @@ impl Link {
         if self.frozen.is_some() { Err(ProofFault::Frozen) } else { Ok(()) }
     }
 
-    fn checkpoint(&self, now: &BlockInfo, next_keys: Option<KeySet>) -> Unsigned {
+    fn checkpoint(&self, now: &BlockInfo, version: Version, next_keys: Option<KeySet>) -> Unsigned {
         let checkpoint = Checkpoint {
+            version,
             deployment: self.inbox.deployment,
             source: self.inbox.destination,
             destination: self.peer(),
@@ -259,6 +263,13 @@ impl Link {
         };
         Unsigned { checkpoint, keys: self.outbox.keys }
     }
+}
+
+/// Refuses a checkpoint from before `version`, unless it is a handover, which is kept for good.
+fn require_version(proof: &Proof, version: Version) -> Result<(), ProofFault> {
+    let checkpoint = &proof.certificate.checkpoint;
+    let is_usable = checkpoint.version >= version || checkpoint.next_keys.is_some();
+    if is_usable { Ok(()) } else { Err(ProofFault::OldVersion) }
 }
 
 fn agreed_tree(agreed: &Frontier) -> Result<Tree, Refusal> {

@@ -5,7 +5,6 @@
 use std::path::Path;
 
 use client::Ledger;
-use ledger::{Basis, latest_keys};
 use wire::*;
 
 use crate::{Error, Result, files};
@@ -28,11 +27,9 @@ impl Proposal {
         if !overview.value.operators.0.contains(&key.public()) {
             return Err(Error::NotOperator { key: key.public(), ledger: ledger.name().to_owned() });
         }
-        let basis = read_basis(ledger, &operation).await?;
-        let (now, action) = (overview.at.stamp, Action::Operate { operation: Box::new(operation) });
-        let mut command =
+        let (now, action) = (overview.at.stamp, ledger.propose(operation).await?);
+        let command =
             Command { deadline: now.after(life), ..ledger.command(key.public(), action, now) };
-        basis.iter().for_each(|basis| basis.stamp(&mut command.request));
         Ok(Self(command.sign(key)))
     }
 
@@ -42,7 +39,7 @@ impl Proposal {
         let signed: Signed = files::read_json(path)?;
         let check = || {
             let command = &signed.command;
-            Refusal::unless(matches!(command.action, Action::Operate { .. }), "it is no proposal")?;
+            Refusal::unless(command.action.operation().is_some(), "it is no proposal")?;
             if command.deployment != deployment.id {
                 return Err(Refusal::WrongDeployment);
             }
@@ -58,10 +55,7 @@ impl Proposal {
     }
 
     pub fn operation(&self) -> &Operation {
-        let Action::Operate { operation } = &self.0.command.action else {
-            unreachable!("only operator commands become proposals")
-        };
-        operation
+        self.0.command.action.operation().expect("only operator commands become proposals")
     }
 
     pub fn signers(&self) -> Vec<Key> {
@@ -70,6 +64,7 @@ impl Proposal {
 
     /// Adds `key`'s signature, unless it is there.
     pub fn sign(&mut self, key: &SecretKey) -> Result<()> {
+        ledger::Gate::check_basis(&self.0.command)?;
         let signature = key.sign(&self.0.command.signing_bytes());
         self.add(Cosignature { key: key.public(), signature })
     }
@@ -119,45 +114,8 @@ impl Proposal {
 
     /// Runs it, and returns the block that did. Submitting it again gives the same answer.
     pub async fn submit(&self, ledger: &Ledger) -> Result<u64> {
-        // 0.1.0 drew proposals up with no basis, so the ledger cannot tell what one would undo.
-        if !Basis::is_stamped(self.0.command.request)
-            && read_basis(ledger, self.operation()).await?.is_some()
-        {
-            return Err(client::Error::Refused(Refusal::ProposalOutdated).into());
-        }
         let receipt = ledger.submit(self.0.clone()).await?;
         receipt.outcome.map_err(client::Error::Refused)?;
         Ok(receipt.block)
     }
-}
-
-/// Reads what `operation` would overwrite now, if it is of a kind that does.
-async fn read_basis(ledger: &Ledger, operation: &Operation) -> Result<Option<Basis>> {
-    Ok(Some(match operation {
-        Operation::SetMarket { market } => {
-            let listed = ledger.listings().await?.value.markets;
-            let current = listed.iter().map(|it| &it.market).find(|it| it.id == market.id);
-            Basis::of_market(current, market)
-        }
-        Operation::SetAsset { asset } => {
-            Basis::of_asset(assets(ledger).await?.iter().find(|it| it.id == asset.id), asset)
-        }
-        Operation::SetTerms { terms } => Basis::of(&ledger.listings().await?.value.terms, terms),
-        Operation::RotateKeys { keys } => {
-            Basis::of(&latest_keys(&ledger.overview().await?.value.links), keys)
-        }
-        Operation::SetOperators { operators } => {
-            Basis::of(&ledger.overview().await?.value.operators, operators)
-        }
-        _ => return Ok(None),
-    }))
-}
-
-async fn assets(ledger: &Ledger) -> Result<Vec<Asset>> {
-    Ok(match ledger.id() {
-        LedgerId::VENUE => {
-            ledger.listings().await?.value.assets.into_iter().map(|it| it.asset).collect()
-        }
-        _ => ledger.supply().await?.value.into_iter().map(|it| it.asset).collect(),
-    })
 }

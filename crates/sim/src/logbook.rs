@@ -109,8 +109,8 @@ impl Logbook {
         let accepted = decided.filter(|(_, receipt)| receipt.outcome.is_ok());
         for (Signed { command, .. }, _) in accepted {
             pages.ran.insert(command.request);
-            if let Action::Operate { operation } = &command.action
-                && let Operation::ReplaceReplica { replica, with } = &**operation
+            if let Some(operation) = command.action.operation()
+                && let Operation::ReplaceReplica { replica, with } = operation
             {
                 pages.seat((ledger, *replica), with.clone());
             }

@@ -9,7 +9,7 @@ use host::simulated::Machine;
 use ledger::Rules;
 use ledger::testing::key;
 use tokio::sync::Notify;
-use venue::Venue;
+use venue::Versioned;
 use wire::LedgerId;
 
 use crate::cluster::{Cluster, Job, Node};
@@ -42,7 +42,7 @@ impl Cluster {
         machine.set_drift(drift);
         let (config, shutdown) = (self.replica_config(seat, generation), Arc::new(Notify::new()));
         let (found, run) = match seat.0 {
-            LedgerId::VENUE => programs::<Venue>(config, shutdown.clone()),
+            LedgerId::VENUE => programs::<Versioned>(config, shutdown.clone()),
             _ => programs::<Collateral>(config, shutdown.clone()),
         };
         let mut job = Job::Successor(seat, generation);

@@ -14,22 +14,21 @@ use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
 use crate::trading::timers::Voided;
-use crate::warm::prefetch;
 
 /// An account's place in the order of first locks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct AccountId(pub u32);
+pub struct AccountId(pub u32);
 
 /// The insurance fund, which also collects fees.
 pub(crate) const FUND: AccountId = AccountId(0);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Account {
+pub struct Account {
     pub key: Key,
     pub cash: Usd,
-    positions: ByMarket<Position>,
-    quotes: ByMarket<Quote>,
+    pub positions: ByMarket<Position>,
+    pub quotes: ByMarket<Quote>,
     pub holdings: Vec<Holding>,
     pub open_orders: u32,
     pub claims: u32,
@@ -45,7 +44,7 @@ pub(crate) struct Account {
     pub bad_debt: BadDebt,
     /// The exposure, and the epoch of the listings that it holds for.
     #[borsh(skip)]
-    memo: (u64, Exposure),
+    pub memo: (u64, Exposure),
 }
 
 impl Default for Account {
@@ -153,11 +152,11 @@ impl Account {
 
 /// Every account there has ever been. Only a proven lock opens one.
 #[derive(Clone, BorshSerialize)]
-pub(crate) struct Accounts {
+pub struct Accounts {
     /// One to a page, because a copy of an account is a copy of its lists too.
-    list: Pages<Account, 1>,
+    pub list: Pages<Account, 1>,
     #[borsh(skip)]
-    ids: Lookup<Key, AccountId>,
+    pub ids: Lookup<Key, AccountId>,
 }
 
 impl BorshDeserialize for Accounts {
@@ -175,36 +174,12 @@ impl Accounts {
         accounts
     }
 
-    pub fn len(&self) -> u32 {
+    pub(crate) fn len(&self) -> u32 {
         self.list.len()
     }
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
         self.ids.get(key)
-    }
-
-    pub fn warm_key(&self, key: &Key) {
-        self.ids.warm(key);
-    }
-
-    pub fn warm(&self, ids: &[AccountId]) {
-        self.warm_with_stakes_if(ids, |_| true);
-    }
-
-    /// Warms what judging some accounts will read, which is less for those judged at these prices.
-    pub fn warm_standings(&self, ids: &[AccountId], listings: &Listings) {
-        self.warm_with_stakes_if(ids, |account| account.memo.0 != listings.epoch);
-    }
-
-    fn warm_with_stakes_if(&self, ids: &[AccountId], wanted: impl Fn(&Account) -> bool) {
-        ids.iter().for_each(|id| self.list.warm(id.0));
-        for account in ids.iter().map(|id| &self[*id]) {
-            prefetch(account.holdings.as_slice());
-            if wanted(account) {
-                prefetch(account.positions());
-                prefetch(account.quotes());
-            }
-        }
     }
 
     pub fn open(&mut self, key: Key) -> AccountId {

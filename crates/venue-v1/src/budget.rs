@@ -4,7 +4,7 @@
 //! seizure, fill or cancel, and takes a few microseconds.
 
 /// Steps that are left.
-pub(crate) struct Budget(u32);
+pub struct Budget(u32);
 
 impl Budget {
     pub const STAGES: Self = Self(512);

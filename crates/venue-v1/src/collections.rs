@@ -10,11 +10,9 @@ use ledger::stored::{read_map, write_map};
 use triomphe::Arc;
 use wire::MarketId;
 
-use crate::warm::{prefetch, prefetch_line};
-
 /// An ordered map, or without a value a set, that has an encoding.
 #[derive(Clone)]
-pub(crate) struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);
+pub struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);
 
 impl<K: Ord + Clone> Sorted<K> {
     pub fn add(&mut self, key: K) {
@@ -78,13 +76,13 @@ const PAGES_PER_SHELF: usize = 256;
 
 /// A growing list, in shared pages of `PAGE` items on shared shelves.
 #[derive(Clone, Default)]
-pub(crate) struct Pages<T, const PAGE: usize> {
+pub struct Pages<T, const PAGE: usize> {
     shelves: Vec<Arc<[Arc<[T; PAGE]>; PAGES_PER_SHELF]>>,
     len: u32,
 }
 
 impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
-    pub fn len(&self) -> u32 {
+    pub(crate) fn len(&self) -> u32 {
         self.len
     }
 
@@ -102,15 +100,6 @@ impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         (0..self.len).map(|index| &self[index])
-    }
-
-    /// Starts fetching an item, and the count of its page's sharers, which a write looks at.
-    #[inline]
-    pub fn warm(&self, index: u32) {
-        let (shelf, page, item) = Self::locate(index);
-        let page = &self.shelves[shelf][page];
-        prefetch_line(page.heap_ptr());
-        prefetch(&page[item]);
     }
 
     fn locate(index: u32) -> (usize, usize, usize) {
@@ -155,7 +144,7 @@ impl<T: Clone + Default + BorshDeserialize, const PAGE: usize> BorshDeserialize 
 }
 
 /// Something that an account has at most one of in each market.
-pub(crate) trait PerMarket: Copy {
+pub trait PerMarket: Copy {
     fn market(&self) -> MarketId;
 
     /// Whether it is the same as having none.
@@ -166,10 +155,10 @@ pub(crate) trait PerMarket: Copy {
 /// step of which would miss the cache.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_markets)]
-pub(crate) struct ByMarket<T: PerMarket> {
-    items: Vec<T>,
+pub struct ByMarket<T: PerMarket> {
+    pub items: Vec<T>,
     #[borsh(skip)]
-    present: u128,
+    pub present: u128,
 }
 
 impl<T: PerMarket> ByMarket<T> {

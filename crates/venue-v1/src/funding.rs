@@ -1,9 +1,10 @@
 //! Funding: a rate from the book's premium over the mark, paid through a running index so that no
 //! position is visited for it.
 
+use crate::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
-use wire::{CashReason, Event, MICRO, MarketId, Price, Rate, Side, Span, Usd};
+use wire::v1::Event;
+use wire::{CashReason, MICRO, MarketId, Price, Rate, Side, Span, Usd};
 
 use crate::Venue;
 use crate::account::AccountId;
@@ -23,11 +24,11 @@ const IMPACT_LEVELS_MAX: usize = 64;
 
 /// One market's funding.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Funding {
+pub struct Funding {
     /// All that one long lot has owed since the market was listed.
     pub index: Usd,
-    premium_sum: i128,
-    samples: u64,
+    pub premium_sum: i128,
+    pub samples: u64,
 }
 
 impl Funding {

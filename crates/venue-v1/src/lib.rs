@@ -1,31 +1,29 @@
-//! The venue: linear perpetuals with cross margin, backed by liens on other ledgers.
+//! Version 1 of the venue's rules, frozen.
 //!
-//! [`Venue`] is a pure function of its state and a block. It knows nothing of I/O, clocks or
-//! proofs, and nothing that a trader or a collateral ledger sends can make it panic.
-//!
-//! Start at `venue.rs`, which gives the order of a block. An order goes through `trading/`, a lien
-//! through `collateral/`, and a breach through `loss/`. All three are judged by `margin.rs`.
+//! It replays released logs, and holds their state until the first block of a later version. Its
+//! rules are never edited: the same block must give the same result as when it first ran. Queries,
+//! prefetching and tests are left out, and its state is public so that `venue` can convert it.
 
-mod account;
-mod budget;
-mod collateral;
-mod collections;
-mod funding;
-mod links;
-mod listings;
-mod lookup;
-mod loss;
-mod margin;
-mod math;
-mod operators;
-mod oracle;
-mod settlement;
-mod stake;
-mod trading;
-mod venue;
-mod views;
-mod warm;
+pub mod account;
+pub mod budget;
+pub mod collateral;
+pub mod collections;
+pub mod context;
+pub mod funding;
+pub mod links;
+pub mod listings;
+pub mod lookup;
+pub mod loss;
+pub mod margin;
+pub mod math;
+pub mod operators;
+pub mod oracle;
+pub mod settlement;
+pub mod stake;
+pub mod trading;
+pub mod venue;
 
+pub use context::{Context, Message, Peer};
 pub use venue::Venue;
 
 /// The most open orders, held ones included, in one account.

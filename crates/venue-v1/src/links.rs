@@ -1,13 +1,12 @@
 //! What the venue knows of each collateral ledger's height, and what that makes of a claim.
 
+use crate::Peer;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Peer;
-use planted::Bug;
 use wire::{Bound, Height, LedgerId, Protocol, Span, Stage};
 
 /// How near a lien is to expiry. `Overdue` is the end of `Lapsed`: the lien may have expired.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Phase {
+pub enum Phase {
     Backing,
     Expiring,
     Lapsed,
@@ -15,14 +14,14 @@ pub(crate) enum Phase {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Links {
+pub struct Links {
     pub protocol: Protocol,
     /// How far before expiry each phase but the last ends, in heights.
-    leads: [u64; 3],
+    pub leads: [u64; 3],
     /// One for each collateral ledger.
-    bounds: Vec<Bound>,
+    pub bounds: Vec<Bound>,
     /// What is left of the grace that follows a jump of the venue's clock.
-    grace: Option<Span>,
+    pub grace: Option<Span>,
 }
 
 impl Links {
@@ -38,11 +37,7 @@ impl Links {
     /// Takes the bounds of a block that comes `elapsed` after the last.
     pub fn advance(&mut self, peers: &[Peer], elapsed: Span) {
         for peer in peers {
-            let mut bound = peer.bound;
-            if Bug::CreditFromLastSeenHeight.planted() {
-                bound.upper = bound.upper.map(|_| bound.proven);
-            }
-            self.bounds[peer.ledger.index() - 1] = bound;
+            self.bounds[peer.ledger.index() - 1] = peer.bound;
         }
         let grace = if self.is_jump(elapsed) {
             self.grace.or(Some(Span(self.protocol.seizure_window.0 / 10)))
@@ -80,7 +75,7 @@ impl Links {
 
     /// Whether claims on `ledger` may back new risk.
     pub fn backs_new_risk(&self, ledger: LedgerId) -> bool {
-        self.bound(ledger).fresh || Bug::NewRiskOnStaleLink.planted()
+        self.bound(ledger).fresh
     }
 
     /// For each phase but the last, the least expiry that is still in it or an earlier one.

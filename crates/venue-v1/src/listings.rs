@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use planted::Bug;
 use wire::{
     Amount, Asset, AssetId, MICRO, Market, MarketId, Price, Rate, Refusal, Side, Size, Trade, Usd,
 };
@@ -17,7 +16,7 @@ use crate::oracle::Feed;
 use crate::trading::book::Book;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Listings {
+pub struct Listings {
     pub markets: Vec<MarketState>,
     pub assets: Vec<AssetState>,
     /// Rises whenever a price, its freshness, funding or a term changes. It starts at one.
@@ -25,7 +24,7 @@ pub(crate) struct Listings {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct MarketState {
+pub struct MarketState {
     pub terms: Market,
     pub feed: Feed,
     pub funding: Funding,
@@ -39,7 +38,7 @@ pub(crate) struct MarketState {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AssetState {
+pub struct AssetState {
     pub terms: Asset,
     pub feed: Feed,
     pub claimed: Amount,
@@ -137,7 +136,7 @@ impl AssetState {
     }
 
     pub fn haircut(&self) -> Rate {
-        if Bug::CreditWithoutHaircut.planted() { Rate::ZERO } else { self.terms.haircut }
+        self.terms.haircut
     }
 
     /// The credit that `amount` gives.

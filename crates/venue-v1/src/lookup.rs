@@ -23,7 +23,7 @@ const RUN: u64 = 64;
 type Bucket<K, V> = SmallVec<[(K, V); 5]>;
 
 /// A key whose bucket nobody can choose without knowing `hasher`.
-pub(crate) trait Spread: Copy + Eq + Hash {
+pub trait Spread: Copy + Eq + Hash {
     fn spread(&self, hasher: &RandomState) -> u64 {
         hasher.hash_one(self)
     }
@@ -56,7 +56,7 @@ fn in_runs(hasher: &RandomState, series: impl Hash, number: u64) -> u64 {
 }
 
 #[derive(Clone)]
-pub(crate) struct Lookup<K, V> {
+pub struct Lookup<K, V> {
     buckets: Pages<Bucket<K, V>, 8>,
     len: usize,
     hasher: RandomState,
@@ -71,17 +71,12 @@ impl<K: Spread, V: Copy> Default for Lookup<K, V> {
 }
 
 impl<K: Spread, V: Copy> Lookup<K, V> {
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.len
     }
 
     pub fn get(&self, key: &K) -> Option<V> {
         self.buckets[self.home(key)].iter().find(|(held, _)| held == key).map(|(_, value)| *value)
-    }
-
-    /// Starts fetching `key`'s bucket from memory, and changes nothing.
-    pub fn warm(&self, key: &K) {
-        self.buckets.warm(self.home(key));
     }
 
     /// Adds a key that it does not hold.
@@ -132,27 +127,5 @@ impl<K: Spread, V: Copy> Lookup<K, V> {
             let home = self.home(&entry.0);
             self.buckets[home].push(entry);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    impl Spread for u64 {}
-
-    #[test]
-    fn keys_are_found_as_it_grows_and_a_clone_keeps_what_it_had() {
-        let mut lookup = Lookup::default();
-        (0..10_000u64).for_each(|key| lookup.insert(key, key + 7));
-        let frozen = lookup.clone();
-        (0..10_000).step_by(2).for_each(|key| lookup.remove(&key));
-        (10_000..30_000).for_each(|key| lookup.insert(key, key + 7));
-        for key in 0..30_001 {
-            let is_held = key < 30_000 && (key >= 10_000 || key % 2 == 1);
-            assert_eq!(lookup.get(&key), is_held.then_some(key + 7));
-            assert_eq!(frozen.get(&key), (key < 10_000).then_some(key + 7));
-        }
-        assert_eq!((lookup.len, frozen.len), (25_000, 10_000));
     }
 }

@@ -13,7 +13,7 @@ use crate::stake::Exposure;
 
 /// An account as the test for a breach sees it.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Standing {
+pub struct Standing {
     pub exposure: Exposure,
     /// Cash, unrealised result and funding.
     pub balance: Usd,
@@ -77,7 +77,7 @@ impl Standing {
 
 /// An account as new risk, a release or a payout sees it.
 #[derive(Default)]
-pub(crate) struct Backing {
+pub struct Backing {
     credit: Usd,
     /// Cash, net of unrealised loss and of what is doubted in unconfirmed seizures.
     pub cash: Usd,

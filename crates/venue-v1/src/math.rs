@@ -87,26 +87,3 @@ pub(crate) fn magnitude(size: Size) -> Size {
 pub(crate) fn lots_floor(size: Size, lot: Size) -> Size {
     Size(size.0 - size.0 % lot.0)
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn products_past_128_bits_are_exact() {
-        let big = 10_i128.pow(30);
-        assert_eq!(mul_div_floor(big, big, 3 * big), big / 3);
-        assert_eq!(mul_div_ceil(big, big, 3 * big), big / 3 + 1);
-        assert_eq!(mul_div_floor(-big, big, 3 * big), -(big / 3) - 1);
-        assert_eq!(mul_div_floor(big, big, 1), i128::MAX);
-        assert_eq!(worth_floor(Amount::MAX, Price::MAX, Rate(250_000)), Usd(75 * 10_i128.pow(25)));
-    }
-
-    #[test]
-    fn rounding_keeps_its_direction_on_both_sides_of_zero() {
-        assert_eq!(value_floor(Size(1), Price(1_500_000)), Usd(1));
-        assert_eq!(value_ceil(Size(1), Price(1_500_000)), Usd(2));
-        assert_eq!(value_floor(Size(-1), Price(1_500_000)), Usd(-2));
-        assert_eq!(value_floor(-Size::MAX - Size(1), Price(1_500_000)).0 % 10, -2);
-    }
-}

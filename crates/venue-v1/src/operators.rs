@@ -1,9 +1,8 @@
 //! What three operators may change while the venue runs: markets, assets, terms, and the fund.
 
-use ledger::{Basis, Context};
-use wire::{
-    Action, Asset, Command, Done, Event, Market, Operation, Outcome, Refusal, Size, VenueTerms,
-};
+use crate::Context;
+use wire::v1::Event;
+use wire::{Asset, Basis, Command, Done, Market, Operation, Outcome, Refusal, Size, VenueTerms};
 
 use crate::Venue;
 use crate::account::FUND;
@@ -13,9 +12,9 @@ use crate::oracle::Feed;
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.
     pub(crate) fn require_current(&self, command: &Command) -> Result<(), Refusal> {
-        let Action::Operate { operation } = &command.action else { return Ok(()) };
+        let Some(operation) = command.action.operation() else { return Ok(()) };
         let (markets, assets) = (&self.listings.markets, &self.listings.assets);
-        let basis = match &**operation {
+        let basis = match operation {
             Operation::SetMarket { market } => {
                 Basis::of_market(markets.get(market.id.index()).map(|it| &it.terms), market)
             }
@@ -25,7 +24,7 @@ impl Venue {
             Operation::SetTerms { terms } => Basis::of(&self.terms, terms),
             _ => return Ok(()),
         };
-        basis.require_unchanged(command.request)
+        basis.require_unchanged(command)
     }
 
     pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
@@ -55,7 +54,7 @@ impl Venue {
     }
 
     fn set_market(&mut self, terms: &Market) -> Result<(), Refusal> {
-        terms.check()?;
+        wire::v1::check_market(terms)?;
         let markets = &mut self.listings.markets;
         check_place(terms.id.index(), &terms.name, markets.iter().map(|it| &it.terms.name))?;
         let Some(market) = markets.get_mut(terms.id.index()) else {
@@ -75,7 +74,7 @@ impl Venue {
     }
 
     fn set_asset(&mut self, terms: &Asset) -> Result<(), Refusal> {
-        terms.check()?;
+        wire::v1::check_asset(terms)?;
         if !self.links.ledgers().any(|ledger| ledger == terms.ledger) {
             return Err(Refusal::UnknownLedger { ledger: terms.ledger });
         }
@@ -93,7 +92,7 @@ impl Venue {
     }
 
     fn set_terms(&mut self, terms: &VenueTerms) -> Result<(), Refusal> {
-        terms.check()?;
+        wire::v1::check_terms(terms)?;
         if terms.reporters != self.terms.reporters {
             self.listings.feeds().for_each(Feed::forget);
         }

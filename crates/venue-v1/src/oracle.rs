@@ -3,10 +3,11 @@
 //! Two liars are most of three reports. So while some reporters are silent, the median is taken
 //! only if nothing that they could say would move it far.
 
+use crate::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
+use wire::v1::Event;
 use wire::{
-    AssetPrice, Done, Event, Key, MICRO, MarketPrice, Outcome, Price, Rate, Refusal, Span, Stamp,
+    AssetPrice, Done, Key, MICRO, MarketPrice, Outcome, Price, Rate, Refusal, Span, Stamp,
     VenueTerms,
 };
 
@@ -19,22 +20,22 @@ const SPREAD_MAX: Rate = Rate(10_000);
 
 /// The price of one market or asset.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Feed {
+pub struct Feed {
     /// Zero until a majority has reported.
     pub price: Price,
     pub fresh: bool,
-    fresh_until: Stamp,
+    pub fresh_until: Stamp,
     /// The latest from each reporter that has sent one.
-    reports: Vec<Report>,
+    pub reports: Vec<Report>,
     /// Whether a report has arrived since the median was taken.
-    unread: bool,
+    pub unread: bool,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Report {
-    seat: u8,
-    price: Price,
-    stamp: Stamp,
+pub struct Report {
+    pub seat: u8,
+    pub price: Price,
+    pub stamp: Stamp,
 }
 
 impl Feed {

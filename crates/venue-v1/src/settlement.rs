@@ -1,7 +1,7 @@
 //! Once an interval: funding accrues, and a round of all accounts seizes what they owe.
 
+use crate::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
 use wire::{Amount, AssetId, SeizureReason, Span, Stamp, Usd};
 
 use crate::Venue;
@@ -14,17 +14,17 @@ use crate::loss::fund::round_pace;
 const SAMPLE_INTERVAL: Span = Span::seconds(5);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Settlement {
-    settled: Stamp,
-    sampled: Stamp,
-    round: Option<Round>,
+pub struct Settlement {
+    pub settled: Stamp,
+    pub sampled: Stamp,
+    pub round: Option<Round>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Round {
-    next: AccountId,
+pub struct Round {
+    pub next: AccountId,
     /// In a round for a short pool: the asset, and how much of it is enough.
-    wanted: Option<(AssetId, Amount)>,
+    pub wanted: Option<(AssetId, Amount)>,
 }
 
 impl Settlement {
@@ -35,10 +35,6 @@ impl Settlement {
     /// Leaves out of the interval a time when the venue was down and nobody could trade.
     pub fn skip(&mut self, downtime: Span) {
         self.settled = self.settled.after(downtime);
-    }
-
-    pub fn is_collecting(&self) -> bool {
-        self.round.is_some()
     }
 
     /// Starts seizing debts early, until the pool and the seizures in flight come to `amount`.

@@ -11,7 +11,7 @@ use crate::math::{magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
 use crate::trading::orders::Chain;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Position {
+pub struct Position {
     pub market: MarketId,
     /// Its place among the market's holders.
     pub rank: u32,
@@ -24,23 +24,23 @@ pub(crate) struct Position {
 
 /// An account's open orders in one market.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Quote {
+pub struct Quote {
     pub market: MarketId,
     pub orders: Chain,
     /// The bids and the asks that reserve margin: those on the book that are not reduce-only.
-    sizes: [Size; 2],
-    notionals: [Usd; 2],
+    pub sizes: [Size; 2],
+    pub notionals: [Usd; 2],
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Stake {
+pub struct Stake {
     pub position: Position,
     pub quote: Quote,
 }
 
 /// Sums over one stake or over a whole account, at the current marks.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Exposure {
+pub struct Exposure {
     pub unrealised: Usd,
     /// Accrued to the account, and not yet in its cash.
     pub funding: Usd,

@@ -1,10 +1,12 @@
 //! The venue's state, and the order of a block.
 
+use crate::Context;
+use crate::Message;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use wire::v1::Event;
 use wire::{
-    Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Query,
-    Refusal, Span, Stamp, Usd, VenueTerms, View,
+    Action, CashReason, Command, Deployment, Done, Key, LedgerId, Outcome, Refusal, Span, Stamp,
+    Usd, VenueTerms,
 };
 
 use crate::account::{AccountId, Accounts};
@@ -19,36 +21,35 @@ use crate::oracle::Feed;
 use crate::settlement::Settlement;
 use crate::trading::orders::Orders;
 use crate::trading::timers::Timers;
-use crate::warm::WARM_BATCH;
 
 /// The venue's whole state. A clone is a cheap freeze.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Venue {
     /// The stamp of the block being executed, or of the last.
-    pub(crate) now: Stamp,
-    pub(crate) terms: VenueTerms,
-    pub(crate) links: Links,
-    pub(crate) listings: Listings,
-    pub(crate) prices_moved: Stamp,
-    pub(crate) accounts: Accounts,
-    pub(crate) claims: Claims,
-    pub(crate) sweeps: Sweeps,
-    pub(crate) orders: Orders,
-    pub(crate) timers: Timers,
-    pub(crate) trouble: Trouble,
-    pub(crate) fund: Fund,
-    pub(crate) settlement: Settlement,
-    pub(crate) counts: Counts,
+    pub now: Stamp,
+    pub terms: VenueTerms,
+    pub links: Links,
+    pub listings: Listings,
+    pub prices_moved: Stamp,
+    pub accounts: Accounts,
+    pub claims: Claims,
+    pub sweeps: Sweeps,
+    pub orders: Orders,
+    pub timers: Timers,
+    pub trouble: Trouble,
+    pub fund: Fund,
+    pub settlement: Settlement,
+    pub counts: Counts,
     #[borsh(skip)]
-    pub(crate) watch: Watch,
+    pub watch: Watch,
     /// Accounts to review before the block ends.
     #[borsh(skip)]
-    pub(crate) touched: Vec<AccountId>,
+    pub touched: Vec<AccountId>,
 }
 
 /// `positions` are those open now. The rest count from founding.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Counts {
+pub struct Counts {
     pub positions: u64,
     pub breaches: u64,
     pub seizures: u64,
@@ -58,8 +59,8 @@ pub(crate) struct Counts {
     pub last_payout: u64,
 }
 
-impl Rules for Venue {
-    fn found(deployment: &Deployment, _: LedgerId) -> Self {
+impl Venue {
+    pub fn found(deployment: &Deployment) -> Self {
         let collateral_ledgers = deployment.ledgers.len() - 1;
         Self {
             now: Stamp(0),
@@ -81,7 +82,7 @@ impl Rules for Venue {
         }
     }
 
-    fn execute(
+    pub fn execute(
         &mut self,
         context: &mut Context,
         inbox: &[(LedgerId, Message)],
@@ -102,10 +103,7 @@ impl Rules for Venue {
         self.survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.
-        for batch in inbox.chunks(WARM_BATCH) {
-            self.warm_messages(batch);
-            batch.iter().for_each(|(source, message)| self.receive(context, *source, message));
-        }
+        inbox.iter().for_each(|(source, message)| self.receive(context, *source, message));
         self.sweep_stages(context);
         self.revisit_watched();
         self.review_touched(context);
@@ -121,39 +119,19 @@ impl Rules for Venue {
         self.reckon();
         self.fire_triggers(context);
 
-        let (mut outcomes, mut reported) =
-            (Vec::with_capacity(commands.len()), reported.into_iter());
-        for batch in commands.chunks(WARM_BATCH) {
-            self.warm_commands(batch);
-            outcomes.extend(batch.iter().map(|command| match is_report(command) {
+        let mut reported = reported.into_iter();
+        let outcomes = (commands.iter())
+            .map(|command| match is_report(command) {
                 true => reported.next().expect("an outcome for each report"),
                 false => {
                     self.require_current(command)?;
                     self.act(context, &command.signer, &command.action)
                 }
-            }));
-        }
+            })
+            .collect();
         self.review_touched(context);
         self.reckon();
         outcomes
-    }
-
-    fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
-        self.view(context, query)
-    }
-
-    fn drop_indexes(&mut self) {
-        self.claims.drop_indexes();
-        self.orders.drop_indexes();
-    }
-
-    fn has_work(&self) -> bool {
-        self.has_trouble()
-            || self.sweeps.is_behind()
-            || self.timers.is_behind(self.now)
-            || self.next_trigger().is_some()
-            || self.settlement.is_collecting()
-            || self.fund.survey.is_blind()
     }
 }
 
@@ -211,12 +189,7 @@ impl Venue {
             Action::ApproveAgent { agent, life } => self.approve_agent(signer, *agent, *life),
             Action::Report { markets, assets } => self.report(signer, markets, assets),
             Action::Operate { operation } => self.operate(context, operation),
-            Action::Mint { .. }
-            | Action::Transfer { .. }
-            | Action::Lock { .. }
-            | Action::TopUp { .. }
-            | Action::Extend { .. }
-            | Action::FundPool { .. } => Err(Refusal::WrongLedger),
+            _ => Err(Refusal::WrongLedger),
         }
     }
 

@@ -1,8 +1,8 @@
 //! What three operators may change while the venue runs: markets, assets, terms, and the fund.
 
-use ledger::{Basis, Context};
+use ledger::Context;
 use wire::{
-    Action, Asset, Command, Done, Event, Market, Operation, Outcome, Refusal, Size, VenueTerms,
+    Asset, Basis, Command, Done, Event, Market, Operation, Outcome, Refusal, Size, VenueTerms,
 };
 
 use crate::Venue;
@@ -13,9 +13,9 @@ use crate::oracle::Feed;
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.
     pub(crate) fn require_current(&self, command: &Command) -> Result<(), Refusal> {
-        let Action::Operate { operation } = &command.action else { return Ok(()) };
+        let Some(operation) = command.action.operation() else { return Ok(()) };
         let (markets, assets) = (&self.listings.markets, &self.listings.assets);
-        let basis = match &**operation {
+        let basis = match operation {
             Operation::SetMarket { market } => {
                 Basis::of_market(markets.get(market.id.index()).map(|it| &it.terms), market)
             }
@@ -25,7 +25,7 @@ impl Venue {
             Operation::SetTerms { terms } => Basis::of(&self.terms, terms),
             _ => return Ok(()),
         };
-        basis.require_unchanged(command.request)
+        basis.require_unchanged(command)
     }
 
     pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {

@@ -210,7 +210,9 @@ impl Venue {
             }
             Action::ApproveAgent { agent, life } => self.approve_agent(signer, *agent, *life),
             Action::Report { markets, assets } => self.report(signer, markets, assets),
-            Action::Operate { operation } => self.operate(context, operation),
+            Action::Operate { operation } | Action::Propose { operation, .. } => {
+                self.operate(context, operation)
+            }
             Action::Mint { .. }
             | Action::Transfer { .. }
             | Action::Lock { .. }

@@ -1,17 +1,29 @@
 //! Blocks, which Raft orders, and records, which say what each one did.
 
-use crate::derives::*;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::derives::{Deserialize, Serialize, ToSchema};
 use crate::*;
 
+/// Stands before the version, where version 1 had a stamp or a block's number.
+const VERSION_MARKER: u64 = u64::MAX;
+
 /// One log entry. Its number and term are those of the entry, so numbers rise but have gaps.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Block {
+///
+/// A leader encodes one of borrowed proofs and commands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block<P = Proof, C = Signed> {
+    pub version: Version,
     pub stamp: Stamp,
     pub height: Height,
+    /// How many units of background work the block may do. Version 1 had fixed limits instead.
+    pub allowance: u32,
     /// This ledger's own key handovers, now signed, to be kept for good.
     pub handovers: Vec<Certificate>,
-    pub proofs: Vec<Proof>,
-    pub commands: Vec<Signed>,
+    pub proofs: Vec<P>,
+    pub commands: Vec<C>,
 }
 
 /// Which block something was read at or happened in.
@@ -25,7 +37,7 @@ pub struct BlockInfo {
 }
 
 /// Everything that executing a block produced. It is the same on every replica.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Effects {
     /// The block executed before this one, or 0, so that a reader can see that it missed none.
     pub previous: u64,
@@ -59,4 +71,72 @@ pub struct Record {
     pub term: u64,
     pub block: Block,
     pub effects: Effects,
+}
+
+impl Block {
+    /// The allowance of a leader that has no reason to choose another.
+    pub const ALLOWANCE_USUAL: u32 = 2_048;
+}
+
+impl Default for Block {
+    fn default() -> Self {
+        let (version, stamp, height, handovers, proofs, commands) = Default::default();
+        Self {
+            version,
+            stamp,
+            height,
+            allowance: Self::ALLOWANCE_USUAL,
+            handovers,
+            proofs,
+            commands,
+        }
+    }
+}
+
+impl<P: BorshSerialize, C: BorshSerialize> BorshSerialize for Block<P, C> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, stamp, height, allowance, handovers, proofs, commands } = self;
+        version.write(VERSION_MARKER, writer)?;
+        BorshSerialize::serialize(&(stamp, height, handovers, proofs, commands), writer)?;
+        match *version {
+            Version::V1 => Ok(()),
+            _ => BorshSerialize::serialize(allowance, writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, stamp) = Version::read(VERSION_MARKER, reader)?;
+        let (height, handovers, proofs, commands) = BorshDeserialize::deserialize_reader(reader)?;
+        let allowance = match version {
+            Version::V1 => Default::default(),
+            _ => BorshDeserialize::deserialize_reader(reader)?,
+        };
+        Ok(Self { version, stamp: Stamp(stamp), height, allowance, handovers, proofs, commands })
+    }
+}
+
+/// Effects are always written in the current layout, even those of a replayed block.
+impl BorshSerialize for Effects {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { previous, receipts, deliveries, events, sent } = self;
+        Version::CURRENT.write(VERSION_MARKER, writer)?;
+        BorshSerialize::serialize(&(previous, receipts, deliveries, events, sent), writer)
+    }
+}
+
+impl BorshDeserialize for Effects {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, previous) = Version::read(VERSION_MARKER, reader)?;
+        let (receipts, deliveries, events, sent) = match version {
+            Version::V1 => {
+                let old = v1::Effects::deserialize_reader(reader)?;
+                let events = old.events.into_iter().map(Event::from).collect();
+                (old.receipts, old.deliveries, events, old.sent)
+            }
+            _ => BorshDeserialize::deserialize_reader(reader)?,
+        };
+        Ok(Self { previous, receipts, deliveries, events, sent })
+    }
 }

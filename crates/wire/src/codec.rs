@@ -13,8 +13,13 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
 pub(crate) fn encode_tagged<T: BorshSerialize + ?Sized>(tag: &[u8], value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
     bytes.extend_from_slice(tag);
-    value.serialize(&mut bytes).expect("writing to memory cannot fail");
+    append(value, &mut bytes);
     bytes
+}
+
+/// Appends the encoding of `value`.
+pub fn append<T: BorshSerialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    value.serialize(out).expect("writing to memory cannot fail");
 }
 
 /// Decodes exactly one value. Trailing bytes are refused, and a length field cannot make the

@@ -54,8 +54,11 @@ pub enum Action {
     ApproveAgent { agent: Key, life: Option<Span> },
     /// At the venue, signed by a reporter: current prices.
     Report { markets: Vec<MarketPrice>, assets: Vec<AssetPrice> },
-    /// On either ledger, signed by three of its five operators.
+    /// On either ledger, signed by three of its five operators: an operation that overwrites nothing.
     Operate { operation: Box<Operation> },
+    /// The same for an operation that overwrites a value. It runs only while that value still has
+    /// the digest `basis`.
+    Propose { operation: Box<Operation>, basis: Hash },
 }
 
 /// One recipient of newly minted units.
@@ -108,6 +111,14 @@ impl Command {
 }
 
 impl Action {
+    /// What the operators ask for, if this is their command.
+    pub fn operation(&self) -> Option<&Operation> {
+        match self {
+            Action::Operate { operation } | Action::Propose { operation, .. } => Some(operation),
+            _ => None,
+        }
+    }
+
     /// Refuses lists that are empty or past their limit.
     pub fn check_size(&self) -> Result<(), Refusal> {
         let (what, count, limit) = match self {

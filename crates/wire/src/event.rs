@@ -37,7 +37,15 @@ pub enum Event {
     /// Venue: the book now has `size` at this price.
     Level { market: MarketId, side: Side, price: Price, size: Size },
     /// Venue: a trade, in which the taker was on `side`. Its two fills follow, the taker's first.
-    Trade { market: MarketId, side: Side, price: Price, size: Size, kind: FillKind },
+    /// Trades under version 1 of the rules have no `id`.
+    Trade {
+        id: Option<TradeId>,
+        market: MarketId,
+        side: Side,
+        price: Price,
+        size: Size,
+        kind: FillKind,
+    },
     /// Venue: one account's side of a trade.
     Fill { account: Key, fill: Fill },
     /// Venue: each lot that is long now owes `per_lot` more, and each short lot is owed it.
@@ -46,9 +54,9 @@ pub enum Event {
     /// Venue: cash moved, other than by a fill, and is now `cash`.
     Cash { account: Key, reason: CashReason, change: Usd, cash: Usd },
     /// Venue: the account was found below maintenance margin.
-    Breach { account: Key },
+    Breach { account: Key, figures: Option<Box<Figures>> },
     /// Venue: a seizure was issued. Its `Claim` and `Cash` events follow.
-    Seizure { account: Key, seizure: Seizure },
+    Seizure { account: Key, seizure: Seizure, figures: Option<Box<Figures>> },
     /// Venue: a seizure's result arrived. If it was late, a `Cash` event reverses it.
     SeizureSettled { account: Key, seizure: Seizure, executed: bool },
     /// Venue: a payout was issued from `account`. Its `Cash` events follow.
@@ -84,13 +92,30 @@ pub enum ClaimChange {
     Stage,
 }
 
+/// How an account stood just before a breach or a seizure. Version 1 of the rules recorded none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Figures {
+    pub equity: Usd,
+    /// The maintenance margin that its positions needed.
+    pub requirement: Usd,
+    /// What it owed: its balance, if that was negative.
+    pub debt: Usd,
+    /// The marks of its positions, and the prices of its collateral.
+    pub markets: Vec<MarketPrice>,
+    pub assets: Vec<AssetPrice>,
+}
+
 /// One account's side of a trade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Fill {
     pub market: MarketId,
     pub kind: FillKind,
+    /// `None` under version 1 of the rules.
+    pub trade: Option<TradeId>,
     pub order: Option<OrderId>,
+    pub client_id: Option<ClientOrderId>,
     pub maker: bool,
     /// Positive for a purchase, and negative for a sale.
     pub size: Size,
@@ -199,7 +224,7 @@ impl Event {
             | ReleaseRefused { owner: account, .. }
             | Claim { account, .. }
             | Cash { account, .. }
-            | Breach { account }
+            | Breach { account, .. }
             | Seizure { account, .. }
             | SeizureSettled { account, .. }
             | Payout { account, .. } => {

@@ -49,6 +49,10 @@ numbered! {
     OrderId(u64)
 }
 numbered! {
+    /// The venue's number for a trade, never reused. Both of its fills carry it.
+    TradeId(u64)
+}
+numbered! {
     /// The venue's number for a seizure, never reused.
     SeizureId(u64)
 }

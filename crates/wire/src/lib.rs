@@ -2,9 +2,13 @@
 //!
 //! The binary form is [Borsh](https://borsh.io): a value has exactly one encoding, so accepted
 //! bytes re-encode identically. An enum's variants are numbered in order, so new ones go last.
+//! One type is often part of several released formats, so it gains no field until [`v1`] has its
+//! old layout. What is signed never gains one.
 //! The JSON form has decimal strings for quantities and hex for keys and hashes.
 
+mod basis;
 mod block;
+mod checkpoint;
 mod codec;
 mod command;
 mod crypto;
@@ -24,11 +28,15 @@ mod status;
 pub mod stream;
 mod text;
 mod time;
+pub mod v1;
 #[cfg(test)]
 mod vectors;
+mod version;
 mod view;
 
+pub use basis::*;
 pub use block::*;
+pub use checkpoint::*;
 pub use codec::*;
 pub use command::*;
 pub use crypto::*;
@@ -47,6 +55,7 @@ pub use signed::*;
 pub use status::*;
 pub use text::ParseError;
 pub use time::*;
+pub use version::*;
 pub use view::*;
 
 /// The derives that nearly every type here carries.

@@ -181,7 +181,7 @@ impl VenueTerms {
     }
 }
 
-fn is_share(rate: &Rate) -> bool {
+pub(crate) fn is_share(rate: &Rate) -> bool {
     (Rate::ZERO..Rate::ONE).contains(rate)
 }
 

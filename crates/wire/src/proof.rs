@@ -44,28 +44,6 @@ pub struct Echo {
     pub stamp: Stamp,
 }
 
-/// What a ledger says about one of its links after executing a block.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-pub struct Checkpoint {
-    pub deployment: DeploymentId,
-    pub source: LedgerId,
-    pub destination: LedgerId,
-    /// Which of the source's key sets signs this.
-    pub epoch: u32,
-    /// The keys of the next epoch, if this checkpoint hands over to them.
-    pub next_keys: Option<KeySet>,
-    pub block: u64,
-    pub height: Height,
-    pub term: u64,
-    pub stamp: Stamp,
-    /// What the source has sent, lane by lane.
-    pub lanes: Vec<TreeHead>,
-    /// What the source has applied of the opposite direction, lane by lane.
-    pub cursors: Vec<TreeHead>,
-    pub echo: Option<Echo>,
-}
-
 /// One replica's signature on a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -137,13 +115,6 @@ pub(crate) fn check_keys(keys: &[Key]) -> Result<(), Refusal> {
         Refusal::unless(!key.is_weak(), format_args!("the key {key} is weak"))?;
         Refusal::unless(!keys[..index].contains(key), format_args!("the key {key} is repeated"))
     })
-}
-
-impl Checkpoint {
-    /// The bytes that replicas sign.
-    pub fn signing_bytes(&self) -> Vec<u8> {
-        encode_tagged(b"tidewater/checkpoint/1\0", self)
-    }
 }
 
 impl Proof {

@@ -107,6 +107,8 @@ pub enum Refusal {
         "what this proposal sets may have changed since it was drawn up, and running it now would undo that; if it is still wanted, propose it again"
     )]
     ProposalOutdated,
+    #[error("this proposal does not say what it was drawn up from; propose it again")]
+    BasisMissing,
 }
 
 /// Why a light client would not take a proof.
@@ -131,6 +133,8 @@ pub enum ProofFault {
     WrongRoot,
     #[error("the link is frozen until its operators repair it")]
     Frozen,
+    #[error("its ledger still runs version 1 of the rules, and must be upgraded")]
+    OldVersion,
 }
 
 /// In JSON a refusal carries its `message`, wherever it is nested.

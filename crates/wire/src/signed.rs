@@ -38,7 +38,7 @@ impl Signed {
     }
 
     fn check_size(&self) -> Result<(), Refusal> {
-        let by_operators = matches!(self.command.action, Action::Operate { .. });
+        let by_operators = self.command.action.operation().is_some();
         let cosigners_max = if by_operators { KEYS - 1 } else { 0 };
         Refusal::unless_within("cosignatures", self.cosignatures.len(), cosigners_max)?;
         self.command.action.check_size()

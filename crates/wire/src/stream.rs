@@ -8,8 +8,8 @@ use bytes::Bytes;
 use crate::derives::*;
 use crate::*;
 
-/// The version of this protocol.
-pub const VERSION: u16 = 1;
+/// The version of this protocol. Servers also speak version 1, in which traders' calls still work.
+pub const VERSION: u16 = 2;
 /// The largest frame that a server reads.
 pub const CALL_BYTES_MAX: usize = 1 << 20;
 /// The largest frame that a client reads.
@@ -77,16 +77,63 @@ pub enum Request {
     Notices { ledger: LedgerId },
 }
 
+/// What a connection's first call asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Greeting {
+    pub dialect: Dialect,
+    pub ledger: LedgerId,
+}
+
+/// The version of this protocol that one connection speaks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Dialect {
+    V1,
+    #[default]
+    Current,
+}
+
 impl Request {
-    /// The ledger that a connection's first call asks for, if a server of `own` may welcome it.
-    pub fn greeted_ledger(&self, own: DeploymentId) -> Result<LedgerId, Refusal> {
+    /// Reads a connection's first call, if a server of `own` may welcome it.
+    pub fn greeting(&self, own: DeploymentId) -> Result<Greeting, Refusal> {
         let Request::Hello { version, deployment, ledger } = *self else {
             return Err(Refusal::invalid("the first call must be Hello"));
         };
-        let cause = format_args!("this server speaks version {VERSION} of the stream");
-        Refusal::unless(version == VERSION, cause)?;
-        if deployment == own { Ok(ledger) } else { Err(Refusal::WrongDeployment) }
+        let cause = format_args!("this server speaks versions 1 to {VERSION} of the stream");
+        Refusal::unless((1..=VERSION).contains(&version), cause)?;
+        let dialect = if version == 1 { Dialect::V1 } else { Dialect::Current };
+        if deployment == own {
+            Ok(Greeting { dialect, ledger })
+        } else {
+            Err(Refusal::WrongDeployment)
+        }
     }
+}
+
+impl Dialect {
+    /// Refuses a call for proofs or records in version 1, which cannot hold today's.
+    pub fn check(self, request: &Request) -> Result<(), Refusal> {
+        use Request::{Cursor, Deliver, Proofs, Records};
+        match (self, request) {
+            (Self::V1, Records { .. } | Proofs { .. } | Cursor { .. } | Deliver(_)) => {
+                Err(needs_upgrade())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Appends the encoding of `response`.
+    pub fn write(self, response: Response, out: &mut Vec<u8>) {
+        match self {
+            Self::V1 => v1::write_response(response, out),
+            Self::Current => append(&response, out),
+        }
+    }
+}
+
+pub(crate) fn needs_upgrade() -> Refusal {
+    Refusal::invalid(
+        "this ledger has been upgraded, and the call needs version 2 of the stream; upgrade this program",
+    )
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -198,7 +198,7 @@ impl Collateral {
                 self.owned(lien, owner, out);
                 self.send(Message::ReleaseAsked { lien, owner, amount });
             }
-            (Action::Operate { operation }, _) => {
+            (Action::Operate { operation } | Action::Propose { operation, .. }, _) => {
                 if let Operation::SetAsset { asset } = &**operation {
                     self.assets.entry(asset.id).or_default().issuer = Some(asset.issuer);
                 }

@@ -191,7 +191,7 @@ impl Venue {
                 cut_max,
             }),
             Action::Report { markets, assets } => self.reports.take(signer, markets, assets),
-            Action::Operate { operation } => {
+            Action::Operate { operation } | Action::Propose { operation, .. } => {
                 if let Operation::DrawFund { asset, value, to } = **operation {
                     let (account, cut_max) = (Key::FUND, Rate::ZERO);
                     self.block.payouts.push(Asked { account, to, asset, value, cut_max });
@@ -222,7 +222,7 @@ impl Venue {
             Event::Order { account, .. }
             | Event::Fill { account, .. }
             | Event::Claim { account, .. }
-            | Event::Breach { account }
+            | Event::Breach { account, .. }
             | Event::SeizureSettled { account, .. } => Some(account),
             _ => None,
         });
@@ -244,14 +244,14 @@ impl Venue {
             Event::Claim { account, ref claim, change, amount } => {
                 self.change_claim(account, claim, change, amount, out)
             }
-            Event::Seizure { account, seizure } => self.issue_seizure(account, seizure, out),
+            Event::Seizure { account, seizure, .. } => self.issue_seizure(account, seizure, out),
             Event::SeizureSettled { account, seizure, executed } => {
                 self.settle_seizure(account, seizure, executed, out)
             }
             Event::Order { account, ref order, change } => {
                 self.change_order(account, order, change, out)
             }
-            Event::Trade { market, side, price, size, kind } => {
+            Event::Trade { market, side, price, size, kind, .. } => {
                 self.start_trade(market, side, size, price, kind, out)
             }
             Event::Fill { account, ref fill } => self.fill(account, fill, out),
@@ -262,7 +262,7 @@ impl Venue {
             Event::Cash { account, reason, change, cash } => {
                 self.move_cash(account, reason, change, cash, out)
             }
-            Event::Breach { account } => self.check_breach(account, out),
+            Event::Breach { account, .. } => self.check_breach(account, out),
             Event::Payout { account, ref payout } => self.pay_out(account, payout, out),
             _ => {}
         }

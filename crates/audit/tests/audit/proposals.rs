@@ -1,22 +1,15 @@
 //! Two proposals drawn up from the same state, on real ledgers and under the audit.
 
-use ledger::Basis;
 use ledger::testing::{key, key_set};
 use wire::*;
 
 use crate::world::*;
 
 /// One of two rival changes to each thing that a proposal overwrites.
-fn changes(deployment: &Deployment, rival: u8) -> Vec<(LedgerId, Operation, Basis)> {
+fn changes(deployment: &Deployment, rival: u8) -> Vec<(LedgerId, Operation)> {
     let (name, step) = (["ONE", "TWO"][usize::from(rival)], u32::from(rival) + 1);
-    let market = |current, market| {
-        let basis = Basis::of_market(current, &market);
-        (VENUE, Operation::SetMarket { market }, basis)
-    };
-    let asset = |ledger, current, asset| {
-        let basis = Basis::of_asset(current, &asset);
-        (ledger, Operation::SetAsset { asset }, basis)
-    };
+    let market = |market| (VENUE, Operation::SetMarket { market });
+    let asset = |ledger, asset| (ledger, Operation::SetAsset { asset });
     let (btc, dollars) = (&deployment.markets[0], &deployment.assets[0]);
     let issuer = key(name, FIRST, 0).public();
     let reissued = Asset { issuer, ..dollars.clone() };
@@ -33,27 +26,27 @@ fn changes(deployment: &Deployment, rival: u8) -> Vec<(LedgerId, Operation, Basi
         keys
     });
     vec![
-        market(None, Market::standard(MarketId(deployment.markets.len() as u16), name)),
-        market(Some(btc), Market { band: Rate((10_000 * step).into()), ..btc.clone() }),
-        asset(VENUE, None, new.clone()),
-        asset(FIRST, None, new),
-        asset(VENUE, Some(dollars), reissued.clone()),
-        asset(FIRST, Some(dollars), reissued),
-        (VENUE, Operation::SetTerms { terms: terms.clone() }, Basis::of(&deployment.venue, &terms)),
-        (FIRST, Operation::RotateKeys { keys }, Basis::of(&founded.link_keys, &keys)),
-        (FIRST, Operation::SetOperators { operators }, Basis::of(&founded.operators, &operators)),
+        market(Market::standard(MarketId(deployment.markets.len() as u16), name)),
+        market(Market { band: Rate((10_000 * step).into()), ..btc.clone() }),
+        asset(VENUE, new.clone()),
+        asset(FIRST, new),
+        asset(VENUE, reissued.clone()),
+        asset(FIRST, reissued),
+        (VENUE, Operation::SetTerms { terms }),
+        (FIRST, Operation::RotateKeys { keys }),
+        (FIRST, Operation::SetOperators { operators }),
     ]
 }
 
 /// Runs each pair of rivals, and requires that every second one ends as `expected`.
-fn check(stamped: bool, in_one_block: bool, expected: Outcome) {
+fn check(in_one_block: bool, expected: Outcome) {
     let mut world = World::found(Span::hours(1));
     let [firsts, seconds] = [0, 1].map(|rival| changes(&world.tape.deployment, rival));
     for pair in firsts.into_iter().zip(seconds) {
         let ledger = pair.0.0;
-        let [first, second] = [pair.0, pair.1].map(|(ledger, operation, basis)| match ledger {
-            VENUE => world.venue.sign_proposal(operation, stamped.then_some(basis)),
-            _ => world.collateral[0].sign_proposal(operation, stamped.then_some(basis)),
+        let [first, second] = [pair.0, pair.1].map(|(ledger, operation)| match ledger {
+            VENUE => world.venue.sign_operation(operation),
+            _ => world.collateral[0].sign_operation(operation),
         });
         let mut blocks = vec![vec![first.clone()], vec![second.clone()]];
         if in_one_block {
@@ -75,15 +68,26 @@ fn check(stamped: bool, in_one_block: bool, expected: Outcome) {
 
 #[test]
 fn a_ledger_refuses_a_proposal_that_another_has_overtaken() {
-    check(true, false, Err(Refusal::ProposalOutdated));
+    check(false, Err(Refusal::ProposalOutdated));
 }
 
 #[test]
 fn of_two_rival_proposals_in_one_block_only_the_first_runs() {
-    check(true, true, Err(Refusal::ProposalOutdated));
+    check(true, Err(Refusal::ProposalOutdated));
 }
 
 #[test]
-fn operations_with_no_basis_replay_as_the_first_release_ran_them() {
-    check(false, false, Ok(Done::Accepted));
+fn a_proposal_without_a_basis_is_refused() {
+    let mut world = World::found(Span::hours(1));
+    for (ledger, operation) in changes(&world.tape.deployment, 0) {
+        let action = Action::Operate { operation: Box::new(operation) };
+        let signed = match ledger {
+            VENUE => world.venue.sign_as_operators(action),
+            _ => world.collateral[0].sign_as_operators(action),
+        };
+        drop(world.submit(vec![signed]));
+        let receipts = &world.tape.of(ledger).last().unwrap().effects.receipts;
+        assert_eq!(receipts[0].outcome, Err(Refusal::BasisMissing));
+    }
+    assert_eq!(world.tape.audit().violations, []);
 }

@@ -191,7 +191,7 @@ fn commit<R: Rules>(
         tape.told.push(Observation::acknowledged(&signed.command, Moment(moment.0 + 1), receipt));
     }
     moment.0 += 2;
-    let block = Block { stamp, height, handovers: vec![], proofs, commands };
+    let block = Block { stamp, height, proofs, commands, ..Block::default() };
     tape.records.push((solo.id(), *moment, Record { number, term, block, effects }));
 }
 

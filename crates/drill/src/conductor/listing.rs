@@ -57,8 +57,8 @@ pub async fn list_markets(
     let operators = if ids.len() > 0 { site.operators(LedgerId::VENUE)? } else { vec![] };
     let list = async |id: MarketId| {
         let name = format!("{}{}", if id.index() < ordinary { "PERP" } else { "BREACH" }, id.0 + 1);
-        let operation = Box::new(Operation::SetMarket { market: Market::standard(id, &name) });
-        let signed = venue.sign(&operators[0], Action::Operate { operation }).await?;
+        let operation = Operation::SetMarket { market: Market::standard(id, &name) };
+        let signed = venue.sign(&operators[0], venue.propose(operation).await?).await?;
         let signed = operators[1..QUORUM].iter().fold(signed, Signed::cosign);
         Ok::<_, client::Error>(caller.submit(venue, signed).await?.outcome?)
     };

@@ -108,7 +108,7 @@ impl Watch {
             match event {
                 Event::Trade { .. } => self.seen.fills += u64::from(measured),
                 Event::Bound { bound, .. } => self.seen.stale |= measured && !bound.fresh,
-                Event::Breach { account } => self.liquidate(*account, at),
+                Event::Breach { account, .. } => self.liquidate(*account, at),
                 Event::Fill { account, fill } if fill.kind != FillKind::Order && !fill.maker => {
                     self.liquidate(*account, at);
                 }

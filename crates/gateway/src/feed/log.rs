@@ -147,7 +147,7 @@ mod tests {
         Response::Update {
             sequence,
             at: at(block),
-            events: vec![Event::Breach { account: Key::FUND }; events],
+            events: vec![Event::Breach { account: Key::FUND, figures: None }; events],
         }
     }
 

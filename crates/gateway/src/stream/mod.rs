@@ -10,7 +10,7 @@ use host::frame::{self, FrameReader, FrameWriter};
 use host::tls::Identity;
 use host::{Listener, Stream};
 use tokio::time::timeout;
-use wire::stream::{Answer, CALL_BYTES_MAX, Call, Response};
+use wire::stream::{Answer, CALL_BYTES_MAX, Call, Dialect, Response};
 use wire::{Refusal, decode, encode};
 
 use crate::limits::GREETING_TIME_MAX;
@@ -31,15 +31,15 @@ async fn converse(
     _seat: Seat,
 ) -> io::Result<()> {
     let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity)));
-    let (upstream, reader, writer) = greeting.await??;
-    Session::new(gateway.0.host.clone(), upstream, reader, writer).run().await
+    let (upstream, dialect, reader, writer) = greeting.await??;
+    Session::new(gateway.0.host.clone(), upstream, dialect, reader, writer).run().await
 }
 
 async fn greet(
     gateway: &Gateway,
     mut stream: Stream,
     identity: Option<Identity>,
-) -> io::Result<(Arc<Upstream>, FrameReader, FrameWriter)> {
+) -> io::Result<(Arc<Upstream>, Dialect, FrameReader, FrameWriter)> {
     if let Some(identity) = &identity {
         (stream, _) = gateway.0.host.tls.accept(stream, identity).await?;
     }
@@ -48,14 +48,22 @@ async fn greet(
     let welcomed = welcome(gateway, &frame).await;
     let response = welcomed
         .as_ref()
-        .map_or_else(|refusal| Response::Refused(refusal.clone()), |(_, welcome)| welcome.clone());
+        .map_or_else(|refusal| Response::Refused(refusal.clone()), |(.., welcome)| welcome.clone());
     writer.send(&encode(&Answer { id: Call::id_in(&frame), response })).await?;
-    Ok((welcomed.map_err(io::Error::other)?.0, reader, writer))
+    let (upstream, dialect, _) = welcomed.map_err(io::Error::other)?;
+    Ok((upstream, dialect, reader, writer))
 }
 
-async fn welcome(gateway: &Gateway, frame: &[u8]) -> Result<(Arc<Upstream>, Response), Refusal> {
-    let ledger = decode::<Call>(frame)?.request.greeted_ledger(gateway.deployment().id)?;
-    let upstream = gateway.upstream(ledger)?;
+async fn welcome(
+    gateway: &Gateway,
+    frame: &[u8],
+) -> Result<(Arc<Upstream>, Dialect, Response), Refusal> {
+    let greeting = decode::<Call>(frame)?.request.greeting(gateway.deployment().id)?;
+    let upstream = gateway.upstream(greeting.ledger)?;
     let now = upstream.now().await?;
-    Ok((upstream.clone(), Response::Welcome { leader: upstream.status().await.leader, now }))
+    Ok((
+        upstream.clone(),
+        greeting.dialect,
+        Response::Welcome { leader: upstream.status().await.leader, now },
+    ))
 }

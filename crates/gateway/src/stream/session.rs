@@ -14,7 +14,7 @@ use host::Host;
 use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
-use wire::stream::{Call, Request, Response};
+use wire::stream::{Call, Dialect, Request, Response};
 use wire::{ProofFault, Refusal, Signed, Verified, decode, encode};
 
 use super::streams::{Item, Streams};
@@ -52,6 +52,7 @@ type Answered = (u64, Share, Result<Response, Refusal>);
 pub(super) struct Session {
     host: Host,
     upstream: Arc<Upstream>,
+    dialect: Dialect,
     reader: FrameReader,
     writer: FrameWriter,
     allowance: Allowance,
@@ -68,6 +69,7 @@ impl Session {
     pub fn new(
         host: Host,
         upstream: Arc<Upstream>,
+        dialect: Dialect,
         reader: FrameReader,
         writer: FrameWriter,
     ) -> Self {
@@ -76,6 +78,7 @@ impl Session {
         Self {
             host,
             upstream,
+            dialect,
             reader,
             writer,
             allowance,
@@ -142,7 +145,9 @@ impl Session {
                     commands.push(((id, frame.len()), signed));
                 }
                 Ok(Call { id, request }) => {
-                    self.start(id, request).unwrap_or_else(|refusal| self.refuse(id, refusal))
+                    let started =
+                        self.dialect.check(&request).and_then(|()| self.start(id, request));
+                    started.unwrap_or_else(|refusal| self.refuse(id, refusal))
                 }
                 Err(refusal) => self.refuse(Call::id_in(&frame), refusal),
             }
@@ -277,7 +282,12 @@ impl Session {
     fn write(&mut self, id: u64, item: &Item) {
         self.writer.queue_with(|frame| {
             frame.extend_from_slice(&id.to_le_bytes());
+            let start = frame.len();
             item.write(frame);
+            if self.dialect != Dialect::Current {
+                let response = decode(&frame.split_off(start)).expect("it was encoded here");
+                self.dialect.write(response, frame);
+            }
         });
     }
 }

@@ -32,6 +32,8 @@ pub fn block(number: u64, events: Vec<Event>) -> (LedgerId, Record) {
 /// A purchase of 2 at $100 that left `cash`.
 pub fn fill(account: Key, realised: &str, fee: &str, cash: &str) -> Event {
     let fill = Fill {
+        trade: None,
+        client_id: None,
         market: MarketId(0),
         kind: FillKind::Order,
         order: Some(OrderId(9)),

@@ -86,7 +86,7 @@ fn liquidations_list_breaches_and_forced_fills_only() {
         let Event::Fill { fill, .. } = event else { unreachable!() };
         (fill.kind, fill.maker) = (FillKind::Liquidation, is_maker);
     }
-    let breach = Event::Breach { account: ADA };
+    let breach = Event::Breach { account: ADA, figures: None };
     writer
         .store(&[block(1, vec![fill(ADA, "0", "0", "0"), breach.clone(), forced.clone(), maker])])
         .unwrap();

@@ -3,8 +3,9 @@
 use super::*;
 
 #[test]
-fn signed_and_stored_bytes_are_pinned() {
-    let (mut venue, mut home) = pair();
+fn version_1_signs_and_logs_the_bytes_that_it_always_did() {
+    let found = |id| Solo::<Puppet>::found_v1(&deployment(1), id, &encode(&Puppet::default()));
+    let (mut venue, mut home) = (found(VENUE), found(HOME));
     let lock = Action::Lock { asset: AssetId(0), amount: Amount::whole(5), life: Span::hours(2) };
     let signed = home.sign(&SecretKey::from_phrase("alice"), lock);
     home.submit(signed.clone()).unwrap();
@@ -13,6 +14,8 @@ fn signed_and_stored_bytes_are_pinned() {
     round_trip(&mut venue, &mut home);
     let checkpoint = proofs[0].certificate.checkpoint.signing_bytes();
     let block = Block {
+        version: home.version,
+        allowance: 0,
         stamp: Stamp(1),
         height: Height(2),
         handovers: vec![],
@@ -20,19 +23,16 @@ fn signed_and_stored_bytes_are_pinned() {
         commands: vec![signed.clone()],
     };
 
-    let digests =
-        [signed.command.signing_bytes(), checkpoint, encode(&block), saved(&home), saved(&venue)]
-            .map(|bytes| hex::encode(&Hash::of(&[&bytes]).0[..8]));
-    assert_eq!(
-        digests.join(" "),
-        "0fe462f3dbc1fba9 bc87d1c686fdcfab 0fb302af6697956d a7bffb58a4bab022 b7e3ddc342bac504"
-    );
+    assert_eq!(decode(&encode(&block)).as_ref(), Ok(&block));
+    let digests = [signed.command.signing_bytes(), checkpoint, encode(&block)]
+        .map(|bytes| hex::encode(&Hash::of(&[&bytes]).0[..8]));
+    assert_eq!(digests.join(" "), "0fe462f3dbc1fba9 bc87d1c686fdcfab 0fb302af6697956d");
 }
 
 #[test]
 fn a_state_from_a_newer_format_is_refused_by_name() {
     let mut bytes = saved(&pair().0);
-    bytes[0] = 2;
+    bytes[0] = 3;
     let error = tidewater_ledger::Ledger::<Puppet>::load(&mut &bytes[..]).err().unwrap();
-    assert_eq!(error.to_string(), "state format 2 needs a newer Tidewater");
+    assert_eq!(error.to_string(), "state format 3 needs a newer Tidewater");
 }

@@ -137,7 +137,7 @@ fn no_flipped_bit_gets_anything_false_accepted() {
     let good = home.link(VENUE).outbox().prove(newest, 0, &mut Cursor::default(), 3).unwrap();
     let receive = |proof: Proof| {
         let (mut link, checked) = (venue.link(HOME).clone(), CheckedProof::unchecked(proof));
-        link.receive(&checked, venue.ledger.last()).is_ok()
+        link.receive(&checked, venue.ledger.last(), Version::CURRENT).is_ok()
     };
     assert!(receive(good.clone()));
 

@@ -10,7 +10,7 @@ use host::{Clock, Host};
 use ledger::{CheckedBlock, Ledger, Rules};
 use planted::Bug;
 use tokio::sync::OwnedSemaphorePermit;
-use wire::{Action, DeploymentId, Event, Key, LedgerId, Query, View};
+use wire::{DeploymentId, Event, Key, LedgerId, Query, View};
 
 use super::strain::Strain;
 use super::{Executed, Head, Outputs};
@@ -137,12 +137,12 @@ impl<R: Rules> State<R> {
         block: &CheckedBlock,
         clock: &dyn Clock,
     ) -> Executed {
-        let began = clock.boot_micros();
+        let (began, is_upgrade) = (clock.boot_micros(), block.version != self.ledger.version());
         let ledger::Executed { effects, checkpoints } =
             self.ledger.apply(position.index, position.term, block);
         let mut operations = vec![];
         let mut commands = block.commands.iter().flatten();
-        if commands.any(|it| matches!(it.command().action, Action::Operate { .. })) {
+        if commands.any(|it| it.command().action.operation().is_some()) || is_upgrade {
             operations.extend(effects.events.iter().filter_map(|event| match event {
                 Event::Operated { operation } => Some(*operation.clone()),
                 _ => None,

@@ -104,7 +104,8 @@ impl Rechecks {
         if let Some(block) = self.take_own(bytes) {
             return Checking::Done(block);
         }
-        let mut block: Block = wire::decode(bytes).expect("a leader logs only blocks");
+        let mut block: Block = wire::decode(bytes)
+            .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"));
         if block.commands.is_empty() && block.proofs.is_empty() {
             return Checking::Done(CheckedBlock::check(block, &[]));
         }

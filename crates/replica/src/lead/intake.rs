@@ -87,7 +87,7 @@ impl Intake {
         }
         let is_urgent = match command.action {
             Action::Report { .. } => head.privileged.contains(&command.signer),
-            Action::Operate { .. } => quorum.is_ok(),
+            Action::Operate { .. } | Action::Propose { .. } => quorum.is_ok(),
             _ => false,
         };
         match is_urgent {

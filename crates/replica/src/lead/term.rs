@@ -13,7 +13,7 @@ use ledger::CheckedBlock;
 use link::CheckedProof;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Certificate, Height, LedgerId, Operation, Refusal, Span, Verified};
+use wire::{Block, Certificate, Height, LedgerId, Operation, Refusal, Span, Verified, Version};
 
 use super::inboxes::Inboxes;
 use super::intake::Intake;
@@ -190,7 +190,8 @@ impl Term {
         let (stamp, height) = self.pacing.next(now);
         let handovers = std::mem::take(&mut self.handovers);
         let proofs = self.inboxes.take(self.blocks_cut, now);
-        let block = CheckedBlock { stamp, height, handovers, proofs, commands };
+        let (version, allowance) = (Version::CURRENT, Block::ALLOWANCE_USUAL);
+        let block = CheckedBlock { version, stamp, height, allowance, handovers, proofs, commands };
         let bytes = encode(&block);
         let (proposed_at, round_trip) = (now, Span(0));
         self.flights.push_back(Flight {
@@ -296,9 +297,11 @@ fn send_receipts(replies: Vec<Reply>, block: &Executed) {
     }
 }
 
-/// The encoding of the [`wire::Block`] that `block` stands for, made without copying its parts.
+/// The encoding of the [`Block`] that `block` stands for, made without copying its parts.
 fn encode(block: &CheckedBlock) -> Bytes {
     let proofs: Vec<_> = block.proofs.iter().map(CheckedProof::proof).collect();
     let commands: Vec<_> = block.commands.iter().flatten().map(Verified::signed).collect();
-    wire::encode(&(block.stamp, block.height, &block.handovers, proofs, commands)).into()
+    let CheckedBlock { version, stamp, height, allowance, .. } = *block;
+    let handovers = block.handovers.clone();
+    wire::encode(&Block { version, stamp, height, allowance, handovers, proofs, commands }).into()
 }

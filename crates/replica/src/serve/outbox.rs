@@ -4,13 +4,13 @@
 //! behind is cut off, and never sees a gap.
 
 use std::io;
+use std::sync::OnceLock;
 
-use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use wire::stream::{Answer, Response};
+use wire::stream::{Dialect, Response};
 
 use crate::fair::Share;
 use crate::limits::{UNREAD_TIME_MAX, UNSENT_BYTES_PAUSE};
@@ -20,6 +20,8 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 pub struct Outbox {
     /// Whole frames, or `None` once the connection has been cut off.
     frames: Mutex<Option<Vec<u8>>>,
+    /// Set by the greeting.
+    pub dialect: OnceLock<Dialect>,
     unsent: Share,
     filled: Notify,
     drained: Notify,
@@ -29,7 +31,12 @@ pub struct Outbox {
 impl Outbox {
     pub fn new(unsent: Share) -> Self {
         let frames = Mutex::new(Some(Vec::new()));
-        Self { frames, unsent, filled: Notify::new(), drained: Notify::new(), cut: Notify::new() }
+        let (dialect, filled, drained, cut) = Default::default();
+        Self { frames, dialect, unsent, filled, drained, cut }
+    }
+
+    pub fn dialect(&self) -> Dialect {
+        self.dialect.get().copied().unwrap_or_default()
     }
 
     pub fn send(&self, id: u64, response: Response) {
@@ -37,7 +44,8 @@ impl Outbox {
         let Some(frames) = guard.as_mut() else { return };
         let start = frames.len();
         frames.extend_from_slice(&[0; LENGTH_BYTES]);
-        Answer { id, response }.serialize(frames).expect("writing to memory cannot fail");
+        wire::append(&id, frames);
+        self.dialect().write(response, frames);
         let length = frames.len() - start - LENGTH_BYTES;
         frames[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
         let fits = self.unsent.take(LENGTH_BYTES + length);

@@ -127,9 +127,11 @@ impl Session {
 
     fn greet(&self, request: &Request) -> Result<Response, Refusal> {
         let node = &self.services.node;
-        if request.greeted_ledger(node.config.deployment.id)? != node.config.ledger {
+        let greeting = request.greeting(node.config.deployment.id)?;
+        if greeting.ledger != node.config.ledger {
             return Err(Refusal::WrongLedger);
         }
+        self.connection.outbox.dialect.get_or_init(|| greeting.dialect);
         Ok(Response::Welcome { leader: node.leader(), now: node.likely_stamp() })
     }
 
@@ -141,6 +143,9 @@ impl Session {
             return self.waste.make_up_for(node.now() - began).await;
         };
         let reply = self.reply(id);
+        if let Err(refusal) = self.connection.outbox.dialect().check(&request) {
+            return reply.refuse(refusal);
+        }
         match request {
             Request::Hello { .. } => reply.answer(self.greet(&request)),
             Request::Status => reply.send(Response::Status(node.describe())),

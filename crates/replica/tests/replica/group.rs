@@ -169,7 +169,7 @@ impl Group {
     pub async fn operate(&self, operation: Operation) -> Outcome {
         let [first, second, third] =
             [0, 1, 2].map(|index| key("operator", self.client.id(), index));
-        let signed = self.sign(&first, Action::Operate { operation: Box::new(operation) }).await;
+        let signed = self.sign(&first, self.client.propose(operation).await.unwrap()).await;
         self.client.submit(signed.cosign(&second).cosign(&third)).await.unwrap().outcome
     }
 

@@ -99,7 +99,7 @@ async fn replace(host: Host, stage: Stage, (ledger, replica): Seat, with: Replic
 async fn send(user: User, ledger: LedgerId, operation: Operation) -> Option<()> {
     let [first, second, third] = [0, 2, 4].map(|index| key("operator", ledger, index));
     let name = variant_name("operation", &operation);
-    let action = Action::Operate { operation: Box::new(operation) };
+    let action = user.ledger(ledger).propose(operation).await.ok()?;
     let signed = user.ledger(ledger).sign(&first, action).await.ok()?;
     user.submit(signed.cosign(&second).cosign(&third)).await?;
     user.stage.logbook.count(&name);

@@ -129,7 +129,7 @@ impl Rig {
     /// Runs `operation` with three of the operators' signatures.
     pub async fn operate(&self, ledger: LedgerId, operation: Operation) -> Outcome {
         let keys = self.site().operators(ledger).unwrap();
-        let action = Action::Operate { operation: Box::new(operation) };
+        let action = self.ledger(ledger).propose(operation).await.unwrap();
         let signed = self.ledger(ledger).sign(&keys[0], action).await.unwrap();
         self.ledger(ledger).submit(signed.cosign(&keys[1]).cosign(&keys[2])).await.unwrap().outcome
     }

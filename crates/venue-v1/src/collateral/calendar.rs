@@ -16,10 +16,10 @@ const STEP: u64 = 64;
 const LEDGERS_APART: u64 = 4;
 
 /// An expiry and a serial.
-pub(super) type Date = (Height, u64);
+pub type Date = (Height, u64);
 
 #[derive(Clone, Default)]
-pub(super) struct Calendar {
+pub struct Calendar {
     liens: Stripes<(LedgerId, Date), ()>,
     steps: Sorted<(LedgerId, u64)>,
 }
@@ -58,10 +58,6 @@ impl Calendar {
         liens.filter(move |date| *date != dates.end)
     }
 
-    pub fn warm(&self, expiries: &[(LedgerId, Height)]) {
-        self.liens.warm(expiries.iter().map(|(ledger, expiry)| (*ledger, (*expiry, 0)).group()));
-    }
-
     fn is_empty_around(&self, ledger: LedgerId, date: Date) -> bool {
         let (dates, first) =
             (dates_in(step_of(date)), self.liens.first_near((ledger, date).group()));
@@ -86,43 +82,4 @@ fn step_of((expiry, _): Date) -> u64 {
 
 fn dates_in(step: u64) -> RangeInclusive<Date> {
     (Height(step * STEP), 0)..=(Height(step * STEP + (STEP - 1)), u64::MAX)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-
-    #[test]
-    fn it_acts_as_one_ordered_set_across_steps_ledgers_and_shared_lists() {
-        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (mut calendar, mut set) = (Calendar::default(), BTreeSet::new());
-        for share_added in [0.1, 0.9, 0.0] {
-            for _ in 0..4_000 {
-                let [date, other] = [(); 2].map(|()| {
-                    // The two middle eras share their lists with the first.
-                    let era = [0, STEP << 14, STEP << 40, u64::MAX - 2 * STEP];
-                    let height = era[random.random_range(0..4)] + 16 * random.random_range(0..=8);
-                    let height = height.saturating_sub(random.random_range(0..2));
-                    (Height(height), [0, 1, u64::MAX][random.random_range(0..3)])
-                });
-                let ledger = LedgerId([1, 5][random.random_range(0..2)]);
-                if random.random_bool(share_added) {
-                    calendar.add(ledger, date);
-                    set.insert((ledger, date));
-                } else {
-                    calendar.remove(ledger, date);
-                    set.remove(&(ledger, date));
-                }
-                let (from, to) = (date.min(other), date.max(other));
-                let expected = set.range((ledger, from)..(ledger, to)).map(|(_, date)| *date);
-                assert!(calendar.between(ledger, from..to).eq(expected.clone()));
-                assert!(calendar.between(ledger, from..to).rev().eq(expected.rev()));
-            }
-        }
-        assert!(set.is_empty() && calendar.steps.is_empty());
-    }
 }

@@ -5,11 +5,12 @@
 
 use std::ops::{Bound, RangeBounds};
 
+use crate::Context;
+use crate::Message;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
+use wire::v1::Event;
 use wire::{
-    Amount, AssetId, ClaimChange, Event, Height, LedgerId, LienId, Message, Seizure, SeizureId,
-    Stage, Usd,
+    Amount, AssetId, ClaimChange, Height, LedgerId, LienId, Seizure, SeizureId, Stage, Usd,
 };
 
 use super::calendar::Calendar;
@@ -22,7 +23,7 @@ use crate::lookup::Lookup;
 
 /// Everything that is known of a lien, in the order that claims are kept in.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Place {
+pub struct Place {
     pub account: AccountId,
     pub asset: AssetId,
     pub expiry: Height,
@@ -31,7 +32,7 @@ pub(crate) struct Place {
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Claimed {
+pub struct Claimed {
     pub amount: Amount,
     /// The stage that its owner was last told.
     pub told: Stage,
@@ -39,15 +40,15 @@ pub(crate) struct Claimed {
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_liens)]
-pub(crate) struct Claims {
-    claimed: Stripes<Place, Claimed>,
-    seized: Stripes<(Place, SeizureId), Seizure>,
+pub struct Claims {
+    pub claimed: Stripes<Place, Claimed>,
+    pub seized: Stripes<(Place, SeizureId), Seizure>,
     #[borsh(skip)]
-    places: Lookup<LienId, Place>,
+    pub places: Lookup<LienId, Place>,
     #[borsh(skip)]
-    seized_places: Lookup<SeizureId, Place>,
+    pub seized_places: Lookup<SeizureId, Place>,
     #[borsh(skip)]
-    pub(super) calendar: Calendar,
+    pub calendar: Calendar,
 }
 
 impl Place {
@@ -98,27 +99,6 @@ impl Claims {
             self.remember(place);
             self.seized_places.insert_new(id, place);
         }
-    }
-
-    pub fn drop_indexes(&mut self) {
-        (self.places, self.seized_places, self.calendar) = Default::default();
-    }
-
-    pub fn warm(&self, accounts: &[AccountId]) {
-        self.claimed.warm(accounts.iter().map(|account| account.0));
-        self.seized.warm(accounts.iter().map(|account| account.0));
-    }
-
-    pub fn warm_expiries(&self, expiries: &[(LedgerId, Height)]) {
-        self.calendar.warm(expiries);
-    }
-
-    pub fn warm_seizure(&self, id: SeizureId) {
-        self.seized_places.warm(&id);
-    }
-
-    pub fn warm_lien(&self, lien: LienId) {
-        self.places.warm(&lien);
     }
 
     pub fn place(&self, lien: LienId) -> Option<Place> {

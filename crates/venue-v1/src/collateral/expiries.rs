@@ -19,7 +19,7 @@ const ROW: u64 = 64;
 
 /// It is encoded as an ordered map of the steps that have anything.
 #[derive(Clone, Default)]
-pub(crate) struct Expiries(Sorted<u64, Row>);
+pub struct Expiries(Sorted<u64, Row>);
 
 #[derive(Clone)]
 struct Row {

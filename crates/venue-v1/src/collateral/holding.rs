@@ -8,7 +8,7 @@ use wire::{Amount, AssetId, Height, Seizure, Usd};
 use crate::links::{Links, Phase};
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Tally {
+pub struct Tally {
     pub claimed: Amount,
     /// Seized and not confirmed, and the cash that was given for it.
     pub seized: Amount,
@@ -16,7 +16,7 @@ pub(crate) struct Tally {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Holding {
+pub struct Holding {
     pub asset: AssetId,
     /// The upper height that `tallies` are right for.
     pub staged_at: Option<Height>,

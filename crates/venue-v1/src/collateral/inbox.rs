@@ -3,10 +3,10 @@
 //! A ledger is believed only about its own liens and assets. A message that an honest ledger could
 //! not have sent is ignored.
 
-use ledger::Context;
-use wire::{
-    Amount, AssetId, CashReason, ClaimChange, Event, Height, Key, LedgerId, LienId, Message,
-};
+use crate::Context;
+use crate::Message;
+use wire::v1::Event;
+use wire::{Amount, AssetId, CashReason, ClaimChange, Height, Key, LedgerId, LienId};
 
 use super::claims::Place;
 use crate::account::FUND;

@@ -1,13 +1,13 @@
 //! Liens as the venue sees them: `inbox` makes `claims` of them, `stages` ages them, and `seizure`
 //! and `release` end them. `payout` is the way out for gains.
 
-mod calendar;
-pub(crate) mod claims;
-pub(crate) mod expiries;
-pub(crate) mod holding;
-pub(crate) mod inbox;
-pub(crate) mod payout;
-pub(crate) mod release;
-pub(crate) mod seizure;
-pub(crate) mod stages;
-mod stripes;
+pub mod calendar;
+pub mod claims;
+pub mod expiries;
+pub mod holding;
+pub mod inbox;
+pub mod payout;
+pub mod release;
+pub mod seizure;
+pub mod stages;
+pub mod stripes;

@@ -1,11 +1,9 @@
 //! Payouts. They come only from what is proven to be in the pool, and share any deficit.
 
-use ledger::Context;
-use planted::Bug;
-use wire::{
-    Amount, AssetId, CashReason, Done, Event, Key, Message, Outcome, Payout, PayoutId, Rate,
-    Refusal, Usd,
-};
+use crate::Context;
+use crate::Message;
+use wire::v1::Event;
+use wire::{Amount, AssetId, CashReason, Done, Key, Outcome, Payout, PayoutId, Rate, Refusal, Usd};
 
 use super::release::check_backlog;
 use crate::Venue;
@@ -107,10 +105,7 @@ impl Venue {
     fn plan_payout(&mut self, to: Key, asset: AssetId, value: Usd) -> Result<Payout, Refusal> {
         let listed = &self.listings[asset];
         let amount = amount_floor(value, listed.feed.price);
-        let mut available = listed.pool;
-        if Bug::PayoutFromUnconfirmedSeizure.planted() {
-            available += listed.in_flight;
-        }
+        let available = listed.pool;
         if amount > available || available == Amount::ZERO {
             self.settlement.collect_early(asset, amount.max(Amount(1)));
             return Err(Refusal::PoolShort { available });
@@ -131,10 +126,7 @@ impl Venue {
     ) -> Done {
         let Payout { id, to, asset, amount, value, cut } = payout;
         let listed = &mut self.listings[asset];
-        listed.pool -= match Bug::PayoutFromUnconfirmedSeizure.planted() {
-            true => amount.min(listed.pool),
-            false => amount,
-        };
+        listed.pool -= amount;
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
         self.counts.last_payout += 1;
         self.fund.booked -= value;

@@ -1,7 +1,7 @@
 //! Releases. Upholds the venue's half of P3: what is owed is seized first, and the claim is cut in
 //! the block that issues the `Drop`. A refused release seizes nothing.
 
-use ledger::Context;
+use crate::Context;
 use wire::{Amount, ClaimChange, Key, LedgerId, LienId, Refusal, SeizureReason, Usd};
 
 use super::claims::Place;

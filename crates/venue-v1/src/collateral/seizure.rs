@@ -3,11 +3,10 @@
 
 use std::ops::Bound;
 
-use ledger::Context;
-use wire::{
-    Amount, CashReason, ClaimChange, Event, LedgerId, Message, Seizure, SeizureId, SeizureReason,
-    Usd,
-};
+use crate::Context;
+use crate::Message;
+use wire::v1::Event;
+use wire::{Amount, CashReason, ClaimChange, LedgerId, Seizure, SeizureId, SeizureReason, Usd};
 
 use super::claims::Place;
 use crate::Venue;

@@ -3,8 +3,8 @@
 //! An account is restaged whenever it is judged, so no decision rests on an old stage. A sweep
 //! finds the accounts that nobody is asking about, and tells their owners.
 
+use crate::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
 use wire::{Amount, ClaimChange, Height, LedgerId, LienId, Usd};
 
 use super::calendar::Date;
@@ -23,18 +23,14 @@ const LINES: usize = 5;
 const EXPIRED: usize = 2;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Sweeps {
-    cursors: Vec<[Cursor; LINES]>,
-    behind: bool,
+pub struct Sweeps {
+    pub cursors: Vec<[Cursor; LINES]>,
+    pub behind: bool,
 }
 
 impl Sweeps {
     pub fn new(collateral_ledgers: usize) -> Self {
         Self { cursors: vec![Default::default(); collateral_ledgers], behind: false }
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.behind
     }
 
     /// Makes sure that a new claim will be written off, even if it has expired already.

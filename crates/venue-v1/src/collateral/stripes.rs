@@ -8,20 +8,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
 
 use crate::collections::{Pages, Sorted};
-use crate::warm::prefetch;
 
 const STRIPES_MAX: u32 = 1 << 16;
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
 const LIST_MAX: usize = 64;
 
 /// A key that is searched for only among those of its group.
-pub(super) trait Grouped: Ord + Copy {
+pub trait Grouped: Ord + Copy {
     fn group(&self) -> u32;
 }
 
 /// It is encoded in order of group, and then of key.
 #[derive(Clone)]
-pub(super) struct Stripes<K, V>(Pages<Stripe<K, V>, 4>);
+pub struct Stripes<K, V>(Pages<Stripe<K, V>, 4>);
 
 #[derive(Clone)]
 enum Stripe<K, V> {
@@ -107,16 +106,6 @@ impl<K: Grouped, V: Copy> Stripes<K, V> {
         removed
     }
 
-    pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
-        let indexes = groups.map(|group| group % STRIPES_MAX).filter(|index| *index < self.0.len());
-        indexes.clone().for_each(|index| self.0.warm(index));
-        for index in indexes {
-            if let Stripe::List(list) = &self.0[index] {
-                prefetch(list.as_slice());
-            }
-        }
-    }
-
     fn of(&self, group: u32) -> Option<&Stripe<K, V>> {
         let index = group % STRIPES_MAX;
         (index < self.0.len()).then(|| &self.0[index])
@@ -154,44 +143,5 @@ impl<K: Grouped + BorshDeserialize, V: Copy + BorshDeserialize> BorshDeserialize
             stripes.insert(key, value);
         }
         Ok(stripes)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-
-    impl Grouped for (u32, u8) {
-        fn group(&self) -> u32 {
-            self.0
-        }
-    }
-
-    #[test]
-    fn it_acts_as_one_map_while_lists_become_trees_and_empty_again() {
-        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (mut stripes, mut map) = (Stripes::default(), BTreeMap::new());
-        let mut was_tree = vec![];
-        for share_inserted in [0.1, 0.9, 0.0, 0.1] {
-            let frozen = (stripes.clone(), map.clone());
-            for value in 0..5_000_u32 {
-                let group = [1, 2, 1 + STRIPES_MAX][random.random_range(0..3)];
-                let key = (group, random.random_range(0..100_u8));
-                match random.random_bool(share_inserted) {
-                    true => assert_eq!(stripes.insert(key, value), map.insert(key, value)),
-                    false => assert_eq!(stripes.remove(&key), map.remove(&key)),
-                }
-                let keys = key..=(group, key.1 + random.random_range(0..20));
-                assert_eq!(stripes.get(keys.end()), map.get(keys.end()).copied());
-                assert!(stripes.range(keys.clone()).eq(map.range(keys).map(copied)));
-            }
-            assert_eq!(borsh::to_vec(&frozen.0).unwrap(), borsh::to_vec(&frozen.1).unwrap());
-            was_tree.push(matches!(stripes.0[1], Stripe::Tree(_)));
-        }
-        assert_eq!(was_tree, [false, true, false, false]);
     }
 }

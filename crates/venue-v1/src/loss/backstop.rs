@@ -1,7 +1,7 @@
 //! Closing without the book: the fund takes a position over up to its cap, and the rest is closed
 //! against the holders of the other side. This never waits for anyone.
 
-use ledger::Context;
+use crate::Context;
 use wire::{CashReason, FillKind, MICRO, Price, Side, Size, Usd};
 
 use crate::Venue;

@@ -13,47 +13,46 @@ use crate::account::{AccountId, FUND};
 use crate::collections::Sorted;
 use crate::margin::Standing;
 use crate::math::{mul_div_ceil, mul_div_floor};
-use crate::warm::WARM_BATCH;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Fund {
+pub struct Fund {
     /// Pool funding + seizures confirmed or in flight − payouts, which all balances sum to.
     pub booked: Usd,
-    bad_debt: BadDebt,
+    pub bad_debt: BadDebt,
     pub survey: Survey,
     pub reckoning: Reckoning,
     /// Deposits of assets that their ledger listed before the venue did.
-    unlisted: Sorted<(LedgerId, AssetId), Amount>,
+    pub unlisted: Sorted<(LedgerId, AssetId), Amount>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BadDebt {
+pub struct BadDebt {
     /// What is owed beyond all that can be seized.
-    certain: Usd,
+    pub certain: Usd,
     /// What is owed and can be seized only over stale links.
-    doubtful: Usd,
+    pub doubtful: Usd,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Survey {
+pub struct Survey {
     /// A bit for each stale link that has claims.
-    ledgers: u64,
-    next: AccountId,
+    pub ledgers: u64,
+    pub next: AccountId,
     /// The most that prices have added to debts since this round began.
-    this_round: Usd,
+    pub this_round: Usd,
     /// The same since the last whole round began, if there has been one for these links.
-    last_round: Option<Usd>,
+    pub last_round: Option<Usd>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reckoning {
+pub struct Reckoning {
     pub value: Usd,
     /// The value with stale links counted as nothing.
-    cautious: Usd,
+    pub cautious: Usd,
     /// What the pool and the fund's positions were last worth, where those prices are too old.
-    unpriced: Usd,
+    pub unpriced: Usd,
     /// The pool and the seizures in flight on fresh links.
-    held: Usd,
+    pub held: Usd,
 }
 
 /// How many accounts a round may visit in a block that comes `elapsed` after the last. Going by
@@ -155,10 +154,7 @@ impl Venue {
         }
         let first = survey.next.0.max(1);
         let end = self.accounts.len().min(first + round_pace(elapsed) as u32);
-        for batch in Vec::from_iter((first..end).map(AccountId)).chunks(WARM_BATCH) {
-            self.accounts.warm(batch);
-            batch.iter().for_each(|id| self.survey_account(*id));
-        }
+        (first..end).for_each(|id| self.survey_account(AccountId(id)));
         let survey = &mut self.fund.survey;
         survey.next = AccountId(end % self.accounts.len());
         if survey.next == FUND {
@@ -184,10 +180,6 @@ impl Venue {
         if ledgers != self.fund.survey.ledgers {
             self.fund.survey = Survey { ledgers, ..Survey::default() };
         }
-    }
-
-    pub(crate) fn fund_balance(&self) -> Usd {
-        self.standing(&self.accounts[FUND]).balance
     }
 
     /// Works out the fund's value and the deficit from the running totals.

@@ -19,7 +19,7 @@ const RANK_BITS: u32 = 10;
 
 /// The shorts and the longs, each under the side that closes them.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Holders([Ranking; 2]);
+pub struct Holders([Ranking; 2]);
 
 /// The accounts of each rank. It is encoded as an ordered list of ranks and accounts.
 #[derive(Clone, Default)]

@@ -3,7 +3,7 @@
 
 use std::ops::Bound;
 
-use ledger::Context;
+use crate::Context;
 use wire::{ClaimChange, FillKind, MICRO, MarketId, Rate, SeizureReason, Size, Usd};
 
 use super::queue::Queue;
@@ -25,7 +25,7 @@ const WAITING_MAX: u64 = 1_000;
 
 /// What the venue must do next about an account.
 #[derive(Clone, Copy)]
-pub(super) enum Need {
+pub enum Need {
     Seize(SeizureReason),
     CancelOrders,
     Close(FillKind),
@@ -101,16 +101,9 @@ impl Venue {
         queue: fn(&mut Trouble) -> &mut Queue,
         mut budget: Budget,
     ) {
-        let mut warm = 0;
         while !budget.is_spent()
             && let Some(id) = queue(&mut self.trouble).pop()
         {
-            if warm == 0 {
-                let ahead = queue(&mut self.trouble).ahead();
-                self.warm_owners(&ahead);
-                warm = ahead.len() + 1;
-            }
-            warm -= 1;
             let before = budget.left();
             self.attend(context, id, &mut budget);
             budget.spend(usize::from(budget.left() == before));

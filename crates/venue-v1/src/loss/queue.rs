@@ -7,23 +7,18 @@ use roaring::RoaringBitmap;
 use triomphe::Arc;
 
 use crate::account::AccountId;
-use crate::warm::WARM_BATCH;
 
 /// It is encoded as an ordered list, and then the turn.
 #[derive(Clone, Default)]
-pub(super) struct Queue {
+pub struct Queue {
     /// A bit for each account at most, so a frozen copy shares it whole.
     waiting: Arc<RoaringBitmap>,
     next: AccountId,
 }
 
 impl Queue {
-    pub fn len(&self) -> u64 {
+    pub(crate) fn len(&self) -> u64 {
         self.waiting.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
     }
 
     pub fn add(&mut self, id: AccountId) {
@@ -39,11 +34,6 @@ impl Queue {
         self.remove(AccountId(id));
         self.next = AccountId(id + 1);
         Some(AccountId(id))
-    }
-
-    /// The next few that [`pop`](Self::pop) would give, short of starting again.
-    pub fn ahead(&self) -> Vec<AccountId> {
-        self.waiting.range(self.next.0..).take(WARM_BATCH).map(AccountId).collect()
     }
 }
 

@@ -6,9 +6,10 @@
 
 use std::ops::Range;
 
+use crate::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
-use wire::{Event, MarketId, Stamp, Usd};
+use wire::v1::Event;
+use wire::{MarketId, Stamp, Usd};
 
 use super::liquidation::Need;
 use super::queue::Queue;
@@ -18,7 +19,6 @@ use crate::account::{Account, AccountId, FUND};
 use crate::budget::Budget;
 use crate::collections::Sorted;
 use crate::margin::Standing;
-use crate::warm::WARM_BATCH;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
 const ROUNDING_ALLOWANCE: i128 = 8;
@@ -30,20 +30,20 @@ const BREACHES_PER_BLOCK: usize = 512;
 
 /// The accounts that the venue has work to do on.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Trouble {
+pub struct Trouble {
     /// The positions of bankrupt accounts. Nothing fills in their markets until they are closed.
-    pub(super) bankrupt: Sorted<(MarketId, AccountId)>,
-    pub(super) seizing: Queue,
-    pub(super) closing: Queue,
+    pub bankrupt: Sorted<(MarketId, AccountId)>,
+    pub seizing: Queue,
+    pub closing: Queue,
     /// Everyone in breach or with a lapsed claim, and how many are due another review.
-    watched: Queue,
-    due: u64,
+    pub watched: Queue,
+    pub due: u64,
     /// How many accounts are in breach with something left to seize or close.
     pub in_breach: u64,
-    rechecked: Stamp,
+    pub rechecked: Stamp,
     /// Where the round has got to, and how many accounts it has not seen since prices moved.
-    next: u32,
-    unseen: u32,
+    pub next: u32,
+    pub unseen: u32,
 }
 
 impl Trouble {
@@ -105,13 +105,10 @@ impl Venue {
     /// Touches up to `most` of the accounts `among` that are past `line`. Returns how far it got.
     fn find_past(&mut self, line: Line, among: Range<u32>, most: usize) -> u32 {
         let (end, mut found) = (among.end, 0);
-        for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
-            self.accounts.warm(batch);
-            for id in batch {
-                found += usize::from(self.touch_if_past(*id, line));
-                if found == most {
-                    return id.0 + 1;
-                }
+        for id in self.watch.suspects(line, among) {
+            found += usize::from(self.touch_if_past(id, line));
+            if found == most {
+                return id.0 + 1;
             }
         }
         end
@@ -146,9 +143,6 @@ impl Venue {
     pub(crate) fn revisit_watched(&mut self) {
         let mut budget = Budget::REVISITS;
         while self.trouble.due > 0 && budget.step() {
-            if budget.left() % WARM_BATCH == WARM_BATCH - 1 {
-                self.accounts.warm(&self.trouble.watched.ahead());
-            }
             self.trouble.due -= 1;
             match self.trouble.watched.pop() {
                 Some(id) => self.touch(id),
@@ -157,26 +151,12 @@ impl Venue {
         }
     }
 
-    pub(crate) fn has_trouble(&self) -> bool {
-        let Trouble { seizing, closing, due, unseen, .. } = &self.trouble;
-        *due > 0
-            || *unseen > 0
-            || !seizing.is_empty()
-            || !closing.is_empty()
-            || self.next_bankruptcy().is_some()
-    }
-
     pub(crate) fn review_touched(&mut self, context: &mut Context) {
         while !self.touched.is_empty() {
             let mut touched = std::mem::take(&mut self.touched);
             touched.sort_unstable();
             touched.dedup();
-            for batch in touched.chunks(WARM_BATCH) {
-                if touched.len() > WARM_BATCH {
-                    self.accounts.warm_standings(batch, &self.listings);
-                }
-                batch.iter().for_each(|id| self.review(context, *id));
-            }
+            touched.iter().for_each(|id| self.review(context, *id));
         }
     }
 

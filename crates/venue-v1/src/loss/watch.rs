@@ -26,13 +26,13 @@ const OUTLIER_MIN: u64 = WHOLE / 400;
 
 /// What an account must not be carried past unseen.
 #[derive(Clone, Copy)]
-pub(crate) enum Line {
+pub enum Line {
     Breach,
     Bankruptcy,
 }
 
 #[derive(Default)]
-pub(crate) struct Watch {
+pub struct Watch {
     odometer: u64,
     /// For each line and account, the reading at which it must be looked at again.
     alarms: [Vec<u64>; 2],
@@ -40,7 +40,7 @@ pub(crate) struct Watch {
 
 /// One block's relative moves.
 #[derive(Default)]
-pub(crate) struct Moves {
+pub struct Moves {
     markets: Vec<(MarketId, u64)>,
     assets: u64,
 }

@@ -7,18 +7,18 @@ use super::orders::{Chain, List, Order, Orders, Slot};
 use crate::collections::Sorted;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Book {
+pub struct Book {
     /// The bids and the asks, by [`rank`].
-    sides: [Sorted<u64, Level>; 2],
+    pub sides: [Sorted<u64, Level>; 2],
     /// Held orders by the rank of their trigger, then by arrival. Those that wait for a fall are
     /// ranked as bids, and those that wait for a rise as asks, so the next to fire comes first.
-    held: [Sorted<(u64, u64), Slot>; 2],
+    pub held: [Sorted<(u64, u64), Slot>; 2],
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Level {
-    size: Size,
-    orders: Chain,
+pub struct Level {
+    pub size: Size,
+    pub orders: Chain,
 }
 
 /// Puts the best price first on either side. It is its own inverse.

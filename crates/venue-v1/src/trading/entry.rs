@@ -1,6 +1,6 @@
 //! A trader's instructions: what is checked before an order meets the book, and what is left after.
 
-use ledger::Context;
+use crate::Context;
 use wire::{
     FillKind, Instruction, InstructionResult, NewOrder, OpenOrder, OrderChange, OrderId, OrderKind,
     OrderRef, Price, Rate, Refusal, Side, Size, Trigger, Usd,

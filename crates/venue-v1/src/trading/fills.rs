@@ -1,7 +1,8 @@
 //! Settling a trade, on the book or off it. What one side pays, the other side and the fund receive.
 
-use ledger::Context;
-use wire::{Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, Usd};
+use crate::Context;
+use wire::v1::{Event, Fill};
+use wire::{FillKind, MarketId, OrderId, Price, Side, Size, Trade, Usd};
 
 use crate::Venue;
 use crate::account::{AccountId, FUND};
@@ -10,7 +11,7 @@ use crate::account::{AccountId, FUND};
 const TRADES_KEPT: usize = 64;
 
 /// A trade that both sides have been cleared for. `size` and `notional` are not negative.
-pub(crate) struct Deal {
+pub struct Deal {
     pub market: MarketId,
     pub kind: FillKind,
     /// The taker's side.
@@ -22,7 +23,7 @@ pub(crate) struct Deal {
     pub maker: Party,
 }
 
-pub(crate) struct Party {
+pub struct Party {
     pub id: AccountId,
     pub order: Option<OrderId>,
     pub fee: Usd,

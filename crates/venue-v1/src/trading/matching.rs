@@ -1,7 +1,7 @@
 //! Meeting resting orders in price-time order. Both sides are checked again at every fill: a maker
 //! that fails is cancelled and matching goes on, and a taker that fails stops.
 
-use ledger::Context;
+use crate::Context;
 use wire::{FillKind, MarketId, OrderChange, OrderId, Price, Refusal, Side, Size, Usd};
 
 use super::fills::{Deal, Party};
@@ -13,7 +13,7 @@ use crate::math::{magnitude, mul_div_ceil, share_ceil, value_floor};
 use crate::{MAKERS_MAX, Venue};
 
 /// An incoming order. Without an `order`, it is the venue's own and closes a position.
-pub(crate) struct Taker {
+pub struct Taker {
     pub id: AccountId,
     pub order: Option<OrderId>,
     pub kind: FillKind,
@@ -24,7 +24,7 @@ pub(crate) struct Taker {
 }
 
 #[derive(Default)]
-pub(crate) struct Taken {
+pub struct Taken {
     pub filled: Size,
     pub notional: Usd,
     /// How many resting orders it filled or cancelled.

@@ -14,48 +14,48 @@ use crate::lookup::Lookup;
 
 /// Where an order is kept. It is reused once the order is gone.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Slot(u32);
+pub struct Slot(pub u32);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Order {
+pub struct Order {
     pub account: AccountId,
     pub id: OrderId,
     /// When it took its place, on the same count as ids. An amendment may raise it.
     pub arrival: u64,
     /// With `size` being what is left. It is on the book unless it has a trigger.
     pub terms: NewOrder,
-    neighbours: [Chain; 2],
+    pub neighbours: [Chain; 2],
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum List {
+pub enum List {
     Level,
     Account,
 }
 
 /// The ends of a list, oldest first, or the two neighbours of an order in one.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Chain {
+pub struct Chain {
     pub first: Option<Slot>,
-    last: Option<Slot>,
+    pub last: Option<Slot>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-enum Cell {
+pub enum Cell {
     Taken(Order),
     Vacant { next: Option<Slot> },
 }
 
 #[derive(Clone, Default, BorshSerialize)]
-pub(crate) struct Orders {
-    cells: Pages<Cell, 16>,
-    vacant: Option<Slot>,
+pub struct Orders {
+    pub cells: Pages<Cell, 16>,
+    pub vacant: Option<Slot>,
     /// The last number given out.
     pub count: u64,
     #[borsh(skip)]
-    by_id: Lookup<OrderId, Slot>,
+    pub by_id: Lookup<OrderId, Slot>,
     #[borsh(skip)]
-    by_client_id: Lookup<(AccountId, ClientOrderId), Slot>,
+    pub by_client_id: Lookup<(AccountId, ClientOrderId), Slot>,
 }
 
 impl Default for Cell {
@@ -106,18 +106,13 @@ impl Orders {
         }
     }
 
-    pub fn drop_indexes(&mut self) {
-        (self.by_id, self.by_client_id) = Default::default();
-    }
-
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.by_id.len()
     }
 
     /// A number above every id and arrival so far.
     pub fn next_number(&mut self) -> u64 {
         self.count += 1;
-        self.by_id.warm(&OrderId(self.count + 2));
         self.count
     }
 
@@ -131,25 +126,6 @@ impl Orders {
             OrderRef::Id(id) => self.by_id.get(&id),
             OrderRef::ClientId(id) => self.by_client_id.get(&(account, id)),
         }
-    }
-
-    pub fn warm_name(&self, account: AccountId, order: OrderRef) {
-        match order {
-            OrderRef::Id(id) => self.by_id.warm(&id),
-            OrderRef::ClientId(id) => self.by_client_id.warm(&(account, id)),
-        }
-    }
-
-    pub fn warm(&self, slot: Slot) {
-        self.cells.warm(slot.0);
-    }
-
-    /// Warms all else that removing an order changes.
-    pub fn warm_removal(&self, slot: Slot) {
-        let Order { account, id, terms, neighbours, .. } = &self[slot];
-        self.by_id.warm(id);
-        terms.client_id.inspect(|id| self.by_client_id.warm(&(*account, *id)));
-        neighbours.iter().flat_map(|it| [it.first, it.last]).flatten().for_each(|it| self.warm(it));
     }
 
     /// Keeps an order that is on no list yet.
@@ -195,11 +171,6 @@ impl Orders {
             Some(after) => self[after].neighbours[list as usize].first = before,
             None => ends.last = before,
         }
-    }
-
-    pub fn walk(&self, list: List, ends: Chain) -> impl Iterator<Item = &Order> {
-        let next = move |slot: &Slot| self[*slot].neighbours[list as usize].last;
-        std::iter::successors(ends.first, next).map(|slot| &self[slot])
     }
 }
 

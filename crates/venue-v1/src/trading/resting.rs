@@ -1,8 +1,9 @@
 //! Opening, shrinking and cancelling an open order, which keeps the book, the account's reserved
 //! margin and the feeds in step.
 
-use ledger::Context;
-use wire::{Event, MarketId, NewOrder, OpenOrder, OrderChange, Size};
+use crate::Context;
+use wire::v1::Event;
+use wire::{MarketId, NewOrder, OpenOrder, OrderChange, Size};
 
 use super::orders::{List, Slot};
 use crate::Venue;

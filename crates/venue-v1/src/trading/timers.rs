@@ -3,8 +3,8 @@
 //! An account may have too many orders to cancel in one block. They are voided at once, so that
 //! none can fill, and then removed a few hundred a block.
 
+use crate::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
 use wire::{Done, OrderChange, Outcome, Refusal, Span, Stamp};
 
 use super::agents::no_account;
@@ -15,26 +15,22 @@ use crate::collections::Sorted;
 use crate::{SWITCH_DELAY_MIN, Venue};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Timers {
-    switches: Sorted<(Stamp, AccountId)>,
+pub struct Timers {
+    pub switches: Sorted<(Stamp, AccountId)>,
     /// Accounts whose voided orders are not all gone.
-    voiding: Sorted<AccountId>,
+    pub voiding: Sorted<AccountId>,
 }
 
 /// An account's orders that arrived before a point are as good as cancelled.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Voided {
-    before: u64,
-    change: OrderChange,
+pub struct Voided {
+    pub before: u64,
+    pub change: OrderChange,
 }
 
 impl Timers {
     fn due_switch(&self, now: Stamp) -> Option<(Stamp, AccountId)> {
         self.switches.first().filter(|(at, _)| *at <= now)
-    }
-
-    pub fn is_behind(&self, now: Stamp) -> bool {
-        !self.voiding.is_empty() || self.due_switch(now).is_some()
     }
 }
 

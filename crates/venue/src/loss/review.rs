@@ -186,7 +186,7 @@ impl Venue {
         let (breached, bankrupt) = (standing.in_breach(), standing.shortfall() > Usd::ZERO);
         if breached && !account.breached {
             self.counts.breaches += 1;
-            context.emit(Event::Breach { account: account.key });
+            context.emit(Event::Breach { account: account.key, figures: None });
         }
         let waiting = breached && account.follows_prices();
         let was_waiting = account.waiting;

@@ -53,7 +53,7 @@ impl Venue {
         for (party, _) in deal.legs() {
             self.pay_funding(context, party.id, market);
         }
-        context.emit(Event::Trade { market, side, price, size, kind });
+        context.emit(Event::Trade { id: None, market, side, price, size, kind });
         for (party, side) in deal.legs() {
             self.fill(context, deal, party, side);
         }
@@ -91,6 +91,8 @@ impl Venue {
             maker: side != deal.side,
             size,
             price: deal.price,
+            trade: None,
+            client_id: None,
             notional,
             fee: party.fee,
             realised,

@@ -100,8 +100,8 @@ impl Shadow {
             Event::Cash { account, reason, change, cash } => {
                 self.cash(account, reason, change, cash)
             }
-            Event::Breach { account } => self.of(account).announced = true,
-            Event::Seizure { account, seizure } => {
+            Event::Breach { account, .. } => self.of(account).announced = true,
+            Event::Seizure { account, seizure, .. } => {
                 self.of(account).seizures.insert(seizure.id, seizure);
                 self.book(seizure.asset, seizure.amount.wide(), seizure.value);
             }

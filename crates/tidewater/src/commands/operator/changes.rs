@@ -162,7 +162,7 @@ impl Change {
                 Operation::DrawFund { asset, value, to }
             }
             Self::RotateKeys { cards } => {
-                let keys = ledger::latest_keys(&view.links);
+                let keys = wire::latest_keys(&view.links);
                 Operation::RotateKeys { keys: Card::seat_keys(&read_cards(&cards)?, &view, keys)? }
             }
             Self::Operators { keys } => {

@@ -6,7 +6,7 @@ use collateral::Collateral;
 use host::Host;
 use operations::backup::{self, Restored};
 use serde_json::json;
-use venue::Venue;
+use venue::Versioned;
 use wire::LedgerId;
 
 use super::OwnLedger;
@@ -71,7 +71,7 @@ impl Backup {
         let (client, ledger) = self.ledger.open()?;
         let of = (client.deployment().id, ledger.id());
         let last = match ledger.id() {
-            LedgerId::VENUE => backup::take::<Venue>(of, &self.data, &self.out).await?,
+            LedgerId::VENUE => backup::take::<Versioned>(of, &self.data, &self.out).await?,
             _ => backup::take::<Collateral>(of, &self.data, &self.out).await?,
         };
         let text =
@@ -86,7 +86,7 @@ impl Restore {
         let (client, ledger) = self.ledger.open()?;
         let Restored { last, rewinds } = match ledger.id() {
             id @ LedgerId::VENUE => {
-                backup::restore::<Venue>(&client, id, backup, data, *rewind).await?
+                backup::restore::<Versioned>(&client, id, backup, data, *rewind).await?
             }
             id => backup::restore::<Collateral>(&client, id, backup, data, *rewind).await?,
         };

@@ -64,13 +64,13 @@ async fn a_proposal_never_undoes_a_change_that_ran_after_it_was_drawn_up() {
         rig.shell.fails(&format!("operator submit {}", files[1]), 1, "proposal_outdated").await;
     }
 
-    // As 0.1.0 drew them up, with nothing to say from what.
+    // As version 1 drew them up, with nothing to say from what.
     let keys = rig.site().operators(VENUE).unwrap();
     let operation = Box::new(Operation::SetMarket { market: Market::standard(MarketId(3), "OLD") });
     let old = rig.client.venue().sign(&keys[0], Action::Operate { operation }).await.unwrap();
     let old = serde_json::to_vec(&old.cosign(&keys[1]).cosign(&keys[2])).unwrap();
     fs::write(rig.shell.path().join("old.json"), old).unwrap();
-    rig.shell.fails("operator submit old.json", 1, "proposal_outdated").await;
+    rig.shell.fails("operator submit old.json", 1, "basis_missing").await;
 
     let listings = rig.client.venue().listings().await.unwrap().value;
     assert_eq!(listings.markets[3].market.name, "DOGE");

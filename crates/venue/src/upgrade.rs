@@ -1,0 +1,33 @@
+//! Converts a state of version 1, at the start of the first block of version 2.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Venue;
+
+impl Venue {
+    pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
+        Self {
+            now: old.now,
+            terms: old.terms.clone(),
+            links: same(&old.links),
+            listings: same(&old.listings),
+            prices_moved: old.prices_moved,
+            accounts: same(&old.accounts),
+            claims: same(&old.claims),
+            sweeps: same(&old.sweeps),
+            orders: same(&old.orders),
+            timers: same(&old.timers),
+            trouble: same(&old.trouble),
+            fund: same(&old.fund),
+            settlement: same(&old.settlement),
+            counts: same(&old.counts),
+            watch: Default::default(),
+            touched: vec![],
+        }
+    }
+}
+
+/// Today's form of a part whose encoding has not changed.
+pub(crate) fn same<T: BorshDeserialize>(old: &impl BorshSerialize) -> T {
+    wire::decode(&wire::encode(old)).expect("both versions encode it alike")
+}

@@ -1,0 +1,93 @@
+//! Runs each block under the rules of its version, so that the live venue knows of no other.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::{Context, Rules};
+use wire::{Command, Deployment, Event, LedgerId, Message, Outcome, Query, Refusal, Version, View};
+
+use crate::Venue;
+use crate::upgrade::same;
+
+/// The venue as replicas run it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Versioned {
+    /// A released state, until the first block of a later version.
+    V1(Box<venue_v1::Venue>),
+    Current(Box<Venue>),
+}
+
+impl Rules for Versioned {
+    fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
+        Self::Current(Box::new(Venue::found(deployment, ledger)))
+    }
+
+    fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
+        BorshDeserialize::deserialize_reader(reader).map(Self::V1)
+    }
+
+    fn execute(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+    ) -> Vec<Outcome> {
+        match self {
+            Self::Current(venue) => venue.execute(context, inbox, commands),
+            Self::V1(old) if context.version == Version::V1 => {
+                replay(old, context, inbox, commands)
+            }
+            Self::V1(old) => {
+                *self = Self::Current(Box::new(Venue::upgraded(old)));
+                self.execute(context, inbox, commands)
+            }
+        }
+    }
+
+    fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
+        match self {
+            Self::Current(venue) => venue.query(context, query),
+            Self::V1(_) => {
+                Err(Refusal::unavailable("the venue is replaying its log for an upgrade"))
+            }
+        }
+    }
+
+    fn drop_indexes(&mut self) {
+        if let Self::Current(venue) = self {
+            venue.drop_indexes();
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        matches!(self, Self::Current(venue) if venue.has_work())
+    }
+}
+
+fn replay(
+    venue: &mut venue_v1::Venue,
+    context: &mut Context,
+    inbox: &[(LedgerId, Message)],
+    commands: &[&Command],
+) -> Vec<Outcome> {
+    let peers = context.peers.iter();
+    let mut old = venue_v1::Context {
+        block: context.block,
+        restored: context.restored,
+        peers: peers
+            .map(|it| venue_v1::Peer {
+                ledger: it.ledger,
+                bound: it.bound,
+                backlogged: it.backlogged,
+            })
+            .collect(),
+        events: vec![],
+        sent: vec![],
+    };
+    // Version 1 passed over a message that it could not read.
+    let inbox: Vec<_> = inbox.iter().flat_map(|it| wire::decode(&wire::encode(it))).collect();
+    let outcomes = venue.execute(&mut old, &inbox, commands);
+    context.events.extend(old.events.into_iter().map(Event::from));
+    context.sent.extend(old.sent.iter().map(same::<(LedgerId, Message)>));
+    outcomes
+}

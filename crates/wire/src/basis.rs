@@ -1,0 +1,107 @@
+//! What a proposal was drawn up from, so that it cannot undo a change that it never saw.
+//!
+//! Most operations hold a whole value, filled in from the ledger days before they run. The operators
+//! also sign a digest of the value that they replace. Whoever applies the operation compares it just
+//! before, since its rival may be in the same block.
+
+use borsh::BorshSerialize;
+
+use crate::*;
+
+/// A value that an operation overwrites, beside the value that it writes.
+pub struct Basis {
+    /// The digest of the value, or of no bytes for a market or an asset that is not listed yet.
+    current: Hash,
+    proposed: Hash,
+    /// Whether the id is another market's or asset's.
+    is_taken: bool,
+}
+
+impl Basis {
+    /// For the venue's terms, the operators, or the [`latest_keys`].
+    pub fn of<T: BorshSerialize>(current: &T, proposed: &T) -> Self {
+        Self { current: digest(Some(current)), proposed: digest(Some(proposed)), is_taken: false }
+    }
+
+    /// `current` is the market that has the id of `proposed`.
+    pub fn of_market(current: Option<&Market>, proposed: &Market) -> Self {
+        let is_taken = current.is_some_and(|it| it.name != proposed.name);
+        Self { current: digest(current), proposed: digest(Some(proposed)), is_taken }
+    }
+
+    /// `current` is the asset that has the id of `proposed`.
+    pub fn of_asset(current: Option<&Asset>, proposed: &Asset) -> Self {
+        let is_taken = current.is_some_and(|it| it.name != proposed.name);
+        Self { current: digest(current), proposed: digest(Some(proposed)), is_taken }
+    }
+
+    /// Fails if the value has changed since `command` was drawn up, other than to what it proposes.
+    pub fn require_unchanged(&self, command: &Command) -> Result<(), Refusal> {
+        let is_same = match command.action {
+            Action::Propose { basis, .. } => basis == self.current,
+            _ => match v1::basis_in(&command.request) {
+                Some(start) => self.current.0.starts_with(start),
+                None => return Ok(()),
+            },
+        };
+        if self.is_taken || !(is_same || self.current == self.proposed) {
+            return Err(Refusal::ProposalOutdated);
+        }
+        Ok(())
+    }
+}
+
+fn digest<T: BorshSerialize>(value: Option<&T>) -> Hash {
+    Hash::of(&[b"tidewater/basis/1\0", &value.map(encode).unwrap_or_default()])
+}
+
+impl Operation {
+    /// The query that reads what this overwrites on `ledger`, if it is of a kind that does.
+    pub fn basis_query(&self, ledger: LedgerId) -> Option<Query> {
+        match self {
+            Self::SetAsset { .. } if ledger != LedgerId::VENUE => Some(Query::Supply),
+            Self::SetMarket { .. } | Self::SetAsset { .. } | Self::SetTerms { .. } => {
+                Some(Query::Listings)
+            }
+            Self::RotateKeys { .. } | Self::SetOperators { .. } => Some(Query::Ledger),
+            _ => None,
+        }
+    }
+
+    /// The action that proposes this, given the answer to its [`basis_query`](Self::basis_query).
+    pub fn into_action(self, answer: Option<&View>) -> Action {
+        let (basis, operation) = (answer.and_then(|view| self.basis_in(view)), Box::new(self));
+        match basis {
+            Some(basis) => Action::Propose { operation, basis: basis.current },
+            None => Action::Operate { operation },
+        }
+    }
+
+    fn basis_in(&self, view: &View) -> Option<Basis> {
+        Some(match (self, view) {
+            (Self::SetMarket { market }, View::Listings(listed)) => {
+                Basis::of_market(listed.markets.get(market.id.index()).map(|it| &it.market), market)
+            }
+            (Self::SetAsset { asset }, View::Listings(listed)) => {
+                Basis::of_asset(listed.assets.get(asset.id.index()).map(|it| &it.asset), asset)
+            }
+            (Self::SetAsset { asset }, View::Supply(supplies)) => {
+                let mut assets = supplies.iter().map(|it| &it.asset);
+                Basis::of_asset(assets.find(|it| it.id == asset.id), asset)
+            }
+            (Self::SetTerms { terms }, View::Listings(listed)) => Basis::of(&listed.terms, terms),
+            (Self::RotateKeys { keys }, View::Ledger(ledger)) => {
+                Basis::of(&latest_keys(&ledger.links), keys)
+            }
+            (Self::SetOperators { operators }, View::Ledger(ledger)) => {
+                Basis::of(&ledger.operators, operators)
+            }
+            _ => return None,
+        })
+    }
+}
+
+/// After a repair the links differ. The latest keys are those most surely held.
+pub fn latest_keys(links: &[LinkView]) -> KeySet {
+    links.iter().max_by_key(|link| link.own_epoch).expect("every ledger has a link").own_keys
+}

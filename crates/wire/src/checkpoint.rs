@@ -1,0 +1,105 @@
+//! What a ledger's replicas sign.
+
+use std::io;
+
+use crate::derives::*;
+use crate::*;
+
+/// Stands before the version, where version 1 had the source's id.
+const VERSION_MARKER: u16 = u16::MAX;
+
+/// What a ledger says about one of its links after executing a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Checkpoint {
+    /// A ledger takes checkpoints of its own version only, and handovers of any.
+    #[serde(default = "Version::first")]
+    pub version: Version,
+    pub deployment: DeploymentId,
+    pub source: LedgerId,
+    pub destination: LedgerId,
+    /// Which of the source's key sets signs this.
+    pub epoch: u32,
+    /// The keys of the next epoch, if this checkpoint hands over to them.
+    pub next_keys: Option<KeySet>,
+    pub block: u64,
+    pub height: Height,
+    pub term: u64,
+    pub stamp: Stamp,
+    /// What the source has sent, lane by lane.
+    pub lanes: Vec<TreeHead>,
+    /// What the source has applied of the opposite direction, lane by lane.
+    pub cursors: Vec<TreeHead>,
+    pub echo: Option<Echo>,
+}
+
+impl Checkpoint {
+    /// The bytes that replicas sign.
+    pub fn signing_bytes(&self) -> Vec<u8> {
+        match self.version {
+            Version::V1 => encode_tagged(b"tidewater/checkpoint/1\0", self),
+            _ => encode_tagged(b"tidewater/checkpoint/2\0", self),
+        }
+    }
+}
+
+impl BorshSerialize for Checkpoint {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            version,
+            deployment,
+            source,
+            destination,
+            epoch,
+            next_keys,
+            block,
+            height,
+            term,
+            stamp,
+            lanes,
+            cursors,
+            echo,
+        } = self;
+        BorshSerialize::serialize(deployment, writer)?;
+        version.write(VERSION_MARKER, writer)?;
+        let fields = (
+            source,
+            destination,
+            epoch,
+            next_keys,
+            block,
+            height,
+            term,
+            stamp,
+            lanes,
+            cursors,
+            echo,
+        );
+        BorshSerialize::serialize(&fields, writer)
+    }
+}
+
+impl BorshDeserialize for Checkpoint {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let deployment = DeploymentId::deserialize_reader(reader)?;
+        let (version, source) = Version::read(VERSION_MARKER, reader)?;
+        let (destination, epoch, next_keys, block, height, term, stamp, lanes, cursors, echo) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let source = LedgerId(source);
+        Ok(Self {
+            version,
+            deployment,
+            source,
+            destination,
+            epoch,
+            next_keys,
+            block,
+            height,
+            term,
+            stamp,
+            lanes,
+            cursors,
+            echo,
+        })
+    }
+}

@@ -1,0 +1,20 @@
+//! Version 1 of what has changed since: for released logs and records, and for released clients.
+//!
+//! Any type that is not here is the same in both versions. Such a struct never gains a field, and
+//! such an enum gains variants only at its end. `tests/formats.rs` pins their bytes.
+
+mod event;
+mod stream;
+mod terms;
+mod variants;
+
+pub use event::{Effects, Event, Fill};
+pub(crate) use stream::write_response;
+pub use terms::{check_asset, check_market, check_terms};
+
+use crate::RequestId;
+
+/// The start of the basis's digest, which version 1 kept at the end of a marked request id.
+pub(crate) fn basis_in(RequestId(id): &RequestId) -> Option<&[u8]> {
+    id.starts_with(b"over").then(|| &id[10..])
+}

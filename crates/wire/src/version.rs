@@ -1,0 +1,78 @@
+//! The version of the rules, which blocks, checkpoints and records carry.
+
+use std::io;
+
+use crate::derives::*;
+
+/// Which rules a block runs under, and so which layout it and its checkpoints have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "u16")]
+pub struct Version(u16);
+
+impl Version {
+    /// Only replayed: no leader cuts such a block any more.
+    pub const V1: Self = Self(1);
+    /// What leaders cut.
+    pub const CURRENT: Self = Self(2);
+
+    pub const fn number(self) -> u16 {
+        self.0
+    }
+
+    /// For JSON that names no version.
+    pub(crate) fn first() -> Self {
+        Self::V1
+    }
+
+    /// Version 1 wrote no version. Later ones write `marker` and their number before a field that
+    /// can never hold `marker`.
+    pub(crate) fn write<M: BorshSerialize>(
+        self,
+        marker: M,
+        writer: &mut impl io::Write,
+    ) -> io::Result<()> {
+        if self == Self::V1 { Ok(()) } else { BorshSerialize::serialize(&(marker, self), writer) }
+    }
+
+    /// Reads what [`write`](Self::write) wrote, and the field after it.
+    pub(crate) fn read<M: BorshDeserialize + PartialEq>(
+        marker: M,
+        reader: &mut impl io::Read,
+    ) -> io::Result<(Self, M)> {
+        let field = M::deserialize_reader(reader)?;
+        if field != marker {
+            return Ok((Self::V1, field));
+        }
+        match <(Self, M)>::deserialize_reader(reader)? {
+            (Self::V1, _) => Err(io::Error::other("version 1 is written without its number")),
+            later => Ok(later),
+        }
+    }
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self::CURRENT
+    }
+}
+
+/// A version that this program does not know.
+#[derive(Debug, thiserror::Error)]
+#[error("version {0} of the rules needs a newer Tidewater")]
+pub struct UnknownVersion(u16);
+
+impl TryFrom<u16> for Version {
+    type Error = UnknownVersion;
+
+    fn try_from(number: u16) -> Result<Self, UnknownVersion> {
+        let is_known = (Self::V1.0..=Self::CURRENT.0).contains(&number);
+        if is_known { Ok(Self(number)) } else { Err(UnknownVersion(number)) }
+    }
+}
+
+impl BorshDeserialize for Version {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        u16::deserialize_reader(reader)?.try_into().map_err(io::Error::other)
+    }
+}
