@@ -56,6 +56,7 @@ pub enum FeedTopic {
     Book { market: MarketId },
     Trades { market: MarketId },
     Prices,
+    Links,
 }
 
 /// What the gateway sends. Snapshots and updates also have an `id` and a `sequence`.
@@ -174,6 +175,7 @@ impl Socket {
             FeedTopic::Book { market } => Topic::Book { market },
             FeedTopic::Trades { market } => Topic::Trades { market },
             FeedTopic::Prices => Topic::Prices,
+            FeedTopic::Links => Topic::Links,
         };
         self.subscriptions.add(id, upstream.subscribe(topic, resume)?.into_stream().boxed())
     }

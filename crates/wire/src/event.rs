@@ -196,6 +196,8 @@ pub enum Topic {
         market: MarketId,
     },
     Prices,
+    /// The links' bounds, which say whether a ledger's collateral backs new risk.
+    Links,
 }
 
 impl Topic {
@@ -209,6 +211,7 @@ impl Topic {
             Topic::Book { market } => Query::Book { market, depth: u32::MAX },
             Topic::Trades { market } => Query::Trades { market },
             Topic::Prices => Query::Listings,
+            Topic::Links => Query::Ledger,
         }
     }
 }
@@ -236,7 +239,8 @@ impl Event {
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
             Prices { .. } | Funding { .. } => [Some(Topic::Prices), None],
-            Pool { .. } | Operated { .. } | Frozen { .. } | Bound { .. } => [None, None],
+            Frozen { .. } | Bound { .. } => [Some(Topic::Links), None],
+            Pool { .. } | Operated { .. } => [None, None],
         };
         topics.into_iter().flatten()
     }

@@ -123,6 +123,7 @@ impl Observer {
         let silent = |_| Err(Error::Stopped("a ledger does not answer".into()));
         let read =
             if patient { last.await } else { timeout(HASTY, last).await.unwrap_or_else(silent) };
+        self.watch.lock().end();
         if let Err(why) = read {
             // Receipts whose records were never read are not known to be lost.
             let so_far = |desk: &mut Desk| desk.auditor.take().map(|it| it.report().clone());

@@ -48,8 +48,16 @@ impl Lane {
         }
     }
 
+    /// Whether a message at `position` would start the lane anew, as after a restore or a repair.
+    pub fn is_restarted_by(&self, position: u64) -> bool {
+        self.sent.last().is_some_and(|last| position < last.positions.end)
+    }
+
+    /// A receiver that went back applies messages again, and only their first landing counts.
     pub fn applied(&mut self, size: u64, at: Duration) {
-        self.applied.push((size, at));
+        if self.applied.last().is_none_or(|(last, _)| *last < size) {
+            self.applied.push((size, at));
+        }
     }
 
     /// How many of the messages sent by `time` have not landed.
@@ -163,6 +171,13 @@ mod tests {
         lane.add_proof_times(&hindered, s(20), &mut proofs);
         assert_eq!((proofs.max(), lane.drains(&hindered)), (Some(NEVER), vec![NEVER]));
         assert_eq!(lane.outstanding(s(20)), 2);
+    }
+
+    #[test]
+    fn a_receiver_that_goes_back_changes_no_landing() {
+        let (mut lane, hindered) = stopped_lane();
+        [(1, 14), (3, 15)].into_iter().for_each(|(size, time)| lane.applied(size, s(time)));
+        assert_eq!((lane.drains(&hindered), lane.outstanding(s(20))), (vec![s(3)], 0));
     }
 
     #[test]

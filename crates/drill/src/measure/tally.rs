@@ -13,7 +13,9 @@ pub const SLOT: Duration = Duration::from_millis(500);
 /// The things that a trader waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Wait {
+    /// Any instruction but a cancel.
     Order,
+    Cancel,
     Credit,
     Release,
     /// The sender's own delay, from when an operation was due until it was signed.

@@ -16,6 +16,8 @@ pub struct Watch {
     start: Option<Instant>,
     duration: Duration,
     lanes: BTreeMap<(Link, u8), Lane>,
+    /// What lanes held before they started anew.
+    former_lanes: Vec<((Link, u8), Lane)>,
     backlog_owners: HashSet<Key>,
     backlog_liens: HashSet<LienId>,
     /// When each of the venue's blocks arrived, and whether it moved prices.
@@ -57,6 +59,11 @@ impl Watch {
         (self.start, self.duration) = (Some(start), duration);
     }
 
+    /// Takes in no more records, so that every figure is of records that the audit has read.
+    pub fn end(&mut self) {
+        self.start = None;
+    }
+
     /// Names the accounts whose operations count only toward drains. Their liens that are already
     /// locked are found by their releases.
     pub fn set_backlog_owners(&mut self, owners: impl IntoIterator<Item = Key>) {
@@ -91,7 +98,11 @@ impl Watch {
                 }
                 _ => false,
             };
-            let lane = self.lanes.entry(((ledger, *destination), message.lane())).or_default();
+            let name = ((ledger, *destination), message.lane());
+            let lane = self.lanes.entry(name).or_default();
+            if lane.is_restarted_by(*position) {
+                self.former_lanes.push((name, std::mem::take(lane)));
+            }
             lane.sent(*position, at, backlog);
         }
         let proofs =
@@ -153,7 +164,8 @@ impl Watch {
     /// The figures, for seizures issued and messages sent by `end`.
     pub fn seen(&self, hindrances: &Hindrances, end: Duration) -> Seen {
         let mut seen = self.seen.clone();
-        for ((link, _), lane) in &self.lanes {
+        let former = self.former_lanes.iter().map(|(name, lane)| (name, lane));
+        for ((link, _), lane) in former.chain(&self.lanes) {
             let hindered = hindrances.get(link).map_or(&[][..], Vec::as_slice);
             lane.add_proof_times(hindered, self.duration, &mut seen.proofs);
             seen.drain_max = lane.drains(hindered).into_iter().max().max(seen.drain_max);

@@ -83,6 +83,7 @@ pub struct Measured {
     pub lock_to_credit_p99_ms: Option<f64>,
     pub release_p99_ms: Option<f64>,
     pub order_p99_ms: Option<f64>,
+    pub cancel_p99_ms: Option<f64>,
     pub proof_p99_ms: Option<f64>,
     pub seizure_max_ms: Option<f64>,
     pub drain_max_ms: Option<f64>,
@@ -138,10 +139,12 @@ impl Report {
             .map(|it| it.key)
             .collect();
         let Findings { staged, unread, .. } = &report.findings;
+        let unaudited = (report.audited_in_part.iter())
+            .map(|it| format!("the first records of {it} were gone, so its money was not audited"));
         for (key, troubles) in [
             ("traffic", report.traffic_troubles()),
             ("events", staged.troubles.clone()),
-            ("audit", Vec::from_iter(unread.clone())),
+            ("audit", unread.iter().cloned().chain(unaudited).collect()),
         ] {
             report.missed.extend((!troubles.is_empty()).then_some(key));
             report.troubles.extend(troubles);
@@ -159,7 +162,7 @@ impl Report {
         let (expect, measured) = (&self.scenario.expect, &self.measured);
         let mut all: Vec<_> = (expect.times.iter())
             .map(|(timing, limit)| {
-                let held = measured.time(*timing).is_none_or(|time| time <= millis(*limit));
+                let held = measured.time(*timing).is_some_and(|time| time <= millis(*limit));
                 let limit = format!("at most {}", wire::Span::from(*limit));
                 Expectation { key: timing.key(), limit, held: (!self.untimed).then_some(held) }
             })
@@ -170,7 +173,7 @@ impl Report {
             add(
                 "served_min",
                 format!("at least {}", text::percent(Some(least))),
-                measured.served.is_none_or(|it| it >= least),
+                measured.served.is_some_and(|it| it >= least),
             );
         }
         if let Some(least) = expect.liquidated_min {
@@ -222,6 +225,7 @@ impl Measured {
             Timing::LockToCreditP99 => self.lock_to_credit_p99_ms,
             Timing::ReleaseP99 => self.release_p99_ms,
             Timing::OrderP99 => self.order_p99_ms,
+            Timing::CancelP99 => self.cancel_p99_ms,
             Timing::ProofP99 => self.proof_p99_ms,
             Timing::SeizureMax => self.seizure_max_ms,
             Timing::DrainMax => self.drain_max_ms,
@@ -240,6 +244,7 @@ fn measure(scenario: &Scenario, findings: &Findings) -> Measured {
         lock_to_credit_p99_ms: credits.p99().map(millis),
         release_p99_ms: releases.p99().map(millis),
         order_p99_ms: orders.p99().map(millis),
+        cancel_p99_ms: tally.waits(Wait::Cancel).p99().map(millis),
         proof_p99_ms: seen.proofs.p99().map(millis),
         seizure_max_ms: seen.seizure_times.max().map(millis),
         drain_max_ms: seen.drain_max.map(millis),

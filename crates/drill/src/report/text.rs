@@ -95,10 +95,6 @@ impl Report {
             f,
             "\nAudited {blocks} blocks, {acknowledgements} receipts, {messages} messages and {fills} fills."
         )?;
-        if !self.audited_in_part.is_empty() {
-            let ledgers = self.audited_in_part.join(", ");
-            writeln!(f, "The first records of {ledgers} were gone, so money was not audited.")?;
-        }
         self.troubles.iter().try_for_each(|trouble| writeln!(f, "Trouble: {trouble}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "Violation: {violation}"))?;
         match (self.violations.is_empty(), self.missed.is_empty()) {

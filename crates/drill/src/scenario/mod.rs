@@ -91,6 +91,7 @@ pub enum Timing {
     LockToCreditP99,
     ReleaseP99,
     OrderP99,
+    CancelP99,
     ProofP99,
     SeizureMax,
     DrainMax,

@@ -11,6 +11,7 @@ use wire::{
 use super::orders::Orders;
 use super::pace::Popularity;
 use super::spread::Spread;
+use super::stake::Now;
 use super::trader::{Funds, Quotes, Standing, Trader};
 use crate::measure::{NEVER, Tally, Wait};
 
@@ -28,10 +29,26 @@ pub struct Crowd {
     pub random: SmallRng,
     /// The time since measuring started.
     pub now: Duration,
+    /// As in [`Now`].
+    pub fresh_links: u128,
     pub tally: Tally,
 }
 
 impl Crowd {
+    pub fn moment(&self) -> Now {
+        Now { time: self.now, fresh_links: self.fresh_links }
+    }
+
+    fn set_fresh(&mut self, ledger: LedgerId, fresh: bool) {
+        let before = self.fresh_links;
+        self.fresh_links = before & !(1 << ledger.0) | u128::from(fresh) << ledger.0;
+        if self.fresh_links > before {
+            let now = self.moment();
+            let stakes = self.traders.iter_mut().flat_map(|it| &mut it.stakes);
+            stakes.for_each(|stake| stake.end_usable(now, &mut self.tally));
+        }
+    }
+
     pub fn standing(&self, trader: usize) -> Standing {
         self.traders[trader].standing(&self.quotes)
     }
@@ -63,9 +80,15 @@ impl Crowd {
     pub fn snapshot(&mut self, orders: &mut Orders, trader: usize, ledger: LedgerId, view: &View) {
         match view {
             View::Listings(listings) => self.quotes = Quotes::new(listings),
+            View::Ledger(venue) => {
+                for link in &venue.links {
+                    self.set_fresh(link.peer, link.bound.is_some_and(|bound| bound.fresh));
+                }
+            }
             View::Holdings(holdings) => self.holdings(trader, ledger, holdings),
             View::Account(account) => {
                 orders.reset(self, trader, &account.orders);
+                let now = self.moment();
                 let own = &mut self.traders[trader];
                 own.reset(account);
                 for claim in &account.claims {
@@ -73,7 +96,7 @@ impl Crowd {
                 }
                 for stake in &mut own.stakes {
                     let claim = account.claims.iter().find(|claim| claim.lien == stake.id);
-                    stake.snapshot(claim, self.now, &mut self.tally);
+                    stake.snapshot(claim, now, &mut self.tally);
                 }
             }
             _ => {}
@@ -81,25 +104,27 @@ impl Crowd {
     }
 
     fn holdings(&mut self, trader: usize, ledger: LedgerId, holdings: &Holdings) {
+        let now = self.moment();
         let own = &mut self.traders[trader];
         own.funds.retain(|funds| funds.ledger != ledger);
         let funds = |&Balance { asset, free }| Funds { ledger, asset, free };
         own.funds.extend(holdings.balances.iter().map(funds));
         for stake in own.stakes.iter_mut().filter(|stake| stake.id.ledger == ledger) {
             if !holdings.liens.iter().any(|lien| lien.id == stake.id) {
-                stake.vanished(self.now, &mut self.tally);
+                stake.vanished(now, &mut self.tally);
             }
         }
         for lien in &holdings.liens {
-            own.stake(lien.id, lien.asset).shown(*lien, self.now, &mut self.tally);
+            own.stake(lien.id, lien.asset).shown(*lien, now, &mut self.tally);
         }
     }
 
-    /// Takes in one event of a trader's feeds, or of the price feed.
+    /// Takes in one event of a trader's feeds, or of those that all share.
     pub fn event(&mut self, orders: &mut Orders, trader: usize, event: &Event) {
-        let (own, now, tally) = (&mut self.traders[trader], self.now, &mut self.tally);
+        let (now, own, tally) = (self.moment(), &mut self.traders[trader], &mut self.tally);
         match event {
             Event::Prices { markets, assets } => self.quotes.update(markets, assets),
+            Event::Bound { ledger, bound } => self.set_fresh(*ledger, bound.fresh),
             Event::Order { order, .. } => {
                 if let Some(id) = &order.order.client_id {
                     orders.shrink(self, id, order.order.size);

@@ -125,7 +125,7 @@ impl Liens {
         due: Duration,
         result: &client::Result<Outcome>,
     ) {
-        let (own, tally) = (&mut crowd.traders[trader], &mut crowd.tally);
+        let (now, own, tally) = (crowd.moment(), &mut crowd.traders[trader], &mut crowd.tally);
         tally.count(Count::LienOpsAnswered, result.is_ok().into());
         let (code, unfinished) = match result {
             Ok(Ok(Done::Lien { lien })) => {
@@ -136,7 +136,7 @@ impl Liens {
                     self.passing.push_back((trader, lien.id));
                 }
                 if let Action::Lock { amount, .. } | Action::TopUp { amount, .. } = *sent {
-                    stake.await_credit(*lien, amount, due, crowd.now, tally);
+                    stake.await_credit(*lien, amount, due, now, tally);
                 }
                 return;
             }
@@ -157,7 +157,8 @@ impl Liens {
                 .map(|_| Wait::Release),
             _ => None,
         };
-        if let Some(wait) = wait.filter(|_| unfinished) {
+        // A lock that is refused gives no margin, whatever the reason.
+        if let Some(wait) = wait.filter(|it| unfinished || *it == Wait::Credit) {
             tally.waited(wait, due, NEVER, 1);
         }
     }

@@ -207,7 +207,10 @@ impl Orders {
             Ok(_) | Err(client::Error::Refused(_)) => crowd.now.saturating_sub(due),
             Err(_) => NEVER,
         };
-        crowd.tally.waited(Wait::Order, due, wait, count);
+        for instruction in sent {
+            let is_cancel = matches!(instruction, Instruction::Cancel { .. });
+            crowd.tally.waited(if is_cancel { Wait::Cancel } else { Wait::Order }, due, wait, 1);
+        }
         let results = match result {
             Ok(Ok(Done::Traded { results })) => results.as_slice(),
             _ => &[],

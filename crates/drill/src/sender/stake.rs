@@ -1,14 +1,23 @@
 //! One lien as its owner sees it on two feeds, and the operations on it that are being timed.
 //!
-//! A lock or top-up ends only when the venue's feed shows that very amount credited, and a release
-//! only when the home ledger's feed shows the funds free. Receipts and feeds may come in any order.
+//! A lock or top-up ends only when the venue's feed shows that very amount claimed and the claim
+//! backs new risk, and a release only when the home ledger's feed shows the funds free. Receipts and
+//! feeds may come in any order.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{Amount, AssetId, Claim, Height, Lien, LienId, Stage};
+use wire::{Amount, AssetId, Claim, Height, Lien, LienId, Stage, Usd};
 
 use crate::measure::{Count, NEVER, Tally, Wait};
+
+/// A moment, as a sender sees it.
+#[derive(Clone, Copy)]
+pub struct Now {
+    pub time: Duration,
+    /// One bit for each ledger whose link is fresh at the venue.
+    pub fresh_links: u128,
+}
 
 pub struct Stake {
     pub id: LienId,
@@ -23,8 +32,9 @@ pub struct Stake {
     backs: bool,
     /// Accepted at home, and not yet seen at the venue.
     credits: Vec<Credit>,
-    /// Seen at the venue before the receipt came: each amount, and when.
-    early: Vec<(Amount, Duration)>,
+    /// When each was due that is claimed, but does not back new risk yet.
+    unusable: Vec<Duration>,
+    early: Vec<Early>,
     /// When the venue's feed last gave a snapshot, which shows totals in place of amounts.
     snapshot_seen: Duration,
     /// Releases, in the order sent: what each asked for, and when it was due.
@@ -38,6 +48,13 @@ struct Credit {
     due: Duration,
 }
 
+/// An amount that was seen at the venue before its receipt came.
+struct Early {
+    added: Amount,
+    seen: Duration,
+    usable: Option<Duration>,
+}
+
 impl Stake {
     pub fn new(id: LienId, asset: AssetId) -> Self {
         Self {
@@ -49,6 +66,7 @@ impl Stake {
             claim: Amount::ZERO,
             backs: false,
             credits: vec![],
+            unusable: vec![],
             early: vec![],
             snapshot_seen: Duration::ZERO,
             releases: VecDeque::new(),
@@ -70,7 +88,7 @@ impl Stake {
     }
 
     pub fn waiting(&self) -> usize {
-        self.credits.len() + self.releases.len()
+        self.credits.len() + self.unusable.len() + self.releases.len()
     }
 
     pub fn is_over(&self) -> bool {
@@ -83,12 +101,15 @@ impl Stake {
         lien: Lien,
         added: Amount,
         due: Duration,
-        now: Duration,
+        now: Now,
         tally: &mut Tally,
     ) {
         self.lien.get_or_insert(lien);
-        match self.early.iter().position(|(amount, seen)| *amount == added && *seen >= due) {
-            Some(place) => tally.waited(Wait::Credit, due, self.early.remove(place).1 - due, 1),
+        match self.early.iter().position(|it| it.added == added && it.seen >= due) {
+            Some(place) => match self.early.remove(place).usable {
+                Some(usable) => tally.waited(Wait::Credit, due, usable - due, 1),
+                None => self.unusable.push(due),
+            },
             None => self.credits.push(Credit { added, total: lien.locked, due }),
         }
         self.settle_by_snapshot(now, tally);
@@ -99,25 +120,38 @@ impl Stake {
     }
 
     /// The venue's feed shows the claim as given, after `added` was credited.
-    pub fn claimed(&mut self, claim: &Claim, added: Amount, now: Duration, tally: &mut Tally) {
-        (self.claim, self.backs) = (claim.amount, claim.stage == Stage::Backing);
+    pub fn claimed(&mut self, claim: &Claim, added: Amount, now: Now, tally: &mut Tally) {
+        (self.claim, self.backs) = (claim.amount, backs(claim));
         match self.credits.iter().find(|it| it.added == added).map(|it| it.total) {
-            Some(total) => self.settle(|credit| credit.total <= total, now, tally),
-            None if added > Amount::ZERO => self.early.push((added, now)),
+            Some(total) => self.arrive(|credit| credit.total <= total),
+            None if added > Amount::ZERO => {
+                self.early.push(Early { added, seen: now.time, usable: None })
+            }
             None => {}
+        }
+        self.end_usable(now, tally);
+    }
+
+    /// Ends the waits for what is claimed, if the claim backs new risk.
+    pub fn end_usable(&mut self, now: Now, tally: &mut Tally) {
+        if self.backs && now.fresh_links >> self.id.ledger.0 & 1 == 1 {
+            for due in self.unusable.drain(..) {
+                tally.waited(Wait::Credit, due, now.time.saturating_sub(due), 1);
+            }
+            self.early.iter_mut().for_each(|it| _ = it.usable.get_or_insert(now.time));
         }
     }
 
     /// A snapshot of the venue's feed shows the claim as given, or shows none.
-    pub fn snapshot(&mut self, claim: Option<&Claim>, now: Duration, tally: &mut Tally) {
+    pub fn snapshot(&mut self, claim: Option<&Claim>, now: Now, tally: &mut Tally) {
         self.claim = claim.map_or(Amount::ZERO, |claim| claim.amount);
-        self.backs = claim.is_some_and(|claim| claim.stage == Stage::Backing);
-        self.snapshot_seen = now;
+        self.backs = claim.is_some_and(backs);
+        self.snapshot_seen = now.time;
         self.settle_by_snapshot(now, tally);
     }
 
     /// The home ledger's feed shows the lien as given.
-    pub fn shown(&mut self, lien: Lien, now: Duration, tally: &mut Tally) {
+    pub fn shown(&mut self, lien: Lien, now: Now, tally: &mut Tally) {
         let before = self.lien.map_or(Amount::ZERO, |before| before.dropped);
         let mut freed = lien.dropped.0.saturating_sub(before.0);
         while freed > 0
@@ -125,7 +159,7 @@ impl Stake {
         {
             freed = freed.saturating_sub(amount.0);
             tally.count(Count::LienOpsAccepted, 1);
-            tally.waited(Wait::Release, due, now.saturating_sub(due), 1);
+            tally.waited(Wait::Release, due, now.time.saturating_sub(due), 1);
         }
         self.lien = Some(lien);
         self.settle_by_snapshot(now, tally);
@@ -133,13 +167,13 @@ impl Stake {
             // Expiry frees what was asked for. A seizure of it all leaves nothing to wait for.
             let expired = ended.locked > ended.seized + ended.dropped;
             for (_, due) in self.releases.drain(..).filter(|_| expired) {
-                tally.waited(Wait::Release, due, now.saturating_sub(due), 1);
+                tally.waited(Wait::Release, due, now.time.saturating_sub(due), 1);
             }
         }
     }
 
     /// A snapshot at home lacks the lien, so it has been emptied or has expired.
-    pub fn vanished(&mut self, now: Duration, tally: &mut Tally) {
+    pub fn vanished(&mut self, now: Now, tally: &mut Tally) {
         if let Some(lien) = self.lien.filter(|_| self.credits.is_empty()) {
             let dropped = lien.dropped + lien.remaining;
             self.shown(Lien { remaining: Amount::ZERO, dropped, ..lien }, now, tally);
@@ -154,27 +188,31 @@ impl Stake {
 
     /// The drill is over, so what is still waiting never finished.
     pub fn give_up(&mut self, tally: &mut Tally) {
-        self.credits.drain(..).for_each(|credit| tally.waited(Wait::Credit, credit.due, NEVER, 1));
+        self.arrive(|_| true);
+        self.unusable.drain(..).for_each(|due| tally.waited(Wait::Credit, due, NEVER, 1));
         self.releases.drain(..).for_each(|(_, due)| tally.waited(Wait::Release, due, NEVER, 1));
     }
 
     /// Ends the credits whose own updates a snapshot may have replaced, once the totals show them.
-    fn settle_by_snapshot(&mut self, now: Duration, tally: &mut Tally) {
+    fn settle_by_snapshot(&mut self, now: Now, tally: &mut Tally) {
         let gone = self.lien.map_or(Amount::ZERO, |lien| lien.seized + lien.dropped);
         let (credited, seen) = (self.claim + gone, self.snapshot_seen);
-        self.settle(|credit| credit.due < seen && credit.total <= credited, now, tally);
+        self.arrive(|credit| credit.due < seen && credit.total <= credited);
+        self.end_usable(now, tally);
     }
 
-    fn settle(&mut self, done: impl Fn(&Credit) -> bool, now: Duration, tally: &mut Tally) {
-        for Credit { due, .. } in self.credits.extract_if(.., |credit| done(credit)) {
-            tally.waited(Wait::Credit, due, now.saturating_sub(due), 1);
-        }
+    fn arrive(&mut self, is_claimed: impl Fn(&Credit) -> bool) {
+        self.unusable.extend(self.credits.extract_if(.., |it| is_claimed(it)).map(|it| it.due));
     }
+}
+
+fn backs(claim: &Claim) -> bool {
+    claim.stage == Stage::Backing && claim.credit > Usd::ZERO
 }
 
 #[cfg(test)]
 mod tests {
-    use wire::{Key, LedgerId, Usd};
+    use wire::{Key, LedgerId};
 
     use super::*;
 
@@ -183,6 +221,10 @@ mod tests {
 
     const fn us(micros: u64) -> Duration {
         Duration::from_micros(micros)
+    }
+
+    const fn at(micros: u64) -> Now {
+        Now { time: us(micros), fresh_links: u128::MAX }
     }
 
     fn lien(locked: u64, dropped: u64) -> Lien {
@@ -194,7 +236,14 @@ mod tests {
 
     fn claim(amount: u64) -> Claim {
         let (amount, stage) = (Amount(amount), Stage::Backing);
-        Claim { lien: ID, asset: ASSET, amount, expiry: Height(9), stage, credit: Usd::ZERO }
+        Claim {
+            lien: ID,
+            asset: ASSET,
+            amount,
+            expiry: Height(9),
+            stage,
+            credit: Usd(amount.0.into()),
+        }
     }
 
     /// The shortest and the longest.
@@ -205,22 +254,47 @@ mod tests {
     #[test]
     fn a_top_up_ends_with_its_own_credit_whether_that_comes_before_its_receipt_or_after() {
         let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.claimed(&claim(100), Amount(100), us(20), tally);
-        stake.await_credit(lien(100, 0), Amount(100), us(0), us(25), tally);
-        stake.shown(lien(100, 40), us(26), tally);
-        stake.await_credit(lien(130, 40), Amount(30), us(5), us(27), tally);
-        stake.claimed(&claim(60), Amount::ZERO, us(30), tally);
+        stake.claimed(&claim(100), Amount(100), at(20), tally);
+        stake.await_credit(lien(100, 0), Amount(100), us(0), at(25), tally);
+        stake.shown(lien(100, 40), at(26), tally);
+        stake.await_credit(lien(130, 40), Amount(30), us(5), at(27), tally);
+        stake.claimed(&claim(60), Amount::ZERO, at(30), tally);
         assert_eq!(stake.waiting(), 1);
-        stake.claimed(&claim(90), Amount(30), us(75), tally);
+        stake.claimed(&claim(90), Amount(30), at(75), tally);
         assert_eq!(waits(tally, Wait::Credit), [Some(us(20)), Some(us(70))]);
+    }
+
+    #[test]
+    fn a_lock_behind_a_stale_link_ends_when_the_link_is_fresh() {
+        let stale = |micros| Now { fresh_links: 0, ..at(micros) };
+        let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
+        stake.await_credit(lien(100, 0), Amount(100), us(0), stale(1), tally);
+        stake.claimed(&claim(100), Amount(100), stale(10), tally);
+        stake.claimed(&claim(130), Amount(30), stale(20), tally);
+        stake.await_credit(lien(130, 0), Amount(30), us(15), stale(21), tally);
+        assert_eq!(waits(tally, Wait::Credit), [None, None]);
+        stake.end_usable(at(200), tally);
+        assert_eq!(waits(tally, Wait::Credit), [Some(us(185)), Some(us(200))]);
+    }
+
+    #[test]
+    fn a_lock_whose_claim_never_backs_new_risk_never_ends() {
+        let expiring = Claim { stage: Stage::Expiring, ..claim(100) };
+        for claim in [expiring, Claim { credit: Usd::ZERO, ..claim(100) }] {
+            let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
+            stake.await_credit(lien(100, 0), Amount(100), us(0), at(1), tally);
+            stake.claimed(&claim, Amount(100), at(10), tally);
+            stake.give_up(tally);
+            assert_eq!(waits(tally, Wait::Credit), [Some(NEVER); 2]);
+        }
     }
 
     #[test]
     fn a_snapshot_ends_only_the_top_ups_that_it_shows() {
         let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.await_credit(lien(100, 0), Amount(100), us(0), us(1), tally);
-        stake.await_credit(lien(130, 0), Amount(30), us(2), us(3), tally);
-        stake.snapshot(Some(&claim(100)), us(50), tally);
+        stake.await_credit(lien(100, 0), Amount(100), us(0), at(1), tally);
+        stake.await_credit(lien(130, 0), Amount(30), us(2), at(3), tally);
+        stake.snapshot(Some(&claim(100)), at(50), tally);
         stake.give_up(tally);
         assert_eq!(waits(tally, Wait::Credit), [Some(us(50)), Some(NEVER)]);
     }
@@ -228,11 +302,11 @@ mod tests {
     #[test]
     fn a_release_ends_when_its_funds_are_free_or_never() {
         let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.shown(lien(100, 0), us(0), tally);
+        stake.shown(lien(100, 0), at(0), tally);
         stake.await_release(Amount(10), us(1));
         stake.await_release(Amount(20), us(2));
-        stake.claimed(&claim(70), Amount::ZERO, us(10), tally);
-        stake.shown(lien(100, 10), us(41), tally);
+        stake.claimed(&claim(70), Amount::ZERO, at(10), tally);
+        stake.shown(lien(100, 10), at(41), tally);
         stake.give_up(tally);
         assert_eq!(waits(tally, Wait::Release), [Some(us(40)), Some(NEVER)]);
         assert_eq!(tally.get(Count::LienOpsAccepted), 1);

@@ -109,6 +109,7 @@ impl<'a> Traffic<'a> {
             heights: vec![Height(0); wires.ledgers()],
             random,
             now: Duration::ZERO,
+            fresh_links: 0,
             tally: Tally::default(),
         };
         let (orders, liens, start) = (Orders::default(), Liens::new(scenario), Instant::now());

@@ -15,6 +15,8 @@ const LIEN_DEADLINE: Span = Span::seconds(45);
 const LIEN_PATIENCE: Duration = Duration::from_secs(60);
 /// How many traders' own connections are being opened at once.
 const OPENING_MAX: usize = 64;
+/// The first tag of the feeds that all traders share.
+const NO_TRADER: u64 = u64::MAX / 2;
 
 pub enum Input {
     Answer {
@@ -65,11 +67,12 @@ impl Wires {
         self.ledgers.len()
     }
 
-    /// Subscribes to prices, and to each trader's account at the venue and on the ledgers given
+    /// Subscribes to prices, links, and each trader's account at the venue and on the ledgers given
     /// for it. Returns how many snapshots will come.
     pub async fn follow(&mut self, traders: &[(Key, Vec<LedgerId>)]) -> client::Result<usize> {
         let mut feeds: Vec<_> = self.ledgers.iter().map(|it| it.follower().feeds()).collect();
-        feeds[LedgerId::VENUE.index()].add(u64::MAX, Topic::Prices);
+        feeds[LedgerId::VENUE.index()].add(NO_TRADER, Topic::Prices);
+        feeds[LedgerId::VENUE.index()].add(NO_TRADER + 1, Topic::Links);
         let opening = Arc::new(Semaphore::new(OPENING_MAX));
         for (trader, (account, homes)) in traders.iter().enumerate() {
             let topic = Topic::Account { account: *account };
@@ -87,7 +90,7 @@ impl Wires {
             tokio::spawn(forward_all(ledger.id(), feeds, self.queue.clone()));
             ledger.now().await?;
         }
-        Ok(1 + traders.iter().map(|(_, homes)| 1 + homes.len()).sum::<usize>())
+        Ok(2 + traders.iter().map(|(_, homes)| 1 + homes.len()).sum::<usize>())
     }
 
     /// Signs and sends a trader's command without waiting for anything.
@@ -124,7 +127,7 @@ impl Wires {
 async fn forward_all(ledger: LedgerId, mut feeds: Feeds, queue: mpsc::UnboundedSender<Input>) {
     loop {
         let (tag, item) = feeds.next().await;
-        let trader = if tag == u64::MAX { 0 } else { tag as usize };
+        let trader = if tag >= NO_TRADER { 0 } else { tag as usize };
         let _ = queue.send(Input::Feed { trader, ledger, item });
     }
 }

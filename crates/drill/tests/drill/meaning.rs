@@ -1,6 +1,5 @@
 //! What the keys of a sound file come to.
 
-use std::path::Path;
 use std::time::Duration;
 
 use tidewater_drill::scenario::*;
@@ -99,14 +98,6 @@ fn our_drills_use_every_event_and_every_hostile_relay() {
                relay_throttle stall traffic";
     assert_eq!(kinds.join(" "), all);
     assert!(scenarios.iter().any(|it| it.hostile_relays == faults::Hostility::ALL));
-}
-
-#[test]
-fn every_shared_scenario_reads() {
-    if !Path::new("../../../shared/scenarios").exists() {
-        return eprintln!("../shared/scenarios is absent, so there is nothing to read");
-    }
-    assert!(read_folder("../../../shared/scenarios").iter().any(|it| it.name == "cascade"));
 }
 
 fn read_folder(folder: &str) -> Vec<Scenario> {

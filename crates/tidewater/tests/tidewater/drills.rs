@@ -113,6 +113,26 @@ async fn without_a_relay_no_lock_is_ever_credited_and_the_drill_misses() {
 }
 
 #[tokio::test]
+async fn a_claim_behind_a_stale_link_is_not_usable_and_a_limit_with_no_samples_is_missed() {
+    let _turn = turn().await;
+    let shell = shell_with(
+        r#"
+        [[event]]
+        at = "0s"
+        kind = "relay_stop"
+        direction = "from_venue"
+        for = "6s"
+        [expect]
+        lock_to_credit_p99 = "2s"
+        seizure_max = "1h"
+        "#,
+    );
+    let (status, report) = drill(&shell, "").await;
+    let missed = &report["missed"].as_array().unwrap()[..2];
+    assert_eq!((status, missed), (1, &[json!("lock_to_credit_p99"), json!("seizure_max")][..]));
+}
+
+#[tokio::test]
 async fn two_machines_share_the_traffic_to_a_running_cluster_and_one_through_a_gateway() {
     let (_turn, folder, shell) = (turn().await, KeptOnFailure::new(), shell_with(""));
     let cluster = running(&folder).await;
