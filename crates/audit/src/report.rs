@@ -99,8 +99,10 @@ checks! {
     FalseBreach = P4 "false_breach",
     /// A fee was above its rate, or a solvent account was closed at a price worse than the mark.
     Overcharged = P4 "overcharged",
-    /// An account is in breach and owes, and what it owes is not being seized.
+    /// A debt was not seized in a breach, at a settlement or for a short pool.
     MissedSeizure = P4 "missed_seizure",
+    /// An account was left in breach, though it could be closed.
+    MissedLiquidation = P4 "missed_liquidation",
     /// Collateral behind a stale link backed new risk, a release or a payout.
     StaleLink = P5 "stale_link",
     /// Something was decided on prices that were too old, or not their reporters'.
@@ -109,6 +111,14 @@ checks! {
     UnbackedPayout = P6 "unbacked_payout",
     /// Money or positions appeared or vanished.
     NotConserved = P6 "not_conserved",
+    /// A trade did not follow the book, or what its orders asked for.
+    WrongMatch = P6 "wrong_match",
+    /// Funding was not what the book and the time call for.
+    WrongFunding = P6 "wrong_funding",
+    /// A loss fell on someone who did not have to bear it, or an account was given too much.
+    WrongLoss = P6 "wrong_loss",
+    /// The fund took over more than its caps allow.
+    FundCapPassed = P6 "fund_cap_passed",
     /// A query's answer differs from the model.
     WrongView = P6 "wrong_view",
 }

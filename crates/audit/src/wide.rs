@@ -3,6 +3,7 @@
 use std::{fmt, ops};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ethnum::I256;
 use wire::*;
 
 /// A signed count of millionths.
@@ -36,6 +37,15 @@ impl Wide {
     /// The product of two quantities, rounded toward zero.
     pub fn times(self, factor: impl Into<Wide>) -> Wide {
         self * factor.into() / ONE
+    }
+
+    /// This × `part` ÷ `of`, rounded toward zero. The product may be wider than the result.
+    pub fn share(self, part: Wide, of: Wide) -> Wide {
+        if let Some(product) = self.0.checked_mul(part.0) {
+            return Wide(product) / of;
+        }
+        let share = (I256::new(self.0) * part.0).checked_div(of.0.into()).unwrap_or_default();
+        Wide(share.clamp(i128::MIN.into(), i128::MAX.into()).as_i128())
     }
 
     /// Whether this is at most `slack` millionths from `other`.

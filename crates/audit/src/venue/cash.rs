@@ -45,13 +45,20 @@ impl Venue {
         match reason {
             CashReason::Funding { market } => self.settle_funding(account, market, change, out),
             CashReason::PoolFunded { asset, amount } => {
+                self.booked += change;
                 self.book_deposit(account, asset, amount, change, out)
             }
-            CashReason::BadDebt => self.block.transferred += change,
+            CashReason::BadDebt => {
+                self.check_bad_debt(account, change, out);
+                self.block.transferred += change;
+            }
             CashReason::Seizure { .. }
             | CashReason::LateSeizure { .. }
             | CashReason::Payout { .. }
-            | CashReason::PayoutCut { .. } => self.expect_cash(account, -change),
+            | CashReason::PayoutCut { .. } => {
+                self.booked += change;
+                self.expect_cash(account, -change);
+            }
         }
         self.book_mut(account).cash += change;
         self.compare_cash(account, cash, out);

@@ -11,7 +11,7 @@ use super::margin::{Counting, World};
 use super::{Venue, take_first};
 use crate::Check;
 use crate::report::{Findings, require};
-use crate::wide::{ZERO, wide};
+use crate::wide::{Wide, ZERO, wide};
 
 /// Work per block is bounded, so a lapse may be announced late, but not after this many blocks in
 /// which no claim changed its stage.
@@ -107,6 +107,43 @@ impl Venue {
         self.forget_if_empty(account);
     }
 
+    /// A lock that version 1 could not keep has a `Locked` event, and at once a `Released` one.
+    pub(super) fn send_back(&mut self, locked: &Event, next: &Event, out: &mut Findings) -> bool {
+        let (
+            &Event::Claim {
+                account,
+                claim: Claim { lien, .. },
+                change: ClaimChange::Locked,
+                amount,
+                ..
+            },
+            &Event::Claim { claim: kept, change: ClaimChange::Released, amount: dropped, .. },
+        ) = (locked, next)
+        else {
+            return false;
+        };
+        let before = self.book(account).claim(lien).map_or(Amount::ZERO, |it| it.amount);
+        let is_asked = self.block.releases.contains_key(&(account, lien));
+        if (kept.lien, kept.amount, dropped) != (lien, before, amount) || is_asked {
+            return false;
+        }
+        let proven = self.take_lock(lien, amount);
+        let is_true = matches!(proven, Some(Message::Locked { owner, added, .. }) if (owner, added) == (account, amount));
+        require!(out, is_true, WrongClaim, "{amount} of {lien} was sent back, and not locked");
+        self.block.due.push((lien.ledger, Message::Drop { lien, amount }));
+        true
+    }
+
+    /// The next proven lock of a lien, for an event that adds `amount`.
+    fn take_lock(&mut self, lien: LienId, amount: Amount) -> Option<Message> {
+        let locks = self.block.locks.get_mut(&lien)?;
+        // An extension of a claim that has been forgotten need not have had an event.
+        let is_extension =
+            |lock: &mut Message| matches!(lock, Message::Locked { added: Amount::ZERO, .. });
+        while amount > Amount::ZERO && locks.pop_front_if(is_extension).is_some() {}
+        locks.pop_front()
+    }
+
     /// The claim after the next proven lock of `amount`, if there is one.
     fn claim_after_lock(
         &mut self,
@@ -115,12 +152,8 @@ impl Venue {
         amount: Amount,
         before: Option<Held>,
     ) -> Option<Held> {
-        let locks = self.block.locks.get_mut(&lien)?;
-        // An extension of a claim that has been forgotten need not have had an event.
-        let is_extension =
-            |lock: &mut Message| matches!(lock, Message::Locked { added: Amount::ZERO, .. });
-        while amount > Amount::ZERO && locks.pop_front_if(is_extension).is_some() {}
-        let Message::Locked { owner, asset, added, expiry, .. } = locks.pop_front()? else {
+        let Message::Locked { owner, asset, added, expiry, .. } = self.take_lock(lien, amount)?
+        else {
             return None;
         };
         let total = before.map_or(0, |claim| claim.amount.0).checked_add(added.0)?;
@@ -205,9 +238,11 @@ impl Venue {
             ),
             false => (ZERO, standing.balance()),
         };
+        // Dust that would fetch nothing is of no use against a debt.
+        let is_dust = self.world.fetches(claim.asset, amount) <= Wide(1);
         require!(
             out,
-            had + book.rounding() >= needed,
+            is_dust || had + book.rounding() >= needed,
             UncoveredRelease,
             "dropping {amount} of lapsed {lien} left {account} needing ${needed}, with ${had}"
         );
@@ -235,7 +270,8 @@ impl Venue {
         self.check_amount_seized(account, &seizure, out);
         self.check_lien_seized(account, &claim, out);
         self.note_cause(account, &seizure);
-        self.patrol.note_seizure();
+        self.patrol.steps += 1;
+        *self.seizing.entry(asset).or_default() += wide(seizure.amount);
         if let Some((_, Seizure { id, .. })) = self.block.seizing.replace((account, seizure)) {
             out.violate(Check::WrongClaim, format_args!("seizure {id} cut no claim"));
         }
@@ -321,6 +357,7 @@ impl Venue {
             "seizure {id} was settled as executed: {executed}, and the proof says {proven:?}"
         );
         self.seized_from.remove(&id);
+        *self.seizing.entry(seizure.asset).or_default() -= wide(seizure.amount);
         let issued =
             take_first(&mut self.book_mut(account).seizures, |(issued, _)| *issued == seizure);
         require!(

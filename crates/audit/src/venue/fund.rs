@@ -29,11 +29,23 @@ impl Valuation {
     fn share(&self, cash: Wide, lean: i128) -> Wide {
         let error = self.rounding * Wide(lean);
         let (held, deficit) = ((self.held + error).max(ZERO), (-self.value - error).max(ZERO));
-        if deficit == ZERO { cash } else { cash * held / (held + deficit) }
+        if deficit == ZERO { cash } else { cash.share(held, held + deficit) }
     }
 }
 
 impl Venue {
+    /// The units of an asset in the proven pool, and being seized.
+    pub(super) fn held(&self, asset: AssetId) -> Wide {
+        self.proven_pool(asset) + self.seizing.get(&asset).copied().unwrap_or(ZERO)
+    }
+
+    /// The fund's value if every debt could be paid, which needs no look at the accounts.
+    pub(super) fn fund_ceiling(&self) -> Wide {
+        let worth = |(asset, units): (&AssetId, &Wide)| units.times(self.world.scene.price(*asset));
+        let held: Wide = self.pool.iter().chain(&self.seizing).map(worth).sum();
+        self.world.now().standing(self.book(Key::FUND)).balance() + held - self.booked
+    }
+
     /// Counting only what is on the ledgers whose bounds are `trusted`.
     pub(super) fn value_fund(&self, trusted: fn(Bound) -> bool) -> Valuation {
         let scene = &self.world.scene;

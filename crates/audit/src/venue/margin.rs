@@ -156,7 +156,11 @@ impl Scene {
 
     /// An amount of an asset at its full price.
     pub fn worth(&self, asset: AssetId, amount: Amount) -> Wide {
-        wide(amount).times(self.prices.get(asset.index()).copied().unwrap_or_default())
+        wide(amount).times(self.price(asset))
+    }
+
+    pub fn price(&self, asset: AssetId) -> Price {
+        self.prices.get(asset.index()).copied().unwrap_or_default()
     }
 }
 
@@ -256,6 +260,29 @@ impl Valuer<'_> {
             cover += self.credit(claim, counting);
         }
         cover
+    }
+
+    /// Whether a claim's ledger is known, and its lien is not proven expired.
+    pub fn is_live(self, claim: &Held) -> bool {
+        let Bound { proven, upper, .. } = self.scene.bound(claim.lien.ledger);
+        upper.is_some() && proven < claim.expiry
+    }
+
+    /// The balance plus what seizing all the claims would raise: without those that cannot be
+    /// seized now, and with them.
+    pub fn solvency(self, book: &Book) -> (Wide, Wide) {
+        let balance = self.standing(book).balance();
+        book.claims.iter().fold((balance, balance), |(least, most), claim| {
+            let fetches = self.world.fetches(claim.asset, claim.amount);
+            (least + if self.is_live(claim) { fetches } else { ZERO }, most + fetches)
+        })
+    }
+
+    /// Whether equity is below two thirds of maintenance margin, plus `slack`.
+    pub fn is_deep_in_breach(self, book: &Book, slack: Wide) -> bool {
+        let standing = self.standing(book);
+        let needed = standing.maintenance.share(Wide(2), Wide(3)) + slack;
+        self.cover(book, standing.balance(), needed, Counting::Credit) < needed
     }
 
     /// Whether equity is below maintenance margin plus `slack`.

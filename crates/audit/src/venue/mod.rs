@@ -7,7 +7,11 @@ mod cash;
 mod causes;
 mod claims;
 mod fund;
+mod funding;
+mod liquidation;
 mod margin;
+mod matching;
+mod orders;
 mod patrol;
 mod prices;
 mod trading;
@@ -25,10 +29,13 @@ use self::cash::Asked;
 use self::causes::Past;
 pub use self::causes::SeizureCause;
 use self::claims::Watch;
+use self::funding::Premiums;
+use self::liquidation::Takeovers;
 use self::margin::World;
+use self::matching::Taking;
+use self::orders::Orders;
 use self::patrol::Patrol;
 use self::prices::Reports;
-use self::trading::Resting;
 use crate::money::Executed;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
@@ -45,12 +52,18 @@ pub struct Venue {
     #[borsh(skip)]
     past: Past,
     accounts: Map<Key, Book>,
-    orders: Map<OrderId, Resting>,
+    orders: Orders,
+    premiums: Premiums,
+    takeovers: Takeovers,
     /// Whose each unconfirmed seizure is.
     seized_from: Map<SeizureId, Key>,
     newest_seizure: Option<SeizureId>,
     /// What is proven to be in the pool, less the payouts issued.
     pool: BTreeMap<AssetId, Wide>,
+    /// The units of each asset in unconfirmed seizures.
+    seizing: BTreeMap<AssetId, Wide>,
+    /// The sum of all balances: what seizures and deposits brought in, less what payouts took.
+    booked: Wide,
     watch: Watch,
     /// The stamp from which the next payout is checked against the fund's value.
     next_valuation: Stamp,
@@ -76,8 +89,16 @@ struct Open {
     seizing: Option<(Key, Seizure)>,
     /// The fills that the last trade still needs.
     fills: Vec<trading::Leg>,
-    /// The account that was last found to deserve a forced close.
-    closing: Option<Key>,
+    /// The account that was last found to deserve a forced close, and whether off the book.
+    closing: Option<(Key, bool)>,
+    /// How far rounding may have moved what that account is paid.
+    price_rounding: Wide,
+    /// The orders that filled at once, in the order of their commands.
+    takers: VecDeque<Taking>,
+    /// A resting order that has just filled, and what it should have left.
+    maker: Option<(OrderId, Wide)>,
+    /// Whether the block began a settlement.
+    settles: bool,
     /// Cash that is due to move, and whose event has not come yet.
     cash_due: BTreeMap<Key, Wide>,
     /// Cash that moved between accounts, which must come to nothing.
@@ -95,7 +116,11 @@ impl Venue {
             agents: Agents::default(),
             past: Past::default(),
             accounts: Map::default(),
-            orders: Map::default(),
+            orders: Orders::default(),
+            premiums: Premiums::founded(deployment.markets.len()),
+            takeovers: Takeovers::default(),
+            seizing: BTreeMap::new(),
+            booked: ZERO,
             seized_from: Map::default(),
             newest_seizure: None,
             pool: BTreeMap::new(),
@@ -112,13 +137,20 @@ impl Venue {
         block: &Executed,
         out: &mut Findings,
     ) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
-        self.open(block, out);
-        for events in block.record.effects.events.chunks(EVENTS_FETCHED_TOGETHER) {
-            self.fetch_ahead(events);
-            events.iter().for_each(|event| self.apply(event, out));
+        let passed = self.open(block, out);
+        let all = &block.record.effects.events;
+        let mut events = all.iter().enumerate().peekable();
+        while let Some((place, event)) = events.next() {
+            if place % EVENTS_FETCHED_TOGETHER == 0 {
+                self.fetch_ahead(&all[place..all.len().min(place + EVENTS_FETCHED_TOGETHER)]);
+            }
+            if events.next_if(|(_, next)| self.send_back(event, next, out)).is_none() {
+                self.apply(event, out);
+            }
         }
         self.watch_lapses(out);
-        self.patrol(out);
+        self.patrol(passed, out);
+        self.look_for_debtors(block.record);
         self.close(out)
     }
 
@@ -138,7 +170,8 @@ impl Venue {
         book.seizures.iter().map(|(seizure, _)| *seizure).find(|seizure| seizure.id == id)
     }
 
-    fn open(&mut self, block: &Executed, out: &mut Findings) {
+    /// Takes a block's inputs, and returns how long after the last block it came.
+    fn open(&mut self, block: &Executed, out: &mut Findings) -> Span {
         let Record { number, term, block: Block { stamp, height, .. }, .. } = *block.record;
         let passed = if self.now.number == 0 { Span(0) } else { stamp.since(self.now.stamp) };
         self.now = BlockInfo { number, term, stamp, height };
@@ -148,12 +181,14 @@ impl Venue {
         }
         self.watch.pass_time(passed, &self.world);
         self.reports.start_block(stamp);
+        self.takeovers.start_block(stamp, self.world.terms.settlement_interval);
         for (source, message) in &block.arrived {
             self.expect_message(*source, message, out);
         }
-        for (signed, _) in &block.accepted {
-            self.expect_command(&signed.command, out);
+        for (signed, done) in &block.accepted {
+            self.expect_command(&signed.command, done, out);
         }
+        passed
     }
 
     fn expect_message(&mut self, source: LedgerId, message: &Message, out: &mut Findings) {
@@ -179,7 +214,7 @@ impl Venue {
         }
     }
 
-    fn expect_command(&mut self, command: &Command, out: &mut Findings) {
+    fn expect_command(&mut self, command: &Command, done: &Done, out: &mut Findings) {
         let signer = command.signer;
         match &command.action {
             &Action::Release { lien, amount } => self.allow_release(signer, lien, amount),
@@ -198,7 +233,13 @@ impl Venue {
                 }
                 self.block.operations.push((**operation).clone());
             }
-            &Action::Trade { account, .. } | &Action::DeadMansSwitch { account, .. } => {
+            Action::Trade { account, instructions } => {
+                self.agents.check(signer, *account, self.now.stamp, out);
+                if let Done::Traded { results } = done {
+                    self.expect_fills(account.unwrap_or(signer), instructions, results);
+                }
+            }
+            &Action::DeadMansSwitch { account, .. } => {
                 self.agents.check(signer, account, self.now.stamp, out)
             }
             &Action::ApproveAgent { agent, life } => {
@@ -255,9 +296,10 @@ impl Venue {
                 self.start_trade(market, side, size, price, kind, out)
             }
             Event::Fill { account, ref fill } => self.fill(account, fill, out),
-            Event::Funding { market, per_lot, .. } => {
-                self.world.add_funding(market, per_lot);
-                self.past.start_afresh(self.now.number);
+            Event::Funding { market, rate, per_lot } => {
+                self.charge_funding(market, rate, per_lot, out);
+                self.takeovers.start_period(self.now.stamp);
+                self.block.settles = true;
             }
             Event::Cash { account, reason, change, cash } => {
                 self.move_cash(account, reason, change, cash, out)
@@ -270,6 +312,7 @@ impl Venue {
 
     /// Checks that nothing that the block began, or was told, is left undone.
     fn close(&mut self, out: &mut Findings) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
+        self.check_all_filled(out);
         let open = std::mem::take(&mut self.block);
         for lock in open.locks.values().flatten().filter(|lock| self.must_be_credited(lock)) {
             out.violate(Check::WrongClaim, format_args!("{lock:?} changed no claim"));

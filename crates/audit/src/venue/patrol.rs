@@ -1,72 +1,187 @@
 //! Looks for what the venue did not do. Each block values a few accounts, in turn, and follows any
-//! that is in breach with a debt that could be seized.
+//! that is due a seizure or a close.
 
 use wire::*;
 
 use super::Venue;
 use super::account::{Book, Held};
+use super::margin::Counting;
 use super::prices::Priced;
 use crate::Check;
 use crate::report::Findings;
-use crate::wide::ZERO;
+use crate::wide::{ONE, Wide, ZERO, wide};
 
 const ACCOUNTS_PER_BLOCK: usize = 8;
-/// Work per block is bounded, so a debtor may have to wait, but not for this many blocks in which
-/// nobody else's debt is seized.
-const IDLE_BLOCKS_MAX: u64 = 100;
+const SUSPECTS_MAX: usize = 8;
+/// Work per block is bounded, so an account may have to wait. A block with fewer seizures and
+/// closes than this had room for one more.
+const BUSY_STEPS: u32 = 4;
+/// How many such blocks an account may wait for, and for how long. A venue may also need one more
+/// block for every `ACCOUNTS_SEARCHED` accounts to find it.
+const IDLE_BLOCKS_MAX: u64 = 10;
+const IDLE_TIME_MAX: Span = Span::seconds(1);
+const ACCOUNTS_SEARCHED: u64 = 32;
 
 #[derive(Default)]
 pub struct Patrol {
     /// The accounts still to be valued in this round.
     round: Vec<Key>,
-    /// The account being followed, and the block since which nothing has been seized.
-    suspect: Option<(Key, u64)>,
+    suspects: Vec<Suspect>,
+    /// The seizures and closes of this block.
+    pub steps: u32,
+}
+
+struct Suspect {
+    account: Key,
+    duty: Duty,
+    /// The block in which it was found. Any later change to the account may have paid a debt.
+    since: u64,
     blocks: u64,
+    time: Span,
+}
+
+/// Something that the venue has to do to an account.
+#[derive(Clone, Copy)]
+enum Duty {
+    SeizeInBreach,
+    Close,
+    SeizeAtSettlement,
+    /// A payout found the pool short of at least this many units.
+    SeizeForPool(AssetId, Wide),
 }
 
 impl Patrol {
-    pub fn note_seizure(&mut self) {
-        if let Some((_, since)) = &mut self.suspect {
-            *since = self.blocks;
-        }
+    pub fn note_close(&mut self, account: Key) {
+        self.suspects.retain(|it| it.account != account);
     }
 }
 
 impl Venue {
-    pub(super) fn patrol(&mut self, out: &mut Findings) {
-        self.patrol.blocks += 1;
-        let now = self.patrol.blocks;
-        self.patrol.suspect = match self.patrol.suspect {
-            Some((account, _)) if !self.awaits_seizure(account) => None,
-            Some((account, since)) if now - since >= IDLE_BLOCKS_MAX => {
-                let owed = -self.world.now().standing(self.book(account)).balance();
-                out.violate(
-                    Check::MissedSeizure,
-                    format_args!("{account} owes ${owed}, and has been in breach for {IDLE_BLOCKS_MAX} blocks"),
-                );
-                None
+    /// Ends a block that came `passed` after the last.
+    pub(super) fn patrol(&mut self, passed: Span, out: &mut Findings) {
+        let idle = std::mem::take(&mut self.patrol.steps) < BUSY_STEPS;
+        let blocks_max = IDLE_BLOCKS_MAX + self.accounts.len() as u64 / ACCOUNTS_SEARCHED;
+        let mut suspects = std::mem::take(&mut self.patrol.suspects);
+        suspects.retain_mut(|it| {
+            let changed = self.book(it.account).changed_in > it.since;
+            if changed && !matches!(it.duty, Duty::Close) || !self.is_due(it.account, it.duty) {
+                return false;
             }
-            None => self.next_suspect().map(|account| (account, now)),
-            waiting => waiting,
-        };
+            if idle {
+                it.blocks += 1;
+                it.time.0 += passed.min(self.world.protocol.pace).0;
+            }
+            let overdue = it.blocks >= blocks_max && it.time >= IDLE_TIME_MAX;
+            if overdue {
+                self.report_missed(it, out);
+            }
+            !overdue
+        });
+        self.patrol.suspects = suspects;
+        self.look_for(&[Duty::SeizeInBreach, Duty::Close]);
     }
 
-    fn next_suspect(&mut self) -> Option<Key> {
-        if self.patrol.round.is_empty() {
-            self.patrol.round.extend(self.accounts.keys());
+    /// A settlement, and a payout that finds its pool short, call in debts.
+    pub(super) fn look_for_debtors(&mut self, record: &Record) {
+        if self.block.settles {
+            self.look_for(&[Duty::SeizeAtSettlement]);
+        }
+        let mut outcomes = record.block.commands.iter().zip(&record.effects.receipts);
+        let short = outcomes.find_map(|(signed, receipt)| {
+            match (&signed.command.action, &receipt.outcome) {
+                (&Action::Payout { asset, .. }, &Err(Refusal::PoolShort { available, .. }))
+                    if receipt.block == record.number =>
+                {
+                    Some(Duty::SeizeForPool(asset, wide(available) + Wide(1)))
+                }
+                _ => None,
+            }
+        });
+        if let Some(duty) = short {
+            self.look_for(&[duty]);
+        }
+    }
+
+    /// Follows those of the next few accounts to which one of `duties` is due.
+    fn look_for(&mut self, duties: &[Duty]) {
+        if self.patrol.round.len() < ACCOUNTS_PER_BLOCK {
+            self.patrol.round.splice(..0, self.accounts.keys().copied());
         }
         let rest = self.patrol.round.len().saturating_sub(ACCOUNTS_PER_BLOCK);
-        let turn = self.patrol.round.split_off(rest);
-        turn.into_iter().find(|account| self.awaits_seizure(*account))
+        for account in self.patrol.round.split_off(rest) {
+            let followed = &self.patrol.suspects;
+            if followed.len() < SUSPECTS_MAX
+                && followed.iter().all(|it| it.account != account)
+                && let Some(&duty) = duties.iter().find(|duty| self.is_due(account, **duty))
+            {
+                let (since, blocks, time) = (self.now.number, 0, Span(0));
+                self.patrol.suspects.push(Suspect { account, duty, since, blocks, time });
+            }
+        }
     }
 
-    fn awaits_seizure(&self, account: Key) -> bool {
+    fn report_missed(&self, suspect: &Suspect, out: &mut Findings) {
+        let Suspect { account, since, .. } = *suspect;
+        let owed = -self.world.now().standing(self.book(account)).balance();
+        let cause = match suspect.duty {
+            Duty::SeizeInBreach => "has been in breach",
+            Duty::SeizeAtSettlement => "has not been settled",
+            Duty::SeizeForPool(..) => "a pool has been short",
+            Duty::Close => {
+                return out.violate(
+                    Check::MissedLiquidation,
+                    format_args!(
+                        "{account} has been in breach since block {since}, and could be closed"
+                    ),
+                );
+            }
+        };
+        out.violate(
+            Check::MissedSeizure,
+            format_args!("{account} owes ${owed}, and {cause} since block {since}"),
+        );
+    }
+
+    fn is_due(&self, account: Key, duty: Duty) -> bool {
         let (book, now) = (self.book(account), self.world.now());
-        account != Key::FUND
-            && now.standing(book).balance() + book.rounding() < ZERO
-            && now.is_in_breach(book, -book.rounding())
-            && book.claims.iter().any(|claim| self.is_seizable(claim))
-            && self.is_freshly_priced(book)
+        let owes = || now.standing(book).balance() + book.rounding() < ZERO;
+        let can_pay = || owes() && book.claims.iter().any(|claim| self.is_seizable(claim));
+        let due = match duty {
+            Duty::SeizeInBreach => now.is_in_breach(book, -book.rounding()) && can_pay(),
+            Duty::SeizeAtSettlement => can_pay(),
+            Duty::SeizeForPool(asset, wanted) => {
+                let backs =
+                    |it: &Held| it.asset == asset && now.credit(it, Counting::Backing) > ZERO;
+                self.held(asset) < wanted && owes() && book.claims.iter().any(backs)
+            }
+            Duty::Close => self.can_be_closed(book),
+        };
+        due && account != Key::FUND && self.is_freshly_priced(book)
+    }
+
+    /// Whether an account is in breach, and either too far to wait or met by an order on the book.
+    fn can_be_closed(&self, book: &Book) -> bool {
+        let now = self.world.now();
+        if !book.has_positions() || !now.is_in_breach(book, -book.rounding()) {
+            return false;
+        }
+        if self.watch.is_in_grace() {
+            return false;
+        }
+        if now.is_deep_in_breach(book, -book.rounding()) {
+            return true;
+        }
+        let (solvency, notional) = (now.solvency(book).0, now.standing(book).notional);
+        let equity =
+            now.cover(book, now.standing(book).balance(), Wide(i128::MAX), Counting::Credit);
+        let margin = ONE.share(solvency.min(equity), notional);
+        book.positions().any(|position| {
+            let (market, long) = (position.market, position.size > Size::ZERO);
+            let mark = wide(self.world.scene.mark(market));
+            let reach = self.world.market(market).map_or(ZERO, |it| wide(it.band).min(margin));
+            let best = self.orders.best_price(market, if long { Side::Buy } else { Side::Sell });
+            best.is_some_and(|best| (wide(best) - mark).abs() < mark.times(reach - Wide(1)))
+        })
     }
 
     fn is_freshly_priced(&self, book: &Book) -> bool {
@@ -77,9 +192,6 @@ impl Venue {
 
     /// Whether a claim may be seized, and would fetch something.
     pub(super) fn is_seizable(&self, claim: &Held) -> bool {
-        let Bound { proven, upper, .. } = self.world.scene.bound(claim.lien.ledger);
-        upper.is_some()
-            && proven < claim.expiry
-            && self.world.fetches(claim.asset, claim.amount) > ZERO
+        self.world.now().is_live(claim) && self.world.fetches(claim.asset, claim.amount) > ZERO
     }
 }

@@ -120,6 +120,9 @@ impl Venue {
                 Priced::Market(market) => slot(&mut scene.marks, market.index()),
                 Priced::Asset(asset) => slot(&mut scene.prices, asset.index()),
             } = price;
+            if let Priced::Market(market) = priced {
+                self.note_premium(market);
+            }
         }
         self.past.remember(self.now.number, &self.world.scene);
     }

@@ -1,6 +1,5 @@
-//! Orders and fills: trades add up, new risk is covered, and only a breach or a lapse forces one.
+//! Orders and fills: trades add up, fees are at their rates, and new risk is covered.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
@@ -9,13 +8,6 @@ use super::prices::Priced;
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
-
-/// An order on the book that could add to a position, and so has margin reserved.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Resting {
-    side: Side,
-    size: Size,
-}
 
 /// What one side's fill must be.
 pub struct Leg {
@@ -36,17 +28,16 @@ impl Venue {
         change: OrderChange,
         out: &mut Findings,
     ) {
-        let NewOrder { market, side, size, reduce_only, trigger, .. } = open.order;
-        let reserves = size > Size::ZERO && !reduce_only && trigger.is_none();
-        let now = reserves.then_some(Resting { side, size });
-        let before = match now {
-            Some(resting) => self.orders.insert(open.id, resting),
-            None => self.orders.remove(&open.id),
-        };
+        self.check_order(open, out);
+        let (market, [before, now]) = (open.order.market, self.orders.set(account, open, change));
+        if matches!(change, OrderChange::Opened | OrderChange::Amended | OrderChange::Triggered) {
+            self.check_uncrossed(market, out);
+            self.note_premium(market);
+        }
         let grew = self.accounts.entry(account).or_default().change_holding(market, |holding| {
             let exposure = holding.exposure();
             for (order, sign) in [(before, -1), (now, 1)] {
-                let Some(Resting { side, size }) = order else { continue };
+                let Some((side, size)) = order else { continue };
                 let total = if side == Side::Buy { &mut holding.bids } else { &mut holding.asks };
                 total.0 = total.0.saturating_add(size.0 * sign);
             }
@@ -87,13 +78,17 @@ impl Venue {
         out.count().fills += 1;
         let is_taker = self.match_leg(fill, out);
         let forced = is_taker && fill.kind != FillKind::Order && account != Key::FUND;
-        if forced && self.block.closing.replace(account) != Some(account) {
-            self.check_forced_close(account, fill.kind, out);
+        let off_book = matches!(fill.kind, FillKind::Takeover | FillKind::Deleverage);
+        if forced {
+            self.patrol.steps += 1;
+            self.check_forced_close(account, fill, out);
+        }
+        match (off_book, is_taker) {
+            (false, _) => self.check_match(account, fill, is_taker, out),
+            (true, false) => self.check_counterparty(account, fill, out),
+            (true, true) => {}
         }
         self.check_fee(account, fill, is_taker, out);
-        if forced && matches!(fill.kind, FillKind::Takeover | FillKind::Deleverage) {
-            self.check_off_book_price(account, fill, out);
-        }
         let before = self.book_fill(account, fill, out);
         let after = wide(fill.position);
         if after.abs() > before.abs() || after * before < ZERO {
@@ -150,17 +145,13 @@ impl Venue {
             Overcharged,
             "{account} paid a fee of ${fee}, and the most is ${most}"
         );
-    }
-
-    /// Off the book, a position is closed at the mark. Only a bankrupt account gets a better price.
-    fn check_off_book_price(&self, account: Key, fill: &Fill, out: &mut Findings) {
-        let (price, mark) = (fill.price, self.world.scene.mark(fill.market));
-        let overpaid = wide(fill.notional) - wide(fill.size).times(mark);
+        let is_fixed = fill.order.is_some() && account != Key::FUND;
         require!(
             out,
-            overpaid <= Wide(1),
-            Overcharged,
-            "{account} was closed at {price}, and the mark is {mark}"
+            !is_fixed || wide(fee) + Wide(1) >= most,
+            WrongMatch,
+            "{account} paid a fee of ${fee}, and its rate gives ${}",
+            most - Wide(1)
         );
     }
 
@@ -187,7 +178,7 @@ impl Venue {
             "{account} holds {position} in market {market}, and should hold {after}"
         );
         let closed = if before * size < ZERO { before.abs().min(size.abs()) } else { ZERO };
-        let result = -(share(notional, closed, size.abs()) + share(cost, closed, before.abs()));
+        let result = -(notional.share(closed, size.abs()) + cost.share(closed, before.abs()));
         let rounding = if after == ZERO { 0 } else { 2 };
         require!(
             out,
@@ -198,28 +189,6 @@ impl Venue {
         book.cash += realised - fee;
         self.compare_cash(account, fill.cash, out);
         before
-    }
-
-    pub(super) fn check_breach(&mut self, account: Key, out: &mut Findings) {
-        let (book, now) = (self.book(account), self.world.now());
-        if !now.is_in_breach(book, book.rounding()) {
-            let standing = now.standing(book);
-            let (balance, needed) = (standing.balance(), standing.maintenance);
-            out.violate(
-                Check::FalseBreach,
-                format_args!("{account} has a balance of ${balance}, and with its credit covers maintenance margin of ${needed}"),
-            );
-        }
-    }
-
-    fn check_forced_close(&mut self, account: Key, kind: FillKind, out: &mut Findings) {
-        let for_a_lapse =
-            kind != FillKind::Liquidation && self.world.now().has_lapsed_claim(self.book(account));
-        if !for_a_lapse {
-            self.check_breach(account, out);
-        }
-        let in_grace = kind == FillKind::Lapse && self.watch.is_in_grace();
-        require!(out, !in_grace, FalseBreach, "a lapse closed {account}'s position during a grace");
     }
 
     /// Requires that collateral which backs new risk, with no unrealised gain, covers what is
@@ -252,10 +221,4 @@ impl Venue {
             format_args!("{what} left {account} needing ${needed}, with ${had}{links}"),
         );
     }
-}
-
-/// `whole` × `part` ÷ `of`, without the product of two large numbers.
-fn share(whole: Wide, part: Wide, of: Wide) -> Wide {
-    let each = whole / of;
-    each * part + (whole - each * of) * part / of
 }

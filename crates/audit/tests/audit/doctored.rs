@@ -354,7 +354,7 @@ fn a_debtor_in_breach_that_is_left_alone() {
 
     world.tape.deployment.markets[0].maintenance_margin = Rate(80_000);
     let found = world.tape.audit().violations;
-    assert_eq!(found.iter().map(|it| it.check).collect::<Vec<_>>(), [Check::MissedSeizure]);
+    assert!(found.iter().all(|it| it.check == Check::MissedSeizure));
     assert!(found[0].detail.contains("owes $404.5"), "{}", found[0]);
 }
 

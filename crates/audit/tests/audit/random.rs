@@ -11,6 +11,7 @@ use crate::tape::audit;
 use crate::world::*;
 
 const STEPS: usize = 1_200;
+const THREADS: usize = 8;
 
 struct Chaos {
     world: World,
@@ -157,7 +158,12 @@ fn audit_seed(seed: u64) -> Coverage {
 #[test]
 fn random_histories_are_clean() {
     let seeds = std::env::var("AUDIT_SEEDS").map_or(8, |count| count.parse().unwrap());
-    let seen: Vec<Coverage> = (0..seeds).map(audit_seed).collect();
+    let seen: Vec<Coverage> = std::thread::scope(|scope| {
+        let share = |first| (first..seeds).step_by(THREADS).map(audit_seed).collect::<Vec<_>>();
+        let threads: Vec<_> =
+            (0..THREADS as u64).map(|it| scope.spawn(move || share(it))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
     let total = |count: fn(&Coverage) -> u64| seen.iter().map(count).sum::<u64>();
     let totals = [
         total(|it| it.fills),

@@ -1,0 +1,209 @@
+//! Matching: a trade on the book is with the first order in the queue, at that order's price, and
+//! within what both owners asked for.
+
+use wire::*;
+
+use super::Venue;
+use crate::Check;
+use crate::report::{Findings, require};
+use crate::wide::{Wide, ZERO, wide};
+
+/// An order whose receipt says that it filled at once, and whose fills have not all come yet.
+pub struct Taking {
+    id: OrderId,
+    account: Key,
+    instruction: Instruction,
+    /// What the receipt told its owner, less the fills so far.
+    size: Wide,
+    notional: Wide,
+}
+
+impl Venue {
+    /// Notes the fills that a `trade` command's receipt reports.
+    pub(super) fn expect_fills(
+        &mut self,
+        account: Key,
+        instructions: &[Instruction],
+        results: &[InstructionResult],
+    ) {
+        for (&instruction, result) in instructions.iter().zip(results) {
+            if let &InstructionResult::Placed { order: id, filled, notional, .. } = result
+                && filled > Size::ZERO
+            {
+                let (size, notional) = (wide(filled), wide(notional).abs());
+                self.block.takers.push_back(Taking { id, account, instruction, size, notional });
+            }
+        }
+    }
+
+    /// Checks one side of a trade on the book.
+    pub(super) fn check_match(
+        &mut self,
+        account: Key,
+        fill: &Fill,
+        is_taker: bool,
+        out: &mut Findings,
+    ) {
+        match (fill.order, is_taker) {
+            (Some(id), false) => self.check_maker(account, id, fill, out),
+            (Some(id), true) => self.check_taker(account, id, fill, out),
+            (None, true) if fill.kind != FillKind::Order || account == Key::FUND => {}
+            (None, _) => {
+                out.violate(Check::WrongMatch, format_args!("{account} traded with no order"))
+            }
+        }
+    }
+
+    fn check_maker(&mut self, account: Key, id: OrderId, fill: &Fill, out: &mut Findings) {
+        let Fill { market, price, .. } = *fill;
+        let (mark, side) = (self.world.scene.mark(market), side_of(fill));
+        let band = self.world.market(market).map_or(ZERO, |it| wide(mark).times(it.band));
+        require!(
+            out,
+            wide(price).is_near(wide(mark), band.0 + 1),
+            WrongMatch,
+            "order {id} filled at {price}, outside the band around {mark}"
+        );
+        let Some(order) = self.orders.get(id) else {
+            let untold = self.orders.is_untold(id);
+            require!(out, untold, WrongMatch, "order {id} filled, and was not on the book");
+            return;
+        };
+        let (left, size) = (wide(order.size), wide(fill.size).abs());
+        let honoured = (order.account, order.market, order.side) == (account, market, side)
+            && order.resting_at() == Some(price)
+            && size <= left
+            && (!order.reduce_only || reduces(fill));
+        require!(
+            out,
+            honoured,
+            WrongMatch,
+            "order {id} is to {:?} {left} as {:?}, and filled {} at {price}",
+            order.side,
+            order.kind,
+            fill.size
+        );
+        if let Some(first) = self.orders.first(market, side).filter(|first| *first != id) {
+            out.violate(
+                Check::WrongMatch,
+                format_args!("order {id} filled ahead of order {first}"),
+            );
+        }
+        if let Some((id, _)) = self.block.maker.replace((id, left - size)) {
+            out.violate(Check::WrongMatch, format_args!("order {id} filled, and did not shrink"));
+        }
+    }
+
+    fn check_taker(&mut self, account: Key, id: OrderId, fill: &Fill, out: &mut Findings) {
+        let (size, open) = (wide(fill.size).abs(), self.orders.get(id).copied());
+        let is_held = open.is_some_and(|order| order.resting_at().is_none());
+        let told = self.block.takers.front_mut().filter(|told| told.id == id);
+        let (owner, asked) = match told {
+            Some(told) => {
+                told.size -= size;
+                told.notional -= wide(fill.notional).abs();
+                let asked = match told.instruction {
+                    Instruction::Place { order } => Some(order),
+                    Instruction::Amend { price, size, .. } => open.map(|it| NewOrder {
+                        reduce_only: it.reduce_only,
+                        ..NewOrder::new(it.market, it.side, size, OrderKind::Limit { price })
+                    }),
+                    _ => None,
+                };
+                let (owner, rest) = (told.account, (told.size, told.notional));
+                if rest.0 <= ZERO {
+                    self.block.takers.pop_front();
+                    let as_told = is_held || rest == (ZERO, ZERO);
+                    require!(out, as_told, WrongMatch, "order {id}'s fills are not its receipt's");
+                }
+                (owner, asked.filter(|_| !is_held))
+            }
+            None => match open.filter(|_| is_held) {
+                Some(it) => {
+                    let order = NewOrder::new(it.market, it.side, it.size, it.kind);
+                    (it.account, Some(NewOrder { reduce_only: it.reduce_only, ..order }))
+                }
+                None => {
+                    let untold = self.orders.is_untold(id);
+                    require!(out, untold, WrongMatch, "order {id} filled, and nobody had sent it");
+                    return;
+                }
+            },
+        };
+        let honoured = asked.is_none_or(|order| self.allows(&order, fill));
+        require!(
+            out,
+            honoured && owner == account,
+            WrongMatch,
+            "{account} filled {} at {} for {asked:?}",
+            fill.size,
+            fill.price
+        );
+    }
+
+    /// Whether an incoming order allows a fill.
+    fn allows(&self, order: &NewOrder, fill: &Fill) -> bool {
+        let worse = |than: Price| match order.side {
+            Side::Buy => wide(fill.price) - wide(than),
+            Side::Sell => wide(than) - wide(fill.price),
+        };
+        let mark = self.world.scene.mark(fill.market);
+        let priced = match order.kind {
+            OrderKind::Limit { price } | OrderKind::ImmediateOrCancel { price } => {
+                worse(price) <= ZERO
+            }
+            OrderKind::Market { slippage } => worse(mark) <= wide(mark).times(slippage) + Wide(1),
+            // One that was held runs as a market order if the mark has jumped past its price.
+            OrderKind::PostOnly { price } => worse(price) <= ZERO && order.trigger.is_some(),
+        };
+        priced
+            && (order.market, order.side) == (fill.market, side_of(fill))
+            && wide(fill.size).abs() <= wide(order.size)
+            && (!order.reduce_only || reduces(fill))
+    }
+
+    /// Checks an order's event, before the model takes it.
+    pub(super) fn check_order(&mut self, open: &OpenOrder, out: &mut Findings) {
+        let (id, size) = (open.id, open.order.size);
+        if let Some((_, most)) = self.block.maker.take_if(|(filled, _)| *filled == id) {
+            require!(
+                out,
+                wide(size) == most || open.order.reduce_only && wide(size) < most,
+                WrongMatch,
+                "order {id} has {size} left after its fill, and should have {most}"
+            );
+        }
+    }
+
+    /// An order that comes to rest must have met all that it could.
+    pub(super) fn check_uncrossed(&self, market: MarketId, out: &mut Findings) {
+        let [bid, ask] = [Side::Buy, Side::Sell].map(|side| self.orders.best_price(market, side));
+        if let Some((bid, ask)) = bid.zip(ask).filter(|(bid, ask)| bid >= ask) {
+            out.violate(
+                Check::WrongMatch,
+                format_args!("market {market} has a bid at {bid} and an ask at {ask}"),
+            );
+        }
+    }
+
+    pub(super) fn check_all_filled(&self, out: &mut Findings) {
+        if let Some(Taking { id, size, .. }) = self.block.takers.front() {
+            out.violate(
+                Check::WrongMatch,
+                format_args!("order {id}'s receipt has {size} more filled than its fills"),
+            );
+        }
+        if let Some((id, _)) = self.block.maker {
+            out.violate(Check::WrongMatch, format_args!("order {id} filled, and did not shrink"));
+        }
+    }
+}
+
+fn side_of(fill: &Fill) -> Side {
+    if fill.size > Size::ZERO { Side::Buy } else { Side::Sell }
+}
+
+/// Whether a fill neither grew nor flipped its position.
+pub fn reduces(fill: &Fill) -> bool {
+    wide(fill.position) * wide(fill.size) <= ZERO
+}

@@ -1,0 +1,129 @@
+//! The open orders, rebuilt from their events, and the queue on each side of each market.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::*;
+
+use super::margin::slot;
+use crate::Map;
+
+/// An order's place on its side of the book: by price, best first, and then by time.
+type Place = (u64, u64);
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Orders {
+    open: Map<OrderId, Open>,
+    /// For each market, the bids and then the asks.
+    queues: Vec<[BTreeMap<Place, OrderId>; 2]>,
+    turns: u64,
+    pub untold: Untold,
+}
+
+/// An order on the book, or held for its trigger.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Open {
+    pub account: Key,
+    pub market: MarketId,
+    pub side: Side,
+    pub size: Size,
+    pub kind: OrderKind,
+    pub reduce_only: bool,
+    pub trigger: Option<Trigger>,
+    turn: u64,
+}
+
+/// Orders that were open when the audit resumed from a state of version 1, which kept only the
+/// size that each reserved. Their fills are not matched against the book.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Untold {
+    /// The lowest id that cannot be one of them.
+    pub below: OrderId,
+    pub reserved: Map<OrderId, (Side, Size)>,
+}
+
+/// Turns a price into a number that is lower the better the price is, and back again.
+fn rank(side: Side, price: u64) -> u64 {
+    if side == Side::Buy { !price } else { price }
+}
+
+impl Open {
+    /// Its price, if it is on the book.
+    pub fn resting_at(&self) -> Option<Price> {
+        match (self.kind, self.trigger) {
+            (OrderKind::Limit { price } | OrderKind::PostOnly { price }, None) => Some(price),
+            _ => None,
+        }
+    }
+
+    /// What it could add to a position, and so reserves margin for.
+    fn reserved(&self) -> Option<(Side, Size)> {
+        (!self.reduce_only && self.resting_at().is_some()).then_some((self.side, self.size))
+    }
+
+    fn place(&self) -> Option<Place> {
+        Some((rank(self.side, self.resting_at()?.0), self.turn))
+    }
+}
+
+impl Orders {
+    pub fn get(&self, id: OrderId) -> Option<&Open> {
+        self.open.get(&id)
+    }
+
+    pub fn is_untold(&self, id: OrderId) -> bool {
+        id < self.untold.below
+    }
+
+    pub fn first(&self, market: MarketId, side: Side) -> Option<OrderId> {
+        self.queue(market, side)?.values().next().copied()
+    }
+
+    pub fn best_price(&self, market: MarketId, side: Side) -> Option<Price> {
+        let ((best, _), _) = self.queue(market, side)?.first_key_value()?;
+        Some(Price(rank(side, *best)))
+    }
+
+    fn queue(&self, market: MarketId, side: Side) -> Option<&BTreeMap<Place, OrderId>> {
+        Some(&self.queues.get(market.index())?[side as usize])
+    }
+
+    /// Takes an order as it now is. Returns what it reserved before, and what it reserves now.
+    pub fn set(
+        &mut self,
+        account: Key,
+        &OpenOrder { id, order, .. }: &OpenOrder,
+        change: OrderChange,
+    ) -> [Option<(Side, Size)>; 2] {
+        let NewOrder { market, side, size, kind, reduce_only, trigger, .. } = order;
+        self.turns += 1;
+        let turn = self.turns;
+        let mut new = Open { account, market, side, size, kind, reduce_only, trigger, turn };
+        let is_open = size > Size::ZERO;
+        if change == OrderChange::Opened {
+            self.untold.below = self.untold.below.min(id);
+        }
+        if self.is_untold(id) {
+            let now = new.reserved().filter(|_| is_open);
+            let before = self.untold.reserved.remove(&id);
+            self.untold.reserved.extend(now.map(|now| (id, now)));
+            return [before, now];
+        }
+        let old = self.open.remove(&id);
+        // Only a smaller size at the same price keeps its place.
+        if let Some(old) =
+            old.filter(|old| old.resting_at() == new.resting_at() && size <= old.size)
+        {
+            new.turn = old.turn;
+        }
+        let new = is_open.then_some(new);
+        let [from, to] = [old, new].map(|it| it.and_then(|it| it.place()));
+        if from != to {
+            let queue = &mut slot(&mut self.queues, market.index())[side as usize];
+            from.map(|place| queue.remove(&place));
+            to.map(|place| queue.insert(place, id));
+        }
+        self.open.extend(new.map(|new| (id, new)));
+        [old, new].map(|it| it.and_then(|it| it.reserved()))
+    }
+}
