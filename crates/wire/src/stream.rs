@@ -75,6 +75,9 @@ pub enum Request {
     Announce(Box<Notice>),
     /// To a replica of a ledger that is linked to `ledger`. Answered by `Notices`.
     Notices { ledger: LedgerId },
+    /// To a replica. Answered by `Export`s of the state after the first block stamped `from` or
+    /// later, which must still be to come.
+    Export { from: Stamp },
 }
 
 /// What a connection's first call asked for.
@@ -168,6 +171,11 @@ pub enum Response {
     Refused(Refusal),
     Mark(FeedMark),
     Notices(Vec<Notice>),
+    /// Encoded pairs of a [`Query`] and its [`View`], one after another. The last page is empty.
+    Export {
+        at: BlockInfo,
+        page: Bytes,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -202,7 +202,10 @@ impl Session {
                 self.streams.add_records(id, upstream.follower.records(after), seats)?;
             }
             Request::Unsubscribe => self.streams.remove(id),
-            Request::Mark | Request::Announce(_) | Request::Notices { .. } => {
+            Request::Mark
+            | Request::Announce(_)
+            | Request::Notices { .. }
+            | Request::Export { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));
             }
         }
