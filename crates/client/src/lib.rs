@@ -24,6 +24,7 @@ mod connection;
 mod directory;
 mod driver;
 mod error;
+mod export;
 mod feed;
 mod finder;
 mod lateness;
@@ -48,6 +49,7 @@ use wire::{AssetId, Deployment, Key, LedgerId, Listings, Refusal, SecretKey, Spa
 pub use account::{AccountChange, AccountFollower};
 pub use connection::{Connection, Endpoint, Overflow, Subscription};
 pub use error::{Error, Result};
+pub use export::Export;
 pub use feed::{Feed, FeedItem, Feeds};
 pub use ledger::Ledger;
 pub use proofs::Proofs;

@@ -26,6 +26,10 @@ impl Funds {
         self.supplies.get(&asset).ok_or(Refusal::UnknownAsset { asset })
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = Key> {
+        self.free.keys().map(|(owner, _)| *owner)
+    }
+
     pub fn supplies(&self) -> impl Iterator<Item = &Supply> {
         self.supplies.values()
     }

@@ -55,6 +55,10 @@ impl Rules for Collateral {
         commands.iter().map(|command| self.run(context, command)).collect()
     }
 
+    fn holders(&self) -> Vec<wire::Key> {
+        self.funds.owners().chain(self.liens.owners()).collect()
+    }
+
     fn query(&self, _: Context, query: &Query) -> Result<View, Refusal> {
         match query {
             Query::Holdings { owner } => Ok(View::Holdings(Holdings {

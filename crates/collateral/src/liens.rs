@@ -36,6 +36,10 @@ impl Liens {
         owned.map(|(_, serial)| self.by_serial[serial])
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = Key> {
+        self.counts.keys().copied()
+    }
+
     pub fn count_owned_by(&self, owner: &Key) -> usize {
         self.counts.get(owner).copied().unwrap_or(0)
     }

@@ -5,6 +5,7 @@
 //! its effects and its replies all change in one call, which is why each message acts exactly once.
 
 mod checked;
+mod export;
 mod gate;
 mod ledger;
 mod receipts;
@@ -13,6 +14,7 @@ pub mod stored;
 pub mod testing;
 
 pub use checked::CheckedBlock;
+pub use export::Export;
 pub use gate::Gate;
 pub use ledger::{Executed, Frozen, Ledger, TERMS_SKIPPED_BY_RESTORE};
 pub use rules::{Context, Peer, Rules};

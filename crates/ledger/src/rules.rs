@@ -37,6 +37,11 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
     /// whatever is put in it is thrown away.
     fn query(&self, context: Context, query: &Query) -> Result<View, Refusal>;
 
+    /// Everyone who holds anything here, in any order, for an [`Export`](crate::Export).
+    fn holders(&self) -> Vec<wire::Key> {
+        vec![]
+    }
+
     /// Forgets what is not encoded, in a copy that will only be saved. All that a copy still shares
     /// with the live state is copied when that changes.
     fn drop_indexes(&mut self) {}

@@ -99,6 +99,7 @@ async fn start<R: Rules>(
     let diverged = outputs.diverged.clone();
     let machine = Machine::<R>::new(&host, &config, outputs);
     let (rechecks, copier) = (machine.rechecks(), machine.copier());
+    let exports = serve::Exports::new(machine.exporter());
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
     let status = consensus.status();
     let node = Arc::new(Node { host, config, consensus, status, head, diverged, metrics });
@@ -109,6 +110,7 @@ async fn start<R: Rules>(
         reads: serve::start_reads(&node, copier, (to_feeds.clone(), for_feeds), tasks),
         feeds: to_feeds,
         archive: archive.clone(),
+        exports,
         notices: Default::default(),
         node: node.clone(),
     };

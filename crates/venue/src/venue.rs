@@ -142,6 +142,10 @@ impl Rules for Venue {
         self.view(context, query)
     }
 
+    fn holders(&self) -> Vec<wire::Key> {
+        (0..self.accounts.len()).map(|id| self.accounts[AccountId(id)].key).collect()
+    }
+
     fn drop_indexes(&mut self) {
         self.claims.drop_indexes();
         self.orders.drop_indexes();

@@ -53,6 +53,10 @@ impl Rules for Versioned {
         }
     }
 
+    fn holders(&self) -> Vec<wire::Key> {
+        if let Self::Current(venue) = self { venue.holders() } else { vec![] }
+    }
+
     fn drop_indexes(&mut self) {
         if let Self::Current(venue) = self {
             venue.drop_indexes();

@@ -12,6 +12,7 @@ use planted::Bug;
 use tokio::sync::OwnedSemaphorePermit;
 use wire::{DeploymentId, Event, Key, LedgerId, Query, View};
 
+use super::exports::Awaited;
 use super::strain::Strain;
 use super::{Executed, Head, Outputs};
 use crate::monitor::Stage;
@@ -35,6 +36,7 @@ pub struct Executor<R> {
     outputs: Outputs,
     hasher: StateHasher,
     strain: Strain,
+    pub exports: Awaited,
     /// For planted bugs only: the state after the log's last entry, committed or not.
     ahead: Option<State<R>>,
 }
@@ -54,6 +56,7 @@ impl<R: Rules> Executor<R> {
             hasher: StateHasher::new(host, outputs.sign.clone()),
             strain: Strain::new(outputs.strained.clone(), host.clock.boot_micros()),
             outputs,
+            exports: Awaited::default(),
             ahead: None,
         }
     }
@@ -108,6 +111,7 @@ impl<R: Rules> Executor<R> {
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
         self.strain.executed(executed.took, executed.head.executed_at);
         outputs.archive.add(executed);
+        self.exports.after_block(previous, &state.ledger);
         self.hasher.after_block(previous, &state.ledger);
     }
 

@@ -71,6 +71,15 @@ impl<R: Rules> Machine<R> {
         Box::new(move || executor.run(|executor| Some(Box::new(executor.ledger()?.clone()) as _)))
     }
 
+    pub fn exporter(&self) -> super::Exporter {
+        let executor = self.executor.clone();
+        Box::new(move |from| {
+            let (reader, exported) = tokio::sync::oneshot::channel();
+            executor.submit(move |executor| executor.exports.add(from, reader));
+            exported
+        })
+    }
+
     async fn queue(&self, entries: &[Entry], committed_at: u64) {
         let claim = |entry: &Entry| {
             let bytes = entry.block.clone()?;

@@ -1,6 +1,7 @@
 //! From a committed entry to what it did.
 
 mod executor;
+mod exports;
 mod machine;
 mod recheck;
 mod strain;
@@ -16,6 +17,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo, Span, Stamp};
 
+pub use exports::Exporter;
 pub use machine::{Copier, Machine, StateCopy};
 pub use recheck::Rechecks;
 

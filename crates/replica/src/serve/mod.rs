@@ -2,6 +2,7 @@
 
 mod connection;
 mod deliveries;
+mod exports;
 mod feeds;
 mod listener;
 mod outbox;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use tokio::sync::mpsc::UnboundedSender;
 
 pub use connection::Reply;
+pub use exports::Exports;
 pub use feeds::FeedNews;
 pub use listener::listen;
 pub use reads::start_reads;
@@ -33,5 +35,6 @@ pub struct Services {
     pub feeds: UnboundedSender<FeedNews>,
     pub finals: sign::Finals,
     pub archive: Arc<Archive>,
+    pub exports: Exports,
     pub notices: Noticeboard,
 }

@@ -185,6 +185,9 @@ impl Session {
                 let to = (destination, lane);
                 self.stream(&reply, streams::proofs(services.clone(), reply.clone(), to, from));
             }
+            Request::Export { from } => {
+                self.stream(&reply, super::exports::export(services.clone(), reply.clone(), from));
+            }
             Request::Unsubscribe => match self.by_call.remove(&id) {
                 Some(stream) => stream.abort(),
                 None => {

@@ -1,0 +1,61 @@
+//! Exports the whole state as it is after an agreed block, so that a reader can compare replicas.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use wire::stream::Response;
+use wire::{Refusal, Span, Stamp};
+
+use super::{Reply, Services};
+use crate::execute::Exporter;
+
+/// Each export holds a frozen copy of the state, so there are few, and none for long.
+const EXPORTS_MAX: usize = 2;
+const EXPORT_TIME_MAX: Duration = Duration::from_secs(600);
+/// How far ahead an export may be asked for.
+const NOTICE_MAX: Span = Span::seconds(60);
+
+pub struct Exports {
+    exporter: Exporter,
+    turns: Semaphore,
+}
+
+impl Exports {
+    pub fn new(exporter: Exporter) -> Self {
+        Self { exporter, turns: Semaphore::new(EXPORTS_MAX) }
+    }
+}
+
+/// Sends the state after the first block stamped `from` or later, and returns why it stopped.
+pub async fn export(services: Arc<Services>, reply: Reply, from: Stamp) -> Refusal {
+    match timeout(EXPORT_TIME_MAX, send_pages(&services, &reply, from)).await {
+        Ok(Ok(())) => Refusal::unavailable("the export has ended"),
+        Ok(Err(refusal)) => refusal,
+        Err(_) => Refusal::unavailable("the export was read too slowly"),
+    }
+}
+
+async fn send_pages(services: &Services, reply: &Reply, from: Stamp) -> Result<(), Refusal> {
+    let Services { node, exports, .. } = services;
+    node.require_sound()?;
+    if from.since(node.likely_stamp()) > NOTICE_MAX {
+        return Err(Refusal::out_of_range("stamp"));
+    }
+    let busy = |_| Refusal::unavailable("this replica is already exporting its state");
+    let _turn = exports.turns.try_acquire().map_err(busy)?;
+    let passed = |_| Refusal::unavailable("this replica has passed that stamp");
+    let (at, pages) = (exports.exporter)(from).await.map_err(passed)?;
+    let worker = node.host.worker("export", pages);
+    loop {
+        let page = worker.run(|pages| pages.next()).await.transpose()?;
+        reply.connection.outbox.room().await;
+        node.require_sound()?;
+        let is_last = page.is_none();
+        reply.send(Response::Export { at, page: page.unwrap_or_default().into() });
+        if is_last {
+            return Ok(());
+        }
+    }
+}
