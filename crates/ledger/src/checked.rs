@@ -1,7 +1,7 @@
 //! A block with its signatures checked, which is the only kind that a ledger executes.
 
 use link::{CheckedProof, Link};
-use wire::{Block, Certificate, Height, Refusal, Stamp, Verified, Version};
+use wire::{Block, Certificate, Height, Refusal, Span, Stamp, Verified, Version};
 
 /// The costly part of a block's checking needs no state, so it can be done early and in parallel.
 #[derive(Clone, Debug, Default)]
@@ -10,6 +10,7 @@ pub struct CheckedBlock {
     pub stamp: Stamp,
     pub height: Height,
     pub allowance: u32,
+    pub clock_offset: Span,
     pub handovers: Vec<Certificate>,
     pub proofs: Vec<CheckedProof>,
     pub commands: Vec<Result<Verified, Refusal>>,
@@ -36,6 +37,7 @@ impl CheckedBlock {
             stamp: block.stamp,
             height: block.height,
             allowance: block.allowance,
+            clock_offset: block.clock_offset,
             handovers: block.handovers,
             proofs,
             commands,

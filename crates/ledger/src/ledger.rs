@@ -7,7 +7,7 @@ use link::{Link, Received, Unsigned};
 use wire::{
     Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key, KeySet,
     LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued,
-    Receipt, Refusal, ReplicaInfo, Sent, Verified, Version, View, latest_keys,
+    Receipt, Refusal, ReplicaInfo, Sent, Span, Verified, Version, View, latest_keys,
 };
 
 use crate::checked::CheckedBlock;
@@ -33,6 +33,7 @@ pub struct Ledger<R> {
     protocol: Protocol,
     replicas: Vec<ReplicaInfo>,
     last: BlockInfo,
+    clock_offset: Span,
     links: Vec<Link>,
     receipts: Receipts,
     rules: R,
@@ -83,6 +84,7 @@ impl<R: Rules> Ledger<R> {
             protocol: deployment.protocol,
             replicas: info.replicas.clone(),
             last: BlockInfo::default(),
+            clock_offset: Span(0),
             links: deployment
                 .peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
@@ -122,7 +124,17 @@ impl<R: Rules> Ledger<R> {
         let (gate, protocol, replicas, last, links, receipts) =
             BorshDeserialize::deserialize_reader(reader)?;
         let rules = R::load_v1(reader)?;
-        Ok(Self { version: Version::V1, gate, protocol, replicas, last, links, receipts, rules })
+        Ok(Self {
+            version: Version::V1,
+            gate,
+            protocol,
+            replicas,
+            last,
+            clock_offset: Span(0),
+            links,
+            receipts,
+            rules,
+        })
     }
 
     /// The version of the last block's rules.
@@ -145,6 +157,11 @@ impl<R: Rules> Ledger<R> {
     /// The last block executed.
     pub fn last(&self) -> &BlockInfo {
         &self.last
+    }
+
+    /// See [`wire::Block::clock_offset`].
+    pub fn clock_offset(&self) -> Span {
+        self.clock_offset
     }
 
     /// One link for each peer, in order of ledger.
@@ -170,7 +187,7 @@ impl<R: Rules> Ledger<R> {
         let mut effects = Effects { previous: self.last.number, ..Effects::default() };
         let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
-        (self.last, self.version) = (now, block.version);
+        (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 
         let inbox = self.receive(block, &mut effects);
         effects.events.reserve(inbox.len());
@@ -218,6 +235,7 @@ impl<R: Rules> Ledger<R> {
                 replicas: self.replicas.clone(),
                 operators: self.gate.operators,
                 links: self.link_views(),
+                protocol: self.protocol,
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::SentFrontier { peer, lane, size } => {

@@ -140,7 +140,7 @@ impl<R: Rules> Solo<R> {
         let handovers = waiting.filter_map(|unsigned| self.certify(unsigned)).collect();
         let BlockInfo { stamp, height, .. } = self.now;
         let (version, allowance) = (self.version, Block::ALLOWANCE_USUAL);
-        Block { version, stamp, height, allowance, handovers, proofs, commands }
+        Block { version, stamp, height, allowance, handovers, proofs, commands, ..Block::default() }
     }
 
     /// Commits one block, along with any handovers that the key ring can sign.

@@ -117,6 +117,8 @@ impl Node {
             executed: self.head.borrow().as_ref().map(|head| head.block).unwrap_or_default(),
             waiting_for: waiting_for.into_iter().map(ReplicaId).collect(),
             lacks_link_key: self.metrics.missing_keys.get() > 0,
+            lost_data: false,
+            damaged_files: vec![],
         }
     }
 }

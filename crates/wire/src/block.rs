@@ -20,6 +20,8 @@ pub struct Block<P = Proof, C = Signed> {
     pub height: Height,
     /// How many units of background work the block may do. Version 1 had fixed limits instead.
     pub allowance: u32,
+    /// How far `stamp` is ahead of the replicas' wall clocks. Only the next leader uses it.
+    pub clock_offset: Span,
     /// This ledger's own key handovers, now signed, to be kept for good.
     pub handovers: Vec<Certificate>,
     pub proofs: Vec<P>,
@@ -86,6 +88,7 @@ impl Default for Block {
             stamp,
             height,
             allowance: Self::ALLOWANCE_USUAL,
+            clock_offset: Span(0),
             handovers,
             proofs,
             commands,
@@ -95,12 +98,13 @@ impl Default for Block {
 
 impl<P: BorshSerialize, C: BorshSerialize> BorshSerialize for Block<P, C> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, stamp, height, allowance, handovers, proofs, commands } = self;
+        let Self { version, stamp, height, allowance, clock_offset, handovers, proofs, commands } =
+            self;
         version.write(VERSION_MARKER, writer)?;
         BorshSerialize::serialize(&(stamp, height, handovers, proofs, commands), writer)?;
         match *version {
             Version::V1 => Ok(()),
-            _ => BorshSerialize::serialize(allowance, writer),
+            _ => BorshSerialize::serialize(&(allowance, clock_offset), writer),
         }
     }
 }
@@ -109,11 +113,20 @@ impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (version, stamp) = Version::read(VERSION_MARKER, reader)?;
         let (height, handovers, proofs, commands) = BorshDeserialize::deserialize_reader(reader)?;
-        let allowance = match version {
+        let (allowance, clock_offset) = match version {
             Version::V1 => Default::default(),
             _ => BorshDeserialize::deserialize_reader(reader)?,
         };
-        Ok(Self { version, stamp: Stamp(stamp), height, allowance, handovers, proofs, commands })
+        Ok(Self {
+            version,
+            stamp: Stamp(stamp),
+            height,
+            allowance,
+            clock_offset,
+            handovers,
+            proofs,
+            commands,
+        })
     }
 }
 

@@ -10,6 +10,8 @@ pub struct LedgerView {
     pub replicas: Vec<ReplicaInfo>,
     pub operators: KeySet,
     pub links: Vec<LinkView>,
+    /// The timing that it was founded with.
+    pub protocol: Protocol,
 }
 
 /// Both directions between a ledger and one peer, as that ledger sees them.
@@ -55,6 +57,12 @@ pub struct ReplicaStatus {
     pub waiting_for: Vec<ReplicaId>,
     /// It should sign with a link key that it does not hold.
     pub lacks_link_key: bool,
+    /// It found its data folder empty, damaged or old, and has not caught up since.
+    #[serde(default)]
+    pub lost_data: bool,
+    /// The files in that folder that it has set aside.
+    #[serde(default)]
+    pub damaged_files: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

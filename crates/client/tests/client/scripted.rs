@@ -167,6 +167,8 @@ impl Scripted {
                     executed: at,
                     waiting_for: vec![],
                     lacks_link_key: false,
+                    lost_data: false,
+                    damaged_files: vec![],
                 })
             }
             _ if is_cut_off => return None,
@@ -175,7 +177,12 @@ impl Scripted {
             }
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;
-                let view = LedgerView { replicas: script.roster.clone(), operators, links: vec![] };
+                let view = LedgerView {
+                    replicas: script.roster.clone(),
+                    operators,
+                    links: vec![],
+                    protocol: self.deployment.protocol,
+                };
                 Response::View { at, view: View::Ledger(Box::new(view)) }
             }
             Request::Subscribe { resume, .. } => {

@@ -16,6 +16,7 @@ fn version_1_signs_and_logs_the_bytes_that_it_always_did() {
     let block = Block {
         version: home.version,
         allowance: 0,
+        clock_offset: Span(0),
         stamp: Stamp(1),
         height: Height(2),
         handovers: vec![],

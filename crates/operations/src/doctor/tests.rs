@@ -17,13 +17,20 @@ fn healthy() -> Facts {
             executed: BlockInfo { stamp: Stamp(60_000_000), ..BlockInfo::default() },
             waiting_for: vec![],
             lacks_link_key: false,
+            lost_data: false,
+            damaged_files: vec![],
         };
         let link = |peer| {
             let view = link::Link::new(&deployment, id, peer).view(&BlockInfo::default());
             LinkView { bound: view.bound.map(|bound| Bound { fresh: true, ..bound }), ..view }
         };
         let links = deployment.peers_of(id).map(link).collect();
-        let view = LedgerView { replicas: info.replicas.clone(), operators: info.operators, links };
+        let view = LedgerView {
+            replicas: info.replicas.clone(),
+            operators: info.operators,
+            links,
+            protocol: deployment.protocol,
+        };
         LedgerFacts {
             name: info.name.clone(),
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),

@@ -191,7 +191,17 @@ impl Term {
         let handovers = std::mem::take(&mut self.handovers);
         let proofs = self.inboxes.take(self.blocks_cut, now);
         let (version, allowance) = (Version::CURRENT, Block::ALLOWANCE_USUAL);
-        let block = CheckedBlock { version, stamp, height, allowance, handovers, proofs, commands };
+        let clock_offset = Span(0);
+        let block = CheckedBlock {
+            version,
+            stamp,
+            height,
+            allowance,
+            clock_offset,
+            handovers,
+            proofs,
+            commands,
+        };
         let bytes = encode(&block);
         let (proposed_at, round_trip) = (now, Span(0));
         self.flights.push_back(Flight {
@@ -301,7 +311,17 @@ fn send_receipts(replies: Vec<Reply>, block: &Executed) {
 fn encode(block: &CheckedBlock) -> Bytes {
     let proofs: Vec<_> = block.proofs.iter().map(CheckedProof::proof).collect();
     let commands: Vec<_> = block.commands.iter().flatten().map(Verified::signed).collect();
-    let CheckedBlock { version, stamp, height, allowance, .. } = *block;
+    let CheckedBlock { version, stamp, height, allowance, clock_offset, .. } = *block;
     let handovers = block.handovers.clone();
-    wire::encode(&Block { version, stamp, height, allowance, handovers, proofs, commands }).into()
+    wire::encode(&Block {
+        version,
+        stamp,
+        height,
+        allowance,
+        clock_offset,
+        handovers,
+        proofs,
+        commands,
+    })
+    .into()
 }
