@@ -13,11 +13,11 @@ use crate::index::Source;
 use crate::janitor::Janitor;
 use crate::recover::recover;
 use crate::shared::{Change, Completion, Shared, View};
-use crate::snapshot;
 use crate::writer::Writer;
 use crate::{
     Entry, Error, Floor, LogId, Options, Recovery, Result, Snapshot, SnapshotDraft, SnapshotWriter,
 };
+use crate::{loss, snapshot};
 
 /// One replica's data folder. Cheap to clone. No method blocks, unless it says so.
 #[derive(Clone)]
@@ -111,6 +111,22 @@ impl Store {
         self.synced(|_| Change::Vouch(floor))
     }
 
+    /// Present from when the folder was found to have lost synced writes, through any restarts,
+    /// until [`clear_loss`](Self::clear_loss). It lists the files that were set aside.
+    pub fn loss(&self) -> Option<Vec<String>> {
+        self.shared.loss.lock().clone()
+    }
+
+    /// Declares that what the folder lost has been fetched again, or given up.
+    pub async fn clear_loss(&self) -> Result<()> {
+        if self.loss().is_some() {
+            let shared = self.shared.clone();
+            self.janitor.run(move |_| shared.guard(|| Ok(loss::clear(&*shared.folder)?))).await?;
+            *self.shared.loss.lock() = None;
+        }
+        Ok(())
+    }
+
     /// Completes when every earlier change has.
     pub fn flush(&self) -> Synced {
         self.synced(|_| Change::Nothing)
@@ -194,13 +210,23 @@ impl Store {
         flushed
     }
 
-    /// Closes, and removes the snapshot. The next [`open`](Self::open) is in doubt and drops the
-    /// entries that built on it. The vote stays.
+    /// Closes, and deletes the witness. The next [`open`](Self::open) is in doubt.
+    pub async fn close_and_doubt(&self) -> Result<()> {
+        self.close().await?;
+        self.writer.run(|writer| writer.witness.delete()).await
+    }
+
+    /// Closes, and sets the snapshot aside. The next [`open`](Self::open) is in doubt, and does the
+    /// same with the entries that built on it. The vote stays.
     pub async fn close_and_discard(&self) -> Result<()> {
         self.close().await?;
         let folder = self.shared.folder.clone();
-        let removed = self.janitor.run(move |_| folder.remove(snapshot::NAME).and(folder.sync()));
-        Ok(removed.await?)
+        let discarded = self.janitor.run(move |_| {
+            loss::note(&*folder)?;
+            loss::set_aside(&*folder, snapshot::NAME)?;
+            folder.sync()
+        });
+        Ok(discarded.await?)
     }
 
     /// Runs on the janitor's thread, which also pays for freeing the file that is replaced.

@@ -13,6 +13,7 @@ mod error;
 mod handle;
 mod index;
 mod janitor;
+mod loss;
 mod recover;
 mod replay;
 mod sealed;

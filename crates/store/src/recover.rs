@@ -1,8 +1,8 @@
 //! Start-up: decides whether the disk can be believed, and leaves it consistent either way.
 //!
-//! The witness is deleted before anything is repaired, so a crash in the middle of a repair comes
-//! back in doubt too. Damaged files are set aside, not destroyed. Writing resumes in a new segment,
-//! so nothing is ever repaired in place.
+//! A loss is noted and the witness deleted before anything is repaired, so a crash in the middle of
+//! a repair hides nothing. Damaged files are set aside, not destroyed. Writing resumes in a new
+//! segment, so nothing is ever repaired in place.
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -19,10 +19,7 @@ use crate::shared::{Change, Shared, View};
 use crate::snapshot::{self, Snapshot};
 use crate::witness::{Testimony, Witness};
 use crate::writer::Writer;
-use crate::{Doubt, Error, Options, Recovery, Result, Standing};
-
-/// The files that the latest repair could not use.
-const SET_ASIDE_PREFIX: &str = "damaged-";
+use crate::{Doubt, Error, Options, Recovery, Result, Standing, loss};
 
 /// Blocks until the store's first write of this start is synced.
 pub(crate) fn recover(
@@ -36,7 +33,7 @@ pub(crate) fn recover(
         ErrorKind::WouldBlock => Error::InUse(path.to_owned()),
         _ => error.into(),
     })?;
-    let witness = Witness::new(host.disk.witness_folder(path)?);
+    let mut witness = Witness::new(host.disk.witness_folder(path)?);
     if let Some(owner) = owner {
         witness.claim(&*host.disk, owner)?;
     }
@@ -47,20 +44,25 @@ pub(crate) fn recover(
     let mut first_write = Vec::new();
     match recovery.standing {
         Standing::Sound { floor } => first_write.push(Change::Vouch(floor)),
-        Standing::InDoubt(_) => witness.delete()?,
+        Standing::InDoubt(Doubt::NoWitness) => witness.delete()?,
+        Standing::InDoubt(Doubt::OldDisk | Doubt::Damaged) => {
+            loss::note(&*folder)?;
+            witness.delete()?;
+        }
     }
+    let number = found.replay.segments.back().map_or(1, |used| used.segment.number + 1);
+    found.reconcile();
     found.tidy(&*folder, recovery.damage.is_some())?;
-    first_write.extend(found.reconcile());
 
     let mut janitor = Janitor::new(folder.clone(), host.random.clone(), options);
     let Found { replay: Replay { index, state, mut segments, mark, .. }, snapshot, .. } = found;
-    let number = segments.back().map_or(1, |used| used.segment.number + 1);
     let segment = janitor.prepare(number, 0)?;
     let offset = segment.start;
     segments.push_back(Used::new(segment));
 
     let view = View { index, state: state.clone(), snapshot, queue: Vec::new(), drafts_begun: 0 };
     let shared = Arc::new(Shared {
+        loss: Mutex::new(loss::read(&*folder)?),
         folder,
         options,
         view: Mutex::new(view),
@@ -123,17 +125,17 @@ impl Found {
 
     /// Clears away the files that will not be used, newest first, and makes the rest durable.
     fn tidy(&self, folder: &dyn Folder, damaged: bool) -> Result<()> {
-        let starts = |name: &str, prefixes: &[&str]| prefixes.iter().any(|p| name.starts_with(p));
         for name in &self.names {
-            if starts(name, &[BLANK_PREFIX, snapshot::DRAFT_PREFIX])
-                || damaged && starts(name, &[SET_ASIDE_PREFIX])
-            {
+            if name.starts_with(BLANK_PREFIX) || name.starts_with(snapshot::DRAFT_PREFIX) {
                 folder.remove(name)?;
             }
         }
+        if let Some(broken) = self.replay.segments.back().filter(|_| self.replay.damage.is_some()) {
+            loss::set_copy_aside(folder, &Segment::name(broken.segment.number))?;
+        }
         for name in self.names.iter().rev().filter(|name| self.is_unusable(name)) {
             match damaged {
-                true => folder.rename(name, &format!("{SET_ASIDE_PREFIX}{name}"))?,
+                true => loss::set_aside(folder, name)?,
                 false => folder.remove(name)?,
             }
         }
@@ -148,16 +150,14 @@ impl Found {
         }
     }
 
-    /// Drops the entries if they no longer join up with the snapshot. The vote always stays.
-    fn reconcile(&mut self) -> Option<Change> {
+    /// Gives up the log if it no longer joins up with the snapshot. The vote goes into the new one.
+    fn reconcile(&mut self) {
         let snapshot = self.snapshot.as_ref().map(Snapshot::last);
         self.replay.state.snapshot = snapshot;
-        if self.replay.is_whole() && self.snapshot_reaches(self.replay.state.purged) {
-            return None;
+        if !self.replay.is_whole() || !self.snapshot_reaches(self.replay.state.purged) {
+            self.replay.state.purged = snapshot;
+            self.replay.index.truncate(0);
+            self.replay.segments.clear();
         }
-        self.replay.state.purged = snapshot;
-        self.replay.index.truncate(0);
-        self.replay.segments.iter_mut().for_each(|used| used.highest_index = None);
-        Some(Change::Truncate(0))
     }
 }

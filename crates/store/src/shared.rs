@@ -18,6 +18,8 @@ pub(crate) struct Shared {
     /// The next segment, once the janitor has it ready.
     pub(crate) spare: Mutex<Option<Segment>>,
     pub(crate) failure: watch::Sender<Option<Error>>,
+    /// See [`Store::loss`](crate::Store::loss).
+    pub(crate) loss: Mutex<Option<Vec<String>>>,
     pub(crate) lock: Mutex<Option<FolderLock>>,
 }
 

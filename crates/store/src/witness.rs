@@ -16,8 +16,6 @@ use crate::{Error, Floor, Result};
 
 const FORMAT: Format = Format { magic: *b"TIDE-WIT", version: 1 };
 const NAME: &str = "witness";
-/// An empty file beside the witness, whose name says which replica it speaks for.
-const OWNER_PREFIX: &str = "owner-";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Testimony {
@@ -27,35 +25,38 @@ pub(crate) struct Testimony {
 
 pub(crate) struct Witness {
     folder: Arc<dyn Folder>,
+    name: String,
     /// Absent while the store is in doubt.
     vouching: Option<(Arc<dyn File>, Option<Floor>)>,
 }
 
 impl Witness {
     pub(crate) fn new(folder: Arc<dyn Folder>) -> Self {
-        Self { folder, vouching: None }
+        Self { folder, name: NAME.to_owned(), vouching: None }
     }
 
-    /// Makes this the only witness of `owner` on the machine. A replica that has since run in
-    /// another folder has promised things that this one lacks, and so has one that finds another's.
-    pub(crate) fn claim(&self, disk: &dyn Disk, owner: &[u8]) -> Result<()> {
+    /// Makes this the witness of `owner`, and its only one within reach. Replicas in containers may
+    /// share the memory-backed storage and a folder's path, so each has a file of its own.
+    pub(crate) fn claim(&mut self, disk: &dyn Disk, owner: &[u8]) -> Result<()> {
         let digest = *Sha256::digest(owner).first_chunk().expect("SHA-256 has 32 bytes");
-        let label = format!("{OWNER_PREFIX}{:032x}", u128::from_be_bytes(digest));
-        let names = self.folder.list()?;
+        let owner = format!("{:032x}", u128::from_be_bytes(digest));
+        self.name = format!("{NAME}-{owner}");
+        // The first release named the owner in an empty file beside the witness.
+        let (names, label) = (self.folder.list()?, format!("owner-{owner}"));
         if names.contains(&label) {
-            return Ok(());
-        }
-        self.delete()?;
-        for name in names.iter().filter(|name| name.starts_with(OWNER_PREFIX)) {
-            self.folder.remove(name)?;
-        }
-        for folder in disk.witness_folders()? {
-            if folder.read(&label)?.is_some() {
-                Self::new(folder.clone()).delete()?;
-                folder.remove(&label)?;
+            self.folder.remove(&label)?;
+            if names.iter().any(|name| name == NAME) {
+                self.folder.rename(NAME, &self.name)?;
             }
         }
-        Ok(self.folder.create(&label).map(drop)?)
+        if self.file()?.is_none() {
+            for folder in disk.witness_folders()? {
+                if folder.read(&self.name)?.is_some() {
+                    folder.remove(&self.name)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// What an earlier process left. A damaged witness says nothing.
@@ -69,17 +70,16 @@ impl Witness {
     }
 
     pub(crate) fn delete(&self) -> Result<()> {
-        if self.file()?.is_some() {
-            self.folder.remove(NAME)?;
-        }
-        Ok(())
+        // A tool's name begins every replica's, so what a tool repairs is doubted by all of them.
+        let mut names = self.folder.list()?.into_iter().filter(|name| name.starts_with(&self.name));
+        Ok(names.try_for_each(|name| self.folder.remove(&name))?)
     }
 
     /// From the next [`update`](Self::update) on, testifies with this floor.
     pub(crate) fn vouch(&mut self, floor: Option<Floor>) -> Result<()> {
         let file = match self.file()? {
             Some(file) => file,
-            None => self.folder.create(NAME)?,
+            None => self.folder.create(&self.name)?,
         };
         self.vouching = Some((file, floor));
         Ok(())
@@ -94,7 +94,7 @@ impl Witness {
     }
 
     fn file(&self) -> Result<Option<Arc<dyn File>>> {
-        match self.folder.open(NAME) {
+        match self.folder.open(&self.name) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             opened => Ok(Some(opened?)),
         }

@@ -28,7 +28,7 @@ impl Disk for FileSystem {
     }
 
     fn witness_folders(&self) -> io::Result<Vec<Arc<dyn Folder>>> {
-        let root = witness_root()?;
+        let root = witness_root(MEMORY_BACKED.as_ref())?;
         let entries = about(&root, "list", fs::read_dir(&root))?;
         entries.map(|entry| Ok(Arc::new(Directory(entry?.path())) as _)).collect()
     }
@@ -53,22 +53,29 @@ fn create_durably(path: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
-/// Anybody can write to `/dev/shm`, so witnesses live in a folder that is provably this user's.
-fn witness_root() -> io::Result<PathBuf> {
+/// A folder in `shared` that only this user can reach. Anybody can write to `shared`, so a name that
+/// somebody else has taken is passed over.
+fn witness_root(shared: &Path) -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
-    let root = Path::new(MEMORY_BACKED).join(format!("tidewater-{user}"));
-    about(&root, "create", create_durably(&root))?;
-    let found = fs::symlink_metadata(&root)?;
-    if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 {
-        let why = format!("{} must be a folder that only this user can reach", root.display());
-        return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
+    let mut root = shared.join(format!("tidewater-{user}"));
+    for number in 2u64.. {
+        match DirBuilder::new().mode(0o700).create(&root) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            created => about(&root, "create", created)?,
+        }
+        let found = about(&root, "examine", fs::symlink_metadata(&root))?;
+        if found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0 {
+            break;
+        }
+        root = shared.join(format!("tidewater-{user}-{number}"));
     }
     Ok(root)
 }
 
 fn witness_path(data: &Path) -> io::Result<PathBuf> {
     let data = about(data, "find", data.canonicalize())?;
-    Ok(witness_root()?.join(hex::encode(&Sha256::digest(data.as_os_str().as_bytes())[..16])))
+    let name = hex::encode(&Sha256::digest(data.as_os_str().as_bytes())[..16]);
+    Ok(witness_root(MEMORY_BACKED.as_ref())?.join(name))
 }
 
 struct Directory(PathBuf);
@@ -147,5 +154,20 @@ impl File for OpenFile {
 
     fn sync(&self) -> io::Result<()> {
         about(&self.path, "sync", self.file.sync_data())
+    }
+}
+
+#[test]
+fn witnesses_pass_over_names_that_are_not_this_users_alone() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    let shared = tempfile::tempdir().unwrap();
+    let user = rustix::process::geteuid().as_raw();
+    let named = |suffix: &str| shared.path().join(format!("tidewater-{user}{suffix}"));
+    fs::create_dir(named("")).unwrap();
+    fs::set_permissions(named(""), fs::Permissions::from_mode(0o777)).unwrap();
+    symlink(shared.path(), named("-2")).unwrap();
+    for _start in 0..2 {
+        assert_eq!(witness_root(shared.path()).unwrap(), named("-3"));
     }
 }

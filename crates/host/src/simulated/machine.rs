@@ -142,6 +142,15 @@ impl Machine {
         *self.0.disk.lock() = Media::from_image(image);
     }
 
+    /// Kills the process, and exchanges this machine's disk and witnesses with those of `other`. The
+    /// next process then runs as in another container, where the first witness is out of reach.
+    pub fn swap_storage(&self, other: &Machine) {
+        self.kill();
+        other.kill();
+        std::mem::swap(&mut *self.0.disk.lock(), &mut *other.0.disk.lock());
+        std::mem::swap(&mut *self.0.memory.lock(), &mut *other.0.memory.lock());
+    }
+
     /// Flips one bit of a file, under any process that has it open.
     pub fn flip_bit(&self, file: &Path, bit: u64) {
         self.0.disk.lock().flip_bit(file, bit);
