@@ -10,13 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use store::Store;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::SEATS;
 use crate::net::Lane;
 use crate::net::protocol::Request;
 use crate::node::Node;
 use crate::raft::Raft;
+use crate::service::Service;
+use crate::{Position, SEATS, Seat, crosscheck, rejoin};
 
 /// Drawn anew each time, so that two replicas rarely decide within one message's delay.
 const CHECK_EVERY_MS: Range<u64> = 50..150;
@@ -33,10 +34,14 @@ const PURGES_HELD_MAX: u32 = 8;
 /// Raft puts a purge off for as long as it is sending those entries to a follower. After this many
 /// snapshots it is made to stop, so that a hung or slow follower cannot fill the disk either.
 const PURGES_PUT_OFF_MAX: u32 = 8;
+/// See [`Attempts::entries_ahead`]. That is about a second of the busiest log.
+const DOUBLINGS_MAX: u64 = 9;
 /// See [`log_worth`].
 const LARGE_STATE_BYTES: u64 = 512 << 20;
 
-pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
+pub(crate) async fn run(service: &Service, raft: &Raft) {
+    let (node, store) = (&*service.node, &service.store);
+    let mut attempts = Attempts::new(node);
     let (mut purges_held, mut purges_put_off, mut asked) = (0, 0, None);
     loop {
         sleep(Duration::from_millis(node.host.random.range(CHECK_EVERY_MS))).await;
@@ -51,9 +56,10 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) {
         };
         let due = if node.strained.load(Relaxed) { STRAINED_INTERVALS } else { 1.0 };
         let since_own = intervals_since(index);
-        let is_turn = intervals_since(node.peer_snapshot.load(Relaxed)) >= GAP * due
-            || since_own >= STRAINED_INTERVALS + 1.0;
-        if since_own < due || !is_turn || !snapshot_past(node, raft, index).await {
+        // The gap closes over one more interval, so the turn goes to whoever has waited longest.
+        let gap = GAP * due * (due + 1.0 - since_own);
+        let is_turn = intervals_since(node.peer_snapshot.load(Relaxed)) >= gap;
+        if since_own < due || !is_turn || !take_snapshot(service, raft, &mut attempts).await {
             continue;
         }
         match asked.filter(|_| store.purged().map(|id| id.index) < asked) {
@@ -87,21 +93,74 @@ fn purge_point(store: &Store, latest: u64, bytes: u64) -> Option<u64> {
     points.find(|index| store.bytes_from(index + 1) >= bytes)
 }
 
-/// Takes a snapshot, unless nothing past `index` has been applied.
-async fn snapshot_past(node: &Node, raft: &Raft, index: u64) -> bool {
-    let past = |id: &Option<crate::raft::LogId>| id.is_some_and(|id| id.index > index);
-    let applied = raft.watch_apply_progress().get();
-    if !past(&applied) || raft.trigger().snapshot().await.is_err() {
+/// Which peer is to check the next snapshot, and how much notice it needs.
+struct Attempts {
+    /// Changes only when it fails, so that a peer which hangs is not waited for each time.
+    checker: Seat,
+    /// Since the last snapshot.
+    failures: u64,
+}
+
+impl Attempts {
+    fn new(node: &Node) -> Self {
+        Self { checker: node.config.seat, failures: 0 }
+    }
+
+    /// A peer that is in touch and holds the log up to `applied`. A frozen copy slows execution, so
+    /// the leader comes last.
+    async fn find_checker(&mut self, node: &Node, applied: Option<Position>) -> Option<Seat> {
+        let leader = node.role.status().leader.filter(|_| self.failures < SEATS as u64);
+        let mut peers = Vec::from_iter(node.peers.seats());
+        peers.sort_by_key(|&seat| (Some(seat) == leader, seat < self.checker));
+        for seat in peers {
+            let report = timeout(node.config.tuning.silence, rejoin::ask(node, seat)).await;
+            if report.ok().flatten().is_some_and(|report| report.sound && report.last >= applied) {
+                self.checker = seat;
+                return Some(seat);
+            }
+        }
+        None
+    }
+
+    fn failed(&mut self) {
+        self.checker += 1;
+        self.failures += 1;
+    }
+
+    /// How far past the end of the log to take the snapshot. The checker must hear of it before it
+    /// executes that entry, and word usually travels faster than a commit.
+    fn entries_ahead(&self) -> u64 {
+        1 << self.failures.min(DOUBLINGS_MAX)
+    }
+}
+
+/// Tells whether a snapshot was written, confirmed by a peer and installed.
+async fn take_snapshot(service: &Service, raft: &Raft, attempts: &mut Attempts) -> bool {
+    let (node, began) = (&service.node, Instant::now());
+    let applied = raft.watch_apply_progress().get().map(Position::from);
+    let Some(checker) = attempts.find_checker(node, applied).await else { return false };
+    let index = service.store.last().map_or(0, |last| last.index) + attempts.entries_ahead();
+    if attempts.failures == 0 {
+        let announce = |seat| node.peers.tell(seat, Lane::Control, Request::Snapshotting(index));
+        node.peers.seats().for_each(announce);
+    }
+    let Some(written) = crosscheck::write(service, checker, index).await else {
+        attempts.failed();
+        return false;
+    };
+    attempts.failures = 0;
+    let bytes = written.draft.snapshot().size();
+    *service.freezer.compared.lock() = Some(written);
+    let mut snapshots = raft.watch_snapshot_progress();
+    if raft.trigger().snapshot().await.is_err() {
         return false;
     }
-    let announcement = Request::Snapshotting(applied.map_or(0, |id| id.index));
-    node.peers.seats().for_each(|seat| node.peers.tell(seat, Lane::Control, announcement.clone()));
-    let mut snapshots = raft.watch_snapshot_progress();
-    while !past(&snapshots.get()) {
+    while snapshots.get().is_none_or(|id| id.index < index) {
         if snapshots.changed().await.is_err() {
             return false;
         }
     }
+    tracing::info!(index, bytes, checker, took = ?began.elapsed(), "took a snapshot");
     true
 }
 

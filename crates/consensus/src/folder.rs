@@ -23,7 +23,8 @@ const SEARCH_BYTES: u64 = 8 << 20;
 /// It leaves no witness, so a lost folder that is founded again by mistake is just an old disk.
 pub async fn found(host: &Host, config: &Config, genesis: Frozen) -> Result<(), StartError> {
     config.check()?;
-    let (store, _) = Store::open(host, &config.folder, store::Options::default()).await?;
+    let options = store::Options::default();
+    let (store, _) = Store::open_for(host, &config.folder, Some(owner(config)), options).await?;
     let founded = async {
         if last(&store).is_some() || store.vote().is_some() {
             return Err(StartError::AlreadyFounded(config.folder.clone()));
@@ -34,8 +35,9 @@ pub async fn found(host: &Host, config: &Config, genesis: Frozen) -> Result<(), 
             layout_since: origin,
             layout: Layout::of(&config.members),
         };
-        write_snapshot(&store, &host.worker("snapshot", ()), &label, genesis).await?;
-        Ok(())
+        let draft = write_draft(&store, &host.worker("snapshot", ()), &label, genesis).await?;
+        store.install_snapshot(draft).await?;
+        Ok(store.clear_loss().await?)
     };
     let founded = founded.await;
     store.close().await?;
@@ -93,6 +95,7 @@ pub async fn skip_terms(host: &Host, path: &Path, terms: u64) -> Result<(), Star
     let store = open(host, path, None).await?.store;
     let term = ballot(&store)?.map_or(0, |ballot| ballot.term).saturating_add(terms);
     store.save_vote(encode(&Ballot { term, seat: NOBODY, elected: false })).await?;
+    store.clear_loss().await?;
     Ok(store.close().await?)
 }
 
@@ -107,8 +110,11 @@ pub(crate) struct Opened {
 
 /// Opens a replica's own folder, in order to run.
 pub(crate) async fn open_own(host: &Host, config: &Config) -> Result<Opened, store::Error> {
-    let owner = encode(&(&config.group, config.identity.public_key()));
-    open(host, &config.folder, Some(owner)).await
+    open(host, &config.folder, Some(owner(config))).await
+}
+
+fn owner(config: &Config) -> Vec<u8> {
+    encode(&(&config.group, config.identity.public_key()))
 }
 
 pub(crate) async fn open(
@@ -118,7 +124,13 @@ pub(crate) async fn open(
 ) -> Result<Opened, store::Error> {
     let (store, recovery) = Store::open_for(host, path, owner, store::Options::default()).await?;
     if let Some(damage) = &recovery.damage {
-        tracing::warn!(damage, "the disk is damaged, and will be healed from peers");
+        let set_aside = store.loss().unwrap_or_default();
+        tracing::warn!(damage, ?set_aside, "the disk is damaged, and must be healed from peers");
+    }
+    // A restored folder is older than its witness because an operator chose that.
+    let is_restored = ballot(&store)?.is_some_and(|ballot| ballot.seat == NOBODY);
+    if is_restored && recovery.standing == store::Standing::InDoubt(store::Doubt::OldDisk) {
+        store.clear_loss().await?;
     }
     let (disk, path) = (host.disk.clone(), path.to_owned());
     match host.compute(move || disk.folder(&path)?.remove(OVERRIDE)).await {
@@ -147,19 +159,19 @@ pub(crate) async fn drop_superseded_log(store: &Store) -> Result<(), store::Erro
     Ok(())
 }
 
-pub(crate) async fn write_snapshot(
+pub(crate) async fn write_draft(
     store: &Store,
     writer: &Worker<()>,
     label: &SnapshotLabel,
     state: Frozen,
-) -> io::Result<store::Snapshot> {
+) -> io::Result<store::SnapshotDraft> {
     let (files, last, label) = (store.clone(), label.last.unwrap_or_default(), encode(label));
     let draft = writer.run(move |()| {
         let mut file = files.begin_snapshot(last.stored(), label)?;
         state(&mut file)?;
         io::Result::Ok(file.finish()?)
     });
-    Ok(store.install_snapshot(draft.await?).await?)
+    draft.await
 }
 
 pub(crate) fn copy_of(snapshot: store::Snapshot) -> Frozen {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendResult, VoteRequest};
 
 use crate::net::protocol::{
-    Append, Candidacy, Hello, Request, Response, ServerFrame, TransferStep,
+    Append, Candidacy, Hello, Request, Response, SameVersion, ServerFrame, TransferStep,
 };
 use crate::raft::{Ballot, Layout, Record, SnapshotLabel, SnapshotMeta, Types, decode, encode};
 use crate::{Member, Position};
@@ -48,7 +48,13 @@ pub fn examples() -> Vec<Vec<u8>> {
         crate::net::protocol::Appended::Conflict { at: position, hint: Some(vec![position]) };
     let others = [
         encode(&ServerFrame::Answer(1, Response::Appended(conflict))),
-        encode(&Hello { version: 1, group: "group".into(), seat: 1, members }),
+        encode(&Hello {
+            version: SameVersion,
+            group: "group".into(),
+            seat: 1,
+            members,
+            incarnations: Default::default(),
+        }),
     ];
     requests.iter().map(|request| encode(&(1u64, request))).chain(others).collect()
 }

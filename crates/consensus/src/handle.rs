@@ -15,7 +15,7 @@ use crate::node::Node;
 use crate::raft::Block;
 use crate::supervisor::Supervisor;
 use crate::{BLOCK_BYTES_MAX, Config, Member, Progress, Refusal, SEATS, Seat};
-use crate::{Standing, StartError, StateMachine, Status, folder, reads};
+use crate::{Standing, StartError, StateMachine, Status, folder, memo, reads};
 
 /// Notes that may wait for their reader. More are dropped.
 const NOTES_MAX: usize = 4096;
@@ -48,8 +48,8 @@ impl Consensus {
         let listener = host.net.listen(&config.listen).await?;
         let opened = folder::open_own(&host, &config).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);
-        let (node, channels) = Node::new(host, config, notes, machine.strained());
-        crate::memo::recall(&node).await?;
+        let recalled = memo::recall(&host, &config).await?;
+        let (node, channels) = Node::new(host, config, recalled, notes, machine.strained());
         let (orders, pending_orders) = mpsc::unbounded_channel();
         let (readers, pending_readers) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();
@@ -74,6 +74,12 @@ impl Consensus {
 
     pub fn progress(&self) -> Progress {
         self.node.progress.lock().as_ref().map(|read| read()).unwrap_or_default()
+    }
+
+    /// Present while this replica has yet to make good a folder that it found empty, damaged or old.
+    /// It lists the files that were set aside.
+    pub fn loss(&self) -> Option<Vec<String>> {
+        self.node.loss.lock().clone()
     }
 
     /// The current holder of each seat.
@@ -133,7 +139,7 @@ impl Consensus {
         self.node.roster.learn(seat, &member);
     }
 
-    /// Discards this replica's state and log, and fetches them from its peers. It counts as an
+    /// Sets this replica's state and log aside, and fetches them from its peers. It counts as an
     /// empty disk meanwhile, so call it only when three other replicas agree against this one.
     pub fn rebuild(&self) {
         if self.node.role.status().is_sound() {

@@ -126,7 +126,7 @@ async fn best_successor(
 pub(crate) async fn record_replacements(node: &Node, raft: &Raft) {
     let (mut status, mut roster) = (node.role.watch(), node.roster.watch());
     loop {
-        let members = roster.borrow_and_update().clone();
+        let members = roster.borrow_and_update().members.clone();
         let leading = status.borrow_and_update().leading.is_some();
         let mut unrecorded = BTreeMap::new();
         for (seat, member) in (0..).zip(members) {

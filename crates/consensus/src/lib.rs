@@ -5,12 +5,14 @@
 
 mod compaction;
 mod config;
+mod crosscheck;
 mod election;
 mod error;
 mod folder;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handle;
+mod incarnation;
 mod leader;
 mod machine;
 mod memo;
@@ -33,6 +35,7 @@ pub use folder::{Contents, found, override_doubt, read_folder, skip_terms};
 pub use handle::{Consensus, Note};
 pub use machine::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
 pub use memo::RETIRED;
+pub use net::protocol::VERSION;
 pub use status::{Progress, Standing, Status};
 
 /// The largest block that may be proposed.

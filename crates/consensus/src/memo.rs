@@ -4,36 +4,72 @@
 //! three such holders and two replicas with old disks would make a whole group of the past, which
 //! could elect a leader and fork the ledger.
 //!
-//! It also lets a replacement finish when there is no leader to write it into the log.
+//! It also lets a replacement finish when there is no leader to write it into the log, and it keeps
+//! each seat's latest [incarnation](crate::incarnation).
 
 use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use host::Host;
 use store::Store;
 
+use crate::incarnation::{Incarnation, Incarnations};
 use crate::node::Node;
 use crate::raft::{decode, encode};
-use crate::{Member, SEATS};
+use crate::{Config, Member, SEATS, Seat};
 
 const FILE: &str = "holders";
 /// Present once a majority has recorded that this replica is replaced. It is true of this replica
 /// alone, so a copy of the folder must leave it out.
 pub const RETIRED: &str = "retired";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
-/// The version, the group and its holders. A CRC-32 follows it in the file.
-type Memo = (u32, String, [Member; SEATS]);
+/// In the file it follows the version and the group, and a CRC-32 follows it.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Memo {
+    pub members: [Member; SEATS],
+    pub incarnations: Incarnations,
+    /// The incarnation that this folder belongs to, unless damage has made it forget.
+    pub own: Option<Incarnation>,
+}
 
-/// Learns what an earlier start knew. A damaged memo says nothing, like an old disk.
-pub(crate) async fn recall(node: &Node) -> io::Result<()> {
-    let bytes = node.in_folder(|folder| folder.read(FILE)).await?;
-    if let Some((memo, checksum)) = bytes.as_deref().and_then(<[u8]>::split_last_chunk)
-        && *checksum == crc32fast::hash(memo).to_le_bytes()
-        && let Ok((VERSION, group, members)) = decode::<Memo>(memo)
-        && group == node.config.group
-    {
-        (0..).zip(&members).for_each(|(seat, member)| node.roster.learn(seat, member));
+impl Memo {
+    /// Of a folder that has not rejoined since incarnations were first recorded.
+    fn first_incarnation(members: [Member; SEATS]) -> Self {
+        Self { members, own: Some(Incarnation::default()), ..Self::default() }
     }
-    Ok(())
+
+    fn from_file(bytes: &[u8], group: &str) -> Option<Self> {
+        let (bytes, checksum) = bytes.split_last_chunk()?;
+        let mut rest = (*checksum == crc32fast::hash(bytes).to_le_bytes()).then_some(bytes)?;
+        match <(u32, String)>::deserialize(&mut rest).ok().filter(|(_, of)| of == group)?.0 {
+            1 => decode(rest).ok().map(Self::first_incarnation),
+            VERSION => decode(rest).ok(),
+            _ => None,
+        }
+    }
+
+    /// Whether it holds all that `other` does, or later news.
+    pub fn covers(&self, other: &Self) -> bool {
+        let covers = |seat: usize| {
+            self.members[seat].generation >= other.members[seat].generation
+                && self.incarnations[seat] >= other.incarnations[seat]
+        };
+        (0..SEATS).all(covers) && self.own == other.own
+    }
+
+    pub fn is_superseded(&self, seat: Seat) -> bool {
+        self.own != Some(self.incarnations[usize::from(seat)])
+    }
+}
+
+/// What an earlier start knew. A damaged memo says nothing, and its replica rejoins.
+pub(crate) async fn recall(host: &Host, config: &Config) -> io::Result<Memo> {
+    let (disk, path) = (host.disk.clone(), config.folder.clone());
+    Ok(match host.compute(move || disk.folder(&path)?.read(FILE)).await? {
+        Some(bytes) => Memo::from_file(&bytes, &config.group).unwrap_or_default(),
+        None => Memo::first_incarnation(config.members.clone()),
+    })
 }
 
 /// Writes the roster down whenever it holds news, until that fails.
@@ -49,15 +85,15 @@ pub(crate) async fn keep(node: &Node, store: &Store) -> io::Error {
 
 /// Writes the roster down, unless it holds no news.
 pub(crate) async fn write(node: &Node, store: &Store) -> io::Result<()> {
-    let members = node.roster.members();
-    if members == node.roster.recorded() {
+    let memo = node.roster.watch().borrow().clone();
+    if memo == node.roster.recorded() {
         return Ok(());
     }
-    let mut bytes = encode(&(VERSION, &node.config.group, &members));
+    let mut bytes = encode(&(VERSION, &node.config.group, &memo));
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     node.in_folder(move |folder| folder.replace(FILE, &bytes)).await?;
     store.touch().await?;
-    node.roster.set_recorded(members);
+    node.roster.set_recorded(memo);
     Ok(())
 }
 
@@ -71,4 +107,14 @@ pub(crate) async fn retire(node: &Node, store: &Store) -> io::Result<()> {
         node.in_folder(|folder| folder.replace(RETIRED, b"")).await?;
     }
     Ok(())
+}
+
+#[test]
+fn a_memo_of_version_1_is_read_and_one_of_another_group_is_not() {
+    let members = [0, 0, 3, 0, 0].map(|generation| Member { generation, ..Member::default() });
+    let mut bytes = encode(&(1u32, "group", &members));
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    let memo = Memo::from_file(&bytes, "group").unwrap();
+    assert!(memo.members == members && !memo.is_superseded(2));
+    assert!(Memo::from_file(&bytes, "another").is_none());
 }

@@ -10,6 +10,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::election::Pulse;
+use crate::memo::Memo;
 use crate::net::Peers;
 use crate::role::Role;
 use crate::roster::Roster;
@@ -25,6 +26,8 @@ pub(crate) struct Node {
     pub notes: mpsc::Sender<Note>,
     /// Writes this replica's own snapshots.
     pub snapshots: Worker<()>,
+    /// Sums up this replica's state, to check its peers' snapshots.
+    pub checksums: Worker<()>,
     /// Reads and writes snapshots that are on their way between replicas.
     pub transfers: Worker<()>,
     /// Has a clone for each snapshot that is being sent.
@@ -37,6 +40,8 @@ pub(crate) struct Node {
     pub strained: Arc<AtomicBool>,
     /// Reads the counters of the Raft that is running, if one is.
     pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
+    /// See [`Consensus::loss`](crate::Consensus::loss).
+    pub loss: Mutex<Option<Vec<String>>>,
     pub rebuild: Notify,
 }
 
@@ -45,11 +50,12 @@ impl Node {
     pub fn new(
         host: Host,
         config: Config,
+        recalled: Memo,
         notes: mpsc::Sender<Note>,
         strained: Arc<AtomicBool>,
     ) -> (Arc<Self>, JoinSet<()>) {
         let config = Arc::new(config);
-        let roster = Roster::new(config.clone());
+        let roster = Roster::new(config.clone(), recalled);
         let (peers, channels) = Peers::dial(&host, &roster);
         let node = Self {
             roster,
@@ -58,12 +64,14 @@ impl Node {
             pulse: Pulse::new(&config, host.random.clone()),
             notes,
             snapshots: host.worker("snapshot", ()),
+            checksums: host.worker("checksum", ()),
             transfers: host.worker("transfer", ()),
             sending: Arc::default(),
             overdue_purge: watch::Sender::default(),
             peer_snapshot: AtomicU64::default(),
             strained,
             progress: Mutex::default(),
+            loss: Mutex::default(),
             rebuild: Notify::new(),
             config,
             host,

@@ -28,7 +28,7 @@ use crate::service::Service;
 use crate::{Position, SEATS, Seat, Standing, folder};
 
 /// The pause between attempts at each source.
-const RETRY: Duration = Duration::from_millis(50);
+pub(crate) const RETRY: Duration = Duration::from_millis(50);
 /// How long a peer has to answer.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 /// Absent replicas may hold terms that no report shows. If those were used again, the absent could
@@ -57,6 +57,8 @@ pub(crate) struct Report {
     pub term: u64,
     /// The end of its real log, unsynced entries included. Never its floor.
     pub last: Option<Position>,
+    /// Whether it knows that its disk has lost writes, and has not caught up since.
+    pub has_lost_writes: bool,
     pub sound: bool,
     /// The term of the last entry that its state machine has taken.
     pub applied_term: u64,
@@ -120,18 +122,17 @@ async fn from_reports(service: &Service) -> Result<Floor, Vec<Seat>> {
     Ok(highest(&second))
 }
 
-/// Refuses, naming the other empty seats, if a majority has lost everything since the founding. A
-/// saved write may then have no holder left, and only an operator may accept that.
+/// Refuses, naming the others among them, if a majority of the disks are empty or known to have
+/// lost writes. A saved write may then have no holder left, and only an operator may accept that.
 fn require_survivors(service: &Service, reports: &Round) -> Result<(), Vec<Seat>> {
     let own = folder::last(&service.store);
-    let empty: Vec<_> =
-        reports.iter().filter(|(_, report)| report.last.is_none()).map(|(seat, _)| *seat).collect();
     let has_run = highest(reports).last.max(own) > Some(Position::default());
-    if has_run && empty.len() + usize::from(own.is_none()) > SEATS / 2 {
-        Err(empty)
-    } else {
-        Ok(())
-    }
+    let is_lost =
+        |last: Option<Position>, has_lost_writes| has_lost_writes || has_run && last.is_none();
+    let others = reports.iter().filter(|(_, it)| is_lost(it.last, it.has_lost_writes));
+    let others: Vec<_> = others.map(|(seat, _)| *seat).collect();
+    let lost = others.len() + usize::from(is_lost(own, service.store.loss().is_some()));
+    if lost > SEATS / 2 { Err(others) } else { Ok(()) }
 }
 
 /// Source 2, or what an operator's override makes do with: the reports of any two others. Raft
@@ -215,6 +216,8 @@ pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Res
         service.store.vouch(None).await?;
         service.set_floor(None);
     }
+    service.store.clear_loss().await?;
+    *service.node.loss.lock() = None;
     service.node.role.stand(Standing::Sound);
     Ok(())
 }

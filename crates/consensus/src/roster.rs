@@ -1,4 +1,4 @@
-//! Who holds each seat, as far as this replica knows.
+//! Who holds each seat, and in which incarnation, as far as this replica knows.
 //!
 //! Knowledge only grows: for each seat the highest generation wins, whether it comes from the
 //! configuration, the ledger, the log or a peer. A replaced holder is never listened to again.
@@ -11,23 +11,30 @@ use std::sync::Arc;
 use host::tls::{Identity, PublicKey};
 use tokio::sync::watch;
 
-use crate::net::protocol::{Hello, VERSION};
+use crate::incarnation::{Incarnation, Incarnations};
+use crate::memo::Memo;
+use crate::net::protocol::{Hello, SameVersion};
 use crate::{Config, Member, SEATS, Seat};
 
 #[derive(Clone)]
 pub(crate) struct Roster {
     config: Arc<Config>,
-    members: watch::Sender<[Member; SEATS]>,
+    known: watch::Sender<Memo>,
     /// As much of that as is on disk or in the configuration.
-    recorded: watch::Sender<[Member; SEATS]>,
+    recorded: watch::Sender<Memo>,
     /// The seats that have said that this replica's own belongs to another.
     aware: watch::Sender<BTreeSet<Seat>>,
 }
 
 impl Roster {
-    pub fn new(config: Arc<Config>) -> Self {
-        let [members, recorded] = [(); 2].map(|()| watch::Sender::new(config.members.clone()));
-        Self { members, recorded, aware: watch::Sender::default(), config }
+    pub fn new(config: Arc<Config>, mut recalled: Memo) -> Self {
+        for (holder, listed) in recalled.members.iter_mut().zip(&config.members) {
+            if holder.generation <= listed.generation {
+                holder.clone_from(listed);
+            }
+        }
+        let [known, recorded] = [(); 2].map(|()| watch::Sender::new(recalled.clone()));
+        Self { known, recorded, aware: watch::Sender::default(), config }
     }
 
     pub fn seat(&self) -> Seat {
@@ -39,38 +46,36 @@ impl Roster {
     }
 
     pub fn members(&self) -> [Member; SEATS] {
-        self.members.borrow().clone()
+        self.known.borrow().members.clone()
     }
 
-    pub fn watch(&self) -> watch::Receiver<[Member; SEATS]> {
-        self.members.subscribe()
+    pub fn watch(&self) -> watch::Receiver<Memo> {
+        self.known.subscribe()
     }
 
     pub fn holder(&self, seat: Seat) -> Member {
-        self.members.borrow()[usize::from(seat)].clone()
+        self.known.borrow().members[usize::from(seat)].clone()
     }
 
-    pub fn recorded(&self) -> [Member; SEATS] {
+    pub fn recorded(&self) -> Memo {
         self.recorded.borrow().clone()
     }
 
-    pub fn set_recorded(&self, members: [Member; SEATS]) {
-        self.recorded.send_replace(members);
+    pub fn set_recorded(&self, memo: Memo) {
+        self.recorded.send_replace(memo);
     }
 
     /// Waits until all that is known now has been recorded.
     pub async fn all_recorded(&self) {
-        let known = self.members().map(|member| member.generation);
-        let covers =
-            |all: &[Member; SEATS]| all.iter().zip(known).all(|(it, at)| it.generation >= at);
-        drop(self.recorded.subscribe().wait_for(covers).await);
+        let known = self.known.borrow().clone();
+        drop(self.recorded.subscribe().wait_for(|recorded| recorded.covers(&known)).await);
     }
 
     /// Waits until a greeting would name a later holder of this replica's own seat than it does now.
     pub async fn own_seat_passes(&self) {
-        let own = |members: &[Member; SEATS]| members[usize::from(self.seat())].generation;
+        let own = |memo: &Memo| memo.members[usize::from(self.seat())].generation;
         let before = own(&self.recorded());
-        drop(self.recorded.subscribe().wait_for(|members| own(members) > before).await);
+        drop(self.recorded.subscribe().wait_for(|memo| own(memo) > before).await);
     }
 
     /// Waits until a majority has recorded that this replica is replaced.
@@ -79,7 +84,7 @@ impl Roster {
     }
 
     pub fn learn(&self, seat: Seat, member: &Member) {
-        self.members.send_if_modified(|members| match members.get_mut(usize::from(seat)) {
+        self.known.send_if_modified(|known| match known.members.get_mut(usize::from(seat)) {
             Some(holder) if holder.generation < member.generation => {
                 tracing::info!(seat, member.generation, member.address, "a seat has a new holder");
                 *holder = member.clone();
@@ -91,39 +96,67 @@ impl Roster {
 
     /// Waits until `seat` has a holder later than `generation`.
     pub async fn replaced(&self, seat: Seat, generation: u64) {
-        let mut members = self.watch();
-        drop(members.wait_for(|members| members[usize::from(seat)].generation > generation).await);
+        let is_replaced = |known: &Memo| known.members[usize::from(seat)].generation > generation;
+        drop(self.watch().wait_for(is_replaced).await);
     }
 
     /// Waits until this replica's own seat belongs to another key.
     pub async fn unseated(&self) {
         let (seat, key) = (usize::from(self.seat()), self.identity().public_key());
-        drop(self.watch().wait_for(|members| members[seat].key != key).await);
+        drop(self.watch().wait_for(|known| known.members[seat].key != key).await);
+    }
+
+    /// The latest incarnation of `seat`.
+    pub fn incarnation(&self, seat: Seat) -> Incarnation {
+        self.known.borrow().incarnations[usize::from(seat)]
+    }
+
+    pub fn learn_incarnation(&self, seat: Seat, incarnation: Incarnation) {
+        self.known.send_if_modified(|known| {
+            let latest = &mut known.incarnations[usize::from(seat)];
+            std::mem::replace(latest, incarnation.max(*latest)) < incarnation
+        });
+    }
+
+    pub fn learn_incarnations(&self, all: &Incarnations) {
+        (0..).zip(all).for_each(|(seat, incarnation)| self.learn_incarnation(seat, *incarnation));
+    }
+
+    pub fn become_incarnation(&self, incarnation: Incarnation) {
+        self.known.send_modify(|known| known.own = Some(incarnation));
+    }
+
+    /// Whether this replica has rejoined with another folder since it last did with this one.
+    pub fn is_superseded(&self) -> bool {
+        self.known.borrow().is_superseded(self.seat())
+    }
+
+    pub async fn superseded(&self) {
+        drop(self.watch().wait_for(|known| known.is_superseded(self.seat())).await);
     }
 
     /// Fails unless `key` holds `seat`.
     pub fn confirm(&self, seat: Seat, key: PublicKey) -> io::Result<()> {
-        match self.members.borrow().get(usize::from(seat)) {
+        match self.known.borrow().members.get(usize::from(seat)) {
             Some(holder) if holder.key == key => Ok(()),
             _ => Err(denied(format!("its key does not hold seat {seat}"))),
         }
     }
 
     pub fn hello(&self) -> Hello {
-        let group = self.config.group.clone();
-        Hello { version: VERSION, group, seat: self.seat(), members: self.recorded() }
+        let (group, Memo { members, incarnations, .. }) =
+            (self.config.group.clone(), self.recorded());
+        Hello { version: SameVersion, group, seat: self.seat(), members, incarnations }
     }
 
     /// Checks the greeting of whoever proved `key`, and learns from it.
     pub fn greeted(&self, hello: &Hello, key: PublicKey) -> io::Result<()> {
-        if hello.version != VERSION {
-            return Err(denied(format!("it speaks version {}, not {VERSION}", hello.version)));
-        }
         if hello.group != self.config.group {
             return Err(denied(format!("it belongs to {:?}", hello.group)));
         }
         self.confirm(hello.seat, key)?;
         (0..).zip(&hello.members).for_each(|(seat, member)| self.learn(seat, member));
+        self.learn_incarnations(&hello.incarnations);
         let own = usize::from(self.seat());
         if hello.members[own].generation > self.config.members[own].generation {
             self.aware.send_if_modified(|seats| seats.insert(hello.seat));

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use store::Store;
 use tokio::time::{Instant, timeout};
 
+use crate::crosscheck::{self, Freezer};
 use crate::net::protocol::{Append, Candidacy, Request, Response};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
@@ -30,6 +31,7 @@ pub(crate) struct Service {
     /// Empty while the replica is in doubt.
     pub raft: OnceLock<Raft>,
     pub began: Instant,
+    pub freezer: Arc<Freezer>,
     start: u64,
     floor: Mutex<Option<Position>>,
     inbox: transfer::Inbox,
@@ -38,9 +40,11 @@ pub(crate) struct Service {
 impl Service {
     pub fn new(node: Arc<Node>, store: Store, holders: BTreeMap<u64, Member>) -> Self {
         holders.iter().for_each(|(&seat, holder)| node.roster.learn(seat as Seat, holder));
+        *node.loss.lock() = store.loss().or(folder::last(&store).is_none().then(Vec::new));
         Self {
             start: node.host.random.u64(),
             began: Instant::now(),
+            freezer: Arc::default(),
             node,
             store,
             raft: OnceLock::new(),
@@ -64,7 +68,13 @@ impl Service {
     }
 
     pub async fn answer(&self, caller: Caller, request: Request) -> Response {
-        let response = match (request, self.raft.get()) {
+        let roster = &self.node.roster;
+        let response = match (request, self.raft.get().filter(|_| !roster.is_superseded())) {
+            (Request::Record(incarnation), _) => {
+                roster.learn_incarnation(caller.seat, incarnation);
+                roster.all_recorded().await;
+                Some(Response::Recorded(roster.recorded().incarnations))
+            }
             (Request::Report, _) => self.report(caller).ok().map(Response::Report),
             (Request::Offer { held }, _) => {
                 shortcut::offer(&self.node, &self.store, held).map(Response::Offer)
@@ -88,6 +98,9 @@ impl Service {
             }
             (Request::Floor, Some(raft)) => {
                 timeout(rejoin::PATIENCE, self.commit_floor(raft, caller)).await.ok().flatten()
+            }
+            (Request::Checksum { index }, Some(_)) => {
+                crosscheck::checksum(self, caller.seat, index).await.map(Response::Checksum)
             }
             (Request::ReadIndex, Some(raft)) => reads::confirm(raft).await.map(Response::ReadIndex),
         };
@@ -160,12 +173,13 @@ impl Service {
     }
 
     fn report(&self, caller: Caller) -> io::Result<Report> {
-        let recorded = &self.node.roster.recorded()[usize::from(caller.seat)];
+        let recorded = &self.node.roster.recorded().members[usize::from(caller.seat)];
         // Nothing leaves a replica before the store has it, synced or not.
         Ok(Report {
             start: self.start,
             term: folder::ballot(&self.store)?.map_or(0, |ballot| ballot.term),
             last: folder::last(&self.store),
+            has_lost_writes: self.store.loss().is_some(),
             sound: self.node.role.status().is_sound(),
             applied_term: self.node.role.applied_term(),
             knows_asker: recorded.generation >= caller.generation,

@@ -20,7 +20,7 @@ use crate::raft::{self, Log, Network, Raft, SharedMachine, State};
 use crate::rejoin::{self, Floor};
 use crate::service::Service;
 use crate::{Position, Preview, Progress, Standing};
-use crate::{compaction, election, folder, leader, net, reads, shortcut};
+use crate::{compaction, election, folder, incarnation, leader, net, reads, shortcut};
 
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
 const FLOOR_HEAD_START: Duration = Duration::from_millis(500);
@@ -38,6 +38,8 @@ pub(crate) struct Supervisor {
 enum End {
     /// Opening the disk again sets the damage aside.
     Heal(String),
+    /// A peer knows that this replica has run from another folder since it ran from this one.
+    Superseded,
     Rebuild,
     Unseated,
     Stop(String),
@@ -105,6 +107,7 @@ impl Supervisor {
             tracing::error!(%error, "cannot note that this replica is replaced; do not restart it");
         }
         let closed = match end {
+            End::Superseded => service.store.close_and_doubt().await,
             End::Rebuild => service.store.close_and_discard().await,
             _ => service.store.close().await,
         };
@@ -113,6 +116,12 @@ impl Supervisor {
             End::Stop(reason) => return Err(stopped(&reason)),
             End::Unseated => return Err(Standing::Replaced),
             End::Heal(damage) => tracing::warn!(damage, "found damage while running"),
+            End::Superseded => {
+                tracing::warn!(
+                    "this replica has run from another folder since, so this one is old"
+                );
+                closed.map_err(|error| stopped(&error))?;
+            }
             End::Rebuild => closed.map_err(|error| stopped(&error))?,
         }
         folder::open_own(&node.host, &node.config).await.map_err(|error| stopped(&error))
@@ -125,8 +134,13 @@ impl Supervisor {
     ) -> io::Result<End> {
         let (node, store) = (&service.node, &service.store);
         let machine = self.machine.clone().lock_owned().await;
-        let mut state =
-            State::new(machine, store.clone(), node.role.clone(), node.snapshots.clone());
+        let mut state = State::new(
+            machine,
+            store.clone(),
+            node.role.clone(),
+            node.snapshots.clone(),
+            service.freezer.clone(),
+        );
         let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
         node.role.reset(Standing::Starting, term);
         let was_in_doubt = matches!(disk, store::Standing::InDoubt(_));
@@ -135,6 +149,9 @@ impl Supervisor {
             Ok(floor) => floor?,
             Err(_) => tokio::try_join!(settling, state.restore())?.0,
         };
+        if node.roster.is_superseded() {
+            return Ok(End::Superseded);
+        }
         // Only with a floor: until then, an empty disk must be seen to be empty.
         shortcut::take(node, store, &state, was_in_doubt).await?;
         state.restore().await?;
@@ -152,6 +169,7 @@ impl Supervisor {
         // These wake rarely, so they share a task, apart from the one that every block wakes.
         let mut upkeep = AbortOnDropHandle::new(tokio::spawn(upkeep(service.clone(), floor)));
         let end = tokio::select! {
+            () = node.roster.superseded() => Some(End::Superseded),
             () = leader::carry_out(node, raft, &mut self.orders) => None,
             () = reads::run(node, raft, &mut self.readers) => None,
             end = &mut upkeep => Some(end.expect("upkeep does not panic")?),
@@ -172,7 +190,8 @@ async fn settle_floor(service: &Service, disk: store::Standing) -> io::Result<Op
         store::Standing::InDoubt(_) if Bug::NoRejoinRule.planted() => Ok(None),
         store::Standing::InDoubt(doubt) => {
             tracing::info!(%doubt, "in doubt");
-            let floor = rejoin::find_floor(service).await?;
+            let (floor, ()) =
+                tokio::try_join!(rejoin::find_floor(service), incarnation::begin(&service.node))?;
             rejoin::adopt(service, floor).await?;
             Ok(Some(floor))
         }
@@ -187,7 +206,7 @@ async fn upkeep(service: Arc<Service>, floor: Option<Floor>) -> io::Result<End> 
             leader::watch_majority(node, raft),
             leader::yield_while_behind(node, raft),
             leader::record_replacements(node, raft),
-            compaction::run(node, raft, &service.store),
+            compaction::run(&service, raft),
         )
     };
     tokio::select! {

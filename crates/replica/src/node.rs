@@ -98,7 +98,7 @@ impl Node {
     }
 
     pub fn describe(&self) -> ReplicaStatus {
-        let status = self.status.borrow().clone();
+        let (status, loss) = (self.status.borrow().clone(), self.consensus.loss());
         let (role, waiting_for) = match status.standing {
             _ if self.diverged.load(Relaxed) => (Role::Diverged, vec![]),
             Standing::InDoubt { waiting_for } => (Role::InDoubt, waiting_for),
@@ -117,8 +117,8 @@ impl Node {
             executed: self.head.borrow().as_ref().map(|head| head.block).unwrap_or_default(),
             waiting_for: waiting_for.into_iter().map(ReplicaId).collect(),
             lacks_link_key: self.metrics.missing_keys.get() > 0,
-            lost_data: false,
-            damaged_files: vec![],
+            lost_data: loss.is_some(),
+            damaged_files: loss.unwrap_or_default(),
         }
     }
 }

@@ -126,7 +126,12 @@ impl Channel {
             let failure = error.to_string();
             let is_news = failure != last_failure || dialled.elapsed() > 2 * PATIENCE;
             if is_news && self.lane == Lane::Control {
-                tracing::info!(seat = self.seat, %error, "out of touch with a peer");
+                match error.kind() {
+                    io::ErrorKind::Unsupported => {
+                        tracing::error!(seat = self.seat, %error, "refused a peer")
+                    }
+                    _ => tracing::info!(seat = self.seat, %error, "out of touch with a peer"),
+                }
                 last_failure = failure;
             }
             while calls.try_recv().is_ok() {}

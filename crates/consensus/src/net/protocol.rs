@@ -9,20 +9,49 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest};
 
+use crate::incarnation::{Incarnation, Incarnations};
 use crate::raft::{Ballot, Record, SnapshotLabel, Types};
 use crate::rejoin::Report;
 use crate::shortcut::Offer;
 use crate::{Member, Position, SEATS, Seat};
 
-pub(crate) const VERSION: u32 = 1;
+/// Rises with any change to this protocol or to how blocks are executed. Replicas of different
+/// versions would not understand each other, or would reach different states.
+pub const VERSION: u32 = 2;
 
-/// Who is speaking, and whom it takes for the holders of the seats.
+/// The first four bytes of every release's greeting. Decoding fails unless they are [`VERSION`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SameVersion;
+
+impl BorshSerialize for SameVersion {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        VERSION.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SameVersion {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u32::deserialize_reader(reader)? {
+            VERSION => Ok(Self),
+            other => Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                format!(
+                    "it runs version {other} and this replica runs version {VERSION}; \
+                     all five replicas of a ledger must run the same version"
+                ),
+            )),
+        }
+    }
+}
+
+/// Who is speaking, and what it has recorded about each seat.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
-    pub version: u32,
+    pub version: SameVersion,
     pub group: String,
     pub seat: Seat,
     pub members: [Member; SEATS],
+    pub incarnations: Incarnations,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -65,6 +94,12 @@ pub(crate) enum Request {
         last: Position,
         number: u64,
     },
+    /// The sender is rejoining as this incarnation. For a [`Response::Recorded`].
+    Record(Incarnation),
+    /// For a [`Response::Checksum`] of the state after this entry, unless that has passed.
+    Checksum {
+        index: u64,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -91,6 +126,8 @@ pub(crate) enum Response {
     ReadIndex(u64),
     Offer(Offer),
     Piece(Bytes),
+    Recorded(Incarnations),
+    Checksum(u32),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -191,4 +228,17 @@ impl From<Candidacy> for VoteRequest<Types> {
             leadership_transfer_from: candidacy.asked_by.map(Into::into),
         }
     }
+}
+
+#[test]
+fn the_greeting_of_another_version_is_refused_by_name() {
+    use crate::raft::{decode, encode};
+
+    let members: [Member; SEATS] = Default::default();
+    let released = encode(&(0u8, 1u32, "group", 3u8, members));
+    assert_eq!(
+        decode::<ServerFrame>(&released).unwrap_err().to_string(),
+        "it runs version 1 and this replica runs version 2; \
+         all five replicas of a ledger must run the same version"
+    );
 }

@@ -70,7 +70,7 @@ fn unreachable() -> Unreachable<Types> {
 impl Client {
     async fn canvass(&self, request: Request) -> RpcResult<VoteResponse<Types>> {
         match self.node.peers.call(self.seat, Lane::Control, request).await {
-            Ok(Response::Vote { ballot, granted, last }) => {
+            Ok(Response::Vote { ballot, granted, last }) if !self.node.roster.is_superseded() => {
                 Ok(VoteResponse::new(Vote::from(ballot), last.map(Position::raft), granted))
             }
             _ => Err(unreachable().into()),
@@ -91,7 +91,8 @@ impl Client {
     }
 
     fn acknowledged(&self, answer: Result<Response, NoAnswer>) -> RpcResult<AppendResult<Types>> {
-        let Ok(Response::Appended(result)) = answer else { return Err(unreachable().into()) };
+        let answer = answer.ok().filter(|_| !self.node.roster.is_superseded());
+        let Some(Response::Appended(result)) = answer else { return Err(unreachable().into()) };
         self.node.pulse.answered(self.seat);
         Ok(result.into())
     }

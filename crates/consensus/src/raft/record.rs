@@ -21,7 +21,7 @@ pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Fails with [`io::ErrorKind::InvalidData`].
 pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
-    borsh::from_slice(bytes).map_err(invalid)
+    borsh::from_slice(bytes)
 }
 
 fn invalid(why: impl fmt::Display) -> io::Error {

@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use futures::{Stream, TryStreamExt};
 use host::Worker;
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -14,8 +13,9 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
 use super::{LogId, Snapshot, SnapshotLabel, SnapshotMeta, Types, decode};
+use crate::crosscheck::{Copy, Freezer, Written};
 use crate::role::Role;
-use crate::{Entry, Frozen, Position, StateMachine, folder};
+use crate::{Entry, Position, StateMachine, folder};
 
 /// The state machine outlives each run of Raft, and passes from one to the next.
 pub(crate) type SharedMachine = Arc<Mutex<dyn StateMachine>>;
@@ -33,6 +33,7 @@ pub(crate) struct State {
     store: Store,
     role: Arc<Role>,
     writer: Worker<()>,
+    freezer: Arc<Freezer>,
     applied: SnapshotMeta,
 }
 
@@ -43,8 +44,9 @@ impl State {
         store: Store,
         role: Arc<Role>,
         writer: Worker<()>,
+        freezer: Arc<Freezer>,
     ) -> Self {
-        Self { machine, store, role, writer, applied: SnapshotMeta::default() }
+        Self { machine, store, role, writer, freezer, applied: SnapshotMeta::default() }
     }
 
     /// Restores the machine from the store's snapshot, unless there is none or that has been done.
@@ -64,8 +66,21 @@ impl State {
         let began = Instant::now();
         self.machine.restore(file.last().into(), Box::new(file.reader())).await?;
         tracing::info!(index = file.last().index, took = ?began.elapsed(), "loaded a snapshot");
+        self.freezer.reach(file.last().index);
         self.applied = labelled(file)?.meta;
         Ok(())
+    }
+
+    async fn deliver(&mut self, entries: Vec<Entry>) {
+        if let Some(term) = entries.last().map(|entry| entry.position.term) {
+            self.machine.apply(entries).await;
+            self.role.applied(term);
+        }
+    }
+
+    async fn copy(&mut self) -> Copy {
+        let state = self.machine.freeze().await;
+        Copy { label: (&self.applied).into(), save_history: self.machine.save_history(), state }
     }
 }
 
@@ -93,25 +108,33 @@ impl RaftStateMachine<Types> for State {
                     StoredMembership::new(Some(entry.log_id), members.clone());
             }
             self.applied.last_log_id = Some(entry.log_id);
+            let index = entry.log_id.index;
             entries.push(Entry::from(entry));
             if let Some(responder) = responder {
                 responder.send(());
             }
+            for order in self.freezer.reach(index) {
+                self.deliver(std::mem::take(&mut entries)).await;
+                _ = order.send(self.copy().await);
+            }
         }
-        let Some(term) = entries.last().map(|entry| entry.position.term) else { return Ok(()) };
-        self.machine.apply(entries).await;
-        self.role.applied(term);
+        self.deliver(entries).await;
         Ok(())
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        let frozen = self.machine.freeze().await;
-        Builder {
-            work: parking_lot::Mutex::new(Some((self.machine.save_history(), frozen))),
-            label: (&self.applied).into(),
-            store: self.store.clone(),
-            writer: self.writer.clone(),
-        }
+        let compared = self.freezer.compared.lock().take();
+        // `openraft`'s conformance suite asks for snapshots of its own accord, and has no peers.
+        #[cfg(test)]
+        let compared = match compared {
+            Some(compared) => Some(compared),
+            None => {
+                let Copy { label, state, .. } = self.copy().await;
+                let draft = folder::write_draft(&self.store, &self.writer, &label, state).await;
+                draft.ok().map(|draft| Written { label, draft })
+            }
+        };
+        Builder { compared, store: self.store.clone() }
     }
 
     async fn install_snapshot(
@@ -119,13 +142,14 @@ impl RaftStateMachine<Types> for State {
         meta: &SnapshotMeta,
         file: SnapshotFile,
     ) -> io::Result<()> {
-        let file = match file {
+        let draft = match file {
             SnapshotFile::Current(file) => {
                 let copy = folder::copy_of(file);
-                folder::write_snapshot(&self.store, &self.writer, &meta.into(), copy).await?
+                folder::write_draft(&self.store, &self.writer, &meta.into(), copy).await?
             }
-            SnapshotFile::Received(draft) => self.store.install_snapshot(draft).await?,
+            SnapshotFile::Received(draft) => draft,
         };
+        let file = self.store.install_snapshot(draft).await?;
         self.load(file).await
     }
 
@@ -134,25 +158,20 @@ impl RaftStateMachine<Types> for State {
     }
 }
 
+/// Installs the snapshot that has been written and compared.
 pub(crate) struct Builder {
-    /// Saving the history, and then the state.
-    work: parking_lot::Mutex<Option<(BoxFuture<'static, ()>, Frozen)>>,
-    label: SnapshotLabel,
+    compared: Option<Written>,
     store: Store,
-    writer: Worker<()>,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotFile;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (history, frozen) = self.work.get_mut().take().expect("a builder builds once");
-        let began = Instant::now();
-        history.await;
-        let file = folder::write_snapshot(&self.store, &self.writer, &self.label, frozen).await?;
-        let (index, bytes, took) = (file.last().index, file.size(), began.elapsed());
-        tracing::info!(index, bytes, ?took, "took a snapshot");
+        let Written { label, draft } =
+            self.compared.take().ok_or_else(|| io::Error::other("no snapshot is ready"))?;
+        let file = self.store.install_snapshot(draft).await?;
         // Not `file`'s label: a newer snapshot may have arrived, which is not yet restored.
-        Ok(Snapshot { meta: self.label.clone().try_into()?, snapshot: SnapshotFile::Current(file) })
+        Ok(Snapshot { meta: label.try_into()?, snapshot: SnapshotFile::Current(file) })
     }
 }

@@ -39,8 +39,13 @@ impl StoreBuilder<Types, Log, State> for World {
         let log =
             Log { store: store.clone(), role: role.clone(), preview: Stateless.preview().into() };
         let machine: SharedMachine = Arc::new(Mutex::new(Stateless));
-        let mut state =
-            State::new(machine.lock_owned().await, store, role, host.worker("snapshot", ()));
+        let mut state = State::new(
+            machine.lock_owned().await,
+            store,
+            role,
+            host.worker("snapshot", ()),
+            Arc::default(),
+        );
         state.restore().await.unwrap();
         Ok(((), log, state))
     }

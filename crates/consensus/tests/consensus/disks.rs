@@ -301,7 +301,7 @@ async fn a_leader_that_finds_its_snapshot_damaged_heals_without_a_restart() {
     let [a, b, ..] = group.cast().await;
     let mut blocks = group.blocks(a);
     group.kill(b);
-    fill(&group, &mut blocks, 30).await;
+    fill(&group, &mut blocks, 60).await;
     sleep(ms(500)).await;
     damage_snapshot(&group, a);
     group.start(b).await;
@@ -325,4 +325,54 @@ async fn a_full_disk_stops_its_replica_and_acknowledges_nothing() {
     group.machine(c).mend_disk();
     group.start(c).await;
     group.settle(&["first", "second"]).await;
+}
+
+/// Has `seat` run from a copy of its folder where its witness is out of reach, and acknowledge a
+/// block that `absent` miss. Then it and the two other holders are killed, and it is moved back.
+async fn acknowledge_elsewhere(group: &mut Group, seat: u8, absent: [u8; 2]) {
+    let elsewhere = group.world.machine("elsewhere");
+    group.kill(seat);
+    elsewhere.restore_disk(&group.machine(seat).disk_image());
+    group.machine(seat).swap_storage(&elsewhere);
+    group.kill(absent[0]);
+    group.start(seat).await;
+    group.settle(&["first"]).await;
+    group.kill(absent[1]);
+    group.commit("saved").await;
+    others(&absent).into_iter().for_each(|seat| group.kill(seat));
+    group.machine(seat).swap_storage(&elsewhere);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_does_not_vouch_for_a_folder_after_its_replica_has_run_elsewhere() {
+    for seed in 0..8 {
+        let mut group = Group::new(seed).await;
+        let [a, b, c, d, e] = group.cast().await;
+        acknowledge_elsewhere(&mut group, c, if seed % 2 == 0 { [d, e] } else { [e, d] }).await;
+        for seat in [c, d, e] {
+            group.start(seat).await;
+        }
+        group.assert_leaderless(&[c, d, e]).await;
+        assert_eq!(group.standing(c), Standing::InDoubt { waiting_for: others(&[c, d, e]) });
+        for seat in [a, b] {
+            group.start(seat).await;
+        }
+        group.settle(&["first", "saved"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_whose_folders_share_a_witness_folder_keep_their_witnesses() {
+    let mut group = Group::new(19).await;
+    let disks = [0, 1].map(|seat| {
+        group.kill(seat);
+        group.machine(seat).disk_image()
+    });
+    // As containers do that share the host's memory-backed storage, and mount their disks alike.
+    group.machines[1] = group.machine(0).clone();
+    group.restart_with(1, &disks[1]).await;
+    group.settle(&["first"]).await;
+    ALL.into_iter().for_each(|seat| group.kill(seat));
+    group.restart_with(0, &disks[0]).await;
+    group.until("it is sound alone", |group| group.status(0).is_sound()).await;
 }

@@ -1,5 +1,7 @@
 //! Five real replicas on simulated machines, in virtual time.
 
+mod comparing;
+mod damage;
 mod disks;
 mod elections;
 mod group;

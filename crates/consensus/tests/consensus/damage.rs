@@ -1,0 +1,91 @@
+//! Replicas that know that their disks have lost writes do not outvote those writes.
+
+use tidewater_consensus::{Seat, Standing, override_doubt, skip_terms};
+
+use crate::group::{ALL, FOLDER, Group, others};
+
+/// Ten blocks on five disks, and no replica running.
+async fn stopped_group() -> (Group, Vec<String>) {
+    let mut group = Group::new(1).await;
+    let mut blocks = group.blocks(0);
+    for number in 0..10 {
+        blocks.push(format!("transfer {number}"));
+        group.commit(&blocks[blocks.len() - 1]).await;
+        group.settle(&blocks).await;
+    }
+    ALL.into_iter().for_each(|seat| group.kill(seat));
+    (group, blocks)
+}
+
+/// Returns the name of the file that held `block`.
+fn flip_a_bit_of(group: &Group, seat: Seat, block: &str) -> String {
+    let find = |bytes: &[u8]| bytes.windows(block.len()).position(|it| it == block.as_bytes());
+    let mut files = group.machine(seat).disk_image().into_iter();
+    let (path, at) = files.find_map(|(path, bytes)| Some((path, find(&bytes)?))).unwrap();
+    group.machine(seat).flip_bit(&path, 8 * at as u64);
+    path.file_name().unwrap().to_str().unwrap().to_owned()
+}
+
+async fn start_all(group: &mut Group) -> Vec<host::Host> {
+    let mut hosts = Vec::new();
+    for seat in ALL {
+        hosts.push(group.start(seat).await);
+    }
+    hosts
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_damaged_logs_are_healed() {
+    let (mut group, blocks) = stopped_group().await;
+    flip_a_bit_of(&group, 0, "transfer 1");
+    flip_a_bit_of(&group, 1, "transfer 2");
+    start_all(&mut group).await;
+    group.settle(&blocks).await;
+    assert_eq!(ALL.map(|seat| group.consensus(seat).loss()), [const { None }; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_of_damaged_logs_waits_through_reboots_and_keeps_the_files() {
+    for damaged in [3, 5] {
+        let (mut group, blocks) = stopped_group().await;
+        let flip = |seat| flip_a_bit_of(&group, seat, &format!("transfer {}", seat + 1));
+        let files = Vec::from_iter((0..damaged).map(flip));
+        for _boot in 0..2 {
+            start_all(&mut group).await;
+            group.assert_leaderless(&ALL).await;
+            assert_eq!(
+                group.standing(0),
+                Standing::InDoubt { waiting_for: (1..damaged).collect() }
+            );
+            for (seat, file) in (0..).zip(&files) {
+                assert_eq!(group.consensus(seat).loss().unwrap()[0], format!("damaged-{file}"));
+            }
+            ALL.into_iter().for_each(|seat| group.power_off(seat));
+        }
+        for host in start_all(&mut group).await {
+            assert!(override_doubt(&host, FOLDER.as_ref()).unwrap());
+        }
+        // The longest log that is left: a whole one, or else the one that ends before transfer 5.
+        group.settle(if damaged == 3 { &blocks } else { &blocks[..6] }).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_majority_that_lacks_only_its_last_write() {
+    let (mut group, _) = stopped_group().await;
+    ALL.into_iter().for_each(|seat| drop(flip_a_bit_of(&group, seat, "transfer 9")));
+    start_all(&mut group).await;
+    group.assert_leaderless(&ALL).await;
+    assert_eq!(group.standing(0), Standing::InDoubt { waiting_for: others(&[0]) });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_ends_the_wait() {
+    let (mut group, blocks) = stopped_group().await;
+    let backup = group.world.machine("backup");
+    backup.restore_disk(&group.machine(0).disk_image());
+    skip_terms(&backup.start(), FOLDER.as_ref(), 1_000).await.unwrap();
+    ALL.into_iter().for_each(|seat| group.machine(seat).restore_disk(&backup.disk_image()));
+    start_all(&mut group).await;
+    group.settle(&blocks).await;
+}
