@@ -213,6 +213,8 @@ impl<R: Rules> Ledger<R> {
             ledger: link.peer(),
             bound: link.bound(&self.last),
             backlogged: link.outbox().backlog() >= self.protocol.backlog_max,
+            backlog: link.outbox().backlog(),
+            seen: link.seen(),
         };
         Context {
             block: self.last,

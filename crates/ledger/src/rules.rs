@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Command, Deployment, Event, LedgerId, Message, Outcome, Query, Refusal, View,
+    BlockInfo, Bound, Command, Deployment, Event, Height, LedgerId, Message, Outcome, Query, Refusal, View,
 };
 
 /// The business of one kind of ledger.
@@ -58,6 +58,10 @@ pub struct Peer {
     pub bound: Bound,
     /// Whether so much is waiting on the link that new locks and releases must be refused.
     pub backlogged: bool,
+    /// How many messages were waiting on the link as the block began.
+    pub backlog: u64,
+    /// The greatest height that the peer has signed for, even if earlier messages still wait.
+    pub seen: Height,
 }
 
 impl Context {

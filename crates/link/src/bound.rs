@@ -20,7 +20,7 @@ pub(crate) struct HeightBound {
     /// The height of the newest checkpoint that is applied in full.
     proven: Height,
     /// The greatest height in any final checkpoint.
-    seen: Height,
+    pub seen: Height,
 }
 
 impl HeightBound {

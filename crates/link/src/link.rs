@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Frontier, KeySet, LaneRepair, LaneView,
+    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Frontier, Height, KeySet, LaneRepair, LaneView,
     LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Refusal, Repair,
     Stamp, lanes_from,
 };
@@ -149,6 +149,11 @@ impl Link {
     pub fn bound(&self, now: &BlockInfo) -> Bound {
         let bound = self.bound.at(now, &self.protocol);
         Bound { fresh: bound.fresh && self.frozen.is_none(), ..bound }
+    }
+
+    /// The greatest height in any of the peer's final checkpoints.
+    pub fn seen(&self) -> Height {
+        self.bound.seen
     }
 
     /// Ends the block `now`, and returns its checkpoint if it gets one.
