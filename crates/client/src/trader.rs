@@ -83,7 +83,7 @@ impl Trader {
     /// Has the venue drop `amount` of its claim, or all that it can spare, and returns how much.
     pub async fn release(&self, lien: LienId, amount: Option<Amount>) -> Result<Amount> {
         match self.execute(Action::Release { lien, amount }).await? {
-            Done::Dropped { amount, .. } => Ok(amount),
+            Done::Dropped { amount, .. } | Done::Released { amount, .. } => Ok(amount),
             _ => Err(UNEXPECTED),
         }
     }

@@ -31,6 +31,7 @@ impl Collateral {
             }
             Message::Locked { .. }
             | Message::ReleaseAsked { .. }
+            | Message::ReleaseRequested { .. }
             | Message::SeizureResult { .. }
             | Message::PoolFunded { .. } => {}
         }

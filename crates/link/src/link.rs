@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Frontier, Height, KeySet, LaneRepair, LaneView,
-    LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Refusal, Repair,
-    Stamp, Version, lanes_from,
+    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Frontier, Height, KeySet, LaneRepair,
+    LaneView, LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Refusal,
+    Repair, Stamp, Version, lanes_from,
 };
 
 use crate::bound::HeightBound;

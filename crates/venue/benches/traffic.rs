@@ -140,7 +140,7 @@ impl World {
             Peer {
                 ledger,
                 bound: Bound { proven, upper: Some(proven.plus(3)), fresh },
-                backlogged: false,
+                ..Peer::default()
             }
         };
         let peers = self.deployment.peers_of(LedgerId::VENUE).map(peer).collect();

@@ -218,6 +218,7 @@ impl Venue {
             | Action::Lock { .. }
             | Action::TopUp { .. }
             | Action::Extend { .. }
+            | Action::ReleaseWithLimits { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

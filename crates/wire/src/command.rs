@@ -59,6 +59,14 @@ pub enum Action {
     /// The same for an operation that overwrites a value. It runs only while that value still has
     /// the digest `basis`.
     Propose { operation: Box<Operation>, basis: Hash },
+    /// On either ledger: a release that is refused if the account owes more than `seize_max`. On a
+    /// collateral ledger it must reach the venue `within` this long, or else by the deadline.
+    ReleaseWithLimits {
+        lien: LienId,
+        amount: Option<Amount>,
+        seize_max: Option<Usd>,
+        within: Option<Span>,
+    },
 }
 
 /// One recipient of newly minted units.
@@ -85,6 +93,8 @@ pub enum Done {
     Traded { results: Vec<InstructionResult> },
     /// The venue issued this payout.
     Payout { payout: Payout },
+    /// The venue dropped this much of its claim, after these seizures for what was owed.
+    Released { lien: LienId, amount: Amount, seizures: Vec<Seizure> },
 }
 
 /// A ledger's final word on a command. A refusal changes nothing.

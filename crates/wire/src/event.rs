@@ -61,6 +61,27 @@ pub enum Event {
     SeizureSettled { account: Key, seizure: Seizure, executed: bool },
     /// Venue: a payout was issued from `account`. Its `Cash` events follow.
     Payout { account: Key, payout: Payout },
+    /// Venue: `amount` of a lock or top-up was dropped at once. `claim` is what was kept.
+    LockReturned { account: Key, claim: Claim, amount: Amount, cause: ReturnCause },
+    /// Venue: it now counts at most `cap` units of an asset.
+    SupplyCap { asset: AssetId, cap: Amount },
+    /// Venue: an hour began, over which the pool's outflow bucket refills by `size`.
+    OutflowLimit { asset: AssetId, size: Amount },
+    /// Venue: the grace after an outage began or ended for the link to `ledger`.
+    Grace { ledger: LedgerId, running: bool },
+    /// Venue: settlement's round of all debtors began or finished.
+    Settlement { finished: bool },
+}
+
+/// Why the venue did not keep all of a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReturnCause {
+    SupplyCap,
+    UnlistedAsset,
+    TooManyClaims,
+    TooSmall,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -225,6 +246,7 @@ impl Event {
             | Claim { account, .. }
             | Cash { account, .. }
             | Breach { account, .. }
+            | LockReturned { account, .. }
             | Seizure { account, .. }
             | SeizureSettled { account, .. }
             | Payout { account, .. } => {
@@ -236,7 +258,14 @@ impl Event {
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
             Prices { .. } | Funding { .. } => [Some(Topic::Prices), None],
-            Pool { .. } | Operated { .. } | Frozen { .. } | Bound { .. } => [None, None],
+            SupplyCap { .. }
+            | OutflowLimit { .. }
+            | Grace { .. }
+            | Settlement { .. }
+            | Pool { .. }
+            | Operated { .. }
+            | Frozen { .. }
+            | Bound { .. } => [None, None],
         };
         topics.into_iter().flatten()
     }

@@ -33,6 +33,15 @@ pub enum Message {
     Payout { payout: PayoutId, to: Key, asset: AssetId, amount: Amount },
     /// From the venue: a release that was asked for on the collateral ledger is refused.
     ReleaseRefused { lien: LienId, owner: Key, refusal: Refusal },
+    /// To the venue: a release, to be refused if the sender's height may be past `deadline`, or if
+    /// the account owes more than `seize_max`.
+    ReleaseRequested {
+        lien: LienId,
+        owner: Key,
+        amount: Option<Amount>,
+        deadline: Height,
+        seize_max: Option<Usd>,
+    },
 }
 
 impl Message {

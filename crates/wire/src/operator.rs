@@ -25,6 +25,12 @@ pub enum Operation {
     HandOver { to: ReplicaId },
     /// Restart a link from what both sides agree on. The peer's operators must do the same.
     RepairLink { repair: Box<Repair> },
+    /// At the venue: count at most `cap` units of an asset.
+    SetSupplyCap { asset: AssetId, cap: Amount },
+    /// At the venue: end the grace that follows an outage.
+    EndGrace,
+    /// On a collateral ledger: set the smallest holding of an asset that it must keep.
+    SetMinimumBalance { asset: AssetId, amount: Amount },
 }
 
 /// One ledger's half of a link's repair.

@@ -109,6 +109,16 @@ pub enum Refusal {
     ProposalOutdated,
     #[error("this proposal does not say what it was drawn up from; propose it again")]
     BasisMissing,
+    #[error("the request may have reached the venue after its deadline; ask again if still wanted")]
+    ReleaseExpired,
+    #[error("the release would first seize ${owed}, which is over its limit of ${limit}")]
+    SeizureTooLarge { owed: Usd, limit: Usd },
+    #[error(
+        "the hourly limit on outflow lets only {available} of asset {asset} leave now; ask for less, or try later"
+    )]
+    OutflowLimit { asset: AssetId, available: Amount },
+    #[error("this would leave less than the minimum of {minimum}; leave that much, or nothing")]
+    BelowMinimum { minimum: Amount },
 }
 
 /// Why a light client would not take a proof.
@@ -189,6 +199,7 @@ impl Refusal {
                 | MarketBusy
                 | PoolShort { .. }
                 | CutTooLarge { .. }
+                | OutflowLimit { .. }
         )
     }
 

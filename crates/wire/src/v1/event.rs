@@ -149,6 +149,9 @@ impl Event {
             Now::Claim { account, claim, change, amount, .. } => {
                 Self::Claim { account, claim, change: change.nearest(), amount }
             }
+            Now::LockReturned { account, claim, amount, .. } => {
+                Self::Claim { account, claim, change: ClaimChange::Released, amount }
+            }
             Now::Order { account, order, change, .. } => {
                 Self::Order { account, order, change: change.nearest() }
             }

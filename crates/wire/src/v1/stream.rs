@@ -80,7 +80,9 @@ impl Layout for Done {
         match self {
             Self::Accepted => variant!(out, 0),
             Self::Lien { lien } => variant!(out, 1, lien),
-            Self::Dropped { lien, amount } => variant!(out, 2, lien, amount),
+            Self::Dropped { lien, amount } | Self::Released { lien, amount, .. } => {
+                variant!(out, 2, lien, amount)
+            }
             Self::Traded { results } => variant!(out, 3, results),
             Self::Payout { payout } => variant!(out, 4, payout),
         }
