@@ -217,6 +217,8 @@ pub enum Topic {
         market: MarketId,
     },
     Prices,
+    /// The links' bounds, which say whether a ledger's collateral backs new risk.
+    Links,
 }
 
 impl Topic {
@@ -230,6 +232,7 @@ impl Topic {
             Topic::Book { market } => Query::Book { market, depth: u32::MAX },
             Topic::Trades { market } => Query::Trades { market },
             Topic::Prices => Query::Listings,
+            Topic::Links => Query::Ledger,
         }
     }
 }
@@ -258,14 +261,11 @@ impl Event {
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
             Prices { .. } | Funding { .. } => [Some(Topic::Prices), None],
-            SupplyCap { .. }
-            | OutflowLimit { .. }
-            | Grace { .. }
-            | Settlement { .. }
-            | Pool { .. }
-            | Operated { .. }
-            | Frozen { .. }
-            | Bound { .. } => [None, None],
+            Frozen { .. } | Bound { .. } => [Some(Topic::Links), None],
+            SupplyCap { .. } | OutflowLimit { .. } | Grace { .. } | Settlement { .. } => {
+                [None, None]
+            }
+            Pool { .. } | Operated { .. } => [None, None],
         };
         topics.into_iter().flatten()
     }
