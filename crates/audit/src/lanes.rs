@@ -146,7 +146,7 @@ impl Lanes {
     }
 
     /// The operators of `ledger` moved its cursors.
-    pub fn repair(&mut self, ledger: LedgerId, repair: &Repair) {
+    pub fn repair(&mut self, ledger: LedgerId, repair: &Rewind) {
         for (number, agreed) in (0..=u8::MAX).zip(&repair.inbound) {
             let Some(agreed) = agreed else { continue };
             self.0.entry((repair.peer, ledger, number)).or_default().applied = agreed.size;

@@ -57,7 +57,7 @@ impl Money {
         check_sent(&due, block.record, out);
         self.lanes.send(block.ledger, block.record, out);
         for operation in block.operations() {
-            if let Operation::RepairLink { repair } = operation {
+            if let Operation::RewindLink { rewind: repair } = operation {
                 self.lanes.repair(block.ledger, repair);
             }
         }

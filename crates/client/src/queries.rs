@@ -38,7 +38,7 @@ impl Ledger {
             Some(query) => Some(self.query(query, Consistency::Linearizable).await?.value),
             None => None,
         };
-        Ok(operation.into_action(answer.as_ref()))
+        Ok(operation.into_action(answer.as_ref(), &self.overview().await?.value.restores))
     }
 
     typed! {
@@ -46,6 +46,10 @@ impl Ledger {
         overview(): Ledger -> Ledger(Box<LedgerView>);
         /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
         handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);
+        /// Either ledger: a page of its totals on the link with `peer`, from the one after `after` on.
+        totals(peer: LedgerId, after: Option<Totals>): Totals -> Totals(Vec<Totals>);
+        /// Venue: `ledger`'s last statement, and a page of its differences after the first `skip`.
+        statement(ledger: LedgerId, skip: u64): Statement -> Statement(StatementPage);
         /// Either ledger: the subtree roots of the first `size` messages of a lane to `peer`.
         sent_frontier(peer: LedgerId, lane: u8, size: u64): SentFrontier -> Frontier(Frontier);
         /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.

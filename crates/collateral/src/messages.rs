@@ -29,10 +29,7 @@ impl Collateral {
             Message::ReleaseRefused { lien, owner, ref refusal } => {
                 context.emit(Event::ReleaseRefused { owner, lien, refusal: refusal.clone() });
             }
-            Message::Locked { .. }
-            | Message::ReleaseAsked { .. }
-            | Message::SeizureResult { .. }
-            | Message::PoolFunded { .. } => {}
+            _ => {}
         }
     }
 

@@ -98,9 +98,9 @@ pub(crate) fn venue_actions() -> Vec<Action> {
 fn operations() -> [Operation; 8] {
     let keys = key_set("spare", HOME);
     let start = Frontier { size: 0, roots: vec![] };
-    let lane = LaneRepair { agreed: start.clone(), pruned: vec![] };
+    let lane = LaneRewind { agreed: start.clone(), pruned: vec![] };
     let (inbound, outbound) = (vec![Some(start)], vec![Some(lane), None]);
-    let repair = Repair {
+    let repair = Rewind {
         peer: HOME,
         epoch: 3,
         own_keys: keys,
@@ -117,7 +117,7 @@ fn operations() -> [Operation; 8] {
         Operation::RotateKeys { keys },
         Operation::ReplaceReplica { replica: ReplicaId(1), with },
         Operation::HandOver { to: ReplicaId(2) },
-        Operation::RepairLink { repair: Box::new(repair) },
+        Operation::RewindLink { rewind: Box::new(repair) },
     ]
 }
 

@@ -106,6 +106,7 @@ impl<'a, W: Write> Statement<'a, W> {
             CashReason::PayoutCut { payout } => ("payout_cut", Some(payout.0)),
             CashReason::PoolFunded { .. } => ("pool_funded", None),
             CashReason::BadDebt => ("bad_debt", None),
+            CashReason::Restated { .. } => ("restated", None),
         };
         Line { kind, reference, ..Line::default() }
     }

@@ -40,7 +40,9 @@ impl Gate {
     /// Refuses an operation that overwrites a value without naming it.
     pub fn check_basis(command: &Command) -> Result<(), Refusal> {
         match &command.action {
-            Action::Operate { operation } if operation.basis_query(command.ledger).is_some() => {
+            Action::Operate { operation } | Action::Propose { operation, basis: None, .. }
+                if operation.basis_query(command.ledger).is_some() =>
+            {
                 Err(Refusal::BasisMissing)
             }
             _ => Ok(()),

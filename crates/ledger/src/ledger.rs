@@ -218,6 +218,7 @@ impl<R: Rules> Ledger<R> {
                 replicas: self.replicas.clone(),
                 operators: self.gate.operators,
                 links: self.link_views(),
+                restores: vec![],
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::SentFrontier { peer, lane, size } => {
@@ -273,7 +274,9 @@ impl<R: Rules> Ledger<R> {
                     // A message that means nothing here has still advanced the cursor.
                     inbox.extend(messages.iter().flat_map(Payload::message).map(|it| (peer, it)));
                 }
-                Ok(Received::Contradiction) => effects.events.push(Event::Frozen { peer }),
+                Ok(Received::Contradiction) => effects
+                    .events
+                    .push(Event::Frozen { peer, cause: wire::FreezeCause::Contradiction }),
             }
         }
         inbox
@@ -325,7 +328,7 @@ impl<R: Rules> Ledger<R> {
                 wire::check_replicas(&replicas).map(|()| self.replicas = replicas)
             }),
             Operation::HandOver { to } => seat(to),
-            Operation::RepairLink { repair } => {
+            Operation::RewindLink { rewind: repair } => {
                 self.link_index(repair.peer).and_then(|index| self.links[index].repair(repair))
             }
             _ => return None,

@@ -125,7 +125,7 @@ impl<R: Rules> Solo<R> {
     /// An operator command with three signatures, drawn up from the present state.
     pub fn sign_operation(&mut self, operation: Operation) -> Signed {
         let answer = operation.basis_query(self.id()).and_then(|it| self.ledger.query(&it).ok());
-        self.sign_as_operators(operation.into_action(answer.as_ref()))
+        self.sign_as_operators(operation.into_action(answer.as_ref(), &[]))
     }
 
     pub fn sign_as_operators(&mut self, action: Action) -> Signed {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Frontier, KeySet, LaneRepair, LaneView,
-    LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Refusal, Repair,
+    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Frontier, KeySet, LaneRewind, LaneView,
+    LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Refusal, Rewind,
     Stamp, Version, lanes_from,
 };
 
@@ -191,7 +191,7 @@ impl Link {
     }
 
     /// Gives both directions new keys and restarts them from the points that both sides agree on.
-    pub fn repair(&mut self, repair: &Repair) -> Result<(), Refusal> {
+    pub fn repair(&mut self, repair: &Rewind) -> Result<(), Refusal> {
         repair.own_keys.check()?;
         repair.peer_keys.check()?;
         let used = self.outbox.epoch.max(self.inbox.epoch);
@@ -226,7 +226,11 @@ impl Link {
 
     pub fn view(&self, now: &BlockInfo) -> LinkView {
         let at_venue = self.inbox.destination == LedgerId::VENUE;
-        let lane_view = |lane: &Lane| LaneView { sent: lane.size(), acknowledged: lane.pruned() };
+        let lane_view = |lane: &Lane| LaneView {
+            sent: lane.size(),
+            acknowledged: lane.pruned(),
+            oldest_age: None,
+        };
         LinkView {
             peer: self.peer(),
             own_epoch: self.outbox.epoch,
@@ -237,7 +241,12 @@ impl Link {
             inbound: self.inbox.lanes.iter().map(|tree| tree.frontier().clone()).collect(),
             lag: self.bound.lag(now).filter(|_| at_venue),
             bound: at_venue.then(|| self.bound(now)),
-            frozen: self.frozen.as_deref().cloned(),
+            frozen: self.frozen.as_deref().cloned().map(|it| wire::Freeze {
+                cause: wire::FreezeCause::Contradiction,
+                evidence: Some(it),
+            }),
+            restating: false,
+            lane_epoch: 0,
         }
     }
 
@@ -260,6 +269,8 @@ impl Link {
             lanes: self.outbox.heads(),
             cursors: self.inbox.lanes.iter().map(Tree::head).collect(),
             echo: self.inbox.echo(),
+            lane_epoch: 0,
+            frozen: false,
         };
         Unsigned { checkpoint, keys: self.outbox.keys }
     }
@@ -278,7 +289,7 @@ fn agreed_tree(agreed: &Frontier) -> Result<Tree, Refusal> {
 }
 
 /// `lane` with its pruned messages put back from the agreed point on, if that point is its own.
-fn rewind(lane: &Lane, repair: &LaneRepair) -> Result<Lane, Refusal> {
+fn rewind(lane: &Lane, repair: &LaneRewind) -> Result<Lane, Refusal> {
     let agreed = agreed_tree(&repair.agreed)?;
     let own = lane.tree_at(agreed.size());
     let rewound = match own {

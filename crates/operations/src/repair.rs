@@ -48,7 +48,7 @@ pub struct LaneReport {
 
 /// What one ledger's operators must sign, and what it does to the lanes into that ledger.
 pub struct Half {
-    pub repair: Repair,
+    pub repair: Rewind,
     pub effects: Vec<String>,
 }
 
@@ -133,7 +133,7 @@ pub async fn plan([venue, home]: &[End; 2], cards: &[Card]) -> Result<[Half; 2]>
     let (down, up) = (Direction::mend(venue, home).await?, Direction::mend(home, venue).await?);
     let half = |end: &End, own_keys, peer_keys, into: &Direction, out: &Direction| {
         let (inbound, outbound) = (into.cursors.clone(), out.pruned.clone());
-        let repair = Repair { peer: end.link.peer, epoch, own_keys, peer_keys, inbound, outbound };
+        let repair = Rewind { peer: end.link.peer, epoch, own_keys, peer_keys, inbound, outbound };
         if encode(&repair).len() > REPAIR_BYTES_MAX {
             let why =
                 "the lost messages do not fit in one command of 1 MiB; restore a later backup";
@@ -162,7 +162,7 @@ fn new_keys(end: &End, cards: &[Card]) -> Result<KeySet> {
 #[derive(Default)]
 struct Direction {
     cursors: Vec<Option<Frontier>>,
-    pruned: Vec<Option<LaneRepair>>,
+    pruned: Vec<Option<LaneRewind>>,
     effects: Vec<String>,
 }
 
@@ -246,7 +246,7 @@ async fn applied_since(receiver: &End, lane: u8, from: u64) -> Result<Lane> {
 }
 
 /// The messages that `sender` has pruned and `receiver` no longer has.
-async fn recover(sender: &End, receiver: &End, report: &LaneReport) -> Result<LaneRepair> {
+async fn recover(sender: &End, receiver: &End, report: &LaneReport) -> Result<LaneRewind> {
     let (wanted, mut pruned) = (report.applied..report.acknowledged, vec![]);
     let visit = |record: Record| {
         let lost = record.effects.sent.iter().filter(|sent| {
@@ -262,7 +262,7 @@ async fn recover(sender: &End, receiver: &End, report: &LaneReport) -> Result<La
         Lane::resume(Tree::try_from(agreed.clone()).map_err(Error::invalid)?, pruned.clone());
     match rebuilt.tree_at(wanted.end) {
         Some(tree) if sender.has_sent(report.lane, tree.frontier()).await? => {
-            Ok(LaneRepair { agreed, pruned })
+            Ok(LaneRewind { agreed, pruned })
         }
         _ => Err(Error::Unrepairable(format!(
             "the records of {} no longer hold messages {wanted:?} of lane {}; restore a later backup",

@@ -38,7 +38,7 @@ impl Basis {
     /// Fails if the value has changed since `command` was drawn up, other than to what it proposes.
     pub fn require_unchanged(&self, command: &Command) -> Result<(), Refusal> {
         let is_same = match command.action {
-            Action::Propose { basis, .. } => basis == self.current,
+            Action::Propose { basis, .. } => basis == Some(self.current),
             _ => match v1::basis_in(&command.request) {
                 Some(start) => self.current.0.starts_with(start),
                 None => return Ok(()),
@@ -68,12 +68,14 @@ impl Operation {
         }
     }
 
-    /// The action that proposes this, given the answer to its [`basis_query`](Self::basis_query).
-    pub fn into_action(self, answer: Option<&View>) -> Action {
-        let (basis, operation) = (answer.and_then(|view| self.basis_in(view)), Box::new(self));
-        match basis {
-            Some(basis) => Action::Propose { operation, basis: basis.current },
-            None => Action::Operate { operation },
+    /// The action that proposes this, given the answer to its [`basis_query`](Self::basis_query),
+    /// on a ledger that has had these `restores`.
+    pub fn into_action(self, answer: Option<&View>, restores: &[Restore]) -> Action {
+        let basis = answer.and_then(|view| self.basis_in(view)).map(|basis| basis.current);
+        let (operation, restored) = (Box::new(self), restores.last().map(|it| it.stamp));
+        match (basis, restored) {
+            (None, None) => Action::Operate { operation },
+            _ => Action::Propose { operation, basis, restored },
         }
     }
 

@@ -31,6 +31,12 @@ pub struct Checkpoint {
     /// What the source has applied of the opposite direction, lane by lane.
     pub cursors: Vec<TreeHead>,
     pub echo: Option<Echo>,
+    /// The epoch of the link's last repair, or 0. Positions in the lanes count from that repair.
+    #[serde(default)]
+    pub lane_epoch: u32,
+    /// Whether the source has frozen the link. Such a checkpoint proves nothing else.
+    #[serde(default)]
+    pub frozen: bool,
 }
 
 impl Checkpoint {
@@ -59,6 +65,8 @@ impl BorshSerialize for Checkpoint {
             lanes,
             cursors,
             echo,
+            lane_epoch,
+            frozen,
         } = self;
         BorshSerialize::serialize(deployment, writer)?;
         version.write(VERSION_MARKER, writer)?;
@@ -75,7 +83,11 @@ impl BorshSerialize for Checkpoint {
             cursors,
             echo,
         );
-        BorshSerialize::serialize(&fields, writer)
+        BorshSerialize::serialize(&fields, writer)?;
+        match *version {
+            Version::V1 => Ok(()),
+            _ => BorshSerialize::serialize(&(lane_epoch, frozen), writer),
+        }
     }
 }
 
@@ -85,6 +97,10 @@ impl BorshDeserialize for Checkpoint {
         let (version, source) = Version::read(VERSION_MARKER, reader)?;
         let (destination, epoch, next_keys, block, height, term, stamp, lanes, cursors, echo) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let (lane_epoch, frozen) = match version {
+            Version::V1 => (0, false),
+            _ => BorshDeserialize::deserialize_reader(reader)?,
+        };
         let source = LedgerId(source);
         Ok(Self {
             version,
@@ -100,6 +116,8 @@ impl BorshDeserialize for Checkpoint {
             lanes,
             cursors,
             echo,
+            lane_epoch,
+            frozen,
         })
     }
 }

@@ -56,9 +56,10 @@ pub enum Action {
     Report { markets: Vec<MarketPrice>, assets: Vec<AssetPrice> },
     /// On either ledger, signed by three of its five operators: an operation that overwrites nothing.
     Operate { operation: Box<Operation> },
-    /// The same for an operation that overwrites a value. It runs only while that value still has
-    /// the digest `basis`.
-    Propose { operation: Box<Operation>, basis: Hash },
+    /// The same for an operation that overwrites a value, or on a ledger that has been restored. It
+    /// runs only while that value has the digest `basis`, and the last [`Restore`] has the stamp
+    /// `restored`.
+    Propose { operation: Box<Operation>, basis: Option<Hash>, restored: Option<Stamp> },
 }
 
 /// One recipient of newly minted units.

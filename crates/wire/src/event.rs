@@ -23,8 +23,16 @@ pub enum Event {
 
     /// Either ledger: the operators did this.
     Operated { operation: Box<Operation> },
-    /// Either ledger: `peer` signed for something that this ledger never sent.
-    Frozen { peer: LedgerId },
+    /// Either ledger: the link with `peer` is frozen until it is repaired.
+    Frozen { peer: LedgerId, cause: FreezeCause },
+    /// Either ledger: this is the first block after a restore or an override.
+    Restored { last_kept: u64 },
+    /// Venue: `ledger`'s statement has ended. Its differences follow, and then what they change.
+    Restated { ledger: LedgerId, statement: Statement },
+    /// Venue: one difference between its books and `ledger`'s statement.
+    Difference { ledger: LedgerId, difference: Difference },
+    /// Venue: what it had paid to `to`, and a repair showed to be undelivered, is sent again.
+    PayoutResent { payout: PayoutId, to: Key, asset: AssetId, amount: Amount },
 
     /// Venue: what it knows of `ledger`'s height, from the start of this block.
     Bound { ledger: LedgerId, bound: Bound },
@@ -90,6 +98,8 @@ pub enum ClaimChange {
     WrittenOff,
     /// Only the stage changed. Leaving `backing` is the warning to renew.
     Stage,
+    /// A repair showed that the lien does not hold it.
+    Lost,
 }
 
 /// How an account stood just before a breach or a seizure. Version 1 of the rules recorded none.
@@ -174,6 +184,10 @@ pub enum CashReason {
     },
     /// What the fund pays a bankrupt account when a counterparty cannot bear its bankruptcy price.
     BadDebt,
+    /// A difference that a repair found in `asset`.
+    Restated {
+        asset: AssetId,
+    },
 }
 
 /// Something to subscribe to.
@@ -225,6 +239,8 @@ impl Event {
             | Lien { lien: crate::Lien { owner: account, .. }, .. }
             | Paid { to: account, .. }
             | ReleaseRefused { owner: account, .. }
+            | Difference { difference: crate::Difference { account, .. }, .. }
+            | PayoutResent { to: account, .. }
             | Claim { account, .. }
             | Cash { account, .. }
             | Breach { account, .. }
@@ -239,8 +255,8 @@ impl Event {
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
             Prices { .. } | Funding { .. } => [Some(Topic::Prices), None],
-            Frozen { .. } | Bound { .. } => [Some(Topic::Links), None],
-            Pool { .. } | Operated { .. } => [None, None],
+            Frozen { .. } | Restated { .. } | Bound { .. } => [Some(Topic::Links), None],
+            Pool { .. } | Operated { .. } | Restored { .. } => [None, None],
         };
         topics.into_iter().flatten()
     }

@@ -33,15 +33,28 @@ pub enum Message {
     Payout { payout: PayoutId, to: Key, asset: AssetId, amount: Amount },
     /// From the venue: a release that was asked for on the collateral ledger is refused.
     ReleaseRefused { lien: LienId, owner: Key, refusal: Refusal },
+    /// To the venue, in a statement: a live lien.
+    StatedLien { lien: LienId, owner: Key, asset: AssetId, remaining: Amount, expiry: Height },
+    /// To the venue, in a statement: one owner's totals in one asset.
+    StatedTotals { totals: Totals },
+    /// To the venue, in a statement: what the pool holds of one asset.
+    StatedPool { asset: AssetId, amount: Amount },
+    /// To the venue: the statement is complete, and describes the ledger at `height`.
+    StatementEnd { height: Height },
+    /// To the venue, once, from an upgraded ledger: the results after this count in the totals.
+    CountSeizures,
+    /// From the venue, once, when it is upgraded: the payouts after this count in the totals.
+    CountPayouts,
 }
 
 impl Message {
     /// Seizures have a lane of their own, so they overtake any queue of releases.
     pub fn lane(&self) -> u8 {
         match self {
-            Message::Drop { .. } | Message::Payout { .. } | Message::ReleaseRefused { .. } => {
-                ORDINARY_LANE
-            }
+            Message::Drop { .. }
+            | Message::Payout { .. }
+            | Message::ReleaseRefused { .. }
+            | Message::CountPayouts => ORDINARY_LANE,
             _ => URGENT_LANE,
         }
     }

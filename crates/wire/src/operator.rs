@@ -23,15 +23,19 @@ pub enum Operation {
     ReplaceReplica { replica: ReplicaId, with: ReplicaInfo },
     /// Ask the leader to hand over.
     HandOver { to: ReplicaId },
-    /// Restart a link from what both sides agree on. The peer's operators must do the same.
+    /// Version 1's repair, which only its blocks can run.
+    RewindLink { rewind: Box<Rewind> },
+    /// Freeze the link with `peer` until it is repaired.
+    SuspendLink { peer: LedgerId },
+    /// Restart a link with new keys and empty lanes. The peer's operators must do the same.
     RepairLink { repair: Box<Repair> },
 }
 
-/// One ledger's half of a link's repair.
+/// One ledger's half of a repair under version 1.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Repair {
+pub struct Rewind {
     pub peer: LedgerId,
     /// The key epoch of both directions from now on, above any that either has used.
     pub epoch: u32,
@@ -42,13 +46,13 @@ pub struct Repair {
     /// setting it back would apply messages twice.
     pub inbound: Vec<Option<Frontier>>,
     /// For each lane to the peer whose pruned messages the peer needs again, or else `None`.
-    pub outbound: Vec<Option<LaneRepair>>,
+    pub outbound: Vec<Option<LaneRewind>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct LaneRepair {
+pub struct LaneRewind {
     /// The last point that both sides agree on.
     pub agreed: Frontier,
     /// The messages from there on, as far as this ledger has pruned them.

@@ -109,6 +109,10 @@ pub enum Refusal {
     ProposalOutdated,
     #[error("this proposal does not say what it was drawn up from; propose it again")]
     BasisMissing,
+    #[error("the link to ledger {ledger} is frozen until the operators of both ends repair it")]
+    LinkFrozen { ledger: LedgerId },
+    #[error("the ledger was restored from a backup, and waits for its links to be repaired")]
+    AwaitingRepair,
 }
 
 /// Why a light client would not take a proof.
@@ -133,6 +137,8 @@ pub enum ProofFault {
     WrongRoot,
     #[error("the link is frozen until its operators repair it")]
     Frozen,
+    #[error("too many results of seizures are unacknowledged; bring a newer checkpoint")]
+    Backlogged,
     #[error("its ledger still runs version 1 of the rules, and must be upgraded")]
     OldVersion,
 }

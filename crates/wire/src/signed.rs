@@ -39,7 +39,8 @@ impl Signed {
 
     fn check_size(&self) -> Result<(), Refusal> {
         let by_operators = self.command.action.operation().is_some();
-        let cosigners_max = if by_operators { KEYS - 1 } else { 0 };
+        // New operators sign beside the old.
+        let cosigners_max = if by_operators { 2 * KEYS - 1 } else { 0 };
         Refusal::unless_within("cosignatures", self.cosignatures.len(), cosigners_max)?;
         self.command.action.check_size()
     }

@@ -10,6 +10,8 @@ pub struct LedgerView {
     pub replicas: Vec<ReplicaInfo>,
     pub operators: KeySet,
     pub links: Vec<LinkView>,
+    /// Oldest first.
+    pub restores: Vec<Restore>,
 }
 
 /// Both directions between a ledger and one peer, as that ledger sees them.
@@ -24,12 +26,15 @@ pub struct LinkView {
     pub outbound: Vec<LaneView>,
     /// What has been applied of each lane from the peer.
     pub inbound: Vec<Frontier>,
-    /// At the venue: the age of the newest echo, which is a full round trip of the link.
+    /// The age of the newest echo, which is a full round trip of the link.
     pub lag: Option<Span>,
     /// At the venue: what it knows of the peer's height.
     pub bound: Option<Bound>,
-    /// The checkpoint that froze the link.
-    pub frozen: Option<Certificate>,
+    pub frozen: Option<Freeze>,
+    /// At the venue: whether its half of a repair has run, and the statement has yet to end.
+    pub restating: bool,
+    /// The epoch of the last repair, or 0. The ends differ while only one half of a repair has run.
+    pub lane_epoch: u32,
 }
 
 /// The backlog is `sent` − `acknowledged`.
@@ -38,6 +43,8 @@ pub struct LinkView {
 pub struct LaneView {
     pub sent: u64,
     pub acknowledged: u64,
+    /// How long the oldest unacknowledged message has waited, if there is one.
+    pub oldest_age: Option<Span>,
 }
 
 /// What one replica says of itself. It answers this even when it may answer nothing else.

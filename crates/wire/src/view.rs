@@ -11,7 +11,7 @@ pub enum Query {
     Ledger,
     /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
     Handovers { peer: LedgerId },
-    /// Either ledger: the subtree roots of the first `size` messages of a lane to `peer`.
+    /// No longer answered.
     SentFrontier { peer: LedgerId, lane: u8, size: u64 },
     /// Collateral ledger: one owner's balances and live liens.
     Holdings { owner: Key },
@@ -33,6 +33,10 @@ pub enum Query {
     Preview { account: Key, action: Action },
     /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.
     Unacknowledged { peer: LedgerId, owner: Key },
+    /// Either ledger: a page of its totals on the link with `peer`, from the one after `after` on.
+    Totals { peer: LedgerId, after: Option<Totals> },
+    /// Venue: `ledger`'s last statement, and a page of its differences after the first `skip`.
+    Statement { ledger: LedgerId, skip: u64 },
 }
 
 /// The answer to a [`Query`].
@@ -53,6 +57,8 @@ pub enum View {
     Risk(Box<Risk>),
     Preview(Box<Preview>),
     Unacknowledged(Vec<Queued>),
+    Totals(Vec<Totals>),
+    Statement(StatementPage),
 }
 
 /// A message, and its position in its lane.

@@ -52,6 +52,7 @@ impl Venue {
                 self.check_bad_debt(account, change, out);
                 self.block.transferred += change;
             }
+            CashReason::Restated { .. } => self.booked += change,
             CashReason::Seizure { .. }
             | CashReason::LateSeizure { .. }
             | CashReason::Payout { .. }

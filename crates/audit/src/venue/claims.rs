@@ -94,7 +94,7 @@ impl Venue {
             ClaimChange::Seized => self.cut_for_seizure(account, lien, amount, out),
             ClaimChange::Released => self.release(account, lien, amount, out),
             ClaimChange::Lapsed => self.drop_lapsed(account, claim, amount, out),
-            ClaimChange::WrittenOff => {
+            ClaimChange::WrittenOff | ClaimChange::Lost => {
                 let (proven, expiry) = (self.world.scene.bound(lien.ledger).proven, claim.expiry);
                 require!(
                     out,

@@ -175,7 +175,12 @@ impl Scripted {
             }
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;
-                let view = LedgerView { replicas: script.roster.clone(), operators, links: vec![] };
+                let view = LedgerView {
+                    replicas: script.roster.clone(),
+                    operators,
+                    links: vec![],
+                    restores: vec![],
+                };
                 Response::View { at, view: View::Ledger(Box::new(view)) }
             }
             Request::Subscribe { resume, .. } => {

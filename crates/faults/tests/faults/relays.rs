@@ -28,6 +28,8 @@ fn proof() -> Proof {
         lanes: vec![],
         cursors: vec![],
         echo: None,
+        lane_epoch: 0,
+        frozen: false,
     };
     let run = Run { lane: 0, start: 0, messages: vec![], boundary: vec![] };
     let mut proof = Proof { certificate: Certificate { checkpoint, attestations: vec![] }, run };

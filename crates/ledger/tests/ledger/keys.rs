@@ -131,7 +131,10 @@ fn a_contradiction_reaches_the_log_even_if_it_brings_nothing_else() {
     venue.say(HOME, notes(0..4));
     (0..2).for_each(|_| round_trip(&mut venue, &mut home));
     let proof = admit(&restored, VENUE, &venue.proofs_for(&restored, 0)[0]).unwrap().unwrap();
-    assert_eq!(restored.commit(vec![proof], vec![]).events, [Event::Frozen { peer: VENUE }]);
+    assert_eq!(
+        restored.commit(vec![proof], vec![]).events,
+        [Event::Frozen { peer: VENUE, cause: FreezeCause::Contradiction }]
+    );
 }
 
 fn frontier_of(messages: &[Message]) -> Frontier {
@@ -143,7 +146,7 @@ fn repair(
     solo: &mut Solo<Puppet>,
     peer: LedgerId,
     inbound: Vec<Frontier>,
-    outbound: Vec<LaneRepair>,
+    outbound: Vec<LaneRewind>,
 ) -> Outcome {
     let (inbound, outbound) = (inbound.into_iter().map(Some), outbound.into_iter().map(Some));
     repair_some(solo, peer, inbound.collect(), outbound.collect())
@@ -153,15 +156,15 @@ fn repair_some(
     solo: &mut Solo<Puppet>,
     peer: LedgerId,
     inbound: Vec<Option<Frontier>>,
-    outbound: Vec<Option<LaneRepair>>,
+    outbound: Vec<Option<LaneRewind>>,
 ) -> Outcome {
     let (own_keys, peer_keys) = (hold(solo, "repaired"), key_set("repaired", peer));
-    let repair = Box::new(Repair { peer, epoch: 5, own_keys, peer_keys, inbound, outbound });
-    solo.operate(Operation::RepairLink { repair })
+    let repair = Box::new(Rewind { peer, epoch: 5, own_keys, peer_keys, inbound, outbound });
+    solo.operate(Operation::RewindLink { rewind: repair })
 }
 
-fn from(agreed: &[Message], pruned: &[Message]) -> LaneRepair {
-    LaneRepair { agreed: frontier_of(agreed), pruned: pruned.iter().map(Payload::of).collect() }
+fn from(agreed: &[Message], pruned: &[Message]) -> LaneRewind {
+    LaneRewind { agreed: frontier_of(agreed), pruned: pruned.iter().map(Payload::of).collect() }
 }
 
 #[test]

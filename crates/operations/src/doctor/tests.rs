@@ -23,7 +23,12 @@ fn healthy() -> Facts {
             LinkView { bound: view.bound.map(|bound| Bound { fresh: true, ..bound }), ..view }
         };
         let links = deployment.peers_of(id).map(link).collect();
-        let view = LedgerView { replicas: info.replicas.clone(), operators: info.operators, links };
+        let view = LedgerView {
+            replicas: info.replicas.clone(),
+            operators: info.operators,
+            links,
+            restores: vec![],
+        };
         LedgerFacts {
             name: info.name.clone(),
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),

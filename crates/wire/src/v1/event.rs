@@ -69,7 +69,9 @@ impl From<Event> for crate::Event {
                 Self::ReleaseRefused { owner, lien, refusal }
             }
             Event::Operated { operation } => Self::Operated { operation },
-            Event::Frozen { peer } => Self::Frozen { peer },
+            Event::Frozen { peer } => {
+                Self::Frozen { peer, cause: crate::FreezeCause::Contradiction }
+            }
             Event::Bound { ledger, bound } => Self::Bound { ledger, bound },
             Event::Prices { markets, assets } => Self::Prices { markets, assets },
             Event::Claim { account, claim, change, amount } => {

@@ -125,10 +125,26 @@ impl Layout for LinkView {
     fn write(self, out: &mut Vec<u8>) -> Option<()> {
         append(&(self.peer, self.own_epoch, self.own_keys, self.peer_epoch, self.peer_keys), out);
         self.outbound.write(out)?;
-        // Clients read only whether the link is frozen, and do not check the evidence.
-        let frozen = self.frozen.map(|it| Certificate {
-            checkpoint: Checkpoint { version: Version::V1, ..it.checkpoint },
-            ..it
+        // Clients read only whether the link is frozen, which takes a certificate of any kind.
+        let frozen = self.frozen.map(|_| Certificate {
+            checkpoint: Checkpoint {
+                version: Version::V1,
+                deployment: DeploymentId([0; 16]),
+                source: self.peer,
+                destination: self.peer,
+                epoch: self.peer_epoch,
+                next_keys: None,
+                block: 0,
+                height: Height(0),
+                term: 0,
+                stamp: Stamp(0),
+                lanes: vec![],
+                cursors: vec![],
+                echo: None,
+                lane_epoch: 0,
+                frozen: false,
+            },
+            attestations: vec![],
         });
         append(&(self.inbound, self.lag, self.bound, frozen), out);
         Some(())

@@ -173,10 +173,10 @@ impl Change {
             }
             Self::HandOver { seat } => Operation::HandOver { to: ReplicaId(seat) },
             Self::RepairLink { plan } => {
-                let repair: Box<Repair> = files::read_json(&plan)?;
+                let repair: Box<Rewind> = files::read_json(&plan)?;
                 let is_ours = view.links.iter().any(|link| link.peer == repair.peer);
                 require(Refusal::unless(is_ours, "that is the other ledger's half of the repair"))?;
-                Operation::RepairLink { repair }
+                Operation::RewindLink { rewind: repair }
             }
         })
     }

@@ -54,7 +54,9 @@ impl Evidence {
         let (mut paragraphs, mut frozen, mut lanes) = (vec![], vec![], vec![]);
         for (end, peer) in [(venue, &home.ledger), (home, &venue.ledger)] {
             lanes.extend(repair::compare(&end.ledger, peer).await?);
-            let Some(certificate) = &end.link.frozen else { continue };
+            let Some(wire::Freeze { evidence: Some(certificate), .. }) = &end.link.frozen else {
+                continue;
+            };
             let (by, keys) = (end.ledger.name(), end.link.peer_keys);
             paragraphs.push(describe(certificate, by, peer.name()));
             frozen.push(json!({ "by": by, "certificate": certificate, "peer_keys": keys }));

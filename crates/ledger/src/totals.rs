@@ -1,0 +1,70 @@
+//! The units ever seized from each owner and ever paid to each, which both ends of a link count.
+//! A repair compares them to find whose seizures and payouts one end has forgotten.
+
+use std::ops::Bound;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{Amount, AssetId, Key, PAGE_MAX, Totals};
+
+use crate::stored;
+
+/// The counts wrap around, since the same units can be seized and paid any number of times.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct TotalsByOwner {
+    /// What has been seized, and what has been paid.
+    #[borsh(serialize_with = "stored::write_map", deserialize_with = "stored::read_map")]
+    counts: imbl::OrdMap<(Key, AssetId), (Amount, Amount)>,
+}
+
+impl TotalsByOwner {
+    pub fn add_seized(&mut self, owner: Key, asset: AssetId, amount: Amount) {
+        let (seized, _) = self.counts.entry((owner, asset)).or_default();
+        seized.0 = seized.0.wrapping_add(amount.0);
+    }
+
+    pub fn add_paid(&mut self, owner: Key, asset: AssetId, amount: Amount) {
+        let (_, paid) = self.counts.entry((owner, asset)).or_default();
+        paid.0 = paid.0.wrapping_add(amount.0);
+    }
+
+    pub fn set(&mut self, Totals { owner, asset, seized, paid }: Totals) {
+        self.counts.insert((owner, asset), (seized, paid));
+    }
+
+    pub fn get(&self, owner: Key, asset: AssetId) -> Totals {
+        let (seized, paid) = self.counts.get(&(owner, asset)).copied().unwrap_or_default();
+        Totals { owner, asset, seized, paid }
+    }
+
+    /// In order of owner and asset.
+    pub fn iter(&self) -> impl Iterator<Item = Totals> {
+        self.after(None)
+    }
+
+    /// At most [`PAGE_MAX`] of those that follow `last`.
+    pub fn page(&self, last: Option<(Key, AssetId)>) -> Vec<Totals> {
+        self.after(last).take(PAGE_MAX).collect()
+    }
+
+    /// These totals and `other`'s, wherever they differ, in order of owner and asset.
+    pub fn differences(&self, other: &Self) -> Vec<(Totals, Totals)> {
+        let keys = self.counts.keys().chain(other.counts.keys());
+        let mut keys: Vec<_> =
+            keys.filter(|key| self.counts.get(key) != other.counts.get(key)).collect();
+        keys.sort();
+        keys.dedup();
+        let pair = |&(owner, asset)| (self.get(owner, asset), other.get(owner, asset));
+        keys.into_iter().map(pair).collect()
+    }
+
+    fn after(&self, last: Option<(Key, AssetId)>) -> impl Iterator<Item = Totals> {
+        let rest = (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let totals = |(&(owner, asset), &(seized, paid))| Totals { owner, asset, seized, paid };
+        self.counts.range(rest).map(totals)
+    }
+}
+
+/// How many millionths the count `to` is ahead of the count `from`, which may be negative.
+pub fn count_between(from: Amount, to: Amount) -> i128 {
+    i128::from(to.0.wrapping_sub(from.0) as i64)
+}

@@ -1,0 +1,119 @@
+//! Frozen links, restores, and the statement that ends a repair.
+
+use crate::derives::*;
+use crate::*;
+
+/// The most totals or differences in one answer.
+pub const PAGE_MAX: usize = 10_000;
+
+/// One ledger's half of a link's repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Repair {
+    pub peer: LedgerId,
+    /// The key epoch of both directions from now on, above any that either has used.
+    pub epoch: u32,
+    pub own_keys: KeySet,
+    pub peer_keys: KeySet,
+    /// At the venue: the most cash that the peer's statement may move.
+    pub cash_max: Usd,
+}
+
+/// Why a link is frozen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Freeze {
+    pub cause: FreezeCause,
+    /// The peer's checkpoint that froze it, if one did.
+    pub evidence: Option<Certificate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FreezeCause {
+    /// The peer's keys signed for something that this ledger never sent, or signed two handovers.
+    Contradiction,
+    /// The peer has frozen its end.
+    Peer,
+    /// This ledger's operators suspended the link.
+    Suspended,
+    /// This ledger was restored or overridden.
+    Restored,
+    /// The peer's statement would have moved more cash than the repair allowed.
+    PastLimit,
+}
+
+/// A restore from a backup, or an override. Whatever followed block `kept` before it is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Restore {
+    pub kept: u64,
+    /// The stamp of the first block after it.
+    pub stamp: Stamp,
+}
+
+/// The units of an asset ever seized from `owner`, and ever paid to it. They wrap around at 2⁶⁴
+/// millionths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Totals {
+    pub owner: Key,
+    pub asset: AssetId,
+    pub seized: Amount,
+    pub paid: Amount,
+}
+
+/// What the venue made of a collateral ledger's statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Statement {
+    /// When its end arrived, by the venue's clock.
+    pub stamp: Stamp,
+    /// The collateral ledger's height when it was made.
+    pub height: Height,
+    /// Whether it showed that nothing was lost.
+    pub agreed: bool,
+    /// If not, `cash_moved` was past `cash_max`, so nothing changed and the link froze again.
+    pub applied: bool,
+    /// The sum of the differences' cash, without their signs.
+    pub cash_moved: Usd,
+    pub cash_max: Usd,
+    /// How many differences there were.
+    pub differences: u64,
+}
+
+/// The venue had `booked` units where a statement has `stated`. That adds `cash` to `account`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Difference {
+    pub account: Key,
+    pub asset: AssetId,
+    pub subject: Subject,
+    pub booked: Amount,
+    pub stated: Amount,
+    pub cash: Usd,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Subject {
+    /// A claim that was larger than its lien. This moves no cash.
+    Claim { lien: LienId },
+    /// The total seized from the account.
+    Seized,
+    /// The total paid to the account.
+    Paid,
+    /// The pool, once the other differences and any resent payouts are allowed for. It is the fund's.
+    Pool,
+}
+
+/// The last statement on a link, if there has been one, and some of its differences.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct StatementPage {
+    pub statement: Option<Statement>,
+    pub differences: Vec<Difference>,
+}
