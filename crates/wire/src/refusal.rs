@@ -119,6 +119,10 @@ pub enum Refusal {
     OutflowLimit { asset: AssetId, available: Amount },
     #[error("this would leave less than the minimum of {minimum}; leave that much, or nothing")]
     BelowMinimum { minimum: Amount },
+    #[error("the link to ledger {ledger} is frozen until the operators of both ends repair it")]
+    LinkFrozen { ledger: LedgerId },
+    #[error("the ledger was restored from a backup, and waits for its links to be repaired")]
+    AwaitingRepair,
 }
 
 /// Why a light client would not take a proof.
@@ -143,6 +147,8 @@ pub enum ProofFault {
     WrongRoot,
     #[error("the link is frozen until its operators repair it")]
     Frozen,
+    #[error("too many results of seizures are unacknowledged; bring a newer checkpoint")]
+    Backlogged,
     #[error("its ledger still runs version 1 of the rules, and must be upgraded")]
     OldVersion,
 }
