@@ -1,42 +1,169 @@
-//! How much a block does that nobody asked for.
+//! Limits on the work in one block.
 //!
-//! Each kind of work has its own allowance, so that none can starve another. A step is one claim,
-//! seizure, fill or cancel, and takes a few microseconds.
+//! Work is counted in steps. A step is an instruction, a proven message, or one claim, seizure, fill,
+//! cancel or review, and takes a few microseconds. The leader bounds a block's commands and messages
+//! as it cuts the block, and writes into it an allowance for background work. That allowance is
+//! divided here, so that no task can starve another and what one leaves goes to the next.
 
-/// Steps that are left.
-pub(crate) struct Budget(u32);
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Venue;
+
+/// A kind of background work. They are listed in the order in which a block runs them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Task {
+    Stages,
+    Revisits,
+    Switches,
+    Cancels,
+    Bankruptcies,
+    Seizures,
+    Liquidations,
+    Unwinding,
+    Collection,
+    Triggers,
+}
+
+/// Each task's share of the allowance while all of them are behind.
+const WEIGHTS: &[(Task, u64)] = &[
+    (Task::Stages, 2),
+    (Task::Revisits, 1),
+    (Task::Switches, 1),
+    (Task::Cancels, 2),
+    (Task::Bankruptcies, 4),
+    (Task::Seizures, 4),
+    (Task::Liquidations, 2),
+    (Task::Unwinding, 1),
+    (Task::Collection, 1),
+    (Task::Triggers, 2),
+];
+
+/// A task that is behind counts this many times its weight, so little is kept back for idle ones.
+const BEHIND_FACTOR: u64 = 16;
+
+/// Bankruptcies get this many steps before they draw on the allowance. Trading waits until all are
+/// closed, so an ordinary move in prices must be dealt with in its own block, whatever the leader allows.
+const BANKRUPTCY_STEPS: u32 = 4_096;
+
+/// The block's allowance for background work.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Allowance {
+    /// A bit for each task that used its whole share when it last ran.
+    behind: u32,
+    #[borsh(skip)]
+    budget: Budget,
+}
+
+impl Allowance {
+    pub fn begin_block(&mut self, steps: u32) {
+        self.budget = Budget::new(steps);
+    }
+
+    /// What `task` may spend, leaving the tasks after it their shares. It is never zero.
+    fn share(&self, task: Task) -> Budget {
+        let mut rest = WEIGHTS.iter().skip_while(|(it, _)| *it != task);
+        let own = rest.next().expect("every task has a weight").1 * BEHIND_FACTOR;
+        let later = rest.map(|(it, weight)| match self.behind & bit(*it) {
+            0 => *weight,
+            _ => weight * BEHIND_FACTOR,
+        });
+        let steps = self.budget.left() as u64 * own / (own + later.sum::<u64>());
+        Budget::new(steps.max(1) as u32)
+    }
+
+    fn charge(&mut self, task: Task, share: &Budget) {
+        self.budget.spend(share.spent as usize);
+        self.behind &= !bit(task);
+        self.behind |= if share.is_spent() { bit(task) } else { 0 };
+    }
+}
+
+fn bit(task: Task) -> u32 {
+    1 << task as u32
+}
+
+impl Venue {
+    /// Runs `work` on `task`'s share of the allowance.
+    pub(crate) fn run_task(&mut self, task: Task, work: impl FnOnce(&mut Self, &mut Budget)) {
+        let share = self.allowance.share(task);
+        let extra = if task == Task::Bankruptcies { BANKRUPTCY_STEPS } else { 0 };
+        let mut budget = Budget::new(share.steps.saturating_add(extra));
+        work(self, &mut budget);
+        self.allowance.charge(task, &Budget { spent: budget.spent.saturating_sub(extra), ..share });
+    }
+}
+
+/// A number of steps. Work that cannot stop halfway may overdraw it, and is counted in full.
+#[derive(Clone, Default)]
+pub(crate) struct Budget {
+    steps: u32,
+    spent: u32,
+}
 
 impl Budget {
-    pub const STAGES: Self = Self(512);
-    pub const REVISITS: Self = Self(128);
-    pub const BANKRUPTCIES: Self = Self(512);
-    pub const SEIZURES: Self = Self(256);
-    pub const LIQUIDATIONS: Self = Self(256);
-    pub const UNWINDING: Self = Self(128);
-    pub const CANCELS: Self = Self(512);
-    pub const TRIGGERS: Self = Self(128);
-    pub const COLLECTION: Self = Self(128);
-    /// For one release, on top of the block's own.
-    pub const RELEASE: Self = Self(64);
-    /// For one order, on top of the block's own.
-    pub const ORDER: Self = Self(crate::MAKERS_MAX);
+    /// For one release, on top of the block's allowance.
+    pub const RELEASE: Self = Self::new(64);
+    /// For one order, on top of the block's allowance.
+    pub const ORDER: Self = Self::new(crate::MAKERS_MAX);
+
+    pub const fn new(steps: u32) -> Self {
+        Self { steps, spent: 0 }
+    }
 
     pub fn left(&self) -> usize {
-        self.0 as usize
+        self.steps.saturating_sub(self.spent) as usize
     }
 
     pub fn is_spent(&self) -> bool {
-        self.0 == 0
+        self.spent >= self.steps
     }
 
     pub fn spend(&mut self, steps: usize) {
-        self.0 -= steps.min(self.left()) as u32;
+        self.spent = self.spent.saturating_add(steps.try_into().unwrap_or(u32::MAX));
     }
 
     /// Spends one step, if there is one.
     pub fn step(&mut self) -> bool {
         let any = !self.is_spent();
-        self.spend(1);
+        self.spent += u32::from(any);
         any
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The steps that each of the `busy` tasks takes in the second of two blocks.
+    fn shares(steps: u32, busy: &[Task]) -> Vec<u32> {
+        let (mut allowance, mut taken) = (Allowance::default(), vec![]);
+        for _ in 0..2 {
+            allowance.begin_block(steps);
+            taken.clear();
+            for (task, _) in WEIGHTS {
+                let mut share = allowance.share(*task);
+                if busy.contains(task) {
+                    share.spend(share.left());
+                    taken.push(share.spent);
+                }
+                allowance.charge(*task, &share);
+            }
+        }
+        taken
+    }
+
+    #[test]
+    fn a_task_that_is_alone_gets_most_of_the_allowance() {
+        for (task, _) in WEIGHTS {
+            assert!((333..=1_000).contains(&shares(1_000, &[*task])[0]));
+        }
+    }
+
+    #[test]
+    fn busy_tasks_divide_the_allowance_by_weight_and_none_gets_nothing() {
+        let (all, weights): (Vec<_>, Vec<_>) = WEIGHTS.iter().copied().unzip();
+        let steps = 10 * weights.iter().sum::<u64>() as u32;
+        assert_eq!(shares(steps, &all), Vec::from_iter(weights.iter().map(|it| 10 * *it as u32)));
+        assert_eq!(shares(0, &all), vec![1; all.len()]);
     }
 }

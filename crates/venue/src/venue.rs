@@ -8,6 +8,7 @@ use wire::{
 };
 
 use crate::account::{AccountId, Accounts};
+use crate::budget::{Allowance, Task};
 use crate::collateral::claims::Claims;
 use crate::collateral::stages::Sweeps;
 use crate::links::Links;
@@ -39,6 +40,7 @@ pub struct Venue {
     pub(crate) fund: Fund,
     pub(crate) settlement: Settlement,
     pub(crate) counts: Counts,
+    pub(crate) allowance: Allowance,
     #[borsh(skip)]
     pub(crate) watch: Watch,
     /// Accounts to review before the block ends.
@@ -76,6 +78,7 @@ impl Rules for Venue {
             fund: Fund::default(),
             settlement: Settlement::default(),
             counts: Counts::default(),
+            allowance: Allowance::default(),
             watch: Watch::default(),
             touched: vec![],
         }
@@ -106,20 +109,23 @@ impl Rules for Venue {
             self.warm_messages(batch);
             batch.iter().for_each(|(source, message)| self.receive(context, *source, message));
         }
-        self.sweep_stages(context);
-        self.revisit_watched();
+        self.run_task(Task::Stages, |venue, budget| venue.sweep_stages(context, budget));
+        self.run_task(Task::Revisits, Self::revisit_watched);
         self.review_touched(context);
         self.reckon();
 
         // Then losses, before any order can fill.
-        self.fire_switches(context);
+        self.run_task(Task::Switches, Self::fire_switches);
+        self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
         self.work_off_trouble(context);
         if rechecked {
-            self.unwind_fund(context);
+            self.run_task(Task::Unwinding, |venue, budget| venue.unwind_fund(context, budget));
         }
-        self.collect_debts(context, elapsed);
+        self.run_task(Task::Collection, |venue, budget| {
+            venue.collect_debts(context, elapsed, budget)
+        });
         self.reckon();
-        self.fire_triggers(context);
+        self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
 
         let (mut outcomes, mut reported) =
             (Vec::with_capacity(commands.len()), reported.into_iter());
@@ -170,6 +176,7 @@ impl Venue {
         }
         let elapsed = context.block.stamp.since(self.now);
         self.now = context.block.stamp;
+        self.allowance.begin_block(1_024);
         if context.restored {
             self.skip_lost_ids();
         }

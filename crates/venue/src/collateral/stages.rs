@@ -97,14 +97,13 @@ impl Venue {
         holding.soonest = claim.into_iter().chain(seizure).min().unwrap_or_default();
     }
 
-    pub(crate) fn sweep_stages(&mut self, context: &mut Context) {
-        let mut budget = Budget::STAGES;
+    pub(crate) fn sweep_stages(&mut self, context: &mut Context, budget: &mut Budget) {
         self.sweeps.behind = false;
         for line in 0..LINES {
             for ledger in self.links.ledgers() {
                 let target = (self.sweep_targets(ledger)[line], 0);
                 let mut cursor = self.sweeps.cursors[ledger.index() - 1][line];
-                self.sweep(context, ledger, &mut cursor, target, &mut budget);
+                self.sweep(context, ledger, &mut cursor, target, budget);
                 self.sweeps.cursors[ledger.index() - 1][line] = cursor;
                 self.sweeps.behind |= cursor != target;
             }

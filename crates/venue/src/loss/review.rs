@@ -143,8 +143,7 @@ impl Venue {
     }
 
     /// Touches the next of the accounts that were in trouble when prices last moved.
-    pub(crate) fn revisit_watched(&mut self) {
-        let mut budget = Budget::REVISITS;
+    pub(crate) fn revisit_watched(&mut self, budget: &mut Budget) {
         while self.trouble.due > 0 && budget.step() {
             if budget.left() % WARM_BATCH == WARM_BATCH - 1 {
                 self.accounts.warm(&self.trouble.watched.ahead());

@@ -54,18 +54,19 @@ impl Venue {
         Ok(Done::Accepted)
     }
 
-    pub(crate) fn fire_switches(&mut self, context: &mut Context) {
-        let mut budget = Budget::CANCELS;
+    pub(crate) fn fire_switches(&mut self, budget: &mut Budget) {
         while let Some((_, id)) = self.timers.due_switch(self.now)
             && budget.step()
         {
             self.fire_switch_if_due(id);
         }
-        let mut budget = Budget::CANCELS;
+    }
+
+    pub(crate) fn remove_void_orders(&mut self, context: &mut Context, budget: &mut Budget) {
         while let Some(id) = self.timers.voiding.first()
             && budget.step()
         {
-            self.continue_voiding(context, id, &mut budget);
+            self.continue_voiding(context, id, budget);
         }
     }
 
@@ -123,8 +124,7 @@ impl Venue {
         })
     }
 
-    pub(crate) fn fire_triggers(&mut self, context: &mut Context) {
-        let mut budget = Budget::TRIGGERS;
+    pub(crate) fn fire_triggers(&mut self, context: &mut Context, budget: &mut Budget) {
         while let Some(slot) = self.next_trigger()
             && budget.step()
         {
