@@ -106,6 +106,9 @@ impl<'a, W: Write> Statement<'a, W> {
             CashReason::PayoutCut { payout } => ("payout_cut", Some(payout.0)),
             CashReason::PoolFunded { .. } => ("pool_funded", None),
             CashReason::BadDebt => ("bad_debt", None),
+            CashReason::WriteDown => ("write_down", None),
+            CashReason::Repayment => ("repayment", None),
+            CashReason::Rounding => ("rounding", None),
         };
         Line { kind, reference, ..Line::default() }
     }

@@ -61,6 +61,8 @@ pub struct Context {
     pub allowance: u32,
     /// Whether this is the first block after a restore from a backup.
     pub restored: bool,
+    /// Whether the ledger was restored, and must move no money until its links are repaired.
+    pub held: bool,
     /// The links, after this block's proofs, in order of ledger.
     pub peers: Vec<Peer>,
     pub events: Vec<Event>,

@@ -81,6 +81,7 @@ impl Venue {
             orders: orders.map(Order::view).collect(),
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
+            written_down: Usd::ZERO,
         }
     }
 
@@ -91,16 +92,20 @@ impl Venue {
             fresh: it.feed.fresh,
             open_interest: it.open_interest,
             funding_rate: it.funding.rate(),
+            status: wire::MarketStatus::Open,
+            doubt: (!it.feed.fresh).then_some(wire::Doubt::Old),
         };
         let asset = |it: &AssetState| ListedAsset {
             asset: it.terms.clone(),
             price: it.feed.known_price(),
             fresh: it.feed.fresh,
+            doubt: (!it.feed.fresh).then_some(wire::Doubt::Old),
         };
         wire::Listings {
             markets: self.listings.markets.iter().map(market).collect(),
             assets: self.listings.assets.iter().map(asset).collect(),
             terms: self.terms.clone(),
+            fund_total_cap: wire::Rate::ONE,
         }
     }
 
@@ -116,6 +121,8 @@ impl Venue {
             fund_balance: self.fund_balance(),
             fund_value: self.fund.reckoning.value,
             deficit: self.fund.reckoning.deficit(),
+            pause: None,
+            written_down: Usd::ZERO,
             assets: self.listings.assets.iter().map(|asset| self.asset_risk(asset)).collect(),
         }
     }

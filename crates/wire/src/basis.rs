@@ -60,9 +60,11 @@ impl Operation {
     pub fn basis_query(&self, ledger: LedgerId) -> Option<Query> {
         match self {
             Self::SetAsset { .. } if ledger != LedgerId::VENUE => Some(Query::Supply),
-            Self::SetMarket { .. } | Self::SetAsset { .. } | Self::SetTerms { .. } => {
-                Some(Query::Listings)
-            }
+            Self::SetMarket { .. }
+            | Self::SetAsset { .. }
+            | Self::SetTerms { .. }
+            | Self::SetMarketStatus { .. }
+            | Self::SetFundCap { .. } => Some(Query::Listings),
             Self::RotateKeys { .. } | Self::SetOperators { .. } => Some(Query::Ledger),
             _ => None,
         }
@@ -90,6 +92,12 @@ impl Operation {
                 Basis::of_asset(assets.find(|it| it.id == asset.id), asset)
             }
             (Self::SetTerms { terms }, View::Listings(listed)) => Basis::of(&listed.terms, terms),
+            (Self::SetMarketStatus { market, status }, View::Listings(listed)) => {
+                Basis::of(&listed.markets.get(market.index())?.status, status)
+            }
+            (Self::SetFundCap { total }, View::Listings(listed)) => {
+                Basis::of(&listed.fund_total_cap, total)
+            }
             (Self::RotateKeys { keys }, View::Ledger(ledger)) => {
                 Basis::of(&latest_keys(&ledger.links), keys)
             }

@@ -48,9 +48,16 @@ pub enum Event {
     },
     /// Venue: one account's side of a trade.
     Fill { account: Key, fill: Fill },
-    /// Venue: each lot that is long now owes `per_lot` more, and each short lot is owed it.
-    /// `rate` is for eight hours.
-    Funding { market: MarketId, rate: Rate, per_lot: Usd },
+    /// Venue: each contract that is long now owes `per_contract` more, and each short is owed it.
+    /// `rate` is for eight hours, and is paid for the time that the market was `open`. `per_lot` is
+    /// rounded toward zero, and is all that version 1 of the rules paid or recorded.
+    Funding {
+        market: MarketId,
+        rate: Rate,
+        per_lot: Usd,
+        per_contract: Option<FinePrice>,
+        open: Option<Span>,
+    },
     /// Venue: cash moved, other than by a fill, and is now `cash`.
     Cash { account: Key, reason: CashReason, change: Usd, cash: Usd },
     /// Venue: the account was found below maintenance margin.
@@ -61,6 +68,18 @@ pub enum Event {
     SeizureSettled { account: Key, seizure: Seizure, executed: bool },
     /// Venue: a payout was issued from `account`. Its `Cash` events follow.
     Payout { account: Key, payout: Payout },
+    /// Venue: a price is now in doubt for this reason, or no longer is.
+    Doubt { of: Priced, doubt: Option<Doubt> },
+    /// Venue: it is now paused for this reason, or no longer is.
+    Paused { pause: Option<Pause> },
+    /// Venue: the account would owe `shortfall` beyond its claims at the marks, so its positions
+    /// close at `anchors`. Their trades follow.
+    Bankruptcy { account: Key, shortfall: Usd, anchors: Vec<Anchor> },
+    /// Venue: the fund's `loss` is shared by the positive balances, which sum to `gains`. Its
+    /// `Cash` events follow.
+    WriteDown { loss: Usd, gains: Usd },
+    /// Venue: the fund repays `value` of the `owed` that was written down. Its `Cash` events follow.
+    Repayment { value: Usd, owed: Usd },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +164,8 @@ pub enum FillKind {
     Takeover,
     /// The taker was closed against a profitable position.
     Deleverage,
+    /// Both sides closed at the final price of a delisted market.
+    Delisting,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,8 +193,14 @@ pub enum CashReason {
         asset: AssetId,
         amount: Amount,
     },
-    /// What the fund pays a bankrupt account when a counterparty cannot bear its bankruptcy price.
+    /// What the fund paid a bankrupt account under version 1 of the rules.
     BadDebt,
+    /// A positive balance's share of the fund's loss.
+    WriteDown,
+    /// The fund gives back what a write-down took.
+    Repayment,
+    /// The fractions of micro-dollars that funding payments left over, which go to the fund.
+    Rounding,
 }
 
 /// Something to subscribe to.
@@ -228,6 +255,7 @@ impl Event {
             | Claim { account, .. }
             | Cash { account, .. }
             | Breach { account, .. }
+            | Bankruptcy { account, .. }
             | Seizure { account, .. }
             | SeizureSettled { account, .. }
             | Payout { account, .. } => {
@@ -238,8 +266,11 @@ impl Event {
             }
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
-            Prices { .. } | Funding { .. } => [Some(Topic::Prices), None],
+            Prices { .. } | Funding { .. } | Doubt { .. } | Paused { .. } => {
+                [Some(Topic::Prices), None]
+            }
             Frozen { .. } | Bound { .. } => [Some(Topic::Links), None],
+            WriteDown { .. } | Repayment { .. } => [None, None],
             Pool { .. } | Operated { .. } => [None, None],
         };
         topics.into_iter().flatten()

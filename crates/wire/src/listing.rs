@@ -29,6 +29,21 @@ pub struct Market {
     pub maker_fee: Rate,
 }
 
+/// What the operators allow in a market.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MarketStatus {
+    #[default]
+    Open,
+    /// A fill must reduce the positions of both sides.
+    ReduceOnly,
+    /// Its price counts as missing, so nothing fills.
+    Halted,
+    /// Its positions have closed at a final price, or are about to.
+    Delisted,
+}
+
 /// A collateral asset's terms.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -157,7 +172,8 @@ impl Asset {
         rule(self.id.index() < ASSETS_MAX, "the id must be below 1024")?;
         rule(self.ledger != LedgerId::VENUE, "assets live on collateral ledgers")?;
         rule(!self.issuer.is_weak(), "the issuer's key is weak")?;
-        rule(is_share(&self.haircut), "the haircut must be from 0 to below 1")?;
+        rule((Rate::ZERO..=Rate::ONE).contains(&self.haircut), "the haircut must be from 0 to 1")?;
+        rule(self.conversion_fee < Rate::ONE, "the conversion fee must be below 1")?;
         let fee_covered = (Rate::ZERO..=self.haircut).contains(&self.conversion_fee);
         rule(fee_covered, "the conversion fee must be from 0 to the haircut")
     }

@@ -151,17 +151,25 @@ fn show_micros(micros: i128, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     f.pad(text.trim_end_matches('0').trim_end_matches('.'))
 }
 
-/// Refuses what it would have to round or guess at: a seventh decimal, an exponent, a comma.
 fn parse_micros(text: &str) -> Result<i128, ParseError> {
+    parse_decimal(text, 6, "a number with at most six decimals")
+}
+
+/// Refuses what it would have to round or guess at: one decimal too many, an exponent, a comma.
+pub(crate) fn parse_decimal(
+    text: &str,
+    decimals: usize,
+    expected: &'static str,
+) -> Result<i128, ParseError> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, "0"));
     let digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
     if !digits(whole.strip_prefix('-').unwrap_or(whole)) || !digits(fraction) {
         return Err(ParseError::new(text, "a plain decimal number such as 1250.5"));
     }
-    if fraction.len() > 6 {
-        return Err(ParseError::new(text, "a number with at most six decimals"));
+    if fraction.len() > decimals {
+        return Err(ParseError::new(text, expected));
     }
-    format!("{whole}{fraction:0<6}").parse().map_err(|_| ParseError::new(text, "in range"))
+    format!("{whole}{fraction:0<decimals$}").parse().map_err(|_| ParseError::new(text, "in range"))
 }
 
 #[cfg(test)]

@@ -25,6 +25,14 @@ pub enum Operation {
     HandOver { to: ReplicaId },
     /// Restart a link from what both sides agree on. The peer's operators must do the same.
     RepairLink { repair: Box<Repair> },
+    /// At the venue: accept a suspect price, if it is reported within a factor of 2 of `price`.
+    ConfirmPrice { of: Priced, price: Price },
+    /// At the venue: halt a market, make it reduce-only, or open it again.
+    SetMarketStatus { market: MarketId, status: MarketStatus },
+    /// At the venue: close every position in a market at `price`, and end its trading for good.
+    Delist { market: MarketId, price: Price },
+    /// At the venue: the share of its value that the fund may put at risk in all markets together.
+    SetFundCap { total: Rate },
 }
 
 /// One ledger's half of a link's repair.

@@ -135,6 +135,7 @@ pub enum OrderChange {
     DeadMansSwitch,
     Liquidation,
     PricesStale,
+    Delisted,
 }
 
 impl Instruction {

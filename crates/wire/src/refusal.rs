@@ -109,6 +109,14 @@ pub enum Refusal {
     ProposalOutdated,
     #[error("this proposal does not say what it was drawn up from; propose it again")]
     BasisMissing,
+    #[error("the price of {name} is {doubt}; try again when it is back")]
+    PriceInDoubt { name: String, doubt: Doubt },
+    #[error("the venue is paused {pause}; try again")]
+    Paused { pause: Pause },
+    #[error("this market takes only orders that reduce a position")]
+    MarketReduceOnly,
+    #[error("this market has been delisted")]
+    MarketDelisted,
 }
 
 /// Why a light client would not take a proof.
@@ -186,6 +194,8 @@ impl Refusal {
                 | Backlogged
                 | LinkStale { .. }
                 | PricesStale
+                | PriceInDoubt { .. }
+                | Paused { .. }
                 | MarketBusy
                 | PoolShort { .. }
                 | CutTooLarge { .. }

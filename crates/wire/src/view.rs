@@ -179,6 +179,8 @@ pub struct Account {
     pub agents: Vec<Agent>,
     /// When the dead-man's switch fires.
     pub cancel_at: Option<Stamp>,
+    /// What write-downs have taken from it, and the fund has not yet repaid.
+    pub written_down: Usd,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -250,6 +252,8 @@ pub struct Listings {
     pub markets: Vec<ListedMarket>,
     pub assets: Vec<ListedAsset>,
     pub terms: VenueTerms,
+    /// The share of its value that the fund may put at risk in all markets in one interval.
+    pub fund_total_cap: Rate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -260,6 +264,9 @@ pub struct ListedMarket {
     pub fresh: bool,
     pub open_interest: Size,
     pub funding_rate: Rate,
+    pub status: MarketStatus,
+    /// Why the mark is not `fresh`.
+    pub doubt: Option<Doubt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -268,6 +275,21 @@ pub struct ListedAsset {
     pub asset: Asset,
     pub price: Option<Price>,
     pub fresh: bool,
+    /// Why the price is not `fresh`.
+    pub doubt: Option<Doubt>,
+}
+
+/// Why nothing fills, and nothing is seized, released or paid out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Pause {
+    #[strum(to_string = "while it closes bankrupt accounts")]
+    Sweep,
+    #[strum(to_string = "while it writes down a deficit")]
+    WriteDown,
+    #[strum(to_string = "until its links are repaired after a restore")]
+    Restored,
 }
 
 /// The venue as a risk desk sees it.
@@ -287,6 +309,9 @@ pub struct Risk {
     pub fund_value: Usd,
     pub deficit: Usd,
     pub assets: Vec<AssetRisk>,
+    pub pause: Option<Pause>,
+    /// What write-downs have taken from traders, and the fund has not yet repaid.
+    pub written_down: Usd,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -52,6 +52,8 @@ impl Venue {
                 self.check_bad_debt(account, change, out);
                 self.block.transferred += change;
             }
+            CashReason::WriteDown | CashReason::Repayment => self.block.transferred += change,
+            CashReason::Rounding => {}
             CashReason::Seizure { .. }
             | CashReason::LateSeizure { .. }
             | CashReason::Payout { .. }

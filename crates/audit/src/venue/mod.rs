@@ -296,7 +296,7 @@ impl Venue {
                 self.start_trade(market, side, size, price, kind, out)
             }
             Event::Fill { account, ref fill } => self.fill(account, fill, out),
-            Event::Funding { market, rate, per_lot } => {
+            Event::Funding { market, rate, per_lot, .. } => {
                 self.charge_funding(market, rate, per_lot, out);
                 self.takeovers.start_period(self.now.stamp);
                 self.block.settles = true;

@@ -32,11 +32,17 @@ fn healthy() -> Facts {
             assets: (id != LedgerId::VENUE).then(|| deployment.assets.clone()),
         }
     };
-    let listed = |asset: &Asset| ListedAsset { asset: asset.clone(), price: None, fresh: true };
+    let listed =
+        |asset: &Asset| ListedAsset { asset: asset.clone(), price: None, fresh: true, doubt: None };
     let assets = deployment.assets.iter().map(listed).collect();
     Facts {
         ledgers: deployment.ledger_ids().map(ledger).collect(),
-        listings: Some(Listings { markets: vec![], assets, terms: deployment.venue.clone() }),
+        listings: Some(Listings {
+            markets: vec![],
+            assets,
+            terms: deployment.venue.clone(),
+            fund_total_cap: Rate::ONE,
+        }),
         risk: Some(Box::new(Risk {
             accounts: 0,
             positions: 0,
@@ -48,6 +54,8 @@ fn healthy() -> Facts {
             fund_balance: Usd::ZERO,
             fund_value: Usd::ZERO,
             deficit: Usd::ZERO,
+            pause: None,
+            written_down: Usd::ZERO,
             assets: vec![],
         })),
         deployment: Arc::new(deployment),

@@ -93,7 +93,12 @@ impl Rules for Notebook {
             }
             Query::Listings => {
                 let terms = self.terms.clone();
-                Ok(View::Listings(Listings { markets: vec![], assets: vec![], terms }))
+                Ok(View::Listings(Listings {
+                    markets: vec![],
+                    assets: vec![],
+                    terms,
+                    fund_total_cap: wire::Rate::ONE,
+                }))
             }
             _ => Err(Refusal::WrongLedger),
         }

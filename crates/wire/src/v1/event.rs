@@ -77,7 +77,9 @@ impl From<Event> for crate::Event {
             }
             Event::Order { account, order, change } => Self::Order { account, order, change },
             Event::Level { market, side, price, size } => Self::Level { market, side, price, size },
-            Event::Funding { market, rate, per_lot } => Self::Funding { market, rate, per_lot },
+            Event::Funding { market, rate, per_lot } => {
+                Self::Funding { market, rate, per_lot, per_contract: None, open: None }
+            }
             Event::Cash { account, reason, change, cash } => {
                 Self::Cash { account, reason, change, cash }
             }

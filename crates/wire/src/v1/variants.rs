@@ -45,6 +45,8 @@ impl Nearest for Refusal {
     fn nearest(self) -> Self {
         if is_up_to(&self, &Self::ProposalOutdated) {
             self
+        } else if matches!(self, Self::PriceInDoubt { .. }) {
+            Self::PricesStale
         } else if self.is_retryable() {
             Self::unavailable(self)
         } else {

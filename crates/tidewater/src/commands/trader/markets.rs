@@ -24,7 +24,7 @@ impl Markets {
             Some(price) if !fresh => format!("{price} (stale)"),
             _ => or_dash(price),
         };
-        let market = |ListedMarket { market, mark, fresh, open_interest, funding_rate }: &_| {
+        let market = |ListedMarket { market, mark, fresh, open_interest, funding_rate, .. }: &_| {
             [
                 market.name.clone(),
                 price(*mark, *fresh),
@@ -40,7 +40,7 @@ impl Markets {
                 open_interest.to_string(),
             ]
         };
-        let asset = |ListedAsset { asset, price: dollars, fresh }: &_| {
+        let asset = |ListedAsset { asset, price: dollars, fresh, .. }: &_| {
             let ledger = or_dash(client.ledger(asset.ledger).ok().map(|it| it.name()));
             [
                 asset.name.clone(),
