@@ -56,9 +56,16 @@ pub enum Event {
     },
     /// Venue: one account's side of a trade.
     Fill { account: Key, fill: Fill },
-    /// Venue: each lot that is long now owes `per_lot` more, and each short lot is owed it.
-    /// `rate` is for eight hours.
-    Funding { market: MarketId, rate: Rate, per_lot: Usd },
+    /// Venue: each contract that is long now owes `per_contract` more, and each short is owed it.
+    /// `rate` is for eight hours, and is paid for the time that the market was `open`. `per_lot` is
+    /// rounded toward zero, and is all that version 1 of the rules paid or recorded.
+    Funding {
+        market: MarketId,
+        rate: Rate,
+        per_lot: Usd,
+        per_contract: Option<FinePrice>,
+        open: Option<Span>,
+    },
     /// Venue: cash moved, other than by a fill, and is now `cash`.
     Cash { account: Key, reason: CashReason, change: Usd, cash: Usd },
     /// Venue: the account was found below maintenance margin.
@@ -79,6 +86,18 @@ pub enum Event {
     Grace { ledger: LedgerId, running: bool },
     /// Venue: settlement's round of all debtors began or finished.
     Settlement { finished: bool },
+    /// Venue: a price is now in doubt for this reason, or no longer is.
+    Doubt { of: Priced, doubt: Option<Doubt> },
+    /// Venue: it is now paused for this reason, or no longer is.
+    Paused { pause: Option<Pause> },
+    /// Venue: the account would owe `shortfall` beyond its claims at the marks, so its positions
+    /// close at `anchors`. Their trades follow.
+    Bankruptcy { account: Key, shortfall: Usd, anchors: Vec<Anchor> },
+    /// Venue: the fund's `loss` is shared by the positive balances, which sum to `gains`. Its
+    /// `Cash` events follow.
+    WriteDown { loss: Usd, gains: Usd },
+    /// Venue: the fund repays `value` of the `owed` that was written down. Its `Cash` events follow.
+    Repayment { value: Usd, owed: Usd },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -176,6 +195,8 @@ pub enum FillKind {
     Takeover,
     /// The taker was closed against a profitable position.
     Deleverage,
+    /// Both sides closed at the final price of a delisted market.
+    Delisting,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -203,12 +224,18 @@ pub enum CashReason {
         asset: AssetId,
         amount: Amount,
     },
-    /// What the fund pays a bankrupt account when a counterparty cannot bear its bankruptcy price.
+    /// What the fund paid a bankrupt account under version 1 of the rules.
     BadDebt,
     /// A difference that a repair found in `asset`.
     Restated {
         asset: AssetId,
     },
+    /// A positive balance's share of the fund's loss.
+    WriteDown,
+    /// The fund gives back what a write-down took.
+    Repayment,
+    /// The fractions of micro-dollars that funding payments left over, which go to the fund.
+    Rounding,
 }
 
 /// Something to subscribe to.
@@ -266,6 +293,7 @@ impl Event {
             | Cash { account, .. }
             | Breach { account, .. }
             | LockReturned { account, .. }
+            | Bankruptcy { account, .. }
             | Seizure { account, .. }
             | SeizureSettled { account, .. }
             | Payout { account, .. } => {
@@ -276,7 +304,10 @@ impl Event {
             }
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
-            Prices { .. } | Funding { .. } => [Some(Topic::Prices), None],
+            WriteDown { .. } | Repayment { .. } => [None, None],
+            Prices { .. } | Funding { .. } | Doubt { .. } | Paused { .. } => {
+                [Some(Topic::Prices), None]
+            }
             SupplyCap { .. } | OutflowLimit { .. } | Grace { .. } | Settlement { .. } => {
                 [None, None]
             }

@@ -35,6 +35,14 @@ pub enum Operation {
     EndGrace,
     /// On a collateral ledger: set the smallest holding of an asset that it must keep.
     SetMinimumBalance { asset: AssetId, amount: Amount },
+    /// At the venue: accept a suspect price, if it is reported within a factor of 2 of `price`.
+    ConfirmPrice { of: Priced, price: Price },
+    /// At the venue: halt a market, make it reduce-only, or open it again.
+    SetMarketStatus { market: MarketId, status: MarketStatus },
+    /// At the venue: close every position in a market at `price`, and end its trading for good.
+    Delist { market: MarketId, price: Price },
+    /// At the venue: the share of its value that the fund may put at risk in all markets together.
+    SetFundCap { total: Rate },
 }
 
 /// One ledger's half of a repair under version 1.

@@ -123,6 +123,14 @@ pub enum Refusal {
     LinkFrozen { ledger: LedgerId },
     #[error("the ledger was restored from a backup, and waits for its links to be repaired")]
     AwaitingRepair,
+    #[error("the price of {name} is {doubt}; try again when it is back")]
+    PriceInDoubt { name: String, doubt: Doubt },
+    #[error("the venue is paused {pause}; try again")]
+    Paused { pause: Pause },
+    #[error("this market takes only orders that reduce a position")]
+    MarketReduceOnly,
+    #[error("this market has been delisted")]
+    MarketDelisted,
 }
 
 /// Why a light client would not take a proof.
@@ -202,6 +210,8 @@ impl Refusal {
                 | Backlogged
                 | LinkStale { .. }
                 | PricesStale
+                | PriceInDoubt { .. }
+                | Paused { .. }
                 | MarketBusy
                 | PoolShort { .. }
                 | CutTooLarge { .. }

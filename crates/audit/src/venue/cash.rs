@@ -53,6 +53,8 @@ impl Venue {
                 self.block.transferred += change;
             }
             CashReason::Restated { .. } => self.booked += change,
+            CashReason::WriteDown | CashReason::Repayment => self.block.transferred += change,
+            CashReason::Rounding => {}
             CashReason::Seizure { .. }
             | CashReason::LateSeizure { .. }
             | CashReason::Payout { .. }
