@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Command, Deployment, Event, LedgerId, Message, Outcome, Query, Refusal,
-    Version, View,
+    BlockInfo, Bound, Command, Deployment, Event, Height, LedgerId, Message, Outcome, Query,
+    Refusal, Version, View,
 };
 
 /// The business of one kind of ledger.
@@ -61,6 +61,8 @@ pub struct Context {
     pub allowance: u32,
     /// Whether this is the first block after a restore from a backup.
     pub restored: bool,
+    /// Whether the ledger was restored, and some link has been neither repaired nor suspended since.
+    pub held: bool,
     /// The links, after this block's proofs, in order of ledger.
     pub peers: Vec<Peer>,
     pub events: Vec<Event>,
@@ -74,6 +76,10 @@ pub struct Peer {
     pub bound: Bound,
     /// Whether so much is waiting on the link that new locks and releases must be refused.
     pub backlogged: bool,
+    /// How many messages were waiting on the link as the block began.
+    pub backlog: u64,
+    /// The greatest height that the peer has signed for, even if earlier messages still wait.
+    pub seen: Height,
 }
 
 impl Context {

@@ -23,15 +23,33 @@ pub enum Operation {
     ReplaceReplica { replica: ReplicaId, with: ReplicaInfo },
     /// Ask the leader to hand over.
     HandOver { to: ReplicaId },
-    /// Restart a link from what both sides agree on. The peer's operators must do the same.
+    /// Version 1's repair, which only its blocks can run.
+    RewindLink { rewind: Box<Rewind> },
+    /// Freeze the link with `peer` until it is repaired.
+    SuspendLink { peer: LedgerId },
+    /// Restart a link with new keys and empty lanes. The peer's operators must do the same.
     RepairLink { repair: Box<Repair> },
+    /// At the venue: count at most `cap` units of an asset.
+    SetSupplyCap { asset: AssetId, cap: Amount },
+    /// At the venue: end the grace that follows an outage.
+    EndGrace,
+    /// On a collateral ledger: set the smallest holding of an asset that it must keep.
+    SetMinimumBalance { asset: AssetId, amount: Amount },
+    /// At the venue: accept a suspect price, if it is reported within a factor of 2 of `price`.
+    ConfirmPrice { of: Priced, price: Price },
+    /// At the venue: halt a market, make it reduce-only, or open it again.
+    SetMarketStatus { market: MarketId, status: MarketStatus },
+    /// At the venue: close every position in a market at `price`, and end its trading for good.
+    Delist { market: MarketId, price: Price },
+    /// At the venue: the share of its value that the fund may put at risk in all markets together.
+    SetFundCap { total: Rate },
 }
 
-/// One ledger's half of a link's repair.
+/// One ledger's half of a repair under version 1.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Repair {
+pub struct Rewind {
     pub peer: LedgerId,
     /// The key epoch of both directions from now on, above any that either has used.
     pub epoch: u32,
@@ -42,13 +60,13 @@ pub struct Repair {
     /// setting it back would apply messages twice.
     pub inbound: Vec<Option<Frontier>>,
     /// For each lane to the peer whose pruned messages the peer needs again, or else `None`.
-    pub outbound: Vec<Option<LaneRepair>>,
+    pub outbound: Vec<Option<LaneRewind>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct LaneRepair {
+pub struct LaneRewind {
     /// The last point that both sides agree on.
     pub agreed: Frontier,
     /// The messages from there on, as far as this ledger has pruned them.

@@ -182,6 +182,7 @@ impl Scripted {
                     operators,
                     links: vec![],
                     protocol: self.deployment.protocol,
+                    restores: vec![],
                 };
                 Response::View { at, view: View::Ledger(Box::new(view)) }
             }
