@@ -1,5 +1,5 @@
-//! Where every ledger's replicas are: by the deployment file, then by what a ledger says of itself,
-//! and failing that by the notices that it has left with a linked ledger.
+//! Where every ledger's replicas are: by the deployment file, then by what three of a ledger's
+//! replicas say of it, and failing that by the notices that it has left with a linked ledger.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use link::Signers;
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use wire::stream::{Consistency, Request, Response};
@@ -15,41 +14,36 @@ use wire::{Deployment, KEYS, LedgerId, Notice, QUORUM, Query, ReplicaInfo, View,
 
 use crate::Endpoint;
 use crate::finder::Dialer;
+use crate::roster::{Holder, Roster, named_by_three};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
+/// Asks a replica who holds its ledger's seats.
+pub(crate) const LIST_REPLICAS: Request =
+    Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
 
 /// Shared by the ledgers of one client.
 pub(crate) struct Directory {
     deployment: Arc<Deployment>,
     /// By ledger.
-    rosters: Vec<watch::Sender<Vec<ReplicaInfo>>>,
-    /// The same by the file and by notices alone, while three of them answer. Only these are asked
-    /// for another ledger's notices, or one replica could name accomplices and pass for a quorum.
-    vouched: Mutex<Vec<Vec<ReplicaInfo>>>,
+    rosters: Vec<watch::Sender<Roster>>,
 }
 
 impl Directory {
     pub fn new(deployment: Arc<Deployment>) -> Self {
-        let listed = Vec::from_iter(deployment.ledgers.iter().map(|it| it.replicas.clone()));
-        let rosters = listed.iter().cloned().map(watch::Sender::new).collect();
-        Self { rosters, vouched: Mutex::new(listed), deployment }
+        let listed = deployment.ledgers.iter().map(|it| Roster::new(it.replicas.clone()));
+        Self { rosters: listed.map(watch::Sender::new).collect(), deployment }
     }
 
     pub fn deployment(&self) -> &Deployment {
         &self.deployment
     }
 
-    pub fn watch(&self, ledger: LedgerId) -> watch::Receiver<Vec<ReplicaInfo>> {
-        self.rosters[ledger.index()].subscribe()
+    pub fn roster(&self, ledger: LedgerId) -> &watch::Sender<Roster> {
+        &self.rosters[ledger.index()]
     }
 
-    pub fn endpoints(&self, ledger: LedgerId) -> Vec<Endpoint> {
-        self.rosters[ledger.index()].borrow().iter().map(Endpoint::from).collect()
-    }
-
-    /// Takes in what one replica of `ledger` says of it.
-    pub fn learn(&self, ledger: LedgerId, replicas: &[ReplicaInfo]) {
-        self.rosters[ledger.index()].send_if_modified(|roster| seat(roster, &listed(replicas)));
+    pub fn holders(&self, ledger: LedgerId) -> Vec<ReplicaInfo> {
+        self.roster(ledger).borrow().holders.clone()
     }
 
     /// Asks the replicas of one linked ledger where those of the `dialer`'s own are. Notices are
@@ -63,61 +57,51 @@ impl Directory {
         // That ledger's replicas may have moved too, which the next try will then know.
         let peers = self.read_notices(dialer, founders(peer), peer_of(peer));
         join(own, peers).await;
-        self.rosters[ledger.index()].borrow().clone()
+        self.holders(ledger)
     }
 
-    /// Reads what the ledger of the `known` keys has left with the ledger `at`.
+    /// Reads what the ledger of the `known` keys has left with the ledger `at`. Retired keys can sign
+    /// anything, and only three replicas of that ledger can say that they are not retired.
     async fn read_notices(&self, dialer: &Dialer, known: Signers, at: LedgerId) {
-        let (ledger, peer) = (known.ledger, Dialer { ledger: at, ..dialer.clone() });
-        let boards = self.ask_keepers(&peer, Request::Notices { ledger }).await;
+        let (peer, keepers) = (Dialer { ledger: at, ..dialer.clone() }, self.holders(at));
+        let answered = self.read_boards(&peer, &keepers, known).await;
+        if !(1..QUORUM).contains(&answered) {
+            return;
+        }
+        // With no quorum left to ask, those that remain say where to look. Their word is not kept.
+        let lists = ask(&peer, &keepers, LIST_REPLICAS).await.filter_map(replicas_in);
+        let mut lists = Vec::from_iter(lists.filter(|listed| *listed != keepers));
+        lists.dedup();
+        join_all(lists.iter().map(|listed| self.read_boards(&peer, listed, known))).await;
+    }
+
+    /// Returns how many of the `keepers` answered.
+    async fn read_boards(&self, peer: &Dialer, keepers: &[ReplicaInfo], known: Signers) -> usize {
+        let boards = ask(peer, keepers, Request::Notices { ledger: known.ledger }).await;
         let boards = Vec::from_iter(boards.filter_map(|answer| match answer {
             Response::Notices(notices) => Some(signed(known, &notices)),
             _ => None,
         }));
-        let holders = confirmed(&boards);
-        seat(&mut self.vouched.lock()[ledger.index()], &holders);
-        self.rosters[ledger.index()].send_if_modified(|roster| seat(roster, &holders));
-        if (1..QUORUM).contains(&boards.len()) {
-            self.follow_survivors(&peer).await;
-        }
-    }
-
-    /// With no quorum left to ask, takes the word of those that remain on who their peers are.
-    async fn follow_survivors(&self, peer: &Dialer) {
-        let request = Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
-        for answer in self.ask_keepers(peer, request).await {
-            if let Response::View { view: View::Ledger(view), .. } = answer {
-                seat(&mut self.vouched.lock()[peer.ledger.index()], &listed(&view.replicas));
-            }
-        }
-    }
-
-    async fn ask_keepers(&self, peer: &Dialer, request: Request) -> impl Iterator<Item = Response> {
-        let keepers = self.vouched.lock()[peer.ledger.index()].clone();
-        let ask = async |at: Endpoint| peer.open(&at).await.ok()?.call(&request).await;
-        let asked = keepers.iter().map(|keeper| timeout(ANSWER_TIME_MAX, ask(keeper.into())));
-        join_all(asked).await.into_iter().flatten().flatten()
+        self.roster(known.ledger).send_if_modified(|roster| roster.seat(&named_by_three(&boards)));
+        boards.len()
     }
 }
 
-/// The holders in one replica's account of its ledger, unless that is misshapen.
-fn listed(replicas: &[ReplicaInfo]) -> Vec<Holder> {
-    check_replicas(replicas).map_or(vec![], |()| replicas.iter().cloned().enumerate().collect())
+async fn ask(
+    dialer: &Dialer,
+    replicas: &[ReplicaInfo],
+    request: Request,
+) -> impl Iterator<Item = Response> + use<> {
+    let ask = async |at: Endpoint| dialer.open(&at).await.ok()?.call(&request).await;
+    let asked = replicas.iter().map(|replica| timeout(ANSWER_TIME_MAX, ask(replica.into())));
+    join_all(asked).await.into_iter().flatten().flatten()
 }
 
-/// Tells whether any of `holders` was news. As among replicas, a seat never goes back.
-fn seat(roster: &mut [ReplicaInfo], holders: &[Holder]) -> bool {
-    let mut is_news = false;
-    for (seat, holder) in holders {
-        if roster[*seat].generation < holder.generation {
-            (roster[*seat], is_news) = (holder.clone(), true);
-        }
-    }
-    is_news
+/// The holders in an answer to [`LIST_REPLICAS`], unless it is a refusal or misshapen.
+pub(crate) fn replicas_in(answer: Response) -> Option<Vec<ReplicaInfo>> {
+    let Response::View { view: View::Ledger(view), .. } = answer else { return None };
+    check_replicas(&view.replicas).is_ok().then_some(view.replicas)
 }
-
-/// A seat, and who holds it.
-type Holder = (usize, ReplicaInfo);
 
 /// The holders that three keys of one epoch have named.
 fn signed(known: Signers, notices: &[Notice]) -> Vec<Holder> {
@@ -131,13 +115,6 @@ fn signed(known: Signers, notices: &[Notice]) -> Vec<Holder> {
         |claim| BTreeSet::from_iter(named.iter().filter(|it| it.0 == claim).map(|it| it.1));
     let agreed = named.iter().filter(|it| signers(it.0).len() >= QUORUM);
     agreed.map(|((_, (seat, holder)), _)| (*seat, (*holder).clone())).collect()
-}
-
-/// The holders that are on three replicas' boards. Retired keys can sign anything, and only the
-/// linked ledger's quorum can say that they are not retired.
-fn confirmed(boards: &[Vec<Holder>]) -> Vec<Holder> {
-    let witnesses = |holder: &Holder| boards.iter().filter(|board| board.contains(holder)).count();
-    boards.iter().flatten().filter(|holder| witnesses(holder) >= QUORUM).cloned().collect()
 }
 
 #[cfg(test)]
@@ -172,7 +149,7 @@ mod tests {
     fn two_replicas_of_the_linked_ledger_confirm_nothing() {
         let board = vec![(0, deployment(1).ledgers[0].replicas[0].clone())];
         let repeated = [board.clone(), board.clone()].concat();
-        assert_eq!(confirmed(&[board.clone(), repeated, vec![]]), []);
-        assert!(confirmed(&[board.clone(), board.clone(), board.clone()]).contains(&board[0]));
+        assert_eq!(named_by_three(&[board.clone(), repeated, vec![]]), []);
+        assert!(named_by_three(&[board.clone(), board.clone(), board.clone()]).contains(&board[0]));
     }
 }

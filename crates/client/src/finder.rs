@@ -3,6 +3,8 @@
 //! A leader is given up only when it resigns, its connection ends, or another replica leads in a
 //! later term. Slowness alone starts a survey of the others, which costs a few bytes, and never a
 //! resend. So a dead leader is left as soon as it has a successor, and a slow one is not flooded.
+//!
+//! No replica is taken for the leader or a follower until three confirm that it holds its seat.
 
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -12,16 +14,19 @@ use link::Signers;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use wire::stream::{Consistency, Request, Response};
-use wire::{DeploymentId, KEYS, LedgerId, Query, ReplicaInfo, ReplicaStatus, Role, Span, View};
+use wire::stream::{Request, Response};
+use wire::{DeploymentId, KEYS, LedgerId, ReplicaInfo, ReplicaStatus, Role, Span};
 
-use crate::directory::Directory;
+use crate::directory::{Directory, LIST_REPLICAS, replicas_in};
+use crate::roster::{Holder, Roster};
 use crate::{Connection, Endpoint};
 
 /// The least time between two questions to one replica.
 const SURVEY_GAP: Duration = Duration::from_millis(15);
 /// The same for asking one where the others are.
 const ROSTER_GAP: Duration = Duration::from_secs(1);
+/// The gap between surveys while a holder waits to be confirmed.
+const CONFIRMATION_GAP: Duration = Duration::from_millis(100);
 /// With no replica serving for this long, they may all have been replaced.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
@@ -99,7 +104,26 @@ impl Finder {
     }
 
     pub fn endpoints(&self) -> Vec<Endpoint> {
-        self.known.directory.endpoints(self.known.dialer.ledger)
+        self.roster().borrow().holders.iter().map(Endpoint::from).collect()
+    }
+
+    pub fn roster(&self) -> &watch::Sender<Roster> {
+        self.known.roster()
+    }
+
+    /// Surveys until the roster is as `wanted`.
+    pub async fn survey_until(&self, wanted: impl Fn(&Roster) -> bool) {
+        let mut roster = self.roster().subscribe();
+        while !wanted(&roster.borrow_and_update()) {
+            self.survey();
+            _ = timeout(CONFIRMATION_GAP, roster.changed()).await;
+        }
+    }
+
+    /// Waits until the replica at `endpoint` is known to have lost its seat.
+    pub async fn unseated(&self, endpoint: &Endpoint) {
+        let is_gone = |it: &Roster| it.holders.iter().all(|it| Endpoint::from(it) != *endpoint);
+        _ = self.roster().subscribe().wait_for(is_gone).await;
     }
 
     /// Asks each replica who leads, unless it has yet to answer the last time.
@@ -120,7 +144,13 @@ impl Finder {
 
     /// The seats whose replicas last said that they have `role`, and were within `lag_max` of the best.
     pub fn keeping_up(&self, role: Role, lag_max: Span) -> Vec<usize> {
-        let statuses = self.known.statuses.lock();
+        let mut statuses = self.known.statuses.lock().clone();
+        let roster = self.roster().borrow();
+        let is_believed = |seat| match role {
+            Role::Candidate => roster.is_credible(seat),
+            _ => roster.is_confirmed(seat),
+        };
+        (0..KEYS).filter(|seat| !is_believed(*seat)).for_each(|seat| statuses[seat] = None);
         let newest =
             statuses.iter().flatten().map(|it| it.executed.stamp).max().unwrap_or_default();
         let sound = |status: &ReplicaStatus| {
@@ -148,26 +178,35 @@ impl Finder {
         let failures: Vec<&String> = troubles.iter().flatten().collect();
         match failures.first() {
             Some(first) => format!("{} of its replicas are out of reach ({first})", failures.len()),
-            None => "it has no leader".to_owned(),
+            None => "it has no leader that three replicas confirm".to_owned(),
         }
     }
 }
 
 impl Known {
+    fn roster(&self) -> &watch::Sender<Roster> {
+        self.directory.roster(self.dialer.ledger)
+    }
+
     /// Asks the holder of one seat at each survey, until the finder is dropped.
     async fn watch_seat(self: Arc<Self>, seat: usize, mut surveys: watch::Receiver<()>) {
-        let mut roster = self.directory.watch(self.dialer.ledger);
+        let mut roster = self.roster().subscribe();
         loop {
-            let endpoint = Endpoint::from(&roster.borrow()[seat]);
+            let holder = (seat, roster.borrow().holders[seat].clone());
             tokio::select! {
-                () = self.watch_replica(seat, &endpoint, &mut surveys) => return,
-                _ = roster.wait_for(|roster| Endpoint::from(&roster[seat]) != endpoint) => {}
+                biased;
+                _ = roster.wait_for(|roster| roster.holders[seat] != holder.1) => {}
+                () = self.watch_replica(&holder, &mut surveys) => return,
             }
+            (self.statuses.lock()[seat], self.connections.lock()[seat]) = (None, None);
+            let is_gone = |leader: &mut Leader| leader.endpoint == Endpoint::from(&holder.1);
+            self.leader.send_if_modified(|leader| leader.take_if(is_gone).is_some());
             surveys.mark_changed();
         }
     }
 
-    async fn watch_replica(&self, seat: usize, at: &Endpoint, surveys: &mut watch::Receiver<()>) {
+    async fn watch_replica(&self, holder: &Holder, surveys: &mut watch::Receiver<()>) {
+        let (seat, at) = (holder.0, &Endpoint::from(&holder.1));
         let mut connection: Option<Connection> = None;
         let mut roster_due = Instant::now();
         while surveys.changed().await.is_ok() {
@@ -178,25 +217,41 @@ impl Known {
                 self.connections.lock()[seat].clone_from(&connection);
             }
             if let Some(connection) = &connection {
-                let roster = (Instant::now() >= roster_due).then(|| {
-                    roster_due = Instant::now() + ROSTER_GAP;
-                    let consistency = Consistency::Committed;
-                    connection.call(&Request::Query { query: Query::Ledger, consistency })
-                });
-                self.note_status(seat, at, connection.call(&Request::Status).await);
-                if let Some(roster) = roster
-                    && let Some(Response::View { view: View::Ledger(view), .. }) = roster.await
-                {
-                    self.directory.learn(self.dialer.ledger, &view.replicas);
-                }
+                let asked_at = Instant::now();
+                let list = (asked_at >= roster_due).then(|| connection.call(&LIST_REPLICAS));
+                let learning = async {
+                    let listed = replicas_in(list?.await?)?;
+                    roster_due = asked_at + ROSTER_GAP;
+                    Some(self.roster().send_if_modified(|roster| roster.hear(holder, listed)))
+                };
+                tokio::join!(learning, self.ask_status(connection, holder, surveys.clone()));
             }
             sleep(SURVEY_GAP).await;
         }
     }
 
-    fn note_status(&self, seat: usize, endpoint: &Endpoint, answer: Option<Response>) {
-        let Some(Response::Status(status)) = answer else { return };
-        self.statuses.lock()[seat] = Some(status.clone());
+    /// Believes the answer once its author is confirmed, unless the next survey comes first.
+    async fn ask_status(
+        &self,
+        connection: &Connection,
+        (seat, holder): &Holder,
+        mut surveys: watch::Receiver<()>,
+    ) {
+        let Some(Response::Status(status)) = connection.call(&Request::Status).await else {
+            return;
+        };
+        self.statuses.lock()[*seat] = Some(status.clone());
+        let mut roster = self.roster().subscribe();
+        let is_confirmed = |it: &Roster| it.holders[*seat] == *holder && it.is_confirmed(*seat);
+        tokio::select! {
+            biased;
+            _ = roster.wait_for(is_confirmed) => {}
+            _ = surveys.changed() => return,
+        }
+        self.believe(&holder.into(), &status);
+    }
+
+    fn believe(&self, endpoint: &Endpoint, status: &ReplicaStatus) {
         if matches!(status.role, Role::Leader | Role::Follower) {
             self.served.send_replace(());
         }
@@ -213,13 +268,22 @@ impl Known {
         });
     }
 
-    /// Turns to a linked ledger whenever a survey finds no replica that is serving.
+    /// Turns to a linked ledger whenever a survey finds no replica that is serving, or hears of a
+    /// replacement from too few.
     async fn watch_for_silence(self: Arc<Self>, mut surveys: watch::Receiver<()>) {
-        let mut served = self.served.subscribe();
+        let (mut served, mut roster) = (self.served.subscribe(), self.roster().subscribe());
         while surveys.changed().await.is_ok() {
-            if timeout(SILENCE_MAX, served.changed()).await.is_err() {
-                self.directory.consult(&self.dialer, None).await;
-            }
+            let rest = tokio::select! {
+                biased;
+                _ = roster.wait_for(|roster| !roster.rumoured().is_empty()) => ROSTER_GAP,
+                served = timeout(SILENCE_MAX, served.changed()) => match served {
+                    Ok(_) => continue,
+                    Err(_) => Duration::ZERO,
+                },
+            };
+            self.directory.consult(&self.dialer, None).await;
+            self.roster().send_modify(|roster| roster.is_searched |= rest.is_zero());
+            sleep(rest).await;
         }
     }
 }

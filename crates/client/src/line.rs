@@ -216,7 +216,10 @@ impl State {
         };
         if let Ok(connection) = opened {
             self.adopt(&connection);
-            watch_over(finder, &connection).await;
+            tokio::select! {
+                () = watch_over(finder, &connection) => {}
+                () = finder.unseated(replica) => {}
+            }
         }
     }
 

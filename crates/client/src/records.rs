@@ -117,7 +117,7 @@ impl Records {
     async fn read(&mut self) -> Option<Response> {
         if self.subscription.is_none() {
             self.rival = self.watch_for_rival();
-            let endpoint = &self.ledger.endpoints()[self.seat()];
+            let endpoint = &self.ledger.credible_endpoint(self.seat()).await;
             let connection = self.ledger.line().dialer().open(endpoint).await.ok()?;
             let request = Request::Records { after: self.after };
             self.subscription = Some(connection.subscribe(0, &request, Overflow::Wait));

@@ -110,9 +110,9 @@ async fn survey_ledger(
     ledger: &Ledger,
     within: Duration,
 ) -> (LedgerSurvey, Option<Box<LedgerView>>) {
-    let endpoints = ledger.endpoints();
     let ((reading, view), statuses) =
-        join(read(ledger, within, ledger.overview()), ledger.statuses(within)).await;
+        join(read(ledger, within, ledger.overview()), ledger.current_statuses(within)).await;
+    let (endpoints, statuses): (Vec<_>, Vec<_>) = statuses.into_iter().unzip();
     let leaders = statuses.iter().flatten().filter(|status| status.role == Role::Leader);
     let leader = leaders.max_by_key(|status| status.term).map(|status| status.replica);
     let replicas =

@@ -90,3 +90,33 @@ async fn off_loopback_a_server_must_prove_the_pinned_identity() {
     assert_eq!(replicas.script().copies, []);
     assert_eq!(through(format!("{identity}@{client_address}")).await, Ok(Done::Accepted));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_machine_that_answers_first_is_neither_followed_nor_believed() {
+    let replicas = Scripted::start().await;
+    let founders = replicas.script().roster.clone();
+    let mut accomplices = founders.clone();
+    for (seat, holder) in accomplices.iter_mut().enumerate().skip(1) {
+        (holder.generation, holder.client_address) = (9, format!("accomplice-{seat}:2"));
+    }
+    let successor =
+        ReplicaInfo { generation: 1, client_address: "newcomer:2".into(), ..founders[0].clone() };
+    replicas.script().roster[0] = successor;
+    replicas.script().impostor = Some((0, accomplices));
+    replicas.script().moods[1..].fill(Mood::Paused);
+    replicas.script().block = 1;
+    replicas.elect(2);
+
+    let venue = replicas.connect(Options::default());
+    let (mut records, follower) = (venue.records(0), venue.follower());
+    let (overview, at_follower, record, ()) =
+        tokio::join!(venue.overview(), follower.overview(), records.next(), async {
+            sleep(500 * MS).await;
+            replicas.script().moods.fill(Mood::Well);
+        });
+    let truth = replicas.script().roster.clone();
+    assert_eq!(overview.unwrap().value.replicas, truth);
+    assert_eq!(at_follower.unwrap().value.replicas, truth);
+    assert_eq!(venue.confirm_replicas(&truth).await, truth);
+    assert!(record.is_ok() && replicas.script().record_sender != 0);
+}

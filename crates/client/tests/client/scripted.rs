@@ -35,6 +35,8 @@ pub struct Script {
     pub term: u64,
     pub moods: [Mood; KEYS],
     pub roster: Vec<ReplicaInfo>,
+    /// A seat's first holder, who has been replaced, says that it leads a ledger of these replicas.
+    pub impostor: Option<(usize, Vec<ReplicaInfo>)>,
     /// The ledger's clock, less the time since the world began.
     pub clock: Span,
     /// Refusals for the next commands, last first.
@@ -154,6 +156,7 @@ impl Scripted {
         let at =
             BlockInfo { number: script.block + script.term, stamp: now, ..BlockInfo::default() };
         let (leads, is_cut_off) = (script.leader == Some(seat), script.moods[seat] == Mood::CutOff);
+        let lie = script.impostor.clone().filter(|(liar, _)| *liar == seat);
         Some(match request {
             Request::Hello { .. } => Response::Welcome { leader: None, now },
             Request::Status => {
@@ -161,8 +164,12 @@ impl Scripted {
                 Response::Status(ReplicaStatus {
                     ledger: LedgerId::VENUE,
                     replica: ReplicaId(seat as u8),
-                    role: if leads || is_cut_off { Role::Leader } else { Role::Follower },
-                    term: if is_cut_off { 1 } else { script.term },
+                    role: if leads || is_cut_off || lie.is_some() {
+                        Role::Leader
+                    } else {
+                        Role::Follower
+                    },
+                    term: if is_cut_off { 1 } else { script.term + 99 * u64::from(lie.is_some()) },
                     leader: None,
                     executed: at,
                     waiting_for: vec![],
@@ -178,7 +185,7 @@ impl Scripted {
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;
                 let view = LedgerView {
-                    replicas: script.roster.clone(),
+                    replicas: lie.map_or_else(|| script.roster.clone(), |(_, listed)| listed),
                     operators,
                     links: vec![],
                     protocol: self.deployment.protocol,

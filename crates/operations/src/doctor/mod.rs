@@ -110,20 +110,13 @@ impl LedgerFacts {
         };
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
-        let asked_at = ledger.endpoints();
-        let (overview, supply, mut statuses) =
-            join3(within(wait, timed), supply, ledger.statuses(wait)).await;
-        // The deployment file may name a replica that has been replaced since.
-        let current =
-            overview.as_ref().map(|(it, _)| it.value.replicas.iter().map(Into::into).collect());
-        if current.is_some_and(|current: Vec<client::Endpoint>| current != asked_at) {
-            statuses = ledger.statuses(wait).await;
-        }
+        let (overview, supply, statuses) =
+            join3(within(wait, timed), supply, ledger.current_statuses(wait)).await;
         Self {
             name: ledger.name().to_owned(),
             replicas: statuses
                 .into_iter()
-                .map(|it| it.map_err(|error| error.to_string()))
+                .map(|(_, it)| it.map_err(|error| error.to_string()))
                 .collect(),
             clock_error: overview
                 .as_ref()

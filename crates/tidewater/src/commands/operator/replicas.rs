@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use cluster::keys;
+use futures::future::join_all;
 use operations::doctor::{LedgerFacts, blockers_to_stopping};
 use operations::{Card, files};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
-use wire::{ReplicaId, Span};
+use tokio::time::{Instant, sleep, timeout};
+use wire::{ReplicaId, ReplicaInfo, Span};
 
 use super::OwnLedger;
 use crate::failure::{Failure, Outcome};
@@ -18,6 +19,8 @@ use crate::target::DeploymentFile;
 /// How long one look at the replicas may take, and the pause before the next.
 const LOOK: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(200);
+/// How long a replacement may take to be confirmed. Notices are repeated every five seconds.
+const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(15);
 
 /// On a replica's machine: add a link key, and write its card for a rotation or a repair
 #[derive(clap::Args)]
@@ -91,11 +94,10 @@ impl Refresh {
     pub async fn run(self, output: Output) -> Outcome {
         let client = self.deployment.connect()?;
         let mut deployment = (**client.deployment()).clone();
-        let answers =
-            futures::future::join_all(client.ledgers().iter().map(|it| it.overview())).await;
+        let answers = join_all(client.ledgers().iter().map(confirmed_replicas)).await;
         let (mut replaced, mut silence) = (vec![], None);
         for (info, answer) in deployment.ledgers.iter_mut().zip(answers) {
-            let current = answer.map_err(|error| silence = Some(error)).map(|it| it.value.replicas);
+            let current = answer.map_err(|error| silence = Some(error));
             for (seat, (listed, current)) in
                 info.replicas.iter_mut().zip(current.unwrap_or_default()).enumerate()
             {
@@ -115,6 +117,19 @@ impl Refresh {
             text = replaced.join("\n");
         }
         output.show(&json!({ "replaced": replaced }), text)?;
-        silence.map_or(Ok(()), |error| Err(error.into()))
+        silence.map_or(Ok(()), Err)
     }
+}
+
+/// The holders of a ledger's seats, on the word of three replicas.
+async fn confirmed_replicas(ledger: &client::Ledger) -> Outcome<Vec<ReplicaInfo>> {
+    let listed = ledger.overview().await?.value.replicas;
+    timeout(CONFIRMATION_TIME_MAX, ledger.confirm_replicas(&listed)).await.map_err(|_| {
+        let why = format!(
+            "the leader of {} lists a replacement that three known replicas do not confirm; \
+             start the replicas that are down, or get a current file from its operators",
+            ledger.name()
+        );
+        Failure::new("replacement_unconfirmed", why)
+    })
 }

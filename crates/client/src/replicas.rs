@@ -1,0 +1,76 @@
+//! Finding out who holds a ledger's seats now, and the notices that replicas leave for that.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use link::Signers;
+use tokio::time::timeout;
+use wire::stream::Request;
+use wire::{Notice, ReplicaInfo, ReplicaStatus};
+
+use crate::line::Route;
+use crate::{Endpoint, Ledger, Result};
+
+impl Ledger {
+    /// Waits until three replicas, or their notices, confirm holders as late as those that one of
+    /// them has `listed`. Returns the confirmed holders, or none through a gateway.
+    pub async fn confirm_replicas(&self, listed: &[ReplicaInfo]) -> Vec<ReplicaInfo> {
+        let Route::Replicas(finder, _) = self.line().route() else { return vec![] };
+        let covers =
+            |(known, listed): (&ReplicaInfo, &ReplicaInfo)| known.generation >= listed.generation;
+        finder.survey_until(|roster| roster.holders.iter().zip(listed).all(covers)).await;
+        finder.roster().borrow().holders.clone()
+    }
+
+    /// What each replica says of itself, asked again if it turns out that some have been replaced.
+    /// Waits at most `within` each time.
+    pub async fn current_statuses(
+        &self,
+        within: Duration,
+    ) -> Vec<(Endpoint, Result<ReplicaStatus>)> {
+        let mut asked = self.endpoints();
+        let confirming = async {
+            let listed = self.overview().await.ok()?.value.replicas;
+            Some(self.confirm_replicas(&listed).await)
+        };
+        let (_, mut statuses) = join(timeout(within, confirming), self.statuses(within)).await;
+        if self.endpoints() != asked {
+            asked = self.endpoints();
+            statuses = self.statuses(within).await;
+        }
+        asked.into_iter().zip(statuses).collect()
+    }
+
+    /// Where the holder of `seat` is, once it is clear that it has not been replaced.
+    pub(crate) async fn credible_endpoint(&self, seat: usize) -> Endpoint {
+        if let Route::Replicas(finder, _) = self.line().route() {
+            finder.survey_until(|roster| roster.is_credible(seat)).await;
+        }
+        self.endpoints().swap_remove(seat)
+    }
+
+    /// The replicas by the latest news, after asking a linked ledger for notices under the `known`
+    /// keys or their successors. Empty through a gateway.
+    pub async fn announced_replicas(&self, known: Signers) -> Vec<ReplicaInfo> {
+        match self.line().route() {
+            Route::Replicas(finder, _) => finder.consult(Some(known)).await,
+            Route::Gateway(_) => vec![],
+        }
+    }
+
+    /// For a replica of a linked ledger: leaves `notice` with each of this one's that answers.
+    pub fn announce(&self, notice: Notice) -> impl Future<Output = ()> + use<> {
+        let (ledger, request) = (self.clone(), Request::Announce(Box::new(notice)));
+        async move {
+            let mut keepers = ledger.endpoints();
+            if let Route::Replicas(finder, _) = ledger.line().route() {
+                finder.survey();
+                // A notice holds no secret, and two ledgers may each need the other's to be found.
+                keepers.extend(finder.roster().borrow().rumoured().iter().map(Endpoint::from));
+            }
+            let dialer = ledger.line().dialer();
+            let tell = async |at: Endpoint| dialer.open(&at).await.ok()?.call(&request).await;
+            join_all(keepers.into_iter().map(tell)).await;
+        }
+    }
+}
