@@ -61,6 +61,7 @@ impl Plan {
             ledgers: vec![],
             assets: vec![],
             markets: self.markets.clone(),
+            later: Default::default(),
         };
         let paths = crate::site::Paths(folder);
         deployment.venue.reporters =

@@ -54,6 +54,7 @@ pub fn deployment(collateral_ledgers: u16) -> Deployment {
         ledgers: (0..=collateral_ledgers).map(LedgerId).map(ledger).collect(),
         assets: (1..=collateral_ledgers).map(LedgerId).map(asset).collect(),
         markets: vec![Market::standard(MarketId(0), "BTC")],
+        later: Default::default(),
     }
 }
 

@@ -108,6 +108,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
         markets: venue.markets,
         ledgers: vec![ledger],
         assets: vec![],
+        later: Default::default(),
     };
     for home in homes {
         let ledger = LedgerId(deployment.ledgers.len() as u16);

@@ -26,6 +26,10 @@ pub struct Deployment {
     pub assets: Vec<Asset>,
     #[serde(rename = "market", default)]
     pub markets: Vec<Market>,
+    /// What has been listed since the founding. It is for clients, and no part of any ledger's state.
+    #[serde(default, skip_serializing_if = "Names::is_empty")]
+    #[borsh(skip)]
+    pub later: Names,
 }
 
 /// The timing that every ledger of a deployment must share. It is fixed at founding.
@@ -131,6 +135,16 @@ impl Deployment {
         toml::to_string(self).expect("every field has a TOML form")
     }
 
+    /// Every market and asset that the file names.
+    pub fn names(&self) -> Names {
+        let mut names = Names {
+            markets: self.markets.iter().map(Into::into).collect(),
+            assets: self.assets.iter().map(Into::into).collect(),
+        };
+        names.append(&self.later);
+        names
+    }
+
     pub fn ledger(&self, ledger: LedgerId) -> Result<&LedgerInfo, Refusal> {
         self.ledgers.get(ledger.index()).ok_or(Refusal::UnknownLedger { ledger })
     }
@@ -163,13 +177,12 @@ impl Deployment {
         )?;
         self.ledgers.iter().try_for_each(LedgerInfo::check)?;
         self.markets.iter().try_for_each(Market::check)?;
-        for asset in &self.assets {
-            asset.check()?;
-            self.ledger(asset.ledger)?;
-        }
+        self.assets.iter().try_for_each(Asset::check)?;
+        let Names { markets, assets } = self.names();
+        assets.iter().try_for_each(|asset| self.ledger(asset.ledger).map(drop))?;
         check_list("ledger", self.ledgers.iter().map(|ledger| &ledger.name).enumerate())?;
-        check_list("asset", self.assets.iter().map(|asset| (asset.id.index(), &asset.name)))?;
-        check_list("market", self.markets.iter().map(|market| (market.id.index(), &market.name)))
+        check_list("asset", assets.iter().map(|asset| (asset.id.index(), &asset.name)))?;
+        check_list("market", markets.iter().map(|market| (market.id.index(), &market.name)))
     }
 }
 
@@ -203,6 +216,7 @@ fn check_list<'a>(
     let mut names = std::collections::BTreeSet::new();
     items.enumerate().try_for_each(|(place, (id, name))| {
         Refusal::unless(id == place, format_args!("{what} {name} must have the id {place}"))?;
+        check_name(name)?;
         let new = names.insert(name.to_ascii_lowercase());
         Refusal::unless(new, format_args!("the {what} name {name} is used twice"))
     })

@@ -19,6 +19,7 @@ pub fn deployment(id: u8) -> Deployment {
         ledgers: vec![ledger; 2],
         assets: vec![],
         markets: vec![],
+        later: Default::default(),
     }
 }
 
