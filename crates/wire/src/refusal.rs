@@ -133,7 +133,7 @@ pub enum ProofFault {
     Frozen,
 }
 
-/// In JSON a refusal carries its `message`, wherever it is nested.
+/// In JSON a refusal carries its `message`, and `retryable` if it is, wherever it is nested.
 impl Serialize for Refusal {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         #[derive(Serialize)]
@@ -141,8 +141,11 @@ impl Serialize for Refusal {
             #[serde(flatten, serialize_with = "Refusal::serialize")]
             refusal: &'a Refusal,
             message: String,
+            #[serde(skip_serializing_if = "std::ops::Not::not")]
+            retryable: bool,
         }
-        Explained { refusal: self, message: self.to_string() }.serialize(serializer)
+        Explained { refusal: self, message: self.to_string(), retryable: self.is_retryable() }
+            .serialize(serializer)
     }
 }
 
