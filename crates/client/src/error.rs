@@ -1,6 +1,6 @@
 //! The three things that a failed call can mean: no, nothing was sent, and nobody knows yet.
 
-use wire::{Refusal, Signed};
+use wire::{Refusal, Signed, Span};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -12,6 +12,12 @@ pub enum Error {
     /// The ledger could not be reached in time, and nothing changed.
     #[error("{ledger} did not answer: {cause}")]
     Unreachable { ledger: String, cause: String },
+    /// A gateway's clock would have given the command a late deadline, so nothing was signed.
+    #[error(
+        "the gateway says that the clock of {ledger} is {ahead} ahead of this machine's, so nothing \
+         was signed; set this machine's clock, or use another gateway or none"
+    )]
+    ClockAhead { ledger: String, ahead: Span },
     /// The command may have run, or may yet. Submit `signed` again to find out: it cannot run twice.
     #[error("the command may or may not have run ({cause}); check before sending a new one")]
     Unknown { signed: Box<Signed>, cause: String },
@@ -26,6 +32,7 @@ impl Error {
         match self {
             Error::Refused(refusal) => refusal.code(),
             Error::Unreachable { .. } => "unreachable",
+            Error::ClockAhead { .. } => "clock_ahead",
             Error::Unknown { .. } => "outcome_unknown",
             Error::Protocol { .. } => "protocol",
         }

@@ -141,7 +141,19 @@ impl Ledger {
         if clock.now().is_none() {
             self.connection().await;
         }
-        clock.now().ok_or_else(|| self.unreachable(None))
+        let now = clock.now().ok_or_else(|| self.unreachable(None))?;
+        if self.uses_gateway() {
+            let ahead = now.since(Stamp(self.line().dialer().host.clock.wall_micros()));
+            if ahead > self.0.options.clock_skew_max {
+                clock.doubt();
+                return Err(Error::ClockAhead { ledger: self.0.name.clone(), ahead });
+            }
+        }
+        Ok(now)
+    }
+
+    fn uses_gateway(&self) -> bool {
+        self.0.options.gateway.is_some()
     }
 
     /// A command with a new request id, whose deadline counts from `now` on the ledger's clock.
@@ -217,7 +229,8 @@ impl Ledger {
     }
 
     /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
-    /// command was out of time and never ran, signs it once more.
+    /// command was out of time and never ran, signs it once more. It never does so on a gateway's
+    /// word, since both commands could then run.
     pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
         let began = Instant::now();
         let run = async |action| {
@@ -227,6 +240,7 @@ impl Ledger {
         match run(action.clone()).await {
             Err(Error::Refused(refusal))
                 if is_out_of_time(&refusal)
+                    && !self.uses_gateway()
                     && Span::from(began.elapsed()) < self.life_of(&action) =>
             {
                 run(action).await
@@ -286,6 +300,10 @@ impl Ledger {
         self.0.pace.into()
     }
 
+    pub(crate) fn patience(&self) -> Duration {
+        self.0.options.patience
+    }
+
     pub(crate) fn line(&self) -> &Line {
         &self.0.line
     }
@@ -333,7 +351,7 @@ impl Ledger {
         }
     }
 
-    fn unreachable(&self, cause: Option<String>) -> Error {
+    pub(crate) fn unreachable(&self, cause: Option<String>) -> Error {
         let cause = cause.unwrap_or_else(|| self.line().trouble());
         Error::Unreachable { ledger: self.0.name.clone(), cause }
     }

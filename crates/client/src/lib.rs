@@ -29,9 +29,11 @@ mod finder;
 mod lateness;
 mod ledger;
 mod line;
+mod names;
 mod notices;
 mod proofs;
 mod queries;
+mod quorum;
 mod records;
 mod resumable;
 mod survey;
@@ -43,7 +45,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::Host;
-use wire::{AssetId, Deployment, Key, LedgerId, Listings, Refusal, SecretKey, Span};
+use parking_lot::Mutex;
+use wire::{Deployment, Key, LedgerId, Refusal, SecretKey, Span};
 
 pub use account::{AccountChange, AccountFollower};
 pub use connection::{Connection, Endpoint, Overflow, Subscription};
@@ -64,6 +67,9 @@ pub struct Options {
     pub gateway: Option<Endpoint>,
     /// How far ahead of the ledger's clock a command's deadline is set. A price report gets less.
     pub deadline: Span,
+    /// Through a gateway: how far ahead of this machine's clock a ledger's may be said to be. Past
+    /// that nothing is signed, since a gateway could hold the command until a time that suits it.
+    pub clock_skew_max: Span,
     /// How long one call keeps trying. Beyond `deadline`, a resend learns whether the command ran.
     pub patience: Duration,
     /// Whether to back off and resend when a ledger sheds load, or to return that refusal.
@@ -75,6 +81,7 @@ impl Default for Options {
         Self {
             gateway: None,
             deadline: Span::seconds(20),
+            clock_skew_max: Span::seconds(5),
             patience: Duration::from_secs(30),
             resend_when_overloaded: true,
         }
@@ -86,6 +93,9 @@ impl Default for Options {
 pub struct Client {
     deployment: Arc<Deployment>,
     ledgers: Arc<[Ledger]>,
+    /// The same ledgers without the gateway, if there is one.
+    direct: Arc<[Ledger]>,
+    known: Arc<Mutex<names::Known>>,
 }
 
 impl Client {
@@ -101,8 +111,19 @@ impl Client {
     ) -> Self {
         let deployment = deployment.into();
         let directory = Arc::new(directory::Directory::new(deployment.clone()));
-        let ledger = |id| Ledger::new(&host, &directory, id, options.clone());
-        Self { ledgers: deployment.ledger_ids().map(ledger).collect(), deployment }
+        let connect = |options: Options| -> Arc<[Ledger]> {
+            let ledger = |id| Ledger::new(&host, &directory, id, options.clone());
+            deployment.ledger_ids().map(ledger).collect()
+        };
+        let direct = connect(Options { gateway: None, ..options.clone() });
+        let ledgers = if options.gateway.is_some() { connect(options) } else { direct.clone() };
+        let known = names::Known { listed: deployment.names(), held: vec![] };
+        Self { ledgers, direct, known: Arc::new(known.into()), deployment }
+    }
+
+    /// The same deployment through its replicas, even if this client uses a gateway.
+    pub fn direct(&self) -> Self {
+        Self { ledgers: self.direct.clone(), ..self.clone() }
     }
 
     /// The same deployment through each ledger's [`follower`](Ledger::follower). Not for commands.
@@ -125,16 +146,6 @@ impl Client {
     /// The venue, then each collateral ledger.
     pub fn ledgers(&self) -> &[Ledger] {
         &self.ledgers
-    }
-
-    /// The ledger that holds `asset`. The venue is asked about one added since the founding.
-    pub async fn home_of(&self, asset: AssetId) -> Result<&Ledger> {
-        if let Some(founding) = self.deployment.assets.get(asset.index()) {
-            return self.ledger(founding.ledger);
-        }
-        let Listings { assets, .. } = self.venue().listings().await?.value;
-        let listed = assets.iter().find(|listed| listed.asset.id == asset);
-        self.ledger(listed.ok_or(Refusal::UnknownAsset { asset })?.asset.ledger)
     }
 
     /// Acts for the account that `key` names.

@@ -68,13 +68,19 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
     let (venue, homes) = (client.venue(), &client.ledgers()[1..]);
     let at_homes = join_all(homes.iter().map(|home| ask_home(venue, home, account, within))).await;
     // The venue comes second, so that a lock which its ledger no longer lists is in the claim.
-    let ((_, overview), (reading, at_venue)) =
-        join(read(venue, within, venue.overview()), read(venue, within, venue.account(account)))
-            .await;
+    // If it has just been silent, it is not waited for again.
+    let silence = at_homes.iter().map(|it| &it.venue).max_by_key(|it| it.at.is_some());
+    let ((_, overview), (reading, at_venue)) = match silence.filter(|it| it.at.is_none()) {
+        Some(silence) => ((silence.clone(), None), (silence.clone(), None)),
+        None => {
+            let overview = read(venue, within, venue.overview());
+            join(overview, read(venue, within, venue.account(account))).await
+        }
+    };
     let margin = at_venue.as_ref().map(|account| account.margin);
     let (free, liens, payouts) = Default::default();
     let mut all = Whereabouts { account, margin, ledgers: vec![reading], free, liens, payouts };
-    for Home { reading, holdings, locks, payouts } in at_homes {
+    for Home { reading, holdings, locks, payouts, .. } in at_homes {
         let link = overview.as_deref().and_then(|view| link_to(view, reading.ledger));
         let locks = unapplied(locks, link);
         let sides = Sides {
@@ -100,10 +106,12 @@ struct Home {
     holdings: Option<Holdings>,
     locks: Option<Vec<Queued>>,
     payouts: Vec<PayoutInFlight>,
+    /// Whether the venue answered the question about payouts.
+    venue: Reading,
 }
 
 async fn ask_home(venue: &Ledger, home: &Ledger, account: Key, within: Duration) -> Home {
-    let ((_, overview), (reading, holdings), (_, locks), (_, payouts)) = join4(
+    let ((_, overview), (reading, holdings), (_, locks), (at_venue, payouts)) = join4(
         read(home, within, home.overview()),
         read(home, within, home.holdings(account)),
         read(home, within, home.unacknowledged(LedgerId::VENUE, account)),
@@ -117,7 +125,7 @@ async fn ask_home(venue: &Ledger, home: &Ledger, account: Key, within: Duration)
         }
         _ => None,
     });
-    Home { reading, holdings, locks, payouts: payouts.collect() }
+    Home { reading, holdings, locks, payouts: payouts.collect(), venue: at_venue }
 }
 
 /// The messages that their receiver has not applied, by its own account of the link.

@@ -134,7 +134,8 @@ async fn prepare(
 impl Post {
     fn client(&self, part: &Part, options: Options) -> Client {
         let gateway = self.reach.gateways.iter().cycle().nth(part.number as usize).cloned();
-        let options = Options { gateway, ..options };
+        // A drill steps its ledgers' clocks on purpose.
+        let options = Options { gateway, clock_skew_max: wire::Span(u64::MAX), ..options };
         Client::with_options(self.host.clone(), self.site.deployment().clone(), options)
     }
 }

@@ -59,7 +59,7 @@ impl User {
                         logbook.did_not_run(command.request)
                     }
                     Error::Unknown { .. } => {}
-                    Error::Protocol { .. } => logbook.fail(error),
+                    Error::Protocol { .. } | Error::ClockAhead { .. } => logbook.fail(error),
                 }
                 return None;
             }

@@ -63,7 +63,7 @@ impl Maker {
 impl Desk {
     async fn requote(&self) -> client::Result<()> {
         self.stay_funded().await?;
-        let listings = self.maker.client().venue().listings().await?.value;
+        let listings = self.maker.client().direct().venue().listings().await?.value;
         let mut instructions = vec![];
         for ListedMarket { market, mark, .. } in listings.markets.iter().filter(|it| it.fresh) {
             let quotes = mark.iter().flat_map(|mark| quotes(market, *mark));

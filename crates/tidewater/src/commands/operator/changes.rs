@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use wire::*;
 
+use super::catalog::Catalog;
 use super::read_cards;
-use crate::commands::trader::Catalog;
 use crate::failure::{Failure, Outcome};
 use crate::target::{ledger_named, unknown};
 

@@ -1,8 +1,10 @@
 //! `tidewater operator`: what a ledger's own people do to it.
 
+mod catalog;
 mod changes;
 mod disks;
 mod links;
+mod names;
 mod proposals;
 mod replicas;
 

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use wire::{ReplicaId, Span};
 
 use super::OwnLedger;
+use super::names::add_listings;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::target::DeploymentFile;
@@ -49,7 +50,7 @@ pub struct MayStop {
     wait: Span,
 }
 
-/// Bring the deployment file up to date with the replicas that have been replaced
+/// Bring the deployment file up to date with replaced replicas, and with new markets and assets
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater operator refresh --deployment deployment.toml")]
 pub struct Refresh {
@@ -108,13 +109,15 @@ impl Refresh {
                 }
             }
         }
-        let mut text = "No replica has been replaced.".to_owned();
-        if !replaced.is_empty() {
+        let listed = add_listings(&client, &mut deployment).await;
+        let listed = listed.map_err(|error| silence = Some(error)).unwrap_or_default();
+        let mut text = "The file is up to date.".to_owned();
+        if !replaced.is_empty() || !listed.is_empty() {
             deployment.check()?;
             files::replace(&self.deployment.path, &deployment.to_toml())?;
-            text = replaced.join("\n");
+            text = [&replaced[..], &listed[..]].concat().join("\n");
         }
-        output.show(&json!({ "replaced": replaced }), text)?;
+        output.show(&json!({ "replaced": replaced, "listed": listed }), text)?;
         silence.map_or(Ok(()), |error| Err(error.into()))
     }
 }

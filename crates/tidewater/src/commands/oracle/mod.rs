@@ -186,7 +186,8 @@ impl Reporters {
 
     async fn listings(&self) -> Outcome<Listings> {
         loop {
-            match self.client.venue().listings().await {
+            // What is reported rests on these ids, so they are never taken from a gateway.
+            match self.client.direct().venue().listings().await {
                 Ok(listings) => return Ok(listings.value),
                 Err(error) => wait_out(error).await?,
             }

@@ -4,7 +4,7 @@ use client::AccountChange;
 use serde_json::json;
 use wire::Key;
 
-use super::{Catalog, READ_WAIT, Signer, show};
+use super::{Labels, READ_WAIT, Signer, show};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::until_stopped;
@@ -26,17 +26,17 @@ impl Account {
     pub async fn run(self, output: Output) -> Outcome {
         let key = self.signer.key.account_or_own(self.account)?;
         let client = self.signer.target.connect()?;
-        let (catalog, read) = tokio::join!(Catalog::read(&client), client.venue().account(key));
+        let (labels, read) = tokio::join!(Labels::read(&client), client.venue().account(key));
         let client::At { at, value: account } = read?;
         if !self.follow {
             return output
-                .show(&json!({ "at": at, "account": account }), show::account(&account, &catalog));
+                .show(&json!({ "at": at, "account": account }), show::account(&account, &labels));
         }
         let mut follower = client.follow(key);
         until_stopped(async {
             loop {
                 let AccountChange { at, account, events } = follower.next().await?;
-                let text = format!("Block {}\n{}\n", at.number, show::account(&account, &catalog));
+                let text = format!("Block {}\n{}\n", at.number, show::account(&account, &labels));
                 output.show(&json!({ "at": at, "account": account, "events": events }), text)?;
             }
         })
@@ -58,9 +58,9 @@ impl Collateral {
     pub async fn run(self, output: Output) -> Outcome {
         let key = self.signer.key.account_or_own(self.account)?;
         let client = self.signer.target.connect()?;
-        let (catalog, all) =
-            tokio::join!(Catalog::read(&client), client::whereabouts(&client, key, READ_WAIT));
-        output.show(&all, show::whereabouts(&all, &catalog))?;
+        let (labels, all) =
+            tokio::join!(Labels::read(&client), client::whereabouts(&client, key, READ_WAIT));
+        output.show(&all, show::whereabouts(&all, &labels))?;
         match all.ledgers.iter().find_map(|reading| reading.error.as_ref()) {
             Some(error) => Err(Failure::new("unreachable", format!("this is incomplete: {error}"))),
             None => Ok(()),

@@ -2,9 +2,9 @@
 
 use client::Trader;
 use serde_json::json;
-use wire::{Amount, Asset, Key, Rate, Usd};
+use wire::{Amount, AssetName, Key, Rate, Usd};
 
-use super::{Catalog, Signer};
+use super::{Signer, names};
 use crate::failure::Outcome;
 use crate::output::Output;
 
@@ -34,8 +34,7 @@ impl Faucet {
     pub async fn run(self, output: Output) -> Outcome {
         let Signer { key, target } = &self.signer;
         let (to, client) = (key.account_or_own(self.to)?, target.connect()?);
-        let catalog = Catalog::read(&client).await;
-        let asset = catalog.asset(&self.funds.asset)?;
+        let asset = &names::held_asset(&client, &self.funds.asset).await?;
         let issuer = target.deployment.local_secret(|site| site.issuer(&asset.name))?;
         mint(&client.trader(issuer), asset, self.funds.amount, to, output).await
     }
@@ -58,12 +57,19 @@ pub struct Mint {
 
 impl Mint {
     pub async fn run(self, output: Output) -> Outcome {
-        let (issuer, catalog) = self.signer.open().await?;
-        mint(&issuer, catalog.asset(&self.funds.asset)?, self.funds.amount, self.to, output).await
+        let issuer = self.signer.trader()?;
+        let asset = names::held_asset(issuer.client(), &self.funds.asset).await?;
+        mint(&issuer, &asset, self.funds.amount, self.to, output).await
     }
 }
 
-async fn mint(issuer: &Trader, asset: &Asset, amount: Amount, to: Key, output: Output) -> Outcome {
+async fn mint(
+    issuer: &Trader,
+    asset: &AssetName,
+    amount: Amount,
+    to: Key,
+    output: Output,
+) -> Outcome {
     issuer.mint(asset.id, to, amount).await?;
     let data = json!({ "asset": asset.id, "amount": amount, "to": to });
     output.show(&data, format!("Minted {amount} {} for {to}.", asset.name))
@@ -86,8 +92,9 @@ pub struct Transfer {
 
 impl Transfer {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.signer.open().await?;
-        let (asset, amount, to) = (catalog.asset(&self.funds.asset)?, self.funds.amount, self.to);
+        let trader = self.signer.trader()?;
+        let asset = names::held_asset(trader.client(), &self.funds.asset).await?;
+        let (amount, to) = (self.funds.amount, self.to);
         trader.transfer(asset.id, to, amount).await?;
         let data = json!({ "asset": asset.id, "amount": amount, "to": to });
         output.show(&data, format!("Sent {amount} {} to {to}.", asset.name))
@@ -111,8 +118,8 @@ pub struct Payout {
 
 impl Payout {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.signer.open().await?;
-        let asset = catalog.asset(&self.asset)?;
+        let trader = self.signer.trader()?;
+        let asset = names::listed_asset(trader.client(), &self.asset).await?;
         let payout = trader.payout(asset.id, self.dollars, self.cut_max).await?;
         let wire::Payout { amount, value, cut, .. } = payout;
         let cut = if cut == Usd::ZERO { String::new() } else { format!(", after a cut of ${cut}") };
@@ -132,8 +139,9 @@ pub struct FundPool {
 
 impl FundPool {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.signer.open().await?;
-        let (asset, amount) = (catalog.asset(&self.funds.asset)?, self.funds.amount);
+        let trader = self.signer.trader()?;
+        let asset = names::held_asset(trader.client(), &self.funds.asset).await?;
+        let amount = self.funds.amount;
         trader.fund_pool(asset.id, amount).await?;
         let data = json!({ "asset": asset.id, "amount": amount });
         output.show(&data, format!("Gave {amount} {} to the insurance fund.", asset.name))

@@ -9,7 +9,8 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 use wire::{Action, Amount, Lien, LienId, Span};
 
-use super::{Catalog, READ_WAIT, Signer, show};
+use super::preview::preview;
+use super::{Labels, READ_WAIT, Signer, names};
 use crate::failure::Outcome;
 use crate::output::Output;
 
@@ -32,9 +33,10 @@ pub struct Lock {
 
 impl Lock {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.signer.open().await?;
-        let lien = trader.lock(catalog.asset(&self.asset)?.id, self.amount, self.life).await?;
-        report(&trader, &catalog, lien, output).await
+        let trader = self.signer.trader()?;
+        let asset = names::held_asset(trader.client(), &self.asset).await?;
+        let lien = trader.lock(asset.id, self.amount, self.life).await?;
+        report(&trader, lien, output).await
     }
 }
 
@@ -55,9 +57,9 @@ pub struct TopUp {
 
 impl TopUp {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.signer.open().await?;
+        let trader = self.signer.trader()?;
         let lien = trader.top_up(self.lien, self.amount, self.life).await?;
-        report(&trader, &catalog, lien, output).await
+        report(&trader, lien, output).await
     }
 }
 
@@ -76,9 +78,9 @@ pub struct Extend {
 
 impl Extend {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.signer.open().await?;
+        let trader = self.signer.trader()?;
         let lien = trader.extend(self.lien, self.life).await?;
-        report(&trader, &catalog, lien, output).await
+        report(&trader, lien, output).await
     }
 }
 
@@ -104,11 +106,11 @@ pub struct Release {
 
 impl Release {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.signer.open().await?;
+        let trader = self.signer.trader()?;
         let Self { lien, amount, .. } = self;
         let action = Action::Release { lien, amount };
         if self.preview {
-            return show::preview(&trader.preview(action).await?, &catalog, output);
+            return preview(&trader, action, output).await;
         }
         if self.at_home {
             trader.client().ledger(lien.ledger)?.execute(&self.signer.key.read()?, action).await?;
@@ -123,14 +125,15 @@ impl Release {
     }
 }
 
-async fn report(trader: &Trader, catalog: &Catalog, lien: Lien, output: Output) -> Outcome {
-    let settled = timeout(READ_WAIT, settled(trader, lien.id)).await;
+async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
+    let settled = timeout(READ_WAIT, settled(trader, lien.id));
+    let (settled, labels) = tokio::join!(settled, Labels::read(trader.client()));
     let claim = settled.ok().flatten().and_then(|it| it.claim);
     let credit = match claim {
         Some(claim) => format!("The venue gives ${} of credit for it", claim.credit),
         None => "The venue has not heard yet; `tidewater status` shows the link".to_owned(),
     };
-    let (id, remaining, asset) = (lien.id, lien.remaining, catalog.asset_name(lien.asset));
+    let (id, remaining, asset) = (lien.id, lien.remaining, labels.asset_name(lien.asset));
     let data = json!({ "lien": lien, "claim": claim });
     output.show(&data, format!("Lien {id} holds {remaining} {asset}. {credit}."))
 }

@@ -2,7 +2,7 @@
 
 use wire::{Level, ListedAsset, ListedMarket, Price, Trade};
 
-use super::Catalog;
+use super::Labels;
 use super::show::{percent, word};
 use crate::failure::Outcome;
 use crate::output::{Output, or_dash, table};
@@ -87,7 +87,7 @@ pub struct Book {
 impl Book {
     pub async fn run(self, output: Output) -> Outcome {
         let client = self.target.connect()?;
-        let market = Catalog::read(&client).await.market(&self.market)?.id;
+        let market = Labels::market(&client, &self.market).await?;
         let book = client.venue().book(market, self.depth).await?.value;
         let row = |side: &str, Level { price, size }: &Level| {
             [side.into(), price.to_string(), size.to_string()]
@@ -111,7 +111,7 @@ pub struct Trades {
 impl Trades {
     pub async fn run(self, output: Output) -> Outcome {
         let client = self.target.connect()?;
-        let market = Catalog::read(&client).await.market(&self.market)?.id;
+        let market = Labels::market(&client, &self.market).await?;
         let trades = client.venue().trades(market).await?.value;
         let row = |Trade { stamp, side, price, size, kind }: &_| {
             [super::show::time(*stamp), word(side), price.to_string(), size.to_string(), word(kind)]

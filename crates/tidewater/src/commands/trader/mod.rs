@@ -1,4 +1,4 @@
-//! A trader's commands, and what they share: a key, a client, and names for markets and assets.
+//! A trader's commands, and the key and the client that they share.
 
 pub mod account;
 pub mod funds;
@@ -6,17 +6,20 @@ pub mod history;
 pub mod keys;
 pub mod liens;
 pub mod markets;
+mod names;
 pub mod orders;
+mod preview;
 mod show;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use client::{Client, Trader};
-use wire::{Asset, AssetId, Key, Market, MarketId, SecretKey};
+use client::Trader;
+use wire::{Key, SecretKey};
 
 use crate::failure::{Failure, Outcome};
-use crate::target::{Target, unknown};
+use crate::target::Target;
+use names::Labels;
 
 /// How long a command that reads several ledgers waits for a silent one.
 const READ_WAIT: Duration = Duration::from_secs(3);
@@ -36,12 +39,6 @@ pub struct Signer {
     key: KeyFile,
     #[command(flatten)]
     target: Target,
-}
-
-/// The markets and assets that can be named.
-pub struct Catalog {
-    pub markets: Vec<Market>,
-    pub assets: Vec<Asset>,
 }
 
 impl KeyFile {
@@ -64,56 +61,5 @@ impl Signer {
     fn trader(&self) -> Outcome<Trader> {
         let key = self.key.read()?;
         Ok(self.target.connect()?.trader(key))
-    }
-
-    async fn open(&self) -> Outcome<(Trader, Catalog)> {
-        let trader = self.trader()?;
-        let catalog = Catalog::read(trader.client()).await;
-        Ok((trader, catalog))
-    }
-}
-
-impl From<wire::Listings> for Catalog {
-    fn from(listings: wire::Listings) -> Self {
-        Self {
-            markets: listings.markets.into_iter().map(|it| it.market).collect(),
-            assets: listings.assets.into_iter().map(|it| it.asset).collect(),
-        }
-    }
-}
-
-impl Catalog {
-    /// What the venue lists now. If it is silent, what it was founded with, so that collateral can
-    /// still be moved on its own ledger.
-    pub async fn read(client: &Client) -> Self {
-        match tokio::time::timeout(READ_WAIT, client.venue().listings()).await {
-            Ok(Ok(listings)) => listings.value.into(),
-            _ => {
-                let founding = client.deployment();
-                Self { markets: founding.markets.clone(), assets: founding.assets.clone() }
-            }
-        }
-    }
-
-    pub fn market(&self, name: &str) -> Outcome<&Market> {
-        let names = self.markets.iter().map(|it| it.name.as_str());
-        let found = self.markets.iter().find(|it| it.name.eq_ignore_ascii_case(name));
-        found.ok_or_else(|| unknown("unknown_market", "market", name, names))
-    }
-
-    pub fn asset(&self, name: &str) -> Outcome<&Asset> {
-        let names = self.assets.iter().map(|it| it.name.as_str());
-        let found = self.assets.iter().find(|it| it.name.eq_ignore_ascii_case(name));
-        found.ok_or_else(|| unknown("unknown_asset", "asset", name, names))
-    }
-
-    fn market_name(&self, id: MarketId) -> String {
-        let found = self.markets.iter().find(|it| it.id == id);
-        found.map_or_else(|| format!("market {id}"), |it| it.name.clone())
-    }
-
-    fn asset_name(&self, id: AssetId) -> String {
-        let found = self.assets.iter().find(|it| it.id == id);
-        found.map_or_else(|| format!("asset {id}"), |it| it.name.clone())
     }
 }

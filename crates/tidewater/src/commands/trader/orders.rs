@@ -4,7 +4,8 @@ use client::{Placed, Trader};
 use serde_json::json;
 use wire::*;
 
-use super::{Catalog, Signer, show};
+use super::preview::preview;
+use super::{Signer, names};
 use crate::failure::Outcome;
 use crate::output::Output;
 
@@ -19,9 +20,8 @@ struct Dealer {
 }
 
 impl Dealer {
-    async fn open(&self) -> Outcome<(Trader, Catalog)> {
-        let (trader, catalog) = self.signer.open().await?;
-        Ok((self.account.into_iter().fold(trader, Trader::as_agent_of), catalog))
+    fn trader(&self) -> Outcome<Trader> {
+        Ok(self.account.into_iter().fold(self.signer.trader()?, Trader::as_agent_of))
     }
 }
 
@@ -77,12 +77,12 @@ enum Direction {
 
 impl Order {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.dealer.open().await?;
-        let order = self.in_market(catalog.market(&self.market)?.id);
+        let trader = self.dealer.trader()?;
+        let order = self.in_market(names::market(trader.client(), &self.market).await?);
         if self.preview {
             let action =
                 Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
-            return show::preview(&trader.preview(action).await?, &catalog, output);
+            return preview(&trader, action, output).await;
         }
         report(trader.place(order).await?, order.size, output)
     }
@@ -143,7 +143,7 @@ pub struct Amend {
 
 impl Amend {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, _) = self.dealer.open().await?;
+        let trader = self.dealer.trader()?;
         report(trader.amend(self.order, self.price, self.size).await?, self.size, output)
     }
 }
@@ -167,8 +167,11 @@ pub struct Cancel {
 
 impl Cancel {
     pub async fn run(self, output: Output) -> Outcome {
-        let (trader, catalog) = self.dealer.open().await?;
-        let market = self.market.map(|name| catalog.market(&name).map(|it| it.id)).transpose()?;
+        let trader = self.dealer.trader()?;
+        let market = match &self.market {
+            Some(name) => Some(names::market(trader.client(), name).await?),
+            None => None,
+        };
         let cancelled = match self.order {
             Some(order) => trader.cancel(order).await.map(|()| 1)?,
             None => trader.cancel_all(market).await?,
@@ -196,7 +199,7 @@ pub struct DeadMansSwitch {
 
 impl DeadMansSwitch {
     pub async fn run(self, output: Output) -> Outcome {
-        self.dealer.open().await?.0.dead_mans_switch(self.after).await?;
+        self.dealer.trader()?.dead_mans_switch(self.after).await?;
         let text = match self.after {
             Some(after) => {
                 format!("Your orders will be cancelled in {after}, unless you repeat this.")

@@ -1,14 +1,13 @@
-//! Accounts, liens and previews as text. Numbers are exact: nothing is rounded for display.
+//! Accounts and liens as text. Numbers are exact: nothing is rounded for display.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use client::{InFlight, LienWhereabouts, Whereabouts};
 use wire::*;
 
-use super::Catalog;
-use crate::failure::Outcome;
+use super::Labels;
 pub use crate::output::word;
-use crate::output::{Output, or_dash, table};
+use crate::output::{or_dash, table};
 
 pub fn percent(rate: Rate) -> String {
     format!("{}%", Rate(rate.0.saturating_mul(100)))
@@ -19,22 +18,23 @@ pub fn time(stamp: Stamp) -> String {
 }
 
 /// A duration's two largest units, which is never more than the whole.
-fn roughly(span: Span) -> String {
+pub fn roughly(span: Span) -> String {
     span.to_string().split(' ').take(2).collect::<Vec<_>>().join(" ")
 }
 
-const MARGIN: [&str; 7] = ["CASH", "BALANCE", "CREDIT", "EQUITY", "MAINTENANCE", "INITIAL", "FREE"];
+pub const MARGIN: [&str; 7] =
+    ["CASH", "BALANCE", "CREDIT", "EQUITY", "MAINTENANCE", "INITIAL", "FREE"];
 
-fn margin_cells(margin: &Margin) -> [String; 7] {
+pub fn margin_cells(margin: &Margin) -> [String; 7] {
     let Margin { cash, balance, credit, equity, maintenance, initial, free } = margin;
     [cash, balance, credit, equity, maintenance, initial, free].map(Usd::to_string)
 }
 
-pub fn account(account: &Account, catalog: &Catalog) -> String {
+pub fn account(account: &Account, labels: &Labels) -> String {
     let mut sections = vec![table(MARGIN, [margin_cells(&account.margin)])];
-    sections.extend(positions(&account.positions, catalog));
+    sections.extend(positions(&account.positions, labels));
     if !account.orders.is_empty() {
-        let rows = account.orders.iter().map(|order| order_cells(order, catalog));
+        let rows = account.orders.iter().map(|order| order_cells(order, labels));
         sections.push(table(["ORDER", "MARKET", "SIDE", "SIZE", "PRICE", "TERMS"], rows));
     }
     if !account.agents.is_empty() {
@@ -50,12 +50,12 @@ pub fn account(account: &Account, catalog: &Catalog) -> String {
     sections.join("\n\n")
 }
 
-fn positions(positions: &[Position], catalog: &Catalog) -> Option<String> {
+pub fn positions(positions: &[Position], labels: &Labels) -> Option<String> {
     let row = |position: &Position| {
         let Position { market, size, cost, unrealised, funding, liquidation_price } = *position;
         let [cost, unrealised, funding] = [cost, unrealised, funding].map(|it| it.to_string());
         [
-            catalog.market_name(market),
+            labels.market_name(market),
             size.to_string(),
             cost,
             unrealised,
@@ -67,7 +67,7 @@ fn positions(positions: &[Position], catalog: &Catalog) -> Option<String> {
     (!positions.is_empty()).then(|| table(headings, positions.iter().map(row)))
 }
 
-fn order_cells(OpenOrder { id, order }: &OpenOrder, catalog: &Catalog) -> [String; 6] {
+fn order_cells(OpenOrder { id, order }: &OpenOrder, labels: &Labels) -> [String; 6] {
     let (price, kind) = match order.kind {
         OrderKind::Limit { price } => (Some(price), "limit".to_owned()),
         OrderKind::ImmediateOrCancel { price } => (Some(price), "ioc".to_owned()),
@@ -82,12 +82,12 @@ fn order_cells(OpenOrder { id, order }: &OpenOrder, catalog: &Catalog) -> [Strin
     let terms =
         [Some(kind), trigger, order.reduce_only.then(|| "reduce-only".to_owned()), client_id];
     let terms = terms.into_iter().flatten().collect::<Vec<_>>().join(", ");
-    let market = catalog.market_name(order.market);
+    let market = labels.market_name(order.market);
     [id.to_string(), market, word(&order.side), order.size.to_string(), or_dash(price), terms]
 }
 
-pub fn whereabouts(all: &Whereabouts, catalog: &Catalog) -> String {
-    let free = all.free.iter().map(|it| [catalog.asset_name(it.asset), it.free.to_string()]);
+pub fn whereabouts(all: &Whereabouts, labels: &Labels) -> String {
+    let free = all.free.iter().map(|it| [labels.asset_name(it.asset), it.free.to_string()]);
     let free = (!all.free.is_empty()).then(|| table(["ASSET", "FREE"], free));
     let headings = [
         "LIEN",
@@ -100,27 +100,29 @@ pub fn whereabouts(all: &Whereabouts, catalog: &Catalog) -> String {
         "EXPIRES IN",
         "IN FLIGHT",
     ];
-    let liens = all.liens.iter().map(|lien| lien_cells(lien, catalog));
+    let liens = all.liens.iter().map(|lien| lien_cells(lien, labels));
     let liens = (!all.liens.is_empty()).then(|| table(headings, liens));
     let payouts = all
         .payouts
         .iter()
-        .map(|it| [it.id.to_string(), catalog.asset_name(it.asset), it.amount.to_string()]);
+        .map(|it| [it.id.to_string(), labels.asset_name(it.asset), it.amount.to_string()]);
     let payouts =
         (!all.payouts.is_empty()).then(|| table(["PAYOUT", "ASSET", "IN FLIGHT"], payouts));
     let sections: Vec<_> = free.into_iter().chain(liens).chain(payouts).collect();
-    if sections.is_empty() {
+    if !sections.is_empty() {
+        sections.join("\n\n")
+    } else if all.ledgers.iter().all(|it| it.at.is_some()) {
         "No funds or liens were found.".to_owned()
     } else {
-        sections.join("\n\n")
+        "The ledgers that answered have no funds or liens of this account's.".to_owned()
     }
 }
 
-fn lien_cells(lien: &LienWhereabouts, catalog: &Catalog) -> [String; 9] {
+fn lien_cells(lien: &LienWhereabouts, labels: &Labels) -> [String; 9] {
     let stale = if lien.link_fresh == Some(false) { " (link stale)" } else { "" };
     [
         lien.id.to_string(),
-        catalog.asset_name(lien.asset),
+        labels.asset_name(lien.asset),
         or_dash(lien.lien.map(|it| it.remaining)),
         or_dash(lien.claim.map(|it| it.amount)),
         or_dash(lien.claim.map(|it| it.credit)),
@@ -139,31 +141,4 @@ fn in_flight(InFlight { seizing, locking, releasing, extension }: InFlight) -> S
         extension.then(|| "an extension".to_owned()),
     ];
     or_dash(parts.into_iter().flatten().reduce(|all, part| format!("{all}, {part}")))
-}
-
-/// Prints what an action would do. If it would be refused, so is the command, in the same words.
-pub fn preview(preview: &Preview, catalog: &Catalog, output: Output) -> Outcome {
-    let (before, after) =
-        (margin_cells(&preview.before.margin), margin_cells(&preview.after.margin));
-    let rows = MARGIN
-        .iter()
-        .zip(before)
-        .zip(after)
-        .map(|((name, before), after)| [name.to_lowercase(), before, after]);
-    let mut sections = vec!["Nothing was sent. This is what would happen:".to_owned()];
-    sections.push(table(["MARGIN", "NOW", "AFTER"], rows));
-    sections.extend(positions(&preview.after.positions, catalog));
-    let refusal = match &preview.done {
-        Some(Done::Traded { results }) => results.iter().find_map(|result| match result {
-            InstructionResult::Refused { refusal } => Some(refusal),
-            _ => None,
-        }),
-        Some(Done::Dropped { lien, amount }) => {
-            sections.push(format!("{amount} of lien {lien} would be released."));
-            None
-        }
-        _ => preview.refusal.as_ref(),
-    };
-    output.show(preview, sections.join("\n\n"))?;
-    refusal.map_or(Ok(()), |refusal| Err(refusal.clone().into()))
 }

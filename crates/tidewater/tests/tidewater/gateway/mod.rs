@@ -3,6 +3,7 @@
 mod feeds;
 mod history;
 mod http;
+mod lies;
 mod stream;
 mod tls;
 pub mod web;

@@ -1,0 +1,92 @@
+//! The ids that a client signs for names. They come from the deployment file, or from three replicas
+//! of one ledger, and never from a gateway.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use wire::{AssetId, AssetName, LedgerId, Names, Query, Refusal, View};
+
+use crate::{Client, Ledger, Result};
+
+/// How long to wait for a ledger when another can answer in its place.
+const ANSWER_WAIT: Duration = Duration::from_secs(3);
+
+/// What a client has learnt, starting from its deployment file.
+pub(crate) struct Known {
+    pub listed: Names,
+    /// Assets that only their own ledger has named, because the venue was down.
+    pub held: Vec<AssetName>,
+}
+
+impl Client {
+    /// The names in the deployment file, and those that have been confirmed since.
+    pub fn names(&self) -> Names {
+        self.known.lock().listed.clone()
+    }
+
+    /// The same, once three of the venue's replicas have agreed on what it lists now. They are asked
+    /// directly, even by a client that otherwise uses a gateway.
+    pub async fn confirm_names(&self) -> Result<Names> {
+        let names = |view| match view {
+            View::Listings(listings) => Some(Names::from(&listings)),
+            _ => None,
+        };
+        let confirmed = self.direct().venue().agreed(Query::Listings, names).await?;
+        self.known.lock().listed.extend_from(confirmed);
+        Ok(self.names())
+    }
+
+    /// The asset that is `wanted`, for a command on its own ledger. While the venue is down, the
+    /// collateral ledgers are asked what they hold.
+    pub async fn find_asset(
+        &self,
+        wanted: impl Fn(&AssetName) -> bool,
+    ) -> Result<Option<AssetName>> {
+        let search = || {
+            let known = self.known.lock();
+            known.listed.assets.iter().chain(&known.held).find(|it| wanted(it)).cloned()
+        };
+        if let Some(asset) = search() {
+            return Ok(Some(asset));
+        }
+        if let Ok(Ok(_)) = timeout(ANSWER_WAIT, self.confirm_names()).await {
+            return Ok(search());
+        }
+        let direct = self.direct();
+        let held = join_all(direct.ledgers()[1..].iter().map(assets_of)).await;
+        let mut candidates = held.into_iter().flatten().filter(&wanted);
+        // Only the venue can say which of two ledgers has the right to a name.
+        let (Some(asset), None) = (candidates.next(), candidates.next()) else {
+            return Err(direct.venue().unreachable(None));
+        };
+        self.known.lock().held.push(asset.clone());
+        Ok(Some(asset))
+    }
+
+    /// The ledger that holds `asset`.
+    pub async fn home_of(&self, asset: AssetId) -> Result<&Ledger> {
+        self.ledger(self.home_id(asset).await?)
+    }
+
+    async fn home_id(&self, asset: AssetId) -> Result<LedgerId> {
+        if let Some(founding) = self.deployment().assets.get(asset.index()) {
+            return Ok(founding.ledger);
+        }
+        let found = self.find_asset(|it| it.id == asset).await?;
+        Ok(found.ok_or(Refusal::UnknownAsset { asset })?.ledger)
+    }
+}
+
+/// What three replicas of a collateral ledger say that it holds, or nothing if they do not answer.
+async fn assets_of(home: &Ledger) -> Vec<AssetName> {
+    let names = |view| match view {
+        View::Supply(supplies) => {
+            let own = supplies.iter().map(|it| &it.asset).filter(|it| it.ledger == home.id());
+            Some(own.map(AssetName::from).collect())
+        }
+        _ => None,
+    };
+    let agreed = timeout(ANSWER_WAIT, home.agreed(Query::Supply, names)).await;
+    agreed.ok().and_then(Result::ok).unwrap_or_default()
+}

@@ -1,0 +1,86 @@
+//! Markets and assets by name. What is signed never depends on a gateway's listings.
+
+use client::Client;
+use wire::{AssetId, AssetName, MarketId, Names};
+
+use super::READ_WAIT;
+use crate::failure::{Failure, Outcome};
+use crate::target::unknown;
+
+/// The market called `name`.
+pub async fn market(client: &Client, name: &str) -> Outcome<MarketId> {
+    let find = |names: &Names| {
+        let found = names.markets.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+        let known = names.markets.iter().map(|it| it.name.as_str());
+        found.map(|it| it.id).ok_or_else(|| unknown("unknown_market", "market", name, known))
+    };
+    listed(client, name, find).await
+}
+
+/// The asset called `name`, for a command at the venue.
+pub async fn listed_asset(client: &Client, name: &str) -> Outcome<AssetName> {
+    let find = |names: &Names| {
+        let found = names.assets.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+        found.cloned().ok_or_else(|| unknown_asset(names, name))
+    };
+    listed(client, name, find).await
+}
+
+/// The asset called `name`, for a command on its own ledger. The venue need not be up.
+pub async fn held_asset(client: &Client, name: &str) -> Outcome<AssetName> {
+    let found = client.find_asset(|it| it.name.eq_ignore_ascii_case(name)).await;
+    let found = found.map_err(|error| unconfirmed(name, error))?;
+    found.ok_or_else(|| unknown_asset(&client.names(), name))
+}
+
+async fn listed<T>(client: &Client, name: &str, find: impl Fn(&Names) -> Outcome<T>) -> Outcome<T> {
+    match find(&client.names()) {
+        Ok(found) => Ok(found),
+        Err(_) => find(&client.confirm_names().await.map_err(|error| unconfirmed(name, error))?),
+    }
+}
+
+fn unknown_asset(names: &Names, name: &str) -> Failure {
+    unknown("unknown_asset", "asset", name, names.assets.iter().map(|it| it.name.as_str()))
+}
+
+fn unconfirmed(name: &str, error: client::Error) -> Failure {
+    let message = format!(
+        "the deployment file does not list {name:?}, and {error}. If it was listed later, use a \
+         file that `tidewater operator refresh` has brought up to date"
+    );
+    Failure::new(error.code(), message)
+}
+
+/// Names to print. They may rest on a gateway's word, so nothing that is signed uses them.
+pub struct Labels(Names);
+
+impl Labels {
+    /// The names in the deployment file, and any later ones if the venue answers.
+    pub async fn read(client: &Client) -> Self {
+        let mut names = client.names();
+        if let Ok(Ok(listings)) = tokio::time::timeout(READ_WAIT, client.venue().listings()).await {
+            names.extend_from((&listings.value).into());
+        }
+        Self(names)
+    }
+
+    /// The market called `name`, to read from.
+    pub async fn market(client: &Client, name: &str) -> Outcome<MarketId> {
+        let Self(names) = Self::read(client).await;
+        match names.markets.iter().find(|it| it.name.eq_ignore_ascii_case(name)) {
+            Some(found) => Ok(found.id),
+            None => market(client, name).await,
+        }
+    }
+
+    pub fn market_name(&self, id: MarketId) -> String {
+        let found = self.0.markets.get(id.index());
+        found.map_or_else(|| format!("market {id}"), |it| it.name.clone())
+    }
+
+    pub fn asset_name(&self, id: AssetId) -> String {
+        let found = self.0.assets.get(id.index());
+        found.map_or_else(|| format!("asset {id}"), |it| it.name.clone())
+    }
+}

@@ -1,0 +1,38 @@
+//! What `--preview` prints.
+
+use client::Trader;
+use wire::*;
+
+use super::Labels;
+use super::show::{MARGIN, margin_cells, positions};
+use crate::failure::Outcome;
+use crate::output::{Output, table};
+
+/// Prints what an action would do. If it would be refused, so is the command, in the same words.
+pub async fn preview(trader: &Trader, action: Action, output: Output) -> Outcome {
+    let (preview, labels) = tokio::join!(trader.preview(action), Labels::read(trader.client()));
+    let preview = &preview?;
+    let (before, after) =
+        (margin_cells(&preview.before.margin), margin_cells(&preview.after.margin));
+    let rows = MARGIN
+        .iter()
+        .zip(before)
+        .zip(after)
+        .map(|((name, before), after)| [name.to_lowercase(), before, after]);
+    let mut sections = vec!["Nothing was sent. This is what would happen:".to_owned()];
+    sections.push(table(["MARGIN", "NOW", "AFTER"], rows));
+    sections.extend(positions(&preview.after.positions, &labels));
+    let refusal = match &preview.done {
+        Some(Done::Traded { results }) => results.iter().find_map(|result| match result {
+            InstructionResult::Refused { refusal } => Some(refusal),
+            _ => None,
+        }),
+        Some(Done::Dropped { lien, amount }) => {
+            sections.push(format!("{amount} of lien {lien} would be released."));
+            None
+        }
+        _ => preview.refusal.as_ref(),
+    };
+    output.show(preview, sections.join("\n\n"))?;
+    refusal.map_or(Ok(()), |refusal| Err(refusal.clone().into()))
+}

@@ -1,0 +1,165 @@
+//! What clients sign when their gateway lies.
+
+use std::sync::{Arc, Mutex};
+
+use client::{Client, Options};
+use host::{Host, frame};
+
+use tokio::net::{TcpListener, TcpStream};
+use wire::stream::*;
+
+use super::*;
+
+const FERRO: AssetId = AssetId(1);
+
+/// Passes calls on to the real gateway, and changes its answers.
+struct Liar {
+    address: String,
+    /// Every command that it was given.
+    commands: Arc<Mutex<Vec<Command>>>,
+}
+
+impl Liar {
+    async fn start(rig: &Rig, lie: fn(&mut Response)) -> Self {
+        start_gateway(rig).await;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (gateway, commands) = (rig.cluster.gateway(0).unwrap().stream, Arc::default());
+        let liar = Self { address, commands: Arc::clone(&commands) };
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                let gateway = TcpStream::connect(&gateway).await.unwrap();
+                let [(calls, to_client), (answers, to_gateway)] =
+                    [client, gateway].map(|it| frame::split(Box::new(it), ANSWER_BYTES_MAX));
+                let commands = Arc::clone(&commands);
+                tokio::spawn(pass(calls, to_gateway, move |call: &mut Call| {
+                    if let Request::Submit(signed) = &call.request {
+                        commands.lock().unwrap().push(signed.command.clone());
+                    }
+                }));
+                tokio::spawn(pass(
+                    answers,
+                    to_client,
+                    move |it: &mut Answer| lie(&mut it.response),
+                ));
+            }
+        });
+        liar
+    }
+
+    fn client(&self, rig: &Rig) -> Client {
+        let options = Options { gateway: self.address.parse().ok(), ..Options::default() };
+        Client::with_options(Host::real(), rig.site().deployment().clone(), options)
+    }
+}
+
+async fn pass<T: borsh::BorshSerialize + borsh::BorshDeserialize>(
+    mut from: frame::FrameReader,
+    mut to: frame::FrameWriter,
+    change: impl Fn(&mut T),
+) -> Option<()> {
+    loop {
+        let mut message: T = decode(&from.next().await.ok()??).unwrap();
+        change(&mut message);
+        to.send(&encode(&message)).await.ok()?;
+    }
+}
+
+/// Gives each market and asset the name of the next.
+fn rotate_names(response: &mut Response) {
+    if let Response::View { view: View::Listings(listings), .. } = response {
+        let markets = listings.markets.iter_mut().map(|it| &mut it.market.name);
+        markets.reduce(|before, name| (std::mem::swap(before, name), name).1);
+        let assets = listings.assets.iter_mut().map(|it| &mut it.asset.name);
+        assets.reduce(|before, name| (std::mem::swap(before, name), name).1);
+    }
+}
+
+async fn list_gold(rig: &Rig) -> AssetId {
+    let id = AssetId(rig.site().deployment().assets.len() as u16);
+    let issuer = rig.site().issuer("SALT").unwrap();
+    let asset = Asset::stable(id, "GOLD", SALTMARSH, issuer.public());
+    for ledger in [VENUE, SALTMARSH] {
+        rig.operate(ledger, Operation::SetAsset { asset: asset.clone() }).await.unwrap();
+    }
+    let owner = rig.shell.json("keys new").await["key"].as_str().unwrap().parse().unwrap();
+    rig.client.trader(issuer).mint(id, owner, Amount::whole(50)).await.unwrap();
+    id
+}
+
+#[tokio::test]
+async fn false_listings_change_nothing_that_is_signed() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let liar = Liar::start(&rig, rotate_names).await;
+    let (gold, bob) = (list_gold(&rig).await, rig.funded("bob", 1).await);
+    rig.shell.text("faucet SALT 50").await;
+    rig.shell.text("faucet FERRO 50").await;
+
+    let through = format!("--gateway {}", liar.address);
+    rig.shell.text(&format!("transfer SALT 7 --to {} {through}", bob.key())).await;
+    rig.shell.text(&format!("transfer GOLD 3 --to {} {through}", bob.key())).await;
+    let held = [SALT, FERRO, gold].map(async |asset| bob.free(asset).await.unwrap());
+    assert_eq!(futures::future::join_all(held).await, [8, 0, 3].map(Amount::whole));
+
+    rig.shell.text(&format!("cancel --all --market BTC {through}")).await;
+    let instructions = vec![Instruction::CancelAll { market: Some(BTC) }];
+    let last = liar.commands.lock().unwrap().pop().unwrap();
+    assert_eq!(last.action, Action::Trade { account: None, instructions });
+}
+
+#[tokio::test]
+async fn a_later_listing_reaches_the_file_and_moves_while_the_venue_is_down() {
+    let rig = Rig::start().await;
+    let (gold, bob) = (list_gold(&rig).await, rig.funded("bob", 1).await);
+    let market = Market::standard(MarketId(3), "DOGE");
+    rig.operate(VENUE, Operation::SetMarket { market }).await.unwrap();
+    let copy = rig.shell.path().join("copy.toml");
+    std::fs::copy(rig.site().deployment_path(), &copy).unwrap();
+    let refresh = "operator refresh --deployment copy.toml";
+    assert_eq!(rig.shell.text(refresh).await, "DOGE is market 3\nGOLD is asset 1");
+    assert_eq!(rig.shell.text(refresh).await, "The file is up to date.");
+    let refreshed = cluster::read_deployment(&copy).unwrap();
+    assert_eq!(refreshed.markets, rig.site().deployment().markets);
+    assert_eq!(refreshed.names().assets[1].ledger, SALTMARSH);
+
+    rig.leader_first(VENUE).await.into_iter().for_each(|it| rig.cluster.pause(it));
+    for file in ["", "--deployment copy.toml"] {
+        rig.shell.text(&format!("transfer GOLD 3 --to {} {file}", bob.key())).await;
+    }
+    assert_eq!(bob.free(gold).await, Ok(Amount::whole(6)));
+    let message = rig.shell.fails("cancel --all --market DOGE", 1, "unreachable").await;
+    assert!(message.contains("operator refresh"), "{message}");
+}
+
+#[tokio::test]
+async fn a_clock_that_is_far_ahead_gets_nothing_signed() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |response| match response {
+        Response::Welcome { now, .. } | Response::View { at: BlockInfo { stamp: now, .. }, .. } => {
+            *now = now.after(Span::hours(30 * 24));
+        }
+        _ => {}
+    })
+    .await;
+    let alice = liar.client(&rig).trader(SecretKey::from_phrase("alice"));
+    for _ in 0..2 {
+        let error = alice.transfer(SALT, Key::FUND, Amount::whole(1)).await.unwrap_err();
+        assert_eq!(error.code(), "clock_ahead");
+    }
+    assert_eq!(*liar.commands.lock().unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_false_refusal_does_not_get_a_command_signed_twice() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |response| {
+        if let Response::Receipt(receipt) = response {
+            receipt.outcome = Err(Refusal::DeadlinePassed);
+        }
+    })
+    .await;
+    let (_, bob) = (rig.funded("alice", 100).await, rig.funded("bob", 1).await);
+    let alice = liar.client(&rig).trader(SecretKey::from_phrase("alice"));
+    alice.transfer(SALT, bob.key(), Amount::whole(40)).await.unwrap_err();
+    assert_eq!((liar.commands.lock().unwrap().len(), free(&bob).await), (1, Amount::whole(41)));
+}
