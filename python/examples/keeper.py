@@ -23,15 +23,19 @@ def renew(client: Client, collateral: Collateral, life: str, ahead: str) -> None
 
 def top_up(client: Client, collateral: Collateral, life: str, cover: Decimal) -> None:
     """Locks free funds until equity is `cover` times maintenance margin."""
-    # Whatever is on its way has not been counted yet, and must not be sent a second time.
-    settled = all(it.in_flight and not it.in_flight.locking for it in collateral.liens)
-    if collateral.margin is None or not settled:
+    # Nothing arrives soon over a stale link, so its assets are neither waited for nor added to.
+    stale = {it.asset for it in collateral.liens if not it.link_fresh}
+    # Whatever else is on its way has not been counted yet, and must not be sent a second time.
+    arriving = any(
+        it.link_fresh and it.in_flight and it.in_flight.locking for it in collateral.liens
+    )
+    if collateral.margin is None or arriving:
         return
     short = cover * collateral.margin.maintenance - collateral.margin.equity
     listed = {it.asset.id: it for it in client.listings().assets}
     for balance in collateral.free:
         asset, price = listed[balance.asset].asset, listed[balance.asset].price
-        if short <= 0 or not price:
+        if short <= 0 or not price or asset.id in stale:
             continue
         credit_each = price * (1 - asset.haircut)
         amount = min(balance.free, (short / credit_each).quantize(Decimal("1e-6"), ROUND_UP))
@@ -41,15 +45,32 @@ def top_up(client: Client, collateral: Collateral, life: str, cover: Decimal) ->
         )
         print(f"added {amount} {asset.name} to {lien.id}", flush=True)
         short -= amount * credit_each
+    if short > 0:
+        print(f"${short:.2f} short of the target, with no free funds within reach", flush=True)
+
+
+def keep(client: Client, options: argparse.Namespace) -> None:
+    collateral = client.collateral()
+    venue, *homes = collateral.ledgers
+    for home in homes:
+        if not home.at:
+            print(f"{home.name} does not answer, so its liens are left alone", flush=True)
+    if venue.at:
+        renew(client, collateral, options.life, options.renew_ahead)
+        top_up(client, collateral, options.life, options.cover)
+        return
+    # Expiry is the only way out of a venue that never returns, and renewing would put it off.
+    print("the venue does not answer, so nothing is renewed or topped up", flush=True)
+    for it in collateral.liens:
+        print(f"{it.id} returns by itself in {it.time_left}", flush=True)
 
 
 def main(options: argparse.Namespace) -> None:
-    with Client(options.gateway, SecretKey.read(options.key)) as client:
+    key = SecretKey.read(options.key)
+    with Client(options.gateway, key, deployment=options.deployment) as client:
         while True:
             try:
-                collateral = client.collateral()
-                renew(client, collateral, options.life, options.renew_ahead)
-                top_up(client, collateral, options.life, options.cover)
+                keep(client, options)
             except TidewaterError as error:
                 if options.once:
                     raise
@@ -63,6 +84,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("gateway")
     parser.add_argument("key", help="the owner's key file; an agent cannot move collateral")
+    parser.add_argument("--deployment", help="the deployment file, to check the gateway against")
     parser.add_argument("--life", default="24h", help="what to renew liens to")
     parser.add_argument("--renew-ahead", default="6h", help="renew with this much time left")
     parser.add_argument("--cover", type=Decimal, default="3", help="equity over maintenance margin")

@@ -49,7 +49,8 @@ async def requote(client: AsyncClient, market: Market, options: argparse.Namespa
 
 
 async def main(options: argparse.Namespace) -> None:
-    async with AsyncClient(options.gateway, SecretKey.read(options.key)) as client:
+    key = SecretKey.read(options.key)
+    async with AsyncClient(options.gateway, key, deployment=options.deployment) as client:
         market, rounds = await client.market(options.market), 0
         try:
             async with aclosing(client.feed("prices")) as prices:
@@ -66,6 +67,7 @@ if __name__ == "__main__":
     parser.add_argument("gateway")
     parser.add_argument("key", help="a key file")
     parser.add_argument("market")
+    parser.add_argument("--deployment", help="the deployment file, to check the gateway against")
     parser.add_argument("--dollars", type=Decimal, default="1000", help="the size of each quote")
     parser.add_argument("--spread", type=Decimal, default="0.002", help="as a fraction of the mark")
     parser.add_argument("--rounds", type=int, help="stop after this many price updates")

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+import urllib.request
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -65,6 +66,11 @@ class Cluster:
         self.clients.append(Client(self.url, key, **{"patience": 120, **options}))
         return self.clients[-1]
 
+    def mint(self, asset, to, amount):
+        issuer = self.client(self.key(f"issuer-{asset}"))
+        found, grants = issuer.asset(asset), [{"to": to.public, "amount": str(amount)}]
+        issuer.execute(found.ledger, {"type": "mint", "asset": found.id, "grants": grants})
+
     def key(self, name):
         return SecretKey.read(self.folder / "keys" / f"{name}.key")
 
@@ -85,10 +91,8 @@ class Cluster:
         """A new key and its client, with that many dollars free and locked."""
         key = SecretKey.generate()
         client = self.client(key)
-        salt = client.asset("SALT")
-        grants = [{"to": key.public, "amount": str(free + locked)}]
-        mint = {"type": "mint", "asset": salt.id, "grants": grants}
-        self.client(self.key("issuer-SALT")).execute(salt.ledger, mint)
+        if free + locked:
+            self.mint("SALT", key, free + locked)
         if locked:
             client.wait_for_credit(client.lock("SALT", locked, life))
             eventually(lambda: client.margin().free > 0)
@@ -103,9 +107,21 @@ class Cluster:
         assert found
         return found
 
+    def replicas(self, ledger):
+        """Words for `paused` that match the five replicas of `ledger`."""
+        return "\0replica\0", f"\0--ledger={ledger}\0"
+
+    def wait_until_healthy(self):
+        def is_healthy():
+            with urllib.request.urlopen(self.url + "/v1/status") as answer:
+                return json.load(answer)["healthy"]
+
+        reader = self.client()
+        eventually(lambda: is_healthy() and all(it.fresh for it in reader.listings().markets))
+
     @contextmanager
-    def paused(self, *words):
-        pids = self.processes(*words)
+    def paused(self, *words, at_most=None):
+        pids = self.processes(*words)[:at_most]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         try:
@@ -120,8 +136,7 @@ def cluster(tmp_path_factory):
     cluster = Cluster(tmp_path_factory.mktemp("cluster") / "data")
     cluster.oracle.start()
     try:
-        reader = cluster.client()
-        eventually(lambda: all(it.fresh for it in reader.listings().markets))
+        cluster.wait_until_healthy()
         yield cluster
     finally:
         cluster.stopping.set()

@@ -218,6 +218,68 @@ def test_the_keeper_renews_a_lien_and_tops_up_margin_once(cluster, tmp_path):
     eventually(lambda: [locked_if_renewed(it) for it in client.collateral().liens] == expected)
 
 
+def test_the_keeper_tops_up_from_another_ledger_while_one_is_dark(cluster, tmp_path):
+    key, client = cluster.trader(free=1_000)
+    _, other = cluster.trader(locked=1_000)
+    cluster.mint("FERRO", key, 150)
+    client.wait_for_credit(client.lock("FERRO", 150, "24h"))
+    patiently(other.order, orders.place(0, "sell", 10, 100))
+    patiently(client.order, orders.place(0, "buy", 10))
+    with cluster.paused(*cluster.replicas("ferrow")):
+        printed = run_example(cluster, tmp_path, key, "keeper.py", "--once")
+    cluster.wait_until_healthy()
+
+    # Equity was 120 less a fee of 0.45, which is 30.45 short of 150.
+    assert "ferrow does not answer, so its liens are left alone\nadded 31.071429 SALT" in printed
+    eventually(lambda: client.margin().equity == 150)
+
+
+def test_with_the_venue_down_free_funds_move_and_the_keeper_renews_nothing(cluster, tmp_path):
+    key, client = cluster.trader(free=10, locked=100, life="2h")
+    (friend_key, friend), [before] = cluster.trader(), client.collateral().liens
+    with cluster.paused(*cluster.replicas("tidewater")):
+        for deployment, amount in [(None, 1), (cluster.folder / "deployment.toml", 2)]:
+            cluster.client(key, deployment=deployment).transfer("SALT", friend_key.public, amount)
+        assert [it.free for it in friend.collateral().free] == [3]
+        printed = run_example(cluster, tmp_path, key, "keeper.py", "--once")
+    cluster.wait_until_healthy()
+    assert f"{before.id} returns by itself in 1:5" in printed
+    assert [it.lien for it in client.collateral().liens] == [before.lien]
+
+
+def test_an_order_that_meets_a_stale_link_is_retryable(cluster):
+    _, client = cluster.trader(locked=100)
+    with cluster.paused("\0relay\0"):
+        eventually(lambda: client.collateral().liens[0].link_fresh is False)
+        with pytest.raises(Refused, match="stale") as refused:
+            client.order(orders.place(0, "buy", 1, 96))
+    cluster.wait_until_healthy()
+    assert refused.value.retryable
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        "with Client(url) as client:\n    next(feed := client.feed('prices'))\nprint(list(feed))",
+        "client = Client(url)\n"
+        "next(feed := client.feed('trades', 'ETH'))\n"
+        "(reader := threading.Thread(target=lambda: list(feed))).start()\n"
+        "client.close()\nreader.join()\nprint([])",
+        "async def story():\n"
+        "    async with AsyncClient(url) as client:\n"
+        "        global feed\n"
+        "        await anext(feed := client.feed('prices'))\n"
+        "asyncio.run(story())\nprint([])",
+    ],
+    ids=["blocking", "from another thread", "asyncio"],
+)
+def test_closing_a_client_ends_its_feeds_quietly(cluster, story):
+    imports = "import asyncio, threading\nfrom tidewater import AsyncClient, Client\n"
+    command = [sys.executable, "-c", f"{imports}url = {cluster.url!r}\n{story}"]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (done.stdout, done.stderr) == ("[]\n", "")
+
+
 @pytest.mark.parametrize("url", ["http://gateway.example", "http://localhost:1@gateway.example"])
 def test_a_gateway_off_loopback_is_never_reached_in_the_clear(url):
     with pytest.raises(ValueError, match="needs https://"):

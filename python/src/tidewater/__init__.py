@@ -3,13 +3,24 @@
 from . import models, orders
 from .blocking import Client
 from .client import AsyncClient
-from .errors import OutcomeUnknown, Refused, TidewaterError, Unreachable
+from .errors import (
+    FalseAnswer,
+    HistoryIncomplete,
+    LockReturned,
+    OutcomeUnknown,
+    Refused,
+    TidewaterError,
+    Unreachable,
+)
 from .feeds import Snapshot, Update
 from .keys import SecretKey
 
 __all__ = [
     "AsyncClient",
     "Client",
+    "FalseAnswer",
+    "HistoryIncomplete",
+    "LockReturned",
     "OutcomeUnknown",
     "Refused",
     "SecretKey",

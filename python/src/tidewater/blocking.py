@@ -10,6 +10,7 @@ from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequ
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from .client import AsyncClient
+from .errors import Closed
 from .keys import SecretKey
 
 Arguments = ParamSpec("Arguments")
@@ -28,6 +29,7 @@ def _call(
 
 def _iterate(
     method: Callable[Concatenate[AsyncClient, Arguments], AsyncGenerator[Value, None]],
+    ends_on_close: bool = False,
 ) -> Callable[Concatenate["Client", Arguments], Generator[Value, None, None]]:
     @functools.wraps(method)
     def iterate(
@@ -39,8 +41,12 @@ def _iterate(
         async def advance() -> Value | None:
             return await anext(source, None)
 
-        while (item := self._run(advance())) is not None:
-            yield item
+        try:
+            while (item := self._run(advance())) is not None:
+                yield item
+        except Closed:
+            if not ends_on_close:
+                raise
 
     return iterate
 
@@ -55,6 +61,7 @@ class Client:
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
+        self._lock, self._is_closed = threading.Lock(), False
 
     lock = _call(AsyncClient.lock)
     top_up = _call(AsyncClient.top_up)
@@ -78,8 +85,9 @@ class Client:
     margin = _call(AsyncClient.margin)
     collateral = _call(AsyncClient.collateral)
     statement = _call(AsyncClient.statement)
+    save_statement = _call(AsyncClient.save_statement)
     history = _iterate(AsyncClient.history)
-    feed = _iterate(AsyncClient.feed)
+    feed = _iterate(AsyncClient.feed, ends_on_close=True)
     sign = _call(AsyncClient.sign)
     resend = _call(AsyncClient.resend)
     execute = _call(AsyncClient.execute)
@@ -91,22 +99,29 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        if not self._loop.is_closed():
-            self._run(self._wind_down())
-            self._loop.call_soon_threadsafe(self._loop.stop)
-            self._thread.join()
-            self._loop.close()
+        """Ends every feed. A call that another thread is waiting for fails as in an outage."""
+        with self._lock:
+            if self._is_closed:
+                return
+            self._is_closed = True
+        asyncio.run_coroutine_threadsafe(self._wind_down(), self._loop).result()
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
 
     async def _wind_down(self) -> None:
+        await self._client.close()
+        # They are not cancelled, so that a command in flight ends in `OutcomeUnknown`.
         others = asyncio.all_tasks() - {asyncio.current_task()}
-        for task in others:
-            task.cancel()
         await asyncio.gather(*others, return_exceptions=True)
         await self._loop.shutdown_asyncgens()
-        await self._client.close()
 
     def _run(self, work: Coroutine[Any, Any, Value]) -> Value:
-        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        with self._lock:
+            if self._is_closed:
+                work.close()
+                raise Closed
+            future = asyncio.run_coroutine_threadsafe(work, self._loop)
         try:
             return future.result()
         finally:

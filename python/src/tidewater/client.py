@@ -1,17 +1,23 @@
 """The asyncio client."""
 
 import asyncio
+import io
+import os
 import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from decimal import Decimal
+from pathlib import Path
 from ssl import SSLContext
+from tempfile import TemporaryDirectory
 from typing import Any, Literal, Self, TypeVar
-from urllib.parse import quote, urlencode
+from urllib.parse import quote
 
 from . import feeds, models
+from .directory import Directory
 from .encoding import lien_parts
-from .errors import OutcomeUnknown, Refused, Unreachable
+from .errors import FalseAnswer, LockReturned, OutcomeUnknown, Refused, Unreachable
+from .history import OnGap, Pages, refuse_gap, write_statement
 from .keys import SecretKey
 from .transport import Transport, Unsettled, pauses
 from .values import Duration, Json, Number, decimal_text, duration_text, microseconds
@@ -21,7 +27,6 @@ CLOCK_KEPT_SECONDS = 5.0
 REPORT_LIFE_MAX = microseconds("2s")
 """The venue ages a price from the block that it lands in, so a report must not outwait a stall."""
 
-Listed = TypeVar("Listed", models.Market, models.Asset)
 Value = TypeVar("Value")
 
 
@@ -33,8 +38,11 @@ class AsyncClient:
     """One trader's connection to Tidewater, through the first of `gateways` that answers.
 
     `key` signs commands. An agent passes its own key and the `account` that it acts for, and a
-    reader needs no key. With `deployment`, the client signs for no other. A command must run within
-    `deadline`, and a call keeps trying for `patience` seconds.
+    reader needs no key. A command must run within `deadline`, and a call keeps trying for
+    `patience` seconds.
+
+    With the path of the `deployment` file, no id that is signed comes from a gateway. With that or
+    only the deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this one.
     """
 
     def __init__(
@@ -43,17 +51,19 @@ class AsyncClient:
         key: SecretKey | None = None,
         *,
         account: str | None = None,
-        deployment: str | None = None,
+        deployment: str | os.PathLike[str] | None = None,
         deadline: Duration = "10s",
+        clock_skew_max: Duration = "5s",
         patience: float = 30.0,
         tls: SSLContext | None = None,
     ) -> None:
         urls = [gateways] if isinstance(gateways, str) else gateways
         self._transport = Transport(urls, patience, tls)
-        self._key, self._acts_for, self._deployment = key, account, deployment
+        self._key, self._acts_for = key, account
+        self._directory = Directory(self._transport, deployment)
+        self._clock_skew_max = None if deployment is None else microseconds(clock_skew_max)
         self._deadline = microseconds(deadline)
         self._clocks: dict[int, tuple[int, float]] = {}
-        self._listings = models.Listings(markets=[], assets=[])
 
     async def __aenter__(self) -> Self:
         return self
@@ -94,18 +104,24 @@ class AsyncClient:
         return models.Payout.model_validate((await self.execute(VENUE, action))["payout"])
 
     async def wait_for_credit(self, lien: models.Lien) -> models.Claim:
-        """Waits until the venue has proof of the lien as `lock`, `top_up` or `extend` left it."""
+        """Waits until the venue has proof of the lien as `lock`, `top_up` or `extend` left it.
+
+        The claim is smaller than the lien if the venue had room for only part of it.
+        """
         give_up, waits = time.monotonic() + self._transport.patience, pauses()
         while time.monotonic() < give_up:
-            for it in (await self.collateral(lien.owner)).liens:
-                if (
-                    it.id == lien.id
-                    and it.claim
-                    and it.claim.stage != "pending"
-                    and it.in_flight
-                    and not (it.in_flight.locking or it.in_flight.extension)
-                ):
-                    return it.claim
+            collateral = await self.collateral(lien.owner)
+            it = next((it for it in collateral.liens if it.id == lien.id), None)
+            if it is None and collateral.ledgers[lien_parts(lien.id)[0]].at:
+                raise LockReturned(f"lien {lien.id} has ended; `history('lien')` says why")
+            if (
+                it
+                and it.claim
+                and it.claim.stage != "pending"
+                and it.in_flight
+                and not (it.in_flight.locking or it.in_flight.extension)
+            ):
+                return it.claim
             await asyncio.sleep(next(waits))
         raise Unreachable(f"lien {lien.id} is locked, but the venue has no proof of it yet")
 
@@ -121,7 +137,7 @@ class AsyncClient:
         """Runs one instruction, and raises `Refused` if it is."""
         [result] = await self.trade(instruction)
         if result.refusal:
-            raise Refused(result.refusal.model_dump())
+            raise Refused(result.refusal.model_dump(), result.refusal.retryable)
         return result
 
     async def dead_mans_switch(self, after: Duration | None) -> None:
@@ -144,16 +160,15 @@ class AsyncClient:
     # Reading
 
     async def listings(self) -> models.Listings:
-        self._listings = models.Listings.model_validate(await self._read("/v1/listings"))
-        return self._listings
+        return await self._directory.listings()
 
     async def market(self, name: str | int) -> models.Market:
         """A market's terms, by name or id, as of the last call of `listings`."""
-        return await self._find("market", name, lambda it: [m.market for m in it.markets])
+        return await self._directory.market(name)
 
     async def asset(self, name: str | int) -> models.Asset:
         """An asset's terms, by name or id, as of the last call of `listings`."""
-        return await self._find("asset", name, lambda it: [a.asset for a in it.assets])
+        return await self._directory.asset(name)
 
     async def book(self, market: str | int, depth: int = 50) -> models.Book:
         path = f"/v1/markets/{(await self.market(market)).id}/book?depth={depth}"
@@ -171,25 +186,51 @@ class AsyncClient:
 
     async def collateral(self, account: str | None = None) -> models.Collateral:
         """Where the collateral is: free, locked, claimed or in flight."""
-        answer = await self._transport.json(self._path(account) + "/collateral")
+        answer = await self._transport.json(self._path(account) + "/collateral", "liens")
         return models.Collateral.model_validate(answer)
 
-    async def statement(self, account: str | None = None) -> str:
-        """CSV whose `change` column adds up to the balance."""
-        return await self._transport.text(self._path(account) + "/statement")
+    async def statement(self, account: str | None = None, *, on_gap: OnGap = refuse_gap) -> str:
+        """CSV whose `change` column adds up to the balance. `on_gap` is as for `history`."""
+        out = io.BytesIO()
+        await write_statement(self._transport, self._path(account), out, on_gap)
+        return out.getvalue().decode()
+
+    async def save_statement(
+        self,
+        path: str | os.PathLike[str],
+        account: str | None = None,
+        *,
+        on_gap: OnGap = refuse_gap,
+    ) -> None:
+        """Writes a statement of any size to a file, which appears only once it is whole."""
+        with TemporaryDirectory(dir=Path(path).parent) as folder:
+            with (part := Path(folder, "part")).open("wb") as out:
+                await write_statement(self._transport, self._path(account), out, on_gap)
+            part.replace(path)
 
     async def history(
-        self, kind: str | None = None, account: str | None = None
+        self,
+        kind: str | None = None,
+        account: str | None = None,
+        *,
+        on_gap: OnGap = refuse_gap,
+        undone: bool = False,
     ) -> AsyncGenerator[models.HistoryItem, None]:
-        """Fills, funding, seizures and the rest, newest first, fetched a page at a time."""
-        query: Json = {"limit": 1_000} | ({"kind": kind} if kind else {})
-        while True:
-            page = await self._transport.json(f"{self._path(account)}/history?{urlencode(query)}")
-            for item in page["items"]:
-                yield models.HistoryItem.model_validate(item)
-            if page["next"] is None:
-                return
-            query["before"] = page["next"]
+        """Fills, funding, seizures and the rest, newest first, fetched a page at a time.
+
+        Where the history lacks blocks, this raises `HistoryIncomplete`, or calls `on_gap` and goes
+        on. Entries that a restore has undone are left out, unless `undone` is set.
+        """
+        pages = Pages(self._transport, self._path(account), kind)
+        while not pages.is_finished:
+            for item in await pages.next():
+                # The block of an undone entry says nothing about its place among the others.
+                for gap in [] if item.undone else pages.take_gaps(newer_than=item):
+                    on_gap(gap)
+                if undone or not item.undone:
+                    yield item
+        for gap in pages.take_gaps():
+            on_gap(gap)
 
     async def feed(
         self,
@@ -198,7 +239,7 @@ class AsyncClient:
         *,
         ledger: int = VENUE,
     ) -> AsyncGenerator[feeds.Snapshot | feeds.Update, None]:
-        """A snapshot and then every update, in order, reconnecting as needed."""
+        """A snapshot and then every update, in order, reconnecting until `close`."""
         subject: Json = {}
         if market is not None:
             subject = {"market": (await self.market(market)).id}
@@ -206,12 +247,12 @@ class AsyncClient:
             raise ValueError(f"the {topic} feed needs a market")
         elif topic != "prices":
             subject = {"account": self._account()}
-        items = feeds.follow(self._transport, ledger, {"type": topic, **subject})
+        feed = feeds.Feed(self._transport, ledger, {"type": topic, **subject})
         try:
-            async for item in items:
+            while item := await feed.next():
                 yield item
         finally:
-            await items.aclose()
+            await feed.close()
 
     # Any command
 
@@ -220,12 +261,11 @@ class AsyncClient:
         if self._key is None:
             raise ValueError("this client has no key, so it can only read")
         called = time.monotonic()
-        if self._deployment is None:
-            self._deployment = (await self._transport.json("/v1/deployment"))["id"]
+        self._directory.check_action(action)
         is_report = action.get("type") == "report"
         life = min(self._deadline, REPORT_LIFE_MAX) if is_report else self._deadline
         command = {
-            "deployment": self._deployment,
+            "deployment": await self._directory.deployment_id(),
             "ledger": ledger,
             "signer": self._key.public,
             "request": secrets.token_hex(16),
@@ -244,7 +284,7 @@ class AsyncClient:
 
     async def _settle(self, signed: Json, is_only_copy: bool) -> Json:
         try:
-            done: Json = (await self._transport.json("/v1/commands", signed))["done"]
+            done: Json = (await self._transport.json("/v1/commands", "done", signed))["done"]
             return done
         except Unreachable as error:
             raise OutcomeUnknown(signed, error) from error
@@ -261,12 +301,22 @@ class AsyncClient:
         """The ledger's clock at a `moment` of this machine's, with which it need not agree."""
         clock = self._clocks.get(ledger)
         if clock is None or time.monotonic() - clock[1] > CLOCK_KEPT_SECONDS:
-            now = (await self._transport.json(f"/v1/ledgers/{ledger}/clock"))["now"]
+            now = (await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now"))["now"]
+            self._check_clock(ledger, now)
             clock = self._clocks[ledger] = (now, time.monotonic())
         return clock[0] + int((moment - clock[1]) * 1e6)
 
+    def _check_clock(self, ledger: int, now: int) -> None:
+        """With a late deadline, a gateway could hold a command until a time that suits it."""
+        ahead = now - time.time_ns() // 1_000
+        if self._clock_skew_max is not None and ahead > self._clock_skew_max:
+            raise FalseAnswer(
+                f"the gateway says that the clock of ledger {ledger} is {ahead / 1e6:.1f} s ahead"
+                " of this machine's; set this machine's clock, or use another gateway"
+            )
+
     async def _move(self, asset: str | int, kind: str, amount: Number, **fields: str) -> Json:
-        found = await self.asset(asset)
+        found = await self._directory.held_asset(asset)
         action = {"type": kind, "asset": found.id, "amount": decimal_text(amount), **fields}
         return await self.execute(found.ledger, action)
 
@@ -278,20 +328,7 @@ class AsyncClient:
         return models.Preview.model_validate(await self._read(self._path() + "/preview", action))
 
     async def _read(self, path: str, body: Json | None = None) -> Any:
-        return (await self._transport.json(path, body))["value"]
-
-    async def _find(
-        self, what: str, name: str | int, among: Callable[[models.Listings], list[Listed]]
-    ) -> Listed:
-        def search(listings: models.Listings) -> Listed | None:
-            wanted = name.lower() if isinstance(name, str) else name
-            return next((it for it in among(listings) if wanted in (it.id, it.name.lower())), None)
-
-        if found := search(self._listings) or search(await self.listings()):
-            return found
-        known = ", ".join(it.name for it in among(self._listings))
-        message = f"there is no {what} {name!r}; there are {known}"
-        raise Refused({"code": f"unknown_{what}", "message": message})
+        return (await self._transport.json(path, "value", body))["value"]
 
     def _account(self) -> str:
         if account := self._acts_for or (self._key and self._key.public):

@@ -1,5 +1,6 @@
 """What can go wrong. `Refused` means that nothing happened, and `OutcomeUnknown` does not."""
 
+from .models import Gap
 from .values import Json
 
 
@@ -20,6 +21,28 @@ class Refused(TidewaterError):
 
 class Unreachable(TidewaterError):
     """No gateway gave an answer in time."""
+
+
+class Closed(Unreachable):
+    def __init__(self) -> None:
+        super().__init__("the client is closed")
+
+
+class FalseAnswer(TidewaterError):
+    """A gateway contradicts the deployment file or this machine's clock. Nothing was signed."""
+
+
+class LockReturned(TidewaterError):
+    """The lien is gone, so it gives no credit. What was left of it is free again."""
+
+
+class HistoryIncomplete(TidewaterError):
+    """The gateway's history lacks the blocks of `gap`, so entries may be missing."""
+
+    def __init__(self, gap: Gap) -> None:
+        self.gap = gap
+        blocks = f"blocks {gap.after + 1} to {gap.through} of ledger {gap.ledger}"
+        super().__init__(f"the history lacks {blocks}; ask another gateway, or pass `on_gap`")
 
 
 class OutcomeUnknown(TidewaterError):

@@ -2,14 +2,13 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator
 from typing import Any
 
 import aiohttp
 
 from .errors import Refused, Unreachable
 from .models import BlockInfo, Model
-from .transport import ATTEMPT_SECONDS, Transport, pauses
+from .transport import ATTEMPT_SECONDS, Transport, parse_object, pauses
 from .values import Json
 
 PASSING_TROUBLE = ("unavailable", "overloaded", "not_leader")
@@ -35,44 +34,62 @@ class Update(Model):
     events: list[Json]
 
 
-async def follow(
-    transport: Transport, ledger: int, topic: Json
-) -> AsyncGenerator[Snapshot | Update, None]:
-    resume: Json | None = None
-    give_up, waits = None, pauses()
-    while True:
-        url = transport.url
-        subscribe = {"type": "subscribe", "id": 1, "ledger": ledger, "topic": topic}
-        try:
-            async with transport.session.ws_connect(
-                url + "/v1/feeds", heartbeat=ATTEMPT_SECONDS, max_msg_size=0
-            ) as socket:
-                await socket.send_json({**subscribe, "resume": resume})
+class Feed:
+    """One topic. It is no generator, because nested ones cannot all be closed when a loop ends."""
+
+    def __init__(self, transport: Transport, ledger: int, topic: Json) -> None:
+        self._transport = transport
+        self._subscribe = {"type": "subscribe", "id": 1, "ledger": ledger, "topic": topic}
+        self._socket: aiohttp.ClientWebSocketResponse | None = None
+        self._url = transport.url
+        self._resume: Json | None = None
+
+    async def next(self) -> Snapshot | Update | None:
+        """The next item, or `None` once the client is closed."""
+        give_up, waits = None, pauses()
+        while not self._transport.is_closed:
+            try:
+                socket = self._socket or await self._open()
                 give_up = None
-                while (item := await _next(socket, resume)) is not None:
-                    resume, waits = {"sequence": item.sequence, "block": item.at.number}, pauses()
-                    yield item
-        except (aiohttp.ClientError, TimeoutError) as error:
-            give_up = give_up or time.monotonic() + transport.patience
-            if time.monotonic() >= give_up:
-                raise Unreachable(f"{url}: {error}") from error
-        transport.leave(url)
-        await asyncio.sleep(next(waits))
+                if item := await _receive(socket, self._resume):
+                    at = {"block": item.at.number, "stamp": item.at.stamp}
+                    self._resume = {"sequence": item.sequence, **at}
+                    return item
+            except (aiohttp.ClientError, TimeoutError) as error:
+                give_up = give_up or time.monotonic() + self._transport.patience
+                if time.monotonic() >= give_up and not self._transport.is_closed:
+                    raise Unreachable(f"{self._url}: {error}") from error
+            await self.close()
+            self._transport.leave(self._url)
+            await asyncio.sleep(next(waits))
+        return None
+
+    async def close(self) -> None:
+        socket, self._socket = self._socket, None
+        if socket is not None:
+            await socket.close()
+
+    async def _open(self) -> aiohttp.ClientWebSocketResponse:
+        self._url = self._transport.url
+        self._socket = await self._transport.session.ws_connect(
+            self._url + "/v1/feeds", heartbeat=ATTEMPT_SECONDS, max_msg_size=0
+        )
+        await self._socket.send_json({**self._subscribe, "resume": self._resume})
+        return self._socket
 
 
-async def _next(
+async def _receive(
     socket: aiohttp.ClientWebSocketResponse, last: Json | None
 ) -> Snapshot | Update | None:
     """The next item, or `None` if the subscription must be made again."""
     frame = await socket.receive()
     if frame.type is not aiohttp.WSMsgType.TEXT:
         return None
-    message = frame.json()
-    if message["type"] == "snapshot":
-        return Snapshot.model_validate(message)
-    if message["type"] == "update":
-        follows = last is not None and message["sequence"] == last["sequence"] + 1
-        return Update.model_validate(message) if follows else None
-    if message["error"]["code"] in PASSING_TROUBLE:
-        return None
-    raise Refused(message["error"])
+    match message := parse_object(frame.data):
+        case {"type": "snapshot"}:
+            return Snapshot.model_validate(message)
+        case {"type": "update", "sequence": sequence} if last and sequence == last["sequence"] + 1:
+            return Update.model_validate(message)
+        case {"error": {"code": code} as error} if code not in PASSING_TROUBLE:
+            raise Refused(error)
+    return None

@@ -155,6 +155,8 @@ class Account(Model):
 class Refusal(Model):
     code: str
     message: str = ""
+    retryable: bool = False
+    """Whether the same instruction may succeed later."""
 
 
 class Result(Model):
@@ -232,3 +234,13 @@ class HistoryItem(Model):
     stamp: int
     kind: str
     event: Json
+    undone: bool = False
+    """Whether its ledger was restored to a time before it, so that it no longer counts."""
+
+
+class Gap(Model):
+    """Blocks that a history lacks: those above `after`, up to `through`."""
+
+    ledger: int
+    after: int
+    through: int

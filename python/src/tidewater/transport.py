@@ -4,19 +4,24 @@ import asyncio
 import json
 import random
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from ipaddress import ip_address
 from ssl import SSLContext
+from typing import Any, NoReturn, TypeVar
 from urllib.parse import urlsplit
 
 import aiohttp
 
-from .errors import Refused, Unreachable
+from .errors import Closed, Refused, Unreachable
 from .values import Json
 
 ATTEMPT_SECONDS = 5.0
 """How long one gateway may stay silent before the next is tried."""
 TOO_EARLY = 425
+
+Value = TypeVar("Value")
+Reader = Callable[[str, aiohttp.ClientResponse], Awaitable[Value]]
+"""Makes a value of a gateway's address and its 200 response, or raises `Unreachable`."""
 
 
 def pauses() -> Iterator[float]:
@@ -52,6 +57,7 @@ class Transport:
         self._tls = tls
         self._session: aiohttp.ClientSession | None = None
         self.patience = patience
+        self.is_closed = False
 
     @property
     def url(self) -> str:
@@ -60,12 +66,16 @@ class Transport:
 
     @property
     def session(self) -> aiohttp.ClientSession:
+        if self.is_closed:
+            raise Closed
         if self._session is None:
+            # `ws_connect` has no option to stop redirects, so a trace hook stops them.
+            hooks = aiohttp.TraceConfig()
+            hooks.on_request_redirect.append(_refuse_redirect)
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(ssl=self._tls or True, limit=0),
-                timeout=aiohttp.ClientTimeout(
-                    sock_connect=ATTEMPT_SECONDS, sock_read=ATTEMPT_SECONDS
-                ),
+                timeout=_silence_of(ATTEMPT_SECONDS),
+                trace_configs=[hooks],
             )
         return self._session
 
@@ -75,21 +85,39 @@ class Transport:
             self._urls.append(self._urls.pop(0))
 
     async def close(self) -> None:
+        self.is_closed = True
         if self._session is not None:
             await self._session.close()
 
-    async def json(self, path: str, body: Json | None = None) -> Json:
-        answer: Json = json.loads(await self.text(path, body))
-        return answer
+    async def json(self, path: str, field: str, body: Json | None = None) -> Json:
+        """An answer in JSON, which is known from anything else by its `field`."""
+        return await self.call(path, lambda _, response: read_json(response, field), body)
 
-    async def text(self, path: str, body: Json | None = None) -> str:
-        """GETs `path`, or POSTs `body` to it. Every route is safe to call twice."""
+    async def call(
+        self,
+        path: str,
+        read: Reader[Value],
+        body: Json | None = None,
+        *,
+        gateway: str | None = None,
+        silence: float = ATTEMPT_SECONDS,
+    ) -> Value:
+        """GETs `path`, or POSTs `body` to it, at any gateway unless one is named.
+
+        Every route is safe to call twice.
+        """
         give_up, waits = time.monotonic() + self.patience, pauses()
-        is_first = True
+        method, is_first = "GET" if body is None else "POST", True
         while True:
-            url = self.url
+            url, session = gateway or self.url, self.session
             try:
-                return await self._attempt(url + path, body, is_first)
+                request = session.request(
+                    method, url + path, json=body, timeout=_silence_of(silence)
+                )
+                async with request as response:
+                    if response.status == 200:
+                        return await read(url, response)
+                    _raise_problem(response.status, await response.read(), is_first)
             except (aiohttp.ClientError, TimeoutError, Unreachable) as error:
                 if time.monotonic() >= give_up:
                     cause = str(error) or "it did not answer"
@@ -98,15 +126,42 @@ class Transport:
             self.leave(url)
             await asyncio.sleep(next(waits))
 
-    async def _attempt(self, url: str, body: Json | None, is_first: bool) -> str:
-        method = "GET" if body is None else "POST"
-        async with self.session.request(method, url, json=body, allow_redirects=False) as response:
-            text = await response.text()
-        if response.status == 200:
-            return text
-        # Anything but the API's own refusal, such as a proxy's error page, settles nothing.
-        answer = json.loads(text) if response.content_type == "application/json" else {}
-        if answer.get("retry") in ("no", "sign_again", "check") or response.status == TOO_EARLY:
+
+async def read_json(response: aiohttp.ClientResponse, field: str) -> Json:
+    content = await response.read()
+    if field not in (answer := parse_object(content)):
+        raise _foreign(response.status, content)
+    return answer
+
+
+def parse_object(content: bytes | str) -> Json:
+    """The JSON object in `content`, or an empty one if it holds anything else."""
+    try:
+        parsed = json.loads(content)
+    except ValueError:
+        return {}
+    return parsed if isinstance(parsed, dict) else {}
+
+
+def _raise_problem(status: int, content: bytes, is_first: bool) -> NoReturn:
+    """Anything but the API's own refusal, such as a proxy's error page, settles nothing."""
+    match answer := parse_object(content):
+        case {"error": {"code": str()} as error, "retry": retry} if (
+            retry in ("no", "sign_again", "check") or status == TOO_EARLY
+        ):
             kind = Refused if is_first or "block" in answer else Unsettled
-            raise kind(answer["error"], retryable=answer["retry"] == "sign_again")
-        raise Unreachable(f"HTTP {response.status}: {text[:200]}")
+            raise kind(error, retryable=retry == "sign_again")
+    raise _foreign(status, content)
+
+
+def _foreign(status: int, content: bytes) -> Unreachable:
+    return Unreachable(f"HTTP {status}: {content[:200].decode(errors='replace')!r}")
+
+
+def _silence_of(seconds: float) -> aiohttp.ClientTimeout:
+    return aiohttp.ClientTimeout(sock_connect=ATTEMPT_SECONDS, sock_read=seconds)
+
+
+async def _refuse_redirect(_: Any, __: Any, event: aiohttp.TraceRequestRedirectParams) -> None:
+    event.response.close()
+    raise aiohttp.ClientError(f"HTTP {event.response.status}: a redirect is never followed")

@@ -1,0 +1,104 @@
+"""The deployment file, which says what a name means whatever a gateway says."""
+
+import os
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+from pydantic import ValidationError
+
+from .errors import FalseAnswer, Refused
+from .models import Listings, Model
+from .values import Json
+
+Kind = Literal["market", "asset"]
+
+
+class Name(Model):
+    id: int
+    name: str
+    ledger: int = 0
+    """Where its commands go: an asset's own ledger, or the venue for a market."""
+
+
+class Names(Model):
+    market: list[Name] = []
+    asset: list[Name] = []
+
+
+class Deployment(Names):
+    """What a client needs of the file, or of a gateway's copy of it."""
+
+    id: str
+    ledger: list[Json]
+    later: Names = Names()
+
+    def names(self, kind: Kind) -> list[Name]:
+        return [*getattr(self, kind), *getattr(self.later, kind)]
+
+    def find(self, kind: Kind, name: str | int) -> Name | None:
+        return next((it for it in self.names(kind) if is_called(it.id, it.name, name)), None)
+
+
+def is_called(id: int, name: str, wanted: str | int) -> bool:
+    return name.lower() == wanted.lower() if isinstance(wanted, str) else id == wanted
+
+
+class DeploymentFile:
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self._path = Path(path).absolute()
+        self._deployment = self._read()
+        self.id = self._deployment.id
+
+    def require(self, kind: Kind, name: str | int) -> Name:
+        """Reads the file again before it gives up, in case it has been refreshed."""
+        if found := self._deployment.find(kind, name):
+            return found
+        if (newer := self._read()).id != self.id:
+            raise ValueError(f"{self._path} now describes another deployment")
+        self._deployment = newer
+        if found := newer.find(kind, name):
+            return found
+        known = ", ".join(it.name for it in newer.names(kind))
+        advice = "If it was listed later, add it with `tidewater operator refresh`"
+        message = f"{self._path} has no {kind} {name!r}; it has {known}. {advice}"
+        raise Refused({"code": f"unknown_{kind}", "message": message})
+
+    def check_listings(self, listings: Listings) -> None:
+        """Raises if a gateway gives a name or an id of this file another meaning."""
+        listed: dict[Kind, list[tuple[int, str, int]]] = {
+            "market": [(it.market.id, it.market.name, 0) for it in listings.markets],
+            "asset": [(it.asset.id, it.asset.name, it.asset.ledger) for it in listings.assets],
+        }
+        for kind, claims in listed.items():
+            by_id = {it.id: it for it in self._deployment.names(kind)}
+            by_name = {it.name.lower(): it for it in by_id.values()}
+            for id, name, ledger in claims:
+                known = by_id.get(id) or by_name.get(name.lower())
+                if known and (known.id, known.name, known.ledger) != (id, name, ledger):
+                    claim = f"{name} as {kind} {id} of ledger {ledger}"
+                    raise FalseAnswer(f"the gateway lists {claim}, and {self._path} does not")
+
+    def check_action(self, action: Json) -> None:
+        """Refuses an id that the file lacks, since only a gateway can have supplied it."""
+        for kind, id in _listed_ids(action):
+            self.require(kind, id)
+
+    def _read(self) -> Deployment:
+        try:
+            return Deployment.model_validate(tomllib.loads(self._path.read_text("utf-8-sig")))
+        except (tomllib.TOMLDecodeError, UnicodeDecodeError, ValidationError) as error:
+            raise ValueError(f"{self._path} is not a deployment file: {error}") from None
+
+
+def _listed_ids(value: Any) -> Iterator[tuple[Kind, int]]:
+    if isinstance(value, list | tuple):
+        for item in value:
+            yield from _listed_ids(item)
+    elif isinstance(value, dict):
+        for field, item in value.items():
+            if field in ("market", "asset") and item is not None:
+                yield field, int(item)
+            else:
+                yield from _listed_ids(item)

@@ -1,0 +1,101 @@
+"""What names mean: by the deployment file if there is one, and otherwise by the gateway."""
+
+import asyncio
+import os
+import re
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from .deployment import Deployment, DeploymentFile, Kind, Name, is_called
+from .errors import Refused, Unreachable
+from .models import Asset, Listings, Market
+from .transport import Transport
+from .values import Json
+
+ANSWER_SECONDS = 3.0
+"""How long to wait for a ledger when another can answer in its place."""
+
+Listed = TypeVar("Listed", Market, Asset)
+
+
+class Directory:
+    def __init__(self, transport: Transport, deployment: str | os.PathLike[str] | None) -> None:
+        """`deployment` is the path of the file, or only the deployment's id."""
+        self._transport = transport
+        self._id: str | None = None
+        self._file: DeploymentFile | None = None
+        if isinstance(deployment, str) and re.fullmatch("[0-9a-fA-F]{32}", deployment):
+            self._id = deployment
+        elif deployment is not None:
+            self._file = DeploymentFile(deployment)
+            self._id = self._file.id
+        self._gateways_copy: Deployment | None = None
+        self._listings = Listings(markets=[], assets=[])
+
+    async def deployment_id(self) -> str:
+        return self._id or (await self._deployment()).id
+
+    def check_action(self, action: Json) -> None:
+        if self._file:
+            self._file.check_action(action)
+
+    async def listings(self) -> Listings:
+        answer = await self._transport.json("/v1/listings", "value")
+        listings = Listings.model_validate(answer["value"])
+        if self._file:
+            self._file.check_listings(listings)
+        self._listings = listings
+        return listings
+
+    async def market(self, name: str | int) -> Market:
+        return await self._find("market", name, lambda it: [m.market for m in it.markets])
+
+    async def asset(self, name: str | int) -> Asset:
+        return await self._find("asset", name, lambda it: [a.asset for a in it.assets])
+
+    async def held_asset(self, name: str | int) -> Name | Asset:
+        """An asset, for a command on its own ledger. The venue need not be up."""
+        if self._file:
+            return self._file.require("asset", name)
+        deployment = await self._deployment()
+        if found := deployment.find("asset", name):
+            return found
+        with suppress(TimeoutError, Unreachable):
+            return await asyncio.wait_for(self.asset(name), ANSWER_SECONDS)
+        held = await asyncio.gather(*map(self._assets_of, range(1, len(deployment.ledger))))
+        # Only the venue can say which of two ledgers has the right to a name.
+        match [it for assets in held for it in assets if is_called(it.id, it.name, name)]:
+            case [asset]:
+                return asset
+        raise Unreachable(
+            f"the venue did not answer, and no one ledger says that it holds {name!r}"
+        )
+
+    async def _assets_of(self, ledger: int) -> list[Asset]:
+        with suppress(TimeoutError, Unreachable):
+            asked = self._transport.json(f"/v1/ledgers/{ledger}/supply", "value")
+            supplies = (await asyncio.wait_for(asked, ANSWER_SECONDS))["value"]
+            return [Asset.model_validate(it["asset"]) for it in supplies]
+        return []
+
+    async def _deployment(self) -> Deployment:
+        if self._gateways_copy is None:
+            answer = await self._transport.json("/v1/deployment", "ledger")
+            self._gateways_copy = Deployment.model_validate(answer)
+        return self._gateways_copy
+
+    async def _find(
+        self, kind: Kind, name: str | int, among: Callable[[Listings], list[Listed]]
+    ) -> Listed:
+        # The id comes from the file, and only the terms from the gateway.
+        wanted = self._file.require(kind, name).id if self._file else name
+
+        def search(listings: Listings) -> Listed | None:
+            return next((it for it in among(listings) if is_called(it.id, it.name, wanted)), None)
+
+        if found := search(self._listings) or search(await self.listings()):
+            return found
+        known = ", ".join(it.name for it in among(self._listings))
+        message = f"there is no {kind} {name!r}; there are {known}"
+        raise Refused({"code": f"unknown_{kind}", "message": message})

@@ -1,0 +1,241 @@
+"""Gateways that lie, and proxies that answer in their place."""
+
+import json
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from tidewater import (
+    Client,
+    FalseAnswer,
+    HistoryIncomplete,
+    OutcomeUnknown,
+    Refused,
+    SecretKey,
+    Unreachable,
+    orders,
+    transport,
+)
+from tidewater.models import Gap
+
+KEY, BOB, ID = SecretKey(bytes(32)), "b0" * 32, "07" * 16
+ACCOUNT = f"/v1/accounts/{KEY.public}"
+FILE = f"""
+id = "{ID}"
+ledger = [{{ name = "tidewater" }}, {{ name = "saltmarsh" }}]
+market = [{{ id = 0, name = "BTC" }}]
+asset = [{{ id = 0, name = "SALT", ledger = 1 }}, {{ id = 1, name = "GOLD", ledger = 1 }}]
+"""
+
+
+def asset(id, name):
+    return {"id": id, "name": name, "ledger": 1, "haircut": "0", "conversion_fee": "0"}
+
+
+def clock(ahead_seconds):
+    return lambda: {"now": int((time.time() + ahead_seconds) * 1e6)}
+
+
+class Gateway(BaseHTTPRequestHandler):
+    """Gives each path's answer: JSON, `(status, headers, body)`, or a function that makes one."""
+
+    def do_GET(self):
+        answer = self.server.answers[self.path]
+        self.server.asked.append(self.path)
+        answer = answer() if callable(answer) else answer
+        if isinstance(answer, dict):
+            answer = 200, {"Content-Type": "application/json"}, json.dumps(answer).encode()
+        status, headers, body = answer
+        self.send_response(status)
+        for name, value in {"Content-Length": len(body), **headers}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_POST(self):
+        signed = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.commands.append(signed["command"])
+        self.do_GET()
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def start_gateway():
+    servers = []
+
+    def start():
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Gateway)
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        server.asked, server.commands = [], []
+        swapped = [asset(0, "GOLD"), asset(1, "SALT")]
+        listed = [{"asset": it, "price": None, "fresh": False} for it in swapped]
+        server.answers = {
+            "/v1/deployment": {"id": ID, "ledger": [{}, {}], "asset": swapped},
+            "/v1/listings": {"value": {"markets": [], "assets": listed}},
+            "/v1/ledgers/0/clock": clock(0),
+            "/v1/ledgers/1/clock": clock(0),
+            "/v1/commands": {"done": {"type": "accepted"}},
+        }
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        servers.append(server)
+        return server
+
+    yield start
+    for server in servers:
+        server.shutdown()
+
+
+@pytest.fixture
+def gateway(start_gateway):
+    return start_gateway()
+
+
+@pytest.fixture
+def file(tmp_path):
+    (path := tmp_path / "deployment.toml").write_text(FILE)
+    return path
+
+
+def test_with_the_file_false_listings_change_nothing_that_is_signed(gateway, file):
+    with Client(gateway.url, KEY, deployment=file) as client:
+        client.transfer("salt", BOB, 7)
+        with pytest.raises(FalseAnswer, match="lists GOLD as asset 0"):
+            client.payout("SALT", 7)
+        with pytest.raises(Refused, match="has no market 5; it has BTC"):
+            client.order(orders.place(5, "buy", 1))
+    assert [(it["deployment"], it["action"]["asset"]) for it in gateway.commands] == [(ID, 0)]
+
+
+def test_a_later_listing_counts_once_it_is_in_the_file(gateway, file):
+    with Client(gateway.url, KEY, deployment=str(file)) as client:
+        with pytest.raises(Refused, match="operator refresh"):
+            client.transfer("LEAD", BOB, 7)
+        file.write_text(FILE + '[[later.asset]]\nid = 2\nname = "LEAD"\nledger = 1\n')
+        client.transfer("LEAD", BOB, 7)
+    assert [it["action"]["asset"] for it in gateway.commands] == [2]
+
+
+def test_with_the_venue_down_a_later_asset_is_found_on_its_own_ledger(gateway):
+    gateway.answers["/v1/listings"] = 503, {}, b""
+    gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "LEAD")}]}
+    with Client(gateway.url, KEY, patience=0) as client:
+        client.transfer("LEAD", BOB, 7)
+    assert [(it["ledger"], it["action"]["asset"]) for it in gateway.commands] == [(1, 2)]
+
+
+def test_a_clock_that_is_far_ahead_gets_nothing_signed(gateway, file):
+    gateway.answers["/v1/ledgers/1/clock"] = clock(30 * 86_400)
+    for deployment in (file, ID):
+        with Client(gateway.url, KEY, deployment=deployment) as client, pytest.raises(FalseAnswer):
+            client.transfer("SALT", BOB, 7)
+    assert gateway.commands == []
+
+
+JSON = {"Content-Type": "application/json"}
+
+
+@pytest.mark.parametrize(
+    "page",
+    [
+        (502, {"Content-Type": "text/html"}, "Passerelle incorrecte, désolé".encode("latin-1")),
+        (504, JSON, b""),
+        (502, JSON, b'"bad gateway"'),
+        (425, JSON, b'{"error": "too early", "retry": "no"}'),
+        (200, {"Content-Type": "text/html"}, b"<h1>Maintenance</h1>"),
+        (200, JSON, b'{"status": "maintenance"}'),
+        (200, {"Content-Encoding": "gzip"}, b"not gzip"),
+        (307, {"Location": "/v1/commands"}, b""),
+    ],
+)
+def test_a_proxys_page_never_loses_a_commands_outcome(gateway, file, page):
+    receipt, gateway.answers["/v1/commands"] = gateway.answers["/v1/commands"], page
+    with Client(gateway.url, KEY, deployment=file, patience=0) as client:
+        with pytest.raises(OutcomeUnknown) as unknown:
+            client.transfer("SALT", BOB, 7)
+        gateway.answers["/v1/commands"] = receipt
+        assert client.resend(unknown.value.signed) == {"type": "accepted"}
+    assert gateway.commands == [unknown.value.signed["command"]] * 2
+
+
+def test_closing_a_client_keeps_the_command_that_was_in_flight(gateway, file):
+    client, closed = Client(gateway.url, KEY, deployment=file), threading.Event()
+
+    def close_first():
+        client.close()
+        closed.set()
+        return 502, {}, b""
+
+    gateway.answers["/v1/commands"] = close_first
+    with pytest.raises(OutcomeUnknown) as unknown:
+        client.transfer("SALT", BOB, 7)
+    closed.wait()
+    assert gateway.commands == [unknown.value.signed["command"]]
+
+
+def test_a_feed_follows_no_redirect(gateway):
+    gateway.answers["/v1/feeds"] = 302, {"Location": "/elsewhere"}, b""
+    gateway.answers["/elsewhere"] = 404, {}, b""
+    with Client(gateway.url, patience=0) as client, pytest.raises(Unreachable, match="redirect"):
+        next(client.feed("prices"))
+    assert gateway.asked == ["/v1/feeds"]
+
+
+def page(*blocks, next=None, gaps=(), undone=()):
+    fill = {"ledger": 0, "stamp": 0, "kind": "fill", "event": {}}
+    items = [{"id": it, "block": it, "undone": it in undone, **fill} for it in blocks]
+    lacking = [{"after": after, "through": through} for after, through in gaps]
+    return {"items": items, "next": next, "coverage": [{"ledger": 0, "gaps": lacking}]}
+
+
+def test_the_history_reports_each_gap_in_its_place(gateway):
+    answer = page(90, 80, 70, 20, gaps=[(0, 10), (30, 60)], undone=[80])
+    gateway.answers[f"{ACCOUNT}/history?limit=1000"] = answer
+    with Client(gateway.url, KEY) as client:
+        items = client.history()
+        assert [next(items).block, next(items).block] == [90, 70]
+        with pytest.raises(HistoryIncomplete, match="lacks blocks 31 to 60 of ledger 0"):
+            next(items)
+
+        seen = []
+        for item in client.history(on_gap=lambda gap: seen.append((gap.after, gap.through))):
+            seen.append(item.block)
+        assert seen == [90, 70, (30, 60), 20, (0, 10)]
+
+
+def test_a_list_is_never_continued_at_another_gateway(start_gateway):
+    first, second = start_gateway(), start_gateway()
+    rest = iter([(502, {}, b""), page(7)])
+    first.answers[f"{ACCOUNT}/history?limit=1000"] = page(9, next=9)
+    first.answers[f"{ACCOUNT}/history?limit=1000&before=9"] = lambda: next(rest)
+    with Client([first.url, second.url], KEY) as client:
+        assert [it.block for it in client.history()] == [9, 7]
+    assert second.asked == []
+
+
+def test_a_statement_with_a_gap_says_so(gateway, tmp_path):
+    headers = {"Content-Type": "text/csv", "tidewater-history-gaps": 1}
+    gateway.answers[f"{ACCOUNT}/statement"] = 200, headers, b"kind\n"
+    gateway.answers[f"{ACCOUNT}/history?limit=1&kind=cash"] = page(gaps=[(3, 8)])
+    with Client(gateway.url, KEY) as client:
+        with pytest.raises(HistoryIncomplete):
+            client.save_statement(tmp_path / "statement.csv")
+        gaps = []
+        assert client.statement(on_gap=gaps.append) == "kind\n"
+    assert (gaps, list(tmp_path.iterdir())) == ([Gap(ledger=0, after=3, through=8)], [])
+
+
+def test_a_slow_statement_is_waited_for_and_a_broken_one_is_fetched_again(gateway, tmp_path):
+    def slow():
+        time.sleep(transport.ATTEMPT_SECONDS + 1)
+        return 200, {"Content-Type": "text/csv"}, b"kind\n"
+
+    broken = 200, {"Content-Type": "text/csv", "Content-Length": 99}, b"kind\nfill\nfi"
+    answers = iter([lambda: broken, slow])
+    gateway.answers[f"{ACCOUNT}/statement"] = lambda: next(answers)()
+    with Client(gateway.url, KEY) as client:
+        client.save_statement(tmp_path / "statement.csv")
+    assert ((tmp_path / "statement.csv").read_text(), len(gateway.asked)) == ("kind\n", 2)
