@@ -142,6 +142,10 @@ impl Rules for Venue {
         self.view(context, query)
     }
 
+    fn holders(&self) -> Vec<wire::Key> {
+        (0..self.accounts.len()).map(|id| self.accounts[AccountId(id)].key).collect()
+    }
+
     fn drop_indexes(&mut self) {
         self.claims.drop_indexes();
         self.orders.drop_indexes();
@@ -210,7 +214,9 @@ impl Venue {
             }
             Action::ApproveAgent { agent, life } => self.approve_agent(signer, *agent, *life),
             Action::Report { markets, assets } => self.report(signer, markets, assets),
-            Action::Operate { operation } => self.operate(context, operation),
+            Action::Operate { operation } | Action::Propose { operation, .. } => {
+                self.operate(context, operation)
+            }
             Action::Mint { .. }
             | Action::Transfer { .. }
             | Action::Lock { .. }
