@@ -86,6 +86,9 @@ impl Charter {
 /// on the word of every one.
 pub fn check(deployment: &Deployment, charters: &[Charter]) -> Result<()> {
     charters.iter().try_for_each(|charter| charter.check_carried_by(deployment))?;
+    if !deployment.later.is_empty() {
+        return Err(Error::Altered("the list of later markets and assets".into()));
+    }
     let is_invited = |name: &str| charters.iter().any(|charter| charter.ledger.name == name);
     match deployment.ledgers.iter().find(|ledger| !is_invited(&ledger.name)) {
         Some(ledger) => Err(Error::Uninvited(ledger.name.clone())),

@@ -161,5 +161,6 @@ async fn a_false_refusal_does_not_get_a_command_signed_twice() {
     let (_, bob) = (rig.funded("alice", 100).await, rig.funded("bob", 1).await);
     let alice = liar.client(&rig).trader(SecretKey::from_phrase("alice"));
     alice.transfer(SALT, bob.key(), Amount::whole(40)).await.unwrap_err();
-    assert_eq!((liar.commands.lock().unwrap().len(), free(&bob).await), (1, Amount::whole(41)));
+    assert_eq!(free(&bob).await, Amount::whole(41));
+    assert_eq!(liar.commands.lock().unwrap().len(), 1);
 }

@@ -162,10 +162,13 @@ async fn a_party_notices_when_the_deployment_alters_its_charter() {
     assert_eq!(office.json(check).await, fingerprint);
 
     let thief = SecretKey::from_phrase("thief").public();
-    let alterations: [&dyn Fn(&mut Deployment); 3] =
-        [&|it| it.ledgers[1].operators.0[0] = thief, &|it| it.assets[0].issuer = thief, &|it| {
-            it.assets.push(Asset::stable(AssetId(1), "FAKE", SALTMARSH, thief))
-        }];
+    let fake = Asset::stable(AssetId(1), "FAKE", SALTMARSH, thief);
+    let alterations: [&dyn Fn(&mut Deployment); 4] = [
+        &|it| it.ledgers[1].operators.0[0] = thief,
+        &|it| it.assets[0].issuer = thief,
+        &|it| it.assets.push(fake.clone()),
+        &|it| it.later.assets.push((&fake).into()),
+    ];
     for alter in alterations {
         let mut altered = honest.clone();
         alter(&mut altered);
