@@ -109,6 +109,28 @@ pub enum Refusal {
     ProposalOutdated,
     #[error("this proposal does not say what it was drawn up from; propose it again")]
     BasisMissing,
+    #[error("the request may have reached the venue after its deadline; ask again if still wanted")]
+    ReleaseExpired,
+    #[error("the release would first seize ${owed}, which is over its limit of ${limit}")]
+    SeizureTooLarge { owed: Usd, limit: Usd },
+    #[error(
+        "the hourly limit on outflow lets only {available} of asset {asset} leave now; ask for less, or try later"
+    )]
+    OutflowLimit { asset: AssetId, available: Amount },
+    #[error("this would leave less than the minimum of {minimum}; leave that much, or nothing")]
+    BelowMinimum { minimum: Amount },
+    #[error("the link to ledger {ledger} is frozen until the operators of both ends repair it")]
+    LinkFrozen { ledger: LedgerId },
+    #[error("the ledger was restored from a backup, and waits for its links to be repaired")]
+    AwaitingRepair,
+    #[error("the price of {name} is {doubt}; try again when it is back")]
+    PriceInDoubt { name: String, doubt: Doubt },
+    #[error("the venue is paused {pause}; try again")]
+    Paused { pause: Pause },
+    #[error("this market takes only orders that reduce a position")]
+    MarketReduceOnly,
+    #[error("this market has been delisted")]
+    MarketDelisted,
 }
 
 /// Why a light client would not take a proof.
@@ -133,6 +155,8 @@ pub enum ProofFault {
     WrongRoot,
     #[error("the link is frozen until its operators repair it")]
     Frozen,
+    #[error("too many results of seizures are unacknowledged; bring a newer checkpoint")]
+    Backlogged,
     #[error("its ledger still runs version 1 of the rules, and must be upgraded")]
     OldVersion,
 }
@@ -189,9 +213,12 @@ impl Refusal {
                 | Backlogged
                 | LinkStale { .. }
                 | PricesStale
+                | PriceInDoubt { .. }
+                | Paused { .. }
                 | MarketBusy
                 | PoolShort { .. }
                 | CutTooLarge { .. }
+                | OutflowLimit { .. }
         )
     }
 
