@@ -143,3 +143,15 @@ async fn a_bad_deployment_file_is_refused_with_its_cause() {
     fs::write(shell.path().join("good.toml"), from_windows).unwrap();
     assert_eq!(cluster::read_deployment(&shell.path().join("good.toml")).unwrap().to_toml(), good);
 }
+
+#[tokio::test]
+async fn an_exchanges_bars_load_with_the_option_that_the_message_names() {
+    let shell = Shell::new();
+    let bars = "1760128200000,116000.00000000,117000.00000000,115000.00000000,116955.00000000,5.1\n\
+                1760128260000,116955.00000000,116955.00000000,116800.00000000,116896.50000000,2.4\n";
+    std::fs::write(shell.path().join("bars.csv"), bars).unwrap();
+    let check = "oracle --replay bars.csv --check";
+    assert!(shell.fails(check, 2, "bad_price_file").await.contains("--market NAME"));
+    let rows = shell.text(&format!("{check} --market btc")).await;
+    assert_eq!(rows, "0s           BTC=116955\n1m           BTC=116896.5");
+}

@@ -52,12 +52,11 @@ pub struct Oracle {
     /// Repeat the same walk
     #[arg(long, value_name = "N", conflicts_with_all = ["still", "replay"])]
     seed: Option<u64>,
-    /// Replay a file with a `time` column and one for each market or asset, then exit. Others hold still
+    /// Replay a CSV file of bars, or with a column for each market or asset, then exit. Others hold still
     #[arg(long, value_name = "FILE")]
     replay: Option<PathBuf>,
-    /// The market or asset that the file's `price` column is for
-    #[arg(long, value_name = "NAME", requires = "replay")]
-    market: Option<String>,
+    #[command(flatten)]
+    format: replay::Format,
     /// How many of the file's seconds pass in one
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     speed: u32,
@@ -87,10 +86,13 @@ pub struct Reporters {
 
 impl Oracle {
     pub async fn run(self, output: Output) -> Outcome {
-        let rows = self.replay.as_deref().map(|path| replay::read(path, self.market.as_deref()));
-        let rows = rows.transpose()?;
+        let table = self.replay.as_deref().map(|path| replay::read(path, &self.format));
+        let table = table.transpose()?;
         if self.check {
-            return rows.iter().flatten().try_for_each(|row| output.show(row, row));
+            return table
+                .iter()
+                .flat_map(|it| it.rows())
+                .try_for_each(|row| output.show(&row, &row));
         }
         let keys =
             self.keys.iter().map(|path| cluster::keys::read(path)).collect::<Result<_, _>>()?;
@@ -98,12 +100,12 @@ impl Oracle {
         until_stopped(async {
             let listings = reporters.listings().await?;
             let mut prices = walk::opening_prices(&listings);
-            let replayed = rows.iter().flatten().flat_map(|row| row.prices.keys());
+            let replayed = table.iter().flat_map(|it| it.names());
             let mut names = self.prices.iter().map(|it| &it.0).chain(replayed);
             names.try_for_each(|name| listed_price(&prices, name).map(drop))?;
             prices.extend(self.prices.iter().cloned());
-            match &rows {
-                Some(rows) => self.replay(&reporters, prices, rows, output).await,
+            match &table {
+                Some(table) => self.replay(&reporters, prices, table, output).await,
                 None => self.walk(&reporters, prices).await,
             }
         })
@@ -133,14 +135,15 @@ impl Oracle {
         &self,
         reporters: &Reporters,
         mut prices: Prices,
-        rows: &[replay::Row],
+        table: &replay::Table,
         output: Output,
     ) -> Outcome {
         let began = Instant::now();
-        for (index, row) in rows.iter().enumerate() {
-            prices.extend(row.prices.clone());
-            let next = rows.get(index + 1).unwrap_or(row);
-            let until = Duration::from(next.after) / self.speed;
+        let mut rows = table.rows().peekable();
+        let count = rows.len();
+        while let Some(row) = rows.next() {
+            let until = Duration::from(rows.peek().unwrap_or(&row).after) / self.speed;
+            prices.extend(row.prices);
             loop {
                 reporters.report(&mut prices).await?;
                 let left = until.saturating_sub(began.elapsed());
@@ -150,7 +153,7 @@ impl Oracle {
                 }
             }
         }
-        output.show(&json!({ "rows": rows.len() }), format!("Replayed {} rows.", rows.len()))
+        output.show(&json!({ "rows": count }), format!("Replayed {count} rows."))
     }
 }
 

@@ -1,0 +1,147 @@
+use super::*;
+
+const CLEAN: &str = r#"0s {"BTC": 116955}, 1m {"BTC": 116896.5}"#;
+
+fn btc() -> Format {
+    Format { market: Some("btc".into()), ..Format::default() }
+}
+
+fn read(text: &str, format: &Format) -> Result<String, String> {
+    let table = parse(text, format)?;
+    let rows = table.rows().map(|row| format!("{} {:?}", row.after, row.prices));
+    Ok(rows.collect::<Vec<_>>().join(", "))
+}
+
+#[test]
+fn files_as_people_save_them_read_like_the_clean_one() {
+    for text in [
+        "time,price\n1760128200,116955\n1760128260,116896.5\n",
+        "\u{feff}time,price\r\n1760128200,116955\r\n\r\n,\r\n1760128260,116896.5",
+        "Bitstamp, October\n\n\"Price\";\"Time\";volume\r116955;1760128200.0;3\r116896.50; 1760128260 ;4\r",
+        "time,BTC\n2025-10-11T02:00:00+05:30,116955\n2025-10-10T16:31:00-0400,116896.5\n",
+        "time\tBTC\t\n2025-10-10 20:30:00\t116955\t\n2025-10-10T20:31:00Z\t116896.5\t\n",
+        "time;price\n13.10.2025 20:30;116.955\n13.10.2025 20:31;116.896,50\n",
+        "time,price\n0,116955\n60,116896.5\n",
+    ] {
+        assert_eq!(read(text, &btc()).as_deref(), Ok(CLEAN), "{text:?}");
+    }
+}
+
+#[test]
+fn bars_read_as_their_closing_prices() {
+    for text in [
+        // No headings, and times in seconds, milliseconds and microseconds.
+        "1760128200,116000,117000,115000,116955,0.1,1\n1760128260,116955,116955,116800,116896.5,2,4\n",
+        "1760128200000,116000.00000000,117000.0,115000.0,116955.00000000,5,1760128259999,0\n\
+         1760128260000000,116955.0,116955.0,116800.0,116896.50000000,5,1760128319999999,0\n",
+        // The low before the open, and the newest first.
+        "1760128260,116800,116955,116955,116896.5,2\n1760128200,115000,117000,116000,116955,1\n",
+        "2025.10.10,20:30,116000,117000,115000,116955,7\n2025.10.10,20:31,116955,116955,116800,116896.5,9\n",
+        "time,open,high,low,close,Plot,Plot\n1760128200,1,1,1,116955,NaN,\n1760128260,1,1,1,116896.5,2,3\n",
+        "open_time,open,close,close_time\n1760128200000,1,116955,9\n1760128260000,1,116896.5,9\n",
+        "https://example.com\nunix,date,symbol,close\n1760128260,2025-10-10,BTC/USD,116896.5\n\
+         1760128200000,2025-10-10,BTC/USD,116955\nDownloaded today\n",
+        "<DATE>\t<TIME>\t<CLOSE>\n2025.10.10\t23:59:00\t116955\n2025.10.11\t00:00:00\t116896.5\n",
+        "Date,Close,Adj Close\n2025-10-10 20:29,null,null\n2025-10-10 20:30,116954.9999999,1\n\
+         2025-10-10 20:31 UTC,116896.50000000001,1\n",
+        "Date,Close/Last\n10/13/2025 8:31 PM,\"$116,896.50\"\n10/13/2025 8:30 PM,\"$116,955\"\n",
+        "Date,Close\n202510102359,116955\n202510110000,116896.5\n",
+    ] {
+        assert_eq!(read(text, &btc()).as_deref(), Ok(CLEAN), "{text:?}");
+        let advice = read(text, &Format::default()).unwrap_err();
+        assert!(advice.ends_with("with --market NAME"), "{text:?} gave {advice:?}");
+    }
+}
+
+#[test]
+fn a_table_has_a_column_for_each_market() {
+    let text = "Date,btc,ETH\n\"Oct 10, 2025\",116.955,\n\"Oct 12, 2025\",,4010.5\n";
+    let rows = r#"0s {"BTC": 116.955}, 2days {"ETH": 4010.5}"#;
+    assert_eq!(read(text, &Format::default()).as_deref(), Ok(rows));
+}
+
+#[test]
+fn what_has_two_meanings_needs_the_option_that_the_message_names() {
+    let dates = Format { dates: Some(DateOrder::DayFirst), ..btc() };
+    let decimal = Format { decimal: Some(DecimalMark::Point), ..btc() };
+    let column = || Format { column: Some("3".into()), ..btc() };
+    for (text, why, format, rows) in [
+        (
+            "time,price\n01/02/2025,1\n02/02/2025,2\n",
+            r#"line 2: "01/02/2025" can be read in two ways; choose with --dates"#,
+            dates,
+            r#"0s {"BTC": 1}, 1day {"BTC": 2}"#,
+        ),
+        (
+            "time;price\n1;116.955\n",
+            r#"line 2: "116.955" can be read in two ways; choose with --decimal"#,
+            decimal,
+            r#"0s {"BTC": 116.955}"#,
+        ),
+        (
+            "1760128200,100,101,103,99,7\n",
+            "line 1: say which column has the price with --column",
+            column(),
+            r#"0s {"BTC": 101}"#,
+        ),
+        (
+            "time,bid,ask\n1,5,6\n",
+            "line 1: say which column has the price with --column",
+            column(),
+            r#"0s {"BTC": 6}"#,
+        ),
+    ] {
+        let error = read(text, &btc()).unwrap_err();
+        assert!(error.starts_with(why), "{text:?} gave {error:?}");
+        assert_eq!(read(text, &format).as_deref(), Ok(rows));
+    }
+}
+
+#[test]
+fn a_bad_row_is_refused_with_its_line() {
+    for (text, why) in [
+        ("time,price\n1,2\n\n2,116,955\n", "line 4: there are more cells than columns"),
+        ("title\rtime,price\r\r1,1e3\r", "line 4: \"1e3\" is not a price"),
+        ("time,price\r\n1.76013E+12,1\r\n", "line 2: \"1.76013E+12\" is not a Unix time"),
+        ("date,price\n45940.85,1\n", "line 2: \"45940.85\" is too early"),
+        ("time,price\n2,1\n1,1\n3,1\n", "line 4: this row is out of order"),
+        ("time,price\n2,1\n2,1\n", "line 3: this time is repeated"),
+        ("time,price\n1,0\n", "line 2: the price 0 is not above 0"),
+        ("time,price\n1,0.00001234\n", "line 2: \"0.00001234\" is too small to round"),
+        ("1760128200,n/a,3,1,2\n1760128260,1,3,1,2\n", "line 1: \"n/a\" is not a price"),
+        ("time,price\n1,\n", "line 2: there is no price"),
+        ("time,BTC,btc\n1,1,2\n", "line 1: two columns are called \"BTC\""),
+        ("time,price\n", "there are no rows"),
+        ("a,b\n", "no line has a `time` or `date` heading"),
+    ] {
+        let error = read(text, &btc()).unwrap_err();
+        assert!(error.starts_with(why), "{text:?} gave {error:?}");
+    }
+}
+
+#[test]
+fn a_table_takes_less_memory_than_its_file() {
+    let rows = (0..10_000).map(|minute| format!("{},116896.5\n", 1_760_128_200 + 60 * minute));
+    let text = rows.collect::<String>();
+    let Table { times, prices, .. } = parse(&text, &btc()).unwrap();
+    assert_eq!(
+        (text.len(), size_of_val(&times[..]) + size_of_val(&prices[..])),
+        (200_000, 160_000)
+    );
+}
+
+#[test]
+fn no_mutated_file_causes_a_panic() {
+    let examples = [
+        "time,BTC,ETH\n1760054400,121000.5,4300\n1760054460000,,4299.25\n",
+        "\u{feff}note\r\n\"Time\";BTC\r\n2025-10-10T00:00:00Z;121000,5\r\n10/13/2025 00:01;9\r\n",
+        "2025.10.10,20:30,116000,117000,115000,116955.00000001,7\n",
+    ];
+    let (examples, random) = (examples.map(Vec::from), host::Random::from_seed(1));
+    let is_read = || {
+        let format = if random.range(0..2) == 0 { btc() } else { Format::default() };
+        read(&String::from_utf8_lossy(&fuzzing::mutate(&examples, &random)), &format).is_ok()
+    };
+    let read = (0..20_000).filter(|_| is_read()).count();
+    assert!((100..19_000).contains(&read), "{read} were read, so one outcome went untested");
+}
