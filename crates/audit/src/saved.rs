@@ -11,12 +11,12 @@ use std::io::{self, Read, Write};
 use borsh::BorshDeserialize;
 use wire::{Deployment, decode, encode};
 
-use crate::{Auditor, Observation};
+use crate::{Auditor, Observation, Reading};
 
 const MAGIC: &[u8; 16] = b"tidewater audit\n";
 const STATE_MAGIC: &[u8; 16] = b"tidewater state\n";
 /// The version of the format, which covers the encoding of records too.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// Why a saved record cannot be read.
 #[derive(Debug, thiserror::Error)]
@@ -25,7 +25,7 @@ pub enum Error {
     NotARecord,
     #[error("it is not a state saved by `tidewater audit --state` for this deployment")]
     NotAState,
-    #[error("its format is version {0}, and this program reads version {VERSION}")]
+    #[error("its format is version {0}, and this program reads versions 1 to {VERSION}")]
     Version(u32),
     #[error("it is damaged at byte {offset}: {cause}")]
     Damaged { offset: u64, cause: String },
@@ -86,9 +86,27 @@ impl<W: Write> Writer<W> {
     }
 }
 
+/// An observation in version 1 of the format, whose views had fewer fields.
+struct ObservationV1(Observation);
+
+impl BorshDeserialize for ObservationV1 {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        const READ: u8 = 2;
+        Ok(Self(match u8::deserialize_reader(reader)? {
+            READ => {
+                let (ledger, query, asked, at) = BorshDeserialize::deserialize_reader(reader)?;
+                let view = wire::v1::read_view(reader)?;
+                Observation::Read(Box::new(Reading { ledger, query, asked, at, view }))
+            }
+            other => borsh::de::EnumExt::deserialize_variant(reader, other)?,
+        }))
+    }
+}
+
 /// Reads a saved record. Give it a buffered reader.
 pub struct Reader<R> {
     file: R,
+    version: u32,
     /// The end of the last sound frame.
     offset: u64,
 }
@@ -99,16 +117,17 @@ impl<R: Read> Reader<R> {
     }
 
     fn open_as(magic: &[u8; 16], otherwise: Error, file: R) -> Result<(Deployment, Self), Error> {
-        let mut reader = Self { file, offset: 0 };
+        let mut reader = Self { file, version: VERSION, offset: 0 };
         match reader.array() {
             Ok(found) if found == *magic => {}
             Err(Error::Io(error)) => return Err(error.into()),
             _ => return Err(otherwise),
         }
-        match u32::from_le_bytes(reader.array()?) {
-            VERSION => reader.offset = (MAGIC.len() + size_of_val(&VERSION)) as u64,
-            other => return Err(Error::Version(other)),
+        reader.version = u32::from_le_bytes(reader.array()?);
+        if !(1..=VERSION).contains(&reader.version) {
+            return Err(Error::Version(reader.version));
         }
+        reader.offset = (MAGIC.len() + size_of_val(&VERSION)) as u64;
         let deployment: Deployment =
             reader.frame()?.ok_or_else(|| reader.damaged("it has no deployment"))?;
         deployment.check().map_err(|refusal| reader.damaged(refusal))?;
@@ -117,7 +136,10 @@ impl<R: Read> Reader<R> {
 
     /// The next observation, or `None` at the marked end.
     pub fn read(&mut self) -> Result<Option<Observation>, Error> {
-        let observation = self.frame()?;
+        let observation = match self.version {
+            1 => self.frame()?.map(|ObservationV1(observation)| observation),
+            _ => self.frame()?,
+        };
         if observation.is_none() && self.file.read(&mut [0])? > 0 {
             return Err(self.damaged("there is more after its end"));
         }

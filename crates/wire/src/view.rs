@@ -299,7 +299,7 @@ pub enum Pause {
 }
 
 /// The venue as a risk desk sees it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
     pub accounts: u64,
@@ -320,7 +320,7 @@ pub struct Risk {
     pub written_down: Usd,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct AssetRisk {
     pub asset: AssetId,

@@ -55,9 +55,9 @@ fn every_flipped_byte_and_every_cut_is_an_error() {
 #[test]
 fn another_version_and_trailing_bytes_are_named() {
     let mut newer = small();
-    newer[16] = 2;
+    newer[16] = 3;
     let message = load(&newer).unwrap_err().to_string();
-    assert_eq!(message, "its format is version 2, and this program reads version 1");
+    assert_eq!(message, "its format is version 3, and this program reads versions 1 to 2");
     assert_eq!(load(&[small(), small()].concat()).unwrap_err().code(), "record_damaged");
 }
 

@@ -252,8 +252,8 @@ async fn a_taken_port_and_a_second_founding_are_named() {
 async fn a_resend_gets_its_first_receipt_after_its_signers_have_been_replaced() {
     let group = Group::home().await;
     let [first, second, third] = [0, 1, 2].map(|index| key("operator", HOME, index));
-    let operation = Box::new(Operation::SetOperators { operators: key_set("heirs", HOME) });
-    let signed = group.sign(&first, Action::Operate { operation }).await;
+    let operation = Operation::SetOperators { operators: key_set("heirs", HOME) };
+    let signed = group.sign(&first, group.client.propose(operation).await.unwrap()).await;
     let signed = signed.cosign(&second).cosign(&third);
     let receipt = group.client.submit(signed.clone()).await.unwrap();
     assert_eq!(receipt.outcome, Ok(Done::Accepted));

@@ -1,19 +1,44 @@
-//! A cluster's folder as release 0.1.0 left it, opened by today's code.
+//! Clusters' folders as released programs left them, opened by today's code.
 //!
-//! `fixtures/make-release-folder` tells its story, and kept what the release said of each trader.
-//! Each replica has a snapshot, and a log tail with a liquidation, a payout and a release.
+//! The scripts in `fixtures/` tell each folder's story.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 
+use audit::{Observation, saved};
+use client::{Client, Connection, Overflow};
+use cluster::Site;
+use host::Host;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::process::Child;
+use wire::stream::{Request, Response};
+use wire::{LedgerId, Record, Version, decode};
 
 use crate::harness::*;
 use crate::shell::Shell;
 use crate::up::Up;
 
-const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0.tar.xz");
 const TRADERS: [&str; 5] = ["ann", "bob", "cat", "dan", "eve"];
+
+/// Unpacks a fixture. Its replicas' addresses are fixed, so runs on one machine take turns, each for
+/// as long as it holds the file that this returns.
+async fn unpack(shell: &Shell, name: &str) -> File {
+    let addresses =
+        File::create(std::env::temp_dir().join(format!("tidewater-{name}.lock"))).unwrap();
+    addresses.lock().unwrap();
+    let packed = format!("{}/tests/fixtures/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    assert!(shell.program("tar").args(["-xf", &packed]).status().await.unwrap().success());
+    addresses
+}
+
+fn report_still_prices(shell: &Shell, options: &str) -> Child {
+    let keys = (0..3).map(|n| format!("--key tidewater-data/keys/reporter-{n}.key "));
+    shell
+        .command(&format!("oracle --still {options} {}", keys.collect::<String>()))
+        .spawn()
+        .unwrap()
+}
 
 /// What a trader has, without what depends on the time or on whether a link is fresh.
 fn possessions(account: &Value, collateral: &Value) -> Value {
@@ -35,13 +60,11 @@ fn entries(statement: &str) -> Vec<&str> {
     lines.map(|(n, it)| if n < closing { it } else { it.splitn(3, ',').last().unwrap() }).collect()
 }
 
+/// Each replica has a snapshot, and a log tail with a liquidation, a payout and a release.
 #[tokio::test]
 async fn a_folder_of_the_first_release_opens_whole_and_trades_on() {
     let (_turn, shell) = (turn().await, Shell::new());
-    // Its replicas' addresses are fixed, so two runs of this test on one machine take turns.
-    let addresses = File::create(std::env::temp_dir().join("tidewater-upgrade.lock")).unwrap();
-    addresses.lock().unwrap();
-    assert!(shell.program("tar").args(["-xf", FOLDER]).status().await.unwrap().success());
+    let _addresses = unpack(&shell, "0.1.0").await;
     let said = |name: &str| fs::read_to_string(shell.path().join("said").join(name)).unwrap();
     let said_json = |name: &str| serde_json::from_str::<Value>(&said(name)).unwrap();
     let ask = async |name: &str, line: &str| shell.json(&format!("{line} --key {name}.key")).await;
@@ -70,9 +93,7 @@ async fn a_folder_of_the_first_release_opens_whole_and_trades_on() {
     assert_eq!(shell.json("proof verify receipt").await["message"], receipts[0]["message"]);
 
     // Eve sells to the bid that Dan left, on the lien that was in flight.
-    let keys = (0..3).map(|n| format!("--key tidewater-data/keys/reporter-{n}.key "));
-    let oracle = format!("oracle --still --price BTC=100000 {}", keys.collect::<String>());
-    let _oracle = shell.command(&oracle).spawn().unwrap();
+    let _oracle = report_still_prices(&shell, "--price BTC=100000");
     let sell = "order sell BTC 0.1 --price 99000 --ioc --key eve.key";
     let sold = async || {
         shell.run(sell).await;
@@ -85,5 +106,79 @@ async fn a_folder_of_the_first_release_opens_whole_and_trades_on() {
     let (whole, resumed) =
         (shell.json("audit").await, shell.json("audit --state audit.state").await);
     assert_eq!((fills(whole), fills(resumed)), (fills(said_json("audit")) + 2, 2));
+    assert_eq!(up.end(Signal::INT).await, Some(0));
+}
+
+/// Each ledger's records in a saved audit, by number. It holds some of them twice.
+fn saved_records(shell: &Shell) -> BTreeMap<LedgerId, BTreeMap<u64, Record>> {
+    let file = File::open(shell.path().join("saved.audit")).unwrap();
+    let (mut reader, mut records) = (saved::Reader::open(file).unwrap().1, BTreeMap::new());
+    while let Some(observation) = reader.read().unwrap() {
+        if let Observation::Record { ledger, encoded, .. } = observation {
+            let record: Record = decode(&encoded).unwrap();
+            records.entry(ledger).or_insert_with(BTreeMap::new).insert(record.number, record);
+        }
+    }
+    records
+}
+
+#[tokio::test]
+async fn a_folder_killed_under_load_replays_exactly_and_stays_sound_across_the_switch() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let _addresses = unpack(&shell, "killed-ebb9798").await;
+    let site = Site::open(&shell.path().join("tidewater-data")).unwrap();
+    let deployment = site.deployment();
+    // The first replica of each ledger has to make its records again, from its log.
+    for ledger in &deployment.ledgers {
+        let records = format!("data/{}-0/records", ledger.name);
+        fs::remove_dir_all(site.folder().join(records)).unwrap();
+    }
+
+    let up = Up::start(&shell, "--no-oracle --no-maker").await;
+    let host = Host::real();
+    for (ledger, expected) in saved_records(&shell) {
+        assert!(
+            expected.len() > 100 && expected.values().all(|it| it.block.version == Version::V1)
+        );
+        for replica in &deployment.ledgers[ledger.index()].replicas[..2] {
+            let connection = Connection::open(&host, &replica.into(), deployment.id, ledger).await;
+            let request = Request::Records { after: 0 };
+            let mut records = connection.unwrap().subscribe(0, &request, Overflow::Wait);
+            for expected in expected.values() {
+                let Some((_, Response::Record(bytes))) = records.next().await else { panic!() };
+                assert_eq!(&decode::<Record>(&bytes).unwrap(), expected);
+            }
+        }
+    }
+
+    let before: Value =
+        serde_json::from_slice(&fs::read(shell.path().join("ann.account")).unwrap()).unwrap();
+    let orders = |said: &Value| -> Vec<Value> {
+        let orders = said["account"]["orders"].as_array().unwrap().iter();
+        orders.map(|it| json!([it["id"], it["order"]])).collect()
+    };
+    assert_eq!(orders(&before).len(), 3);
+    assert_eq!(orders(&shell.json("account --key ann.key").await), orders(&before));
+
+    // What was in flight lands, Saltmarsh's handover included.
+    let client = Client::new(host, deployment.clone());
+    let waiting = async || {
+        let mut waiting = 0;
+        for ledger in client.ledgers() {
+            let links = ledger.overview().await.unwrap().value.links;
+            let lanes = links.iter().flat_map(|link| &link.outbound);
+            waiting += lanes.map(|lane| lane.sent - lane.acknowledged).sum::<u64>();
+        }
+        waiting
+    };
+    let _oracle = report_still_prices(&shell, "");
+    becomes(0, waiting).await;
+    assert_eq!(client.venue().overview().await.unwrap().value.links[0].peer_epoch, 1);
+    shell.text("cancel --all --key ann.key").await;
+    shell.text("lock SALT 500 --key ann.key").await;
+
+    let audited = shell.json("audit").await;
+    assert_eq!((&audited["violations"], &audited["partial"]), (&json!([]), &json!([])));
+    assert!(audited["coverage"]["seizures"].as_u64() > Some(10), "{audited}");
     assert_eq!(up.end(Signal::INT).await, Some(0));
 }

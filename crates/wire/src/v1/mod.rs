@@ -7,10 +7,12 @@ mod event;
 mod stream;
 mod terms;
 mod variants;
+mod views;
 
 pub use event::{Effects, Event, Fill};
 pub(crate) use stream::write_response;
 pub use terms::{check_asset, check_market, check_terms};
+pub use views::read_view;
 
 use crate::RequestId;
 
