@@ -79,6 +79,7 @@ impl Venue {
                 .map(|(_, seizure)| seizure)
                 .collect(),
             orders: orders.map(Order::view).collect(),
+            fired: vec![],
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
         }

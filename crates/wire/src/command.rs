@@ -119,6 +119,16 @@ impl Action {
         }
     }
 
+    /// The steps of work that it takes, apart from the resting orders that it meets.
+    pub fn steps(&self) -> usize {
+        let items = match self {
+            Action::Mint { grants, .. } => grants.len(),
+            Action::Trade { instructions, .. } => instructions.len(),
+            _ => 1,
+        };
+        items.max(1)
+    }
+
     /// Refuses lists that are empty or past their limit.
     pub fn check_size(&self) -> Result<(), Refusal> {
         let (what, count, limit) = match self {

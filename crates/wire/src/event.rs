@@ -61,6 +61,9 @@ pub enum Event {
     SeizureSettled { account: Key, seizure: Seizure, executed: bool },
     /// Venue: a payout was issued from `account`. Its `Cash` events follow.
     Payout { account: Key, payout: Payout },
+    /// Venue: the account's orders in one market, or in all, are no longer open and cannot fill.
+    /// Each leaves the book with an `Order` event, in this block or a later one.
+    OrdersVoided { account: Key, market: Option<MarketId>, change: OrderChange },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -230,7 +233,7 @@ impl Event {
             | Payout { account, .. } => {
                 [Some(Topic::Account { account }), Some(Topic::Collateral { account })]
             }
-            Order { account, .. } | Fill { account, .. } => {
+            Order { account, .. } | OrdersVoided { account, .. } | Fill { account, .. } => {
                 [Some(Topic::Account { account }), None]
             }
             Level { market, .. } => [Some(Topic::Book { market }), None],

@@ -11,7 +11,8 @@ pub enum Instruction {
     Place {
         order: NewOrder,
     },
-    /// Sets the price and the size left. Only a smaller size at the same price keeps its place.
+    /// Sets the price and the size left, but never so that the order trades more in all than both
+    /// `size` and what it was for. Only a smaller size at the same price keeps its place.
     Amend {
         order: OrderRef,
         price: Price,
@@ -23,6 +24,14 @@ pub enum Instruction {
     /// Cancels every order in one market, or in all.
     CancelAll {
         market: Option<MarketId>,
+    },
+    /// Changes what is given, and keeps the rest. `total` counts what has filled, so it means the
+    /// same whatever fills meanwhile. `trigger` is the mark that a held order waits for.
+    Modify {
+        order: OrderRef,
+        price: Option<Price>,
+        total: Option<Size>,
+        trigger: Option<Price>,
     },
 }
 
@@ -135,6 +144,8 @@ pub enum OrderChange {
     DeadMansSwitch,
     Liquidation,
     PricesStale,
+    MatchLimit,
+    WouldCross,
 }
 
 impl Instruction {
@@ -142,7 +153,9 @@ impl Instruction {
     pub fn order(&self) -> Option<OrderRef> {
         match *self {
             Self::Place { order } => order.client_id.map(OrderRef::ClientId),
-            Self::Amend { order, .. } | Self::Cancel { order } => Some(order),
+            Self::Amend { order, .. } | Self::Modify { order, .. } | Self::Cancel { order } => {
+                Some(order)
+            }
             Self::CancelAll { .. } => None,
         }
     }

@@ -176,6 +176,8 @@ pub struct Account {
     /// Seizures whose result has not arrived.
     pub seizures: Vec<Seizure>,
     pub orders: Vec<OpenOrder>,
+    /// Those of `orders` whose trigger has fired, and which are still trying to fill.
+    pub fired: Vec<OrderId>,
     pub agents: Vec<Agent>,
     /// When the dead-man's switch fires.
     pub cancel_at: Option<Stamp>,

@@ -61,6 +61,7 @@ impl Venue {
             (Instruction::Amend { .. } | Instruction::Cancel { .. }, None) => {
                 Err(Refusal::UnknownOrder)
             }
+            _ => unreachable!("no block of version 1 holds a later instruction"),
         };
         answer.unwrap_or_else(|refusal| InstructionResult::Refused { refusal })
     }

@@ -58,9 +58,8 @@ impl Venue {
                 self.amend(context, id, order, price, size)
             }
             (Instruction::Cancel { order }, Some(id)) => self.cancel(context, id, order),
-            (Instruction::Amend { .. } | Instruction::Cancel { .. }, None) => {
-                Err(Refusal::UnknownOrder)
-            }
+            (Instruction::Amend { .. } | Instruction::Cancel { .. }, None)
+            | (Instruction::Modify { .. }, _) => Err(Refusal::UnknownOrder),
         };
         answer.unwrap_or_else(|refusal| InstructionResult::Refused { refusal })
     }
