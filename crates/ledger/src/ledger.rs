@@ -13,7 +13,7 @@ use wire::{
 use crate::checked::CheckedBlock;
 use crate::gate::Gate;
 use crate::receipts::{Found, Receipts, Seen};
-use crate::rules::{Context, Peer, Rules};
+use crate::rules::{Context, Peer, Rules, Work};
 
 /// The version of the state's encoding, which is its first two bytes.
 const STATE_FORMAT: u16 = 2;
@@ -53,6 +53,7 @@ pub struct Executed {
     pub effects: Effects,
     /// At most one for each link. Key handovers are in each link's outbox instead.
     pub checkpoints: Vec<Unsigned>,
+    pub work: Work,
 }
 
 /// Where a command's receipt will come from.
@@ -187,7 +188,9 @@ impl<R: Rules> Ledger<R> {
             .collect();
 
         let (events, allowance) = (effects.events, block.allowance);
-        let mut context = Context { events, allowance, restored, ..self.context() };
+        let commands = new.iter().map(|it| it.action.steps() as u32).sum();
+        let work = Work { commands, messages: inbox.len() as u32, ..Work::default() };
+        let mut context = Context { events, allowance, work, restored, ..self.context() };
         if self.gate.ledger == LedgerId::VENUE {
             let moved =
                 context.peers.iter().zip(bounds_before).filter(|(it, was)| it.bound != *was);
@@ -207,7 +210,7 @@ impl<R: Rules> Ledger<R> {
             .iter_mut()
             .filter_map(|link| link.finish_block(&now, block.version))
             .collect();
-        Executed { effects, checkpoints }
+        Executed { effects, checkpoints, work: context.work }
     }
 
     /// Answers from the state after the last block.

@@ -15,4 +15,4 @@ pub mod testing;
 pub use checked::CheckedBlock;
 pub use gate::Gate;
 pub use ledger::{Executed, Frozen, Ledger, TERMS_SKIPPED_BY_RESTORE};
-pub use rules::{Context, Peer, Rules};
+pub use rules::{Context, Peer, Rules, Work};

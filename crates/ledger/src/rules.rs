@@ -54,12 +54,27 @@ pub struct Context {
     pub version: Version,
     /// How many units of background work the block may do.
     pub allowance: u32,
+    /// The rules add the matching and the background work that they do.
+    pub work: Work,
     /// Whether this is the first block after a restore from a backup.
     pub restored: bool,
     /// The links, after this block's proofs, in order of ledger.
     pub peers: Vec<Peer>,
     pub events: Vec<Event>,
     pub sent: Vec<(LedgerId, Message)>,
+}
+
+/// The steps of work in one block, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// The [`steps`](wire::Action::steps) of the commands that ran.
+    pub commands: u32,
+    /// Newly proven messages.
+    pub messages: u32,
+    /// The resting orders that instructions met or removed.
+    pub matching: u32,
+    /// What nobody sent a command for. The block's allowance limits it.
+    pub background: u32,
 }
 
 /// The state of the link with one other ledger.

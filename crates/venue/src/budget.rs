@@ -6,6 +6,7 @@
 //! divided here, so that no task can starve another and what one leaves goes to the next.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Work;
 
 use crate::Venue;
 
@@ -52,11 +53,19 @@ pub(crate) struct Allowance {
     behind: u32,
     #[borsh(skip)]
     budget: Budget,
+    /// The steps that bankruptcies took without drawing on `budget`.
+    #[borsh(skip)]
+    beyond: u32,
 }
 
 impl Allowance {
     pub fn begin_block(&mut self, steps: u32) {
         self.budget = Budget::new(steps);
+    }
+
+    /// Adds the block's steps to `work`.
+    pub fn end_block(&mut self, work: &mut Work) {
+        work.background = self.budget.spent + std::mem::take(&mut self.beyond);
     }
 
     /// What `task` may spend, leaving the tasks after it their shares. It is never zero.
@@ -89,6 +98,7 @@ impl Venue {
         let extra = if task == Task::Bankruptcies { BANKRUPTCY_STEPS } else { 0 };
         let mut budget = Budget::new(share.steps.saturating_add(extra));
         work(self, &mut budget);
+        self.allowance.beyond += budget.spent.min(extra);
         self.allowance.charge(task, &Budget { spent: budget.spent.saturating_sub(extra), ..share });
     }
 }

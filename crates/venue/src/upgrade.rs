@@ -21,6 +21,7 @@ impl Venue {
             fund: same(&old.fund),
             settlement: same(&old.settlement),
             counts: same(&old.counts),
+            allowance: Default::default(),
             watch: Default::default(),
             touched: vec![],
         }

@@ -141,6 +141,7 @@ impl Rules for Venue {
         }
         self.review_touched(context);
         self.reckon();
+        self.allowance.end_block(&mut context.work);
         outcomes
     }
 
@@ -176,7 +177,7 @@ impl Venue {
         }
         let elapsed = context.block.stamp.since(self.now);
         self.now = context.block.stamp;
-        self.allowance.begin_block(1_024);
+        self.allowance.begin_block(context.allowance);
         if context.restored {
             self.skip_lost_ids();
         }

@@ -138,7 +138,7 @@ impl<R: Rules> State<R> {
         clock: &dyn Clock,
     ) -> Executed {
         let (began, is_upgrade) = (clock.boot_micros(), block.version != self.ledger.version());
-        let ledger::Executed { effects, checkpoints } =
+        let ledger::Executed { effects, checkpoints, work } =
             self.ledger.apply(position.index, position.term, block);
         let mut operations = vec![];
         let mut commands = block.commands.iter().flatten();
@@ -151,7 +151,7 @@ impl<R: Rules> State<R> {
         }
         let head = self.head(position, clock.boot_micros());
         let (effects, took) = (Arc::new(effects), head.executed_at - began);
-        Executed { head, bytes, effects, checkpoints, operations, took, _room: None }
+        Executed { head, bytes, effects, checkpoints, operations, work, took, _room: None }
     }
 
     fn head(&self, position: Position, executed_at: u64) -> Head {

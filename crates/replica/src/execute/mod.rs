@@ -61,6 +61,7 @@ pub struct Executed {
     pub effects: Arc<Effects>,
     pub checkpoints: Vec<Unsigned>,
     pub operations: Vec<Operation>,
+    pub work: ledger::Work,
     /// How many microseconds it took to execute here.
     pub took: u64,
     /// Execution waits when too many blocks have not been dropped by everyone they were sent to.

@@ -68,6 +68,8 @@ pub struct Desk {
     /// Whether each ledger's echoes are arriving.
     pub fresh: Vec<bool>,
     pub backlogged: bool,
+    /// The steps of background work that each block may do.
+    pub allowance: u32,
     /// Whether blocks say that they are the first after a restore from a backup.
     pub restored: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
@@ -114,6 +116,7 @@ impl Desk {
             now: START,
             fresh: vec![true; 4],
             backlogged: false,
+            allowance: 1_024,
             restored: false,
             stalled: Span(0),
             peers: deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
@@ -139,7 +142,13 @@ impl Desk {
 
     fn context(&self) -> Context {
         let block = BlockInfo { stamp: self.now, ..BlockInfo::default() };
-        Context { block, restored: self.restored, peers: self.peers.clone(), ..Context::default() }
+        Context {
+            block,
+            allowance: self.allowance,
+            restored: self.restored,
+            peers: self.peers.clone(),
+            ..Context::default()
+        }
     }
 
     pub fn report(&self) -> Action {

@@ -123,29 +123,33 @@ fn deleveraging_never_bankrupts_a_hedged_counterparty() {
 
 /// A thousand traders are each long 10 at 100 against `B`, with 100 locked.
 fn crowd(asset: AssetId) -> Desk {
+    crowd_of(1_000, asset)
+}
+
+fn crowd_of(traders: usize, asset: AssetId) -> Desk {
     let mut desk = Desk::new();
     desk.shadow = None;
-    let crowd = ('\u{1000}'..).take(1_000).map(key);
+    let crowd = ('\u{1000}'..).take(traders).map(key);
     for trader in crowd.clone() {
         desk.queue_lock(trader, asset, n("100"), DAY);
     }
     desk.lock('B', USD, "10000000");
     desk.lock('C', USD, "10000000");
-    desk.place('B', limit(Sell, "10000", "100")).unwrap();
+    desk.place('B', limit(Sell, &(10 * traders).to_string(), "100")).unwrap();
     desk.block_after(PACE, crowd.map(|trader| (trader, place(market_order(Buy, "10")))).collect());
     desk
 }
 
 #[test]
 fn no_order_fills_in_a_market_until_its_last_bankrupt_account_is_closed() {
-    let mut desk = crowd(USD);
+    let mut desk = crowd_of(3_000, USD);
     desk.marks[0] = n("50");
     desk.place('B', limit(Buy, "1", "50")).unwrap();
-    assert_eq!(desk.risk().breaches, 1_000, "all are found in the block that moves the price");
+    assert_eq!(desk.risk().breaches, 3_000, "all are found in the block that moves the price");
     assert_eq!(desk.place('C', market_order(Sell, "1")), Err(Refusal::MarketBusy));
     desk.cross_in(SOL, 'B', 'C', "1");
     assert!(desk.finish_work() > 1);
-    assert_eq!((desk.margin('B').cash, desk.risk().fund_value), (n("100000"), n("0")));
+    assert_eq!((desk.margin('B').cash, desk.risk().fund_value), (n("300000"), n("0")));
     assert_eq!(desk.place('C', market_order(Sell, "1")).unwrap().1, n("1"));
 }
 
@@ -168,6 +172,7 @@ fn a_thousand_accounts_may_wait_for_the_book_and_no_more() {
 #[test]
 fn hourly_settlement_seizes_every_debt_over_several_blocks() {
     let mut desk = crowd(USD);
+    desk.allowance = 256;
     desk.mark("99");
     desk.wait(minutes(59));
     assert_eq!(desk.risk().seizures, 0);
