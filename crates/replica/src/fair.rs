@@ -126,9 +126,17 @@ impl<K, L> Default for Turns<K, L> {
     }
 }
 
-impl<K: Eq + Hash, L> Turns<K, L> {
+impl<K: Eq + Hash, L: Line> Turns<K, L> {
     pub fn line(&self, sender: &K) -> Option<&L> {
         self.lines.get(sender)
+    }
+
+    /// Takes out all that `sender` has queued.
+    pub fn remove(&mut self, sender: &K) -> Option<L> {
+        let line = self.lines.remove(sender)?;
+        self.order.retain(|other| other != sender);
+        self.weight -= line.weight();
+        Some(line)
     }
 }
 

@@ -25,14 +25,16 @@ pub const SIDE_WAITING_BYTES_MAX: usize = 2 << 20;
 /// How long after a bad signature a connection's commands are checked last.
 pub const SUSPICION: Duration = Duration::from_secs(1);
 
-/// Commands in one block, unless a single one is larger.
-pub const BLOCK_COMMAND_BYTES_MAX: usize = 256 << 10;
-/// A block takes no further proof of a link once it has this much of it: a full run of locks.
-pub const BLOCK_LINK_BYTES_MAX: usize = 48 << 10;
-/// The same for all links together.
-pub const BLOCK_PROOF_BYTES_MAX: usize = 1 << 20;
-/// Nor any of a lane while this much of that lane has committed and waits for execution.
-pub const LANE_UNEXECUTED_BYTES_MAX: usize = 2 * BLOCK_LINK_BYTES_MAX;
+/// A block takes no further command once it has this many steps of them.
+pub const BLOCK_COMMAND_STEPS_MAX: usize = 1_024;
+/// A block takes no further proof of a link once it has this many steps of it. One full run has more.
+pub const BLOCK_LINK_STEPS_MAX: usize = 768;
+/// The same for all links that have a backlog.
+pub const BLOCK_BACKLOG_STEPS_MAX: usize = 2 * BLOCK_LINK_STEPS_MAX;
+/// A link with no more than this waiting has no backlog, and never waits for another's.
+pub const LINK_KEEPING_UP_STEPS_MAX: usize = 64;
+/// A block takes no proof of a lane while this much of that lane has committed and waits for execution.
+pub const LANE_UNEXECUTED_STEPS_MAX: usize = 2 * BLOCK_LINK_STEPS_MAX;
 /// Proofs that are checked and wait for a block, on each lane.
 pub const LANE_WAITING_BYTES_MAX: usize = 48 << 20;
 /// A connection may spend one part in this many of its time on calls that are junk or old news.

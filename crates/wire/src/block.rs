@@ -18,7 +18,7 @@ pub struct Block<P = Proof, C = Signed> {
     pub version: Version,
     pub stamp: Stamp,
     pub height: Height,
-    /// How many units of background work the block may do. Version 1 had fixed limits instead.
+    /// How many steps of background work the block may do. Version 1 had fixed limits instead.
     pub allowance: u32,
     /// This ledger's own key handovers, now signed, to be kept for good.
     pub handovers: Vec<Certificate>,
@@ -74,8 +74,9 @@ pub struct Record {
 }
 
 impl Block {
-    /// The allowance of a leader that has no reason to choose another.
-    pub const ALLOWANCE_USUAL: u32 = 2_048;
+    /// The most that a leader allows one block: two or three milliseconds of work, for which every
+    /// later lock and order waits.
+    pub const ALLOWANCE_USUAL: u32 = 512;
 }
 
 impl Default for Block {

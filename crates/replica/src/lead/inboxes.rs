@@ -15,17 +15,21 @@ use super::drain::Drain;
 use crate::execute::Head;
 use crate::fair::{self, Fifo, Line};
 use crate::limits::{
-    BLOCK_LINK_BYTES_MAX, BLOCK_PROOF_BYTES_MAX, LANE_UNEXECUTED_BYTES_MAX, LANE_WAITING_BYTES_MAX,
+    BLOCK_BACKLOG_STEPS_MAX, BLOCK_LINK_STEPS_MAX, LANE_UNEXECUTED_STEPS_MAX,
+    LANE_WAITING_BYTES_MAX, LINK_KEEPING_UP_STEPS_MAX,
 };
 
-/// About the size of a proof that has no messages.
+/// What a proof counts as, apart from its messages.
 const CERTIFICATE_BYTES: usize = 512;
-/// An echo is recent while it is this many times younger than `stale_after`.
+const CERTIFICATE_STEPS: usize = 8;
+/// A message is one step, and a long one is a step for each this many bytes, which bounds a block's size.
+const MESSAGE_BYTES_PER_STEP: usize = 64;
+/// An echo is recent until it is `stale_after / 4` old, which leaves time for three more.
 const RECENT_PER_STALE: u64 = 4;
 
 pub struct Inboxes {
-    /// In the order in which they are next served.
-    inboxes: VecDeque<Inbox>,
+    /// In the order in which their backlogs are next served.
+    inboxes: Vec<Inbox>,
     /// How many of the term's blocks have committed.
     committed: u64,
     drain: Drain,
@@ -46,8 +50,10 @@ struct Inbox {
 
 #[derive(Default)]
 struct Lane {
+    /// Weighed in steps.
     waiting: Fifo<CheckedProof>,
-    /// The term's blocks that took proofs from here and are not executed, with the bytes taken.
+    waiting_bytes: usize,
+    /// The term's blocks that took proofs from here and are not executed, with the steps taken.
     taken: VecDeque<(u64, usize)>,
 }
 
@@ -81,9 +87,9 @@ impl Inboxes {
     }
 
     /// How much of what [`take`](Self::take) has to choose from calls for a block.
-    pub fn ready_bytes(&self) -> usize {
+    pub fn ready_steps(&self) -> usize {
         let pressing = self.inboxes.iter().filter(|inbox| !inbox.can_wait);
-        pressing.map(|inbox| inbox.ready_bytes(self.committed)).sum()
+        pressing.map(|inbox| inbox.ready_steps(self.committed)).sum()
     }
 
     /// Whether orders should give way to a backlog.
@@ -93,23 +99,18 @@ impl Inboxes {
 
     /// The proofs for the term's block number `block`.
     pub fn take(&mut self, block: u64, now: u64) -> Vec<CheckedProof> {
-        let (mut proofs, mut bytes) = (vec![], 0);
-        for inbox in self.inboxes.iter_mut().filter(|inbox| inbox.ready_bytes(self.committed) > 0) {
-            if bytes >= BLOCK_PROOF_BYTES_MAX {
-                break;
+        let (mut proofs, mut backlog_steps, mut served) = (vec![], 0, vec![]);
+        for inbox in self.inboxes.iter_mut().filter(|inbox| inbox.ready_steps(self.committed) > 0) {
+            if inbox.weight() <= LINK_KEEPING_UP_STEPS_MAX {
+                inbox.take(block, self.committed, &mut proofs);
+            } else if backlog_steps < BLOCK_BACKLOG_STEPS_MAX {
+                backlog_steps += inbox.take(block, self.committed, &mut proofs);
+                served.push(inbox.source);
             }
-            let first = proofs.len();
-            let urgent = inbox.urgent.take(BLOCK_LINK_BYTES_MAX, block, &mut proofs);
-            bytes += urgent;
-            if inbox.ordinary.is_keeping_up(self.committed) {
-                let left = BLOCK_LINK_BYTES_MAX.saturating_sub(urgent);
-                bytes += inbox.ordinary.take(left, block, &mut proofs);
-            }
-            inbox.messages -= messages_in(&proofs[first..]);
         }
+        self.inboxes.sort_by_key(|inbox| served.contains(&inbox.source));
         let left = self.inboxes.iter().map(|inbox| inbox.messages).sum();
         self.drain.took(messages_in(&proofs), left, now);
-        self.inboxes.rotate_left(1);
         proofs
     }
 
@@ -167,9 +168,20 @@ impl Inbox {
     }
 
     /// How much could go in a block now. Nothing overtakes the urgent lane, which may hold new keys.
-    fn ready_bytes(&self, committed: u64) -> usize {
+    fn ready_steps(&self, committed: u64) -> usize {
         let first = if self.urgent.waiting.weight() > 0 { &self.urgent } else { &self.ordinary };
         if first.is_keeping_up(committed) { self.weight() } else { 0 }
+    }
+
+    /// Moves the link's share into the term's block number `block`, and says how many steps that is.
+    fn take(&mut self, block: u64, committed: u64, proofs: &mut Vec<CheckedProof>) -> usize {
+        let first = proofs.len();
+        let mut steps = self.urgent.take(BLOCK_LINK_STEPS_MAX, block, proofs);
+        if self.ordinary.is_keeping_up(committed) {
+            steps += self.ordinary.take(BLOCK_LINK_STEPS_MAX.saturating_sub(steps), block, proofs);
+        }
+        self.messages -= messages_in(&proofs[first..]);
+        steps
     }
 
     /// Whether a proof brings no message, key or term, and follows one with a recent echo.
@@ -192,7 +204,7 @@ impl Inbox {
         let hands_over = proof.certificate.checkpoint.next_keys.is_some();
         let is_urgent = proof.run.lane == URGENT_LANE || hands_over;
         let lane = if is_urgent { &self.urgent } else { &self.ordinary };
-        if lane.waiting.weight() > LANE_WAITING_BYTES_MAX {
+        if lane.waiting_bytes > LANE_WAITING_BYTES_MAX {
             return Err(Refusal::Overloaded);
         }
         let keys = self.proposed.keys();
@@ -203,30 +215,45 @@ impl Inbox {
         let Some(admitted) = link.admit(&mut self.proposed, checked)? else { return Ok(false) };
         self.last_good = Some(admitted.without_messages());
         // What the old keys signed proves nothing once they are retired, so it cannot be overtaken.
-        while hands_over && let Some((earlier, bytes)) = self.ordinary.waiting.pop() {
-            self.urgent.waiting.push((), earlier, bytes);
+        if hands_over {
+            self.ordinary.pop(usize::MAX).into_iter().for_each(|earlier| self.urgent.push(earlier));
         }
-        let messages = admitted.proof().run.messages.iter();
-        self.messages += messages.len() as u64;
-        let bytes = CERTIFICATE_BYTES + messages.map(|it| 4 + it.0.len()).sum::<usize>();
+        self.messages += admitted.proof().run.messages.len() as u64;
         let lane = if is_urgent { &mut self.urgent } else { &mut self.ordinary };
-        lane.waiting.push((), admitted, bytes);
+        lane.push(admitted);
         Ok(true)
     }
 }
 
+fn bytes_of(proof: &CheckedProof) -> usize {
+    CERTIFICATE_BYTES + proof.proof().run.messages.iter().map(|it| 4 + it.0.len()).sum::<usize>()
+}
+
 impl Lane {
-    fn is_keeping_up(&self, committed: u64) -> bool {
-        let unexecuted = self.taken.iter().take_while(|(block, _)| *block <= committed);
-        unexecuted.map(|(_, bytes)| bytes).sum::<usize>() < LANE_UNEXECUTED_BYTES_MAX
+    fn push(&mut self, proof: CheckedProof) {
+        let messages = proof.proof().run.messages.iter();
+        let steps: usize = messages.map(|it| (it.0.len() / MESSAGE_BYTES_PER_STEP).max(1)).sum();
+        self.waiting_bytes += bytes_of(&proof);
+        self.waiting.push((), proof, CERTIFICATE_STEPS + steps);
     }
 
-    /// Moves about `share` bytes into the term's block number `block`, and says how many.
+    fn pop(&mut self, steps: usize) -> Vec<CheckedProof> {
+        let proofs = fair::take(&mut self.waiting, steps);
+        self.waiting_bytes -= proofs.iter().map(bytes_of).sum::<usize>();
+        proofs
+    }
+
+    fn is_keeping_up(&self, committed: u64) -> bool {
+        let unexecuted = self.taken.iter().take_while(|(block, _)| *block <= committed);
+        unexecuted.map(|(_, steps)| steps).sum::<usize>() < LANE_UNEXECUTED_STEPS_MAX
+    }
+
+    /// Moves about `share` steps into the term's block number `block`, and says how many.
     fn take(&mut self, share: usize, block: u64, proofs: &mut Vec<CheckedProof>) -> usize {
         let before = self.waiting.weight();
-        proofs.extend(fair::take(&mut self.waiting, share));
-        let bytes = before - self.waiting.weight();
-        self.taken.extend((bytes > 0).then_some((block, bytes)));
-        bytes
+        proofs.extend(self.pop(share));
+        let steps = before - self.waiting.weight();
+        self.taken.extend((steps > 0).then_some((block, steps)));
+        steps
     }
 }

@@ -1,5 +1,6 @@
 //! The leader's work: admitting commands and proofs, cutting blocks, and sending receipts.
 
+mod allowance;
 mod drain;
 mod inboxes;
 mod intake;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use wire::stream::Response;
 use wire::{Block, Certificate, Height, LedgerId, Operation, Refusal, Span, Verified, Version};
 
+use super::allowance::Allowance;
 use super::inboxes::Inboxes;
 use super::intake::Intake;
 use super::laggards::Laggards;
@@ -22,7 +23,7 @@ use super::pacing::Pacing;
 use super::spacing::Spacing;
 use super::{Inputs, News, RelayCall, Verdict};
 use crate::execute::{Executed, Head, Rechecks};
-use crate::limits::BLOCK_COMMAND_BYTES_MAX;
+use crate::limits::BLOCK_COMMAND_STEPS_MAX;
 use crate::monitor::Stage;
 use crate::node::Node;
 use crate::serve::Reply;
@@ -33,7 +34,7 @@ const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 /// Bounds on what has committed and waits for execution, where proofs and prices cannot overtake it.
 /// It must outlast a slow commit, or execution runs dry while the next block is being synced.
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
-const UNEXECUTED_BYTES_MAX: usize = 3 * BLOCK_COMMAND_BYTES_MAX;
+const UNEXECUTED_STEPS_MAX: usize = 3 * BLOCK_COMMAND_STEPS_MAX;
 /// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
 const TENURE_MIN: u64 = 10_000_000;
 /// How many commands are admitted between two looks at everything else.
@@ -54,6 +55,7 @@ pub struct Term {
     committed: usize,
     blocks_cut: u64,
     spacing: Spacing,
+    allowance: Allowance,
     /// When the oldest proof that waits for a block was checked.
     proof_checked_at: Option<u64>,
     /// Links that were fresh under the last leader. Until they are again, orders would be refused
@@ -67,6 +69,9 @@ struct Flight {
     replies: Vec<Reply>,
     height: Height,
     bytes: usize,
+    /// The steps of its commands, and those that it allows for background work.
+    steps: usize,
+    allowance: u32,
     proposed_at: u64,
     /// How long its commit took, once it has committed.
     round_trip: Span,
@@ -94,6 +99,7 @@ impl Term {
             committed: 0,
             blocks_cut: 0,
             spacing: Spacing::new(node.config.ledger),
+            allowance: Allowance::default(),
             proof_checked_at: None,
             node,
             rechecks,
@@ -159,23 +165,28 @@ impl Term {
 
     /// When the next block is due, unless it must wait for a commit or an execution.
     fn next_cut(&self, now: u64) -> Option<u64> {
+        let unexecuted = self.flights.range(..self.committed);
         let uncommitted = self.flights.range(self.committed..);
         if self.committed >= UNEXECUTED_BLOCKS_MAX
-            || bytes_of(self.flights.range(..self.committed)) >= UNEXECUTED_BYTES_MAX
+            || unexecuted.map(|flight| flight.steps).sum::<usize>() >= UNEXECUTED_STEPS_MAX
             || uncommitted.len() >= UNCOMMITTED_BLOCKS_MAX
-            || bytes_of(uncommitted.clone()) >= UNCOMMITTED_BYTES_MAX
+            || uncommitted.clone().map(|flight| flight.bytes).sum::<usize>()
+                >= UNCOMMITTED_BYTES_MAX
         {
             return None;
         }
-        let ready = self.intake.ready_bytes(self.is_holding(now)) + self.inboxes.ready_bytes();
+        let ready = self.intake.ready_steps(self.is_holding(now)) + self.inboxes.ready_steps();
         let is_needed = self.blocks_cut == 0 || self.head.has_work || !self.handovers.is_empty();
+        let is_full = ready >= BLOCK_COMMAND_STEPS_MAX;
+        let spaced = self.spacing.due(is_full, uncommitted.len(), self.committed);
         if is_needed && self.flights.is_empty() {
             Some(now)
-        } else if ready == 0 {
-            self.pacing.raise_due()
+        } else if ready > 0 {
+            Some(spaced)
         } else {
-            let is_full = ready >= BLOCK_COMMAND_BYTES_MAX;
-            Some(self.spacing.due(is_full, uncommitted.len(), self.committed))
+            // Background work does not wait for a commit, which may be a long round trip away.
+            let work_due = self.head.has_work.then(|| spaced.max(self.allowance.full_at()));
+            self.pacing.raise_due().into_iter().chain(work_due).min()
         }
     }
 
@@ -186,11 +197,12 @@ impl Term {
         if let Some(oldest) = oldest.chain(self.proof_checked_at.take()).min() {
             self.node.metrics.time(Stage::BlockWait, oldest, now);
         }
+        let steps = ready.iter().map(|it| it.command.command().action.steps()).sum();
         let (commands, replies) = ready.into_iter().map(|it| (Ok(it.command), it.reply)).unzip();
         let (stamp, height) = self.pacing.next(now);
         let handovers = std::mem::take(&mut self.handovers);
         let proofs = self.inboxes.take(self.blocks_cut, now);
-        let (version, allowance) = (Version::CURRENT, Block::ALLOWANCE_USUAL);
+        let (version, allowance) = (Version::CURRENT, self.allowance.grant(now));
         let block = CheckedBlock { version, stamp, height, allowance, handovers, proofs, commands };
         let bytes = encode(&block);
         let (proposed_at, round_trip) = (now, Span(0));
@@ -198,6 +210,8 @@ impl Term {
             replies,
             height,
             bytes: bytes.len(),
+            steps,
+            allowance,
             proposed_at,
             round_trip,
         });
@@ -251,6 +265,7 @@ impl Term {
     fn finish(&mut self, block: &Executed) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
+        self.allowance.refund(flight.allowance, block.work.background);
         self.spacing.executed(block.took, self.laggards.slip().0);
         let now = self.pacing.stamp(self.node.now());
         self.laggards.executed(block.head.block.stamp, flight.round_trip, now);
@@ -281,10 +296,6 @@ impl Term {
             tracing::info!(cause, ?outcome, "handing over");
         });
     }
-}
-
-fn bytes_of<'a>(flights: impl Iterator<Item = &'a Flight>) -> usize {
-    flights.map(|flight| flight.bytes).sum()
 }
 
 fn send_receipts(replies: Vec<Reply>, block: &Executed) {

@@ -2,6 +2,7 @@
 
 mod clock;
 mod commands;
+mod cutting;
 mod feeds;
 mod group;
 mod held;
