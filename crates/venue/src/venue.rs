@@ -230,6 +230,7 @@ impl Venue {
             | Action::Lock { .. }
             | Action::TopUp { .. }
             | Action::Extend { .. }
+            | Action::ReleaseWithLimits { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

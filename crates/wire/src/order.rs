@@ -146,6 +146,7 @@ pub enum OrderChange {
     PricesStale,
     MatchLimit,
     WouldCross,
+    Delisted,
 }
 
 impl Instruction {

@@ -11,7 +11,7 @@ pub enum Query {
     Ledger,
     /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
     Handovers { peer: LedgerId },
-    /// Either ledger: the subtree roots of the first `size` messages of a lane to `peer`.
+    /// No longer answered.
     SentFrontier { peer: LedgerId, lane: u8, size: u64 },
     /// Collateral ledger: one owner's balances and live liens.
     Holdings { owner: Key },
@@ -33,6 +33,10 @@ pub enum Query {
     Preview { account: Key, action: Action },
     /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.
     Unacknowledged { peer: LedgerId, owner: Key },
+    /// Either ledger: a page of its totals on the link with `peer`, from the one after `after` on.
+    Totals { peer: LedgerId, after: Option<Totals> },
+    /// Venue: `ledger`'s last statement, and a page of its differences after the first `skip`.
+    Statement { ledger: LedgerId, skip: u64 },
 }
 
 /// The answer to a [`Query`].
@@ -53,6 +57,8 @@ pub enum View {
     Risk(Box<Risk>),
     Preview(Box<Preview>),
     Unacknowledged(Vec<Queued>),
+    Totals(Vec<Totals>),
+    Statement(StatementPage),
 }
 
 /// A message, and its position in its lane.
@@ -181,6 +187,8 @@ pub struct Account {
     pub agents: Vec<Agent>,
     /// When the dead-man's switch fires.
     pub cancel_at: Option<Stamp>,
+    /// What write-downs have taken from it, and the fund has not yet repaid.
+    pub written_down: Usd,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -252,6 +260,8 @@ pub struct Listings {
     pub markets: Vec<ListedMarket>,
     pub assets: Vec<ListedAsset>,
     pub terms: VenueTerms,
+    /// The share of its value that the fund may put at risk in all markets in one interval.
+    pub fund_total_cap: Rate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -262,6 +272,9 @@ pub struct ListedMarket {
     pub fresh: bool,
     pub open_interest: Size,
     pub funding_rate: Rate,
+    pub status: MarketStatus,
+    /// Why the mark is not `fresh`.
+    pub doubt: Option<Doubt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -270,6 +283,21 @@ pub struct ListedAsset {
     pub asset: Asset,
     pub price: Option<Price>,
     pub fresh: bool,
+    /// Why the price is not `fresh`.
+    pub doubt: Option<Doubt>,
+}
+
+/// Why nothing fills, and nothing is seized, released or paid out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Pause {
+    #[strum(to_string = "while it closes bankrupt accounts")]
+    Sweep,
+    #[strum(to_string = "while it writes down a deficit")]
+    WriteDown,
+    #[strum(to_string = "until its links are repaired after a restore")]
+    Restored,
 }
 
 /// The venue as a risk desk sees it.
@@ -289,6 +317,9 @@ pub struct Risk {
     pub fund_value: Usd,
     pub deficit: Usd,
     pub assets: Vec<AssetRisk>,
+    pub pause: Option<Pause>,
+    /// What write-downs have taken from traders, and the fund has not yet repaid.
+    pub written_down: Usd,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -69,7 +69,9 @@ impl From<Event> for crate::Event {
                 Self::ReleaseRefused { owner, lien, refusal }
             }
             Event::Operated { operation } => Self::Operated { operation },
-            Event::Frozen { peer } => Self::Frozen { peer },
+            Event::Frozen { peer } => {
+                Self::Frozen { peer, cause: crate::FreezeCause::Contradiction }
+            }
             Event::Bound { ledger, bound } => Self::Bound { ledger, bound },
             Event::Prices { markets, assets } => Self::Prices { markets, assets },
             Event::Claim { account, claim, change, amount } => {
@@ -77,7 +79,9 @@ impl From<Event> for crate::Event {
             }
             Event::Order { account, order, change } => Self::Order { account, order, change },
             Event::Level { market, side, price, size } => Self::Level { market, side, price, size },
-            Event::Funding { market, rate, per_lot } => Self::Funding { market, rate, per_lot },
+            Event::Funding { market, rate, per_lot } => {
+                Self::Funding { market, rate, per_lot, per_contract: None, open: None }
+            }
             Event::Cash { account, reason, change, cash } => {
                 Self::Cash { account, reason, change, cash }
             }
@@ -148,6 +152,9 @@ impl Event {
             Now::Prices { markets, assets, .. } => Self::Prices { markets, assets },
             Now::Claim { account, claim, change, amount, .. } => {
                 Self::Claim { account, claim, change: change.nearest(), amount }
+            }
+            Now::LockReturned { account, claim, amount, .. } => {
+                Self::Claim { account, claim, change: ClaimChange::Released, amount }
             }
             Now::Order { account, order, change, .. } => {
                 Self::Order { account, order, change: change.nearest() }
