@@ -14,6 +14,7 @@ use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
 use crate::trading::timers::Voided;
+use crate::upgrade::same;
 use crate::warm::prefetch;
 
 /// An account's place in the order of first locks.
@@ -72,6 +73,29 @@ impl Account {
             waiting: false,
             bad_debt: BadDebt::default(),
             memo: Default::default(),
+        }
+    }
+
+    fn upgraded(old: &venue_v1::account::Account, listings: &venue_v1::listings::Listings) -> Self {
+        let mut positions = ByMarket::default();
+        for position in &old.positions.items {
+            positions.set(Position::upgraded(position, listings[position.market].terms.lot));
+        }
+        Self {
+            cash: old.cash,
+            positions,
+            quotes: same(&old.quotes),
+            holdings: same(&old.holdings),
+            open_orders: old.open_orders,
+            claims: old.claims,
+            agents: old.agents.clone(),
+            cancel_at: old.cancel_at,
+            voided: same(&old.voided),
+            breached: old.breached,
+            bankrupt: old.bankrupt,
+            waiting: old.waiting,
+            bad_debt: BadDebt::upgraded(&old.bad_debt),
+            ..Self::new(old.key)
         }
     }
 
@@ -172,6 +196,15 @@ impl Accounts {
     pub fn with_fund() -> Self {
         let mut accounts = Self { list: Pages::default(), ids: Lookup::default() };
         accounts.open(Key::FUND);
+        accounts
+    }
+
+    pub fn upgraded(venue: &venue_v1::Venue) -> Self {
+        let mut accounts = Self::with_fund();
+        for old in venue.accounts.list.iter() {
+            let id = accounts.open(old.key);
+            accounts[id] = Account::upgraded(old, &venue.listings);
+        }
         accounts
     }
 

@@ -12,6 +12,7 @@ use crate::Venue;
 /// A kind of background work. They are listed in the order in which a block runs them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Task {
+    Breaches,
     Stages,
     Revisits,
     Switches,
@@ -20,12 +21,15 @@ pub(crate) enum Task {
     Seizures,
     Liquidations,
     Unwinding,
+    Delisting,
+    Repayment,
     Collection,
     Triggers,
 }
 
 /// Each task's share of the allowance while all of them are behind.
 const WEIGHTS: &[(Task, u64)] = &[
+    (Task::Breaches, 2),
     (Task::Stages, 2),
     (Task::Revisits, 1),
     (Task::Switches, 1),
@@ -34,6 +38,8 @@ const WEIGHTS: &[(Task, u64)] = &[
     (Task::Seizures, 4),
     (Task::Liquidations, 2),
     (Task::Unwinding, 1),
+    (Task::Delisting, 1),
+    (Task::Repayment, 1),
     (Task::Collection, 1),
     (Task::Triggers, 2),
 ];

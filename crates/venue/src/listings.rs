@@ -6,35 +6,40 @@ use std::ops::{Index, IndexMut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use planted::Bug;
 use wire::{
-    Amount, Asset, AssetId, MICRO, Market, MarketId, Price, Rate, Refusal, Side, Size, Trade, Usd,
+    Amount, Asset, AssetId, Doubt, FinePrice, MICRO, Market, MarketId, MarketStatus, Price, Priced,
+    Rate, Refusal, Side, Size, Trade, Usd,
 };
 
 use crate::collateral::expiries::Expiries;
 use crate::funding::Funding;
 use crate::loss::holders::Holders;
-use crate::math::{clamp_unsigned, mul_div_ceil, worth_floor};
+use crate::math::{clamp_unsigned, fine, mul_div_ceil, worth_floor};
 use crate::oracle::Feed;
 use crate::trading::book::Book;
+use crate::upgrade::same;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
     pub markets: Vec<MarketState>,
     pub assets: Vec<AssetState>,
-    /// Rises whenever a price, its freshness, funding or a term changes. It starts at one.
+    /// Rises whenever a price, a doubt about it, funding or a term changes. It starts at one.
     pub epoch: u64,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct MarketState {
     pub terms: Market,
+    pub status: MarketStatus,
     pub feed: Feed,
+    /// The last price at which no bankrupt account had a position here. See `loss/sweep.rs`.
+    pub anchor: FinePrice,
     pub funding: Funding,
     pub open_interest: Size,
     pub book: Book,
     pub holders: Holders,
     /// The latest trades, oldest first.
     pub trades: VecDeque<Trade>,
-    /// What the fund has put at risk here since the last settlement.
+    /// What the fund held here at the last settlement, and has taken over since.
     pub fund_risk: Usd,
 }
 
@@ -62,6 +67,15 @@ impl Listings {
         }
     }
 
+    pub fn upgraded(venue: &venue_v1::Venue) -> Self {
+        let old = &venue.listings;
+        Self {
+            markets: old.markets.iter().map(|it| MarketState::upgraded(it, venue)).collect(),
+            assets: old.assets.iter().map(AssetState::upgraded).collect(),
+            epoch: old.epoch,
+        }
+    }
+
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
         self.markets.get(market.index()).ok_or(Refusal::UnknownMarket { market })
     }
@@ -74,13 +88,30 @@ impl Listings {
         let markets = self.markets.iter_mut().map(|market| &mut market.feed);
         markets.chain(self.assets.iter_mut().map(|asset| &mut asset.feed))
     }
+
+    /// The refusal for something that must wait until the price `of` a listing is back, if it is
+    /// in doubt. It names the price, unless none is being reported.
+    pub fn doubt_about(&self, of: Priced) -> Option<Refusal> {
+        let (name, doubt) = match of {
+            Priced::Market { market } => (&self[market].terms.name, self[market].feed.doubt()?),
+            Priced::Asset { asset } => (&self[asset].terms.name, self[asset].feed.doubt()?),
+        };
+        let markets = self.markets.iter().filter(|it| it.takes_reports()).map(|it| &it.feed);
+        let mut feeds = markets.chain(self.assets.iter().map(|it| &it.feed));
+        Some(match doubt == Doubt::Old && feeds.all(Feed::is_missing) {
+            true => Refusal::PricesStale,
+            false => Refusal::PriceInDoubt { name: name.clone(), doubt },
+        })
+    }
 }
 
 impl MarketState {
     pub fn new(terms: &Market) -> Self {
         Self {
             terms: terms.clone(),
+            status: MarketStatus::Open,
             feed: Feed::default(),
+            anchor: FinePrice::default(),
             funding: Funding::default(),
             open_interest: Size::ZERO,
             book: Book::default(),
@@ -90,8 +121,48 @@ impl MarketState {
         }
     }
 
+    fn upgraded(old: &venue_v1::listings::MarketState, venue: &venue_v1::Venue) -> Self {
+        let held =
+            venue.accounts.list[0].positions.items.iter().find(|it| it.market == old.terms.id);
+        Self {
+            terms: old.terms.clone(),
+            status: MarketStatus::Open,
+            feed: Feed::at(old.feed.price),
+            anchor: fine(old.feed.price),
+            funding: Funding::upgraded(old, venue.now.since(venue.settlement.settled)),
+            open_interest: old.open_interest,
+            book: same(&old.book),
+            holders: same(&old.holders),
+            trades: same(&old.trades),
+            fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
+        }
+    }
+
     pub fn mark(&self) -> Price {
         self.feed.price
+    }
+
+    /// Whether anything may fill here, unless the venue is paused.
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        !self.feed.in_doubt() && self.status != MarketStatus::Delisted
+    }
+
+    #[inline]
+    pub fn require_open(&self) -> Result<(), Refusal> {
+        match self.status {
+            MarketStatus::Delisted => Err(Refusal::MarketDelisted),
+            _ => self.feed.require_usable(&self.terms.name),
+        }
+    }
+
+    pub fn takes_reports(&self) -> bool {
+        matches!(self.status, MarketStatus::Open | MarketStatus::ReduceOnly)
+    }
+
+    /// Whether a sweep has yet to bring the anchor to the mark.
+    pub fn is_moving(&self) -> bool {
+        self.anchor != fine(self.mark())
     }
 
     /// The worst price for `side` that is within both `slippage` and the band of the mark.
@@ -136,6 +207,18 @@ impl AssetState {
         }
     }
 
+    fn upgraded(old: &venue_v1::listings::AssetState) -> Self {
+        Self {
+            terms: old.terms.clone(),
+            feed: Feed::at(old.feed.price),
+            claimed: old.claimed,
+            credited: old.credited,
+            expiries: same(&old.expiries),
+            pool: old.pool,
+            in_flight: old.in_flight,
+        }
+    }
+
     pub fn haircut(&self) -> Rate {
         if Bug::CreditWithoutHaircut.planted() { Rate::ZERO } else { self.terms.haircut }
     }
@@ -143,6 +226,22 @@ impl AssetState {
     /// The credit that `amount` gives.
     pub fn credit(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.feed.price, self.haircut())
+    }
+
+    /// The credit that `amount` gives at the price's worse value.
+    pub fn credit_low(&self, amount: Amount) -> Usd {
+        worth_floor(amount, self.feed.low(), self.haircut())
+    }
+
+    /// What `amount`, less `discount`, would lose if the price took its worse value.
+    #[inline]
+    pub fn at_risk(&self, amount: Amount, discount: Rate) -> Usd {
+        let worth = |price| worth_floor(amount, price, discount);
+        if self.feed.in_doubt() {
+            worth(self.feed.price) - worth(self.feed.low())
+        } else {
+            Usd::ZERO
+        }
     }
 
     /// The cash that seizing `amount` raises.
@@ -155,12 +254,12 @@ impl AssetState {
         worth_floor(amount, self.feed.price, Rate::ZERO)
     }
 
-    /// What `amount` was last worth, rounded up, if that price is too old. An asset that never had
+    /// What `amount` was last worth, rounded up, if that price is in doubt. An asset that never had
     /// a price gives no credit, and so holds nothing up.
     pub fn unpriced(&self, amount: Amount) -> Usd {
-        match self.feed.fresh {
-            true => Usd::ZERO,
-            false => Usd(mul_div_ceil(amount.wide(), self.feed.price.wide(), MICRO)),
+        match self.feed.in_doubt() {
+            false => Usd::ZERO,
+            true => Usd(mul_div_ceil(amount.wide(), self.feed.price.wide(), MICRO)),
         }
     }
 

@@ -2,13 +2,13 @@
 //!
 //! Upholds P2. Both read an account's holdings as staged, so callers [`Venue::restage`] it first.
 
-use wire::{Amount, LedgerId, Refusal, Usd};
+use wire::{Amount, AssetPrice, Figures, LedgerId, MarketPrice, Priced, Rate, Refusal, Usd};
 
 use crate::Venue;
 use crate::account::{Account, AccountId};
 use crate::collateral::holding::Holding;
 use crate::links::Phase;
-use crate::math::mul_div_floor;
+use crate::math::{mul_div_floor, worth_floor};
 use crate::stake::Exposure;
 
 /// An account as the test for a breach sees it.
@@ -26,8 +26,10 @@ pub(crate) struct Standing {
     pub fetch: Usd,
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
+    /// How far `fetch` would fall if prices in doubt took their worse values.
+    pub fetch_at_risk: Usd,
     pub has_lapsed: bool,
-    /// The value of its positions and claims whose prices are too old. The account is given the
+    /// The value of its positions and claims whose prices are in doubt. The account is given the
     /// benefit of that much doubt and no more, so that dust cannot put off a liquidation.
     pub unpriced: Usd,
 }
@@ -50,14 +52,14 @@ impl Standing {
         self.unpriced == Usd::ZERO
     }
 
-    /// Whether `equity` is below maintenance margin, however wrong the old prices are.
+    /// Whether `equity` is below maintenance margin, however wrong the prices in doubt are.
     pub fn is_surely_short(&self, equity: Usd) -> bool {
         equity + self.unpriced < self.exposure.maintenance
     }
 
-    /// What it surely owes beyond all its claims. If anything, the account is bankrupt.
+    /// What it owes beyond all its claims. If anything, the account is bankrupt.
     pub fn shortfall(&self) -> Usd {
-        (-self.solvency() - self.unpriced).max(Usd::ZERO)
+        (-self.solvency()).max(Usd::ZERO)
     }
 
     pub fn owes(&self) -> Usd {
@@ -83,7 +85,7 @@ pub(crate) struct Backing {
     pub cash: Usd,
     /// `cash`, after any deficit's share is taken off.
     counted_cash: Usd,
-    /// What would count as well if links and prices were fresh.
+    /// What would count as well if links were fresh and no collateral price were in doubt.
     withheld: Usd,
     stale_link: Option<LedgerId>,
 }
@@ -91,20 +93,6 @@ pub(crate) struct Backing {
 impl Backing {
     pub fn available(&self) -> Usd {
         self.credit + self.counted_cash
-    }
-
-    /// What is left after `needed`. A refusal is retryable if waiting could cure it.
-    pub fn cover(&self, needed: Usd) -> Result<Usd, Refusal> {
-        let available = self.available();
-        if available >= needed {
-            Ok(available - needed)
-        } else if available + self.withheld < needed {
-            Err(Refusal::MarginShort { needed, available })
-        } else {
-            Err(self
-                .stale_link
-                .map_or(Refusal::PricesStale, |ledger| Refusal::LinkStale { ledger }))
-        }
     }
 }
 
@@ -130,8 +118,26 @@ impl Venue {
             }
             standing.has_lapsed |= lapsed > Amount::ZERO;
             standing.unpriced += asset.unpriced(live + lapsed);
+            standing.fetch_at_risk += asset.at_risk(live + lapsed, asset.terms.conversion_fee);
         }
         standing
+    }
+
+    /// What an event says of how `account` stands.
+    pub(crate) fn figures(&self, account: &Account, standing: &Standing) -> Box<Figures> {
+        let markets = account.positions().iter().map(|it| it.market);
+        let assets = account.holdings.iter().map(|it| it.asset);
+        Box::new(Figures {
+            equity: standing.equity(),
+            requirement: standing.exposure.maintenance,
+            debt: standing.owes(),
+            markets: markets
+                .map(|market| MarketPrice { market, price: self.listings[market].mark() })
+                .collect(),
+            assets: assets
+                .map(|asset| AssetPrice { asset, price: self.listings[asset].feed.price })
+                .collect(),
+        })
     }
 
     /// Restages the account, and judges it for a breach.
@@ -158,8 +164,15 @@ impl Venue {
             };
             backing.cash -= holding.seized_value();
             if self.backs_new_risk(holding) {
-                backing.credit += credit;
-                backing.cash += seized;
+                let (mut low_credit, mut low_seized) = (credit, seized);
+                if asset.feed.in_doubt() {
+                    let haircut = if engaged { asset.haircut() } else { Rate::ZERO };
+                    low_credit = asset.credit_low(tally.claimed);
+                    low_seized = seized.min(worth_floor(tally.seized, asset.feed.low(), haircut));
+                    backing.withheld += credit + seized - low_credit - low_seized;
+                }
+                backing.credit += low_credit;
+                backing.cash += low_seized;
             } else {
                 backing.withheld += credit + seized;
                 if !self.links.bound(asset.terms.ledger).fresh {
@@ -177,10 +190,38 @@ impl Venue {
         backing
     }
 
+    /// What is left of `backing` after `needed`. A refusal is retryable if waiting could cure it.
+    pub(crate) fn cover(
+        &self,
+        account: &Account,
+        backing: &Backing,
+        needed: Usd,
+    ) -> Result<Usd, Refusal> {
+        let available = backing.available();
+        if available >= needed {
+            return Ok(available - needed);
+        }
+        let withheld = backing.withheld + account.position_exposure(&self.listings).at_risk;
+        let stale_link = backing.stale_link.map(|ledger| Refusal::LinkStale { ledger });
+        let cause = (available + withheld >= needed)
+            .then(|| stale_link.or_else(|| self.doubt_in(account)))
+            .flatten();
+        Err(cause.unwrap_or(Refusal::MarginShort { needed, available }))
+    }
+
+    /// The refusal that names the first of an account's prices that is in doubt.
+    pub(crate) fn doubt_in(&self, account: &Account) -> Option<Refusal> {
+        let markets = account.positions().iter().map(|it| Priced::Market { market: it.market });
+        let assets = account.holdings.iter().map(|it| Priced::Asset { asset: it.asset });
+        markets.chain(assets).find_map(|of| self.listings.doubt_about(of))
+    }
+
     /// Whether the claims of `holding` that are far enough from expiry back new risk now.
     pub(crate) fn backs_new_risk(&self, holding: &Holding) -> bool {
         let asset = &self.listings[holding.asset];
-        !holding.is_pending() && asset.feed.fresh && self.links.backs_new_risk(asset.terms.ledger)
+        !holding.is_pending()
+            && !asset.feed.is_missing()
+            && self.links.backs_new_risk(asset.terms.ledger)
     }
 
     /// Refuses unless `account`, with `cash` and `exposure` in place of its own, has initial margin.
@@ -190,11 +231,8 @@ impl Venue {
         cash: Usd,
         exposure: &Exposure,
     ) -> Result<(), Refusal> {
-        if exposure.unpriced > Usd::ZERO {
-            return Err(Refusal::PricesStale);
-        }
         let backing = self.backing(&account.holdings, exposure.net_cash(cash), true);
-        match backing.cover(exposure.required()) {
+        match self.cover(account, &backing, exposure.required()) {
             Err(Refusal::MarginShort { .. })
                 if account.breached && !account.positions().is_empty() =>
             {

@@ -1,7 +1,7 @@
 //! Integer arithmetic, with the rounding in each name.
 
 use ethnum::I256;
-use wire::{Amount, MICRO, Price, Rate, Size, Usd};
+use wire::{Amount, FinePrice, MICRO, Price, Rate, Size, Usd};
 
 /// `a` × `b` ÷ `c` for a positive `c`. The product may be any size, and the result saturates.
 pub(crate) fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
@@ -14,6 +14,11 @@ pub(crate) fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
             quotient.clamp(I256::new(-i128::MAX), I256::new(i128::MAX)).as_i128()
         }
     }
+}
+
+/// What [`mul_div_floor`] drops, out of `c`, which must be below 2⁶³.
+pub(crate) fn mul_remainder(a: i128, b: i128, c: i128) -> i128 {
+    a.rem_euclid(c) * b.rem_euclid(c) % c
 }
 
 pub(crate) fn mul_div_ceil(a: i128, b: i128, c: i128) -> i128 {
@@ -43,6 +48,21 @@ pub(crate) fn value_floor(size: Size, price: Price) -> Usd {
 #[inline]
 pub(crate) fn value_ceil(size: Size, price: Price) -> Usd {
     -value_floor(-size, price)
+}
+
+/// A size times a [`FinePrice`] is in this fraction of a micro-dollar.
+pub(crate) const FINE_UNIT: i128 = MICRO * FinePrice::PER_MICRO;
+
+pub(crate) fn fine_value_floor(size: Size, price: FinePrice) -> Usd {
+    Usd(mul_div_floor(size.wide(), price.0, FINE_UNIT))
+}
+
+pub(crate) fn fine(price: Price) -> FinePrice {
+    price.into()
+}
+
+pub(crate) fn coarse_floor(price: FinePrice) -> Price {
+    Price(clamp_unsigned(price.0 / FinePrice::PER_MICRO))
 }
 
 #[inline]

@@ -1,14 +1,15 @@
-//! What three operators may change while the venue runs: markets, assets, terms, and the fund.
+//! What three operators may change while the venue runs: markets, assets, prices, terms, and the fund.
 
 use ledger::Context;
 use wire::{
-    Asset, Basis, Command, Done, Event, Market, Operation, Outcome, Refusal, Size, VenueTerms,
+    Asset, Basis, Command, Done, Event, Market, MarketId, MarketStatus, Operation, Outcome, Price,
+    Priced, Rate, Refusal, Size, VenueTerms,
 };
 
 use crate::Venue;
 use crate::account::FUND;
 use crate::listings::{AssetState, MarketState};
-use crate::oracle::Feed;
+use crate::oracle::{Feed, check_price};
 
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.
@@ -23,6 +24,10 @@ impl Venue {
                 Basis::of_asset(assets.get(asset.id.index()).map(|it| &it.terms), asset)
             }
             Operation::SetTerms { terms } => Basis::of(&self.terms, terms),
+            Operation::SetMarketStatus { market, status } => {
+                Basis::of(&self.listings.market(*market)?.status, status)
+            }
+            Operation::SetFundCap { total } => Basis::of(&self.fund.total_cap, total),
             _ => return Ok(()),
         };
         basis.require_unchanged(command)
@@ -34,6 +39,10 @@ impl Venue {
             Operation::SetMarket { market } => self.set_market(market)?,
             Operation::SetAsset { asset } => self.set_asset(asset)?,
             Operation::SetTerms { terms } => self.set_terms(terms)?,
+            Operation::ConfirmPrice { of, price } => self.confirm_price(*of, *price)?,
+            Operation::SetMarketStatus { market, status } => self.set_status(*market, *status)?,
+            Operation::Delist { market, price } => self.delist(*market, *price)?,
+            Operation::SetFundCap { total } => self.set_fund_cap(*total)?,
             Operation::DrawFund { asset, value, to } => {
                 let payout = self.plan_draw(context, *asset, *value, *to)?;
                 context.emit(operated);
@@ -45,6 +54,7 @@ impl Venue {
         if let Operation::SetAsset { asset } = operation {
             self.fund_pool_late(context, asset);
         }
+        self.assess_prices(context);
         self.listings.epoch += 1;
         // The watch is right only about accounts that have been reviewed since they changed.
         self.review_touched(context);
@@ -70,7 +80,10 @@ impl Venue {
         if terms.maintenance_margin != market.terms.maintenance_margin {
             self.watch.suspect_holders(&market.holders);
         }
-        market.terms = terms.clone();
+        let old = std::mem::replace(&mut market.terms, terms.clone());
+        if terms.maintenance_margin > old.maintenance_margin {
+            self.waive_liquidation_fees();
+        }
         Ok(())
     }
 
@@ -86,7 +99,10 @@ impl Venue {
             return Ok(());
         };
         Refusal::unless(terms.ledger == asset.terms.ledger, "an asset cannot change its ledger")?;
-        asset.terms = terms.clone();
+        let old = std::mem::replace(&mut asset.terms, terms.clone());
+        if terms.haircut > old.haircut {
+            self.waive_liquidation_fees();
+        }
         self.watch.suspect_all();
         self.fund.survey.restart();
         Ok(())
@@ -98,6 +114,48 @@ impl Venue {
             self.listings.feeds().for_each(Feed::forget);
         }
         self.terms = terms.clone();
+        Ok(())
+    }
+
+    /// The operators vouch for a step, and the reporters still set the price.
+    fn confirm_price(&mut self, of: Priced, price: Price) -> Result<(), Refusal> {
+        check_price(price)?;
+        let feed = match of {
+            Priced::Market { market } => &mut self.listed_market(market)?.feed,
+            Priced::Asset { asset } => {
+                self.listings.asset(asset)?;
+                &mut self.listings[asset].feed
+            }
+        };
+        let cause = format_args!("no suspect price within a factor of 2 of {price} is being held");
+        Refusal::unless(feed.confirm(price), cause)
+    }
+
+    fn set_status(&mut self, market: MarketId, status: MarketStatus) -> Result<(), Refusal> {
+        Refusal::unless(status != MarketStatus::Delisted, "delisting needs a final price")?;
+        self.listed_market(market)?.status = status;
+        Ok(())
+    }
+
+    /// The final price becomes the mark in the next block. Until then the market is halted.
+    fn delist(&mut self, market: MarketId, price: Price) -> Result<(), Refusal> {
+        check_price(price)?;
+        let (now, market) = (self.now, self.listed_market(market)?);
+        market.status = MarketStatus::Delisted;
+        market.feed.finish_at(price, now);
+        Ok(())
+    }
+
+    fn listed_market(&mut self, market: MarketId) -> Result<&mut MarketState, Refusal> {
+        match self.listings.market(market)?.status {
+            MarketStatus::Delisted => Err(Refusal::MarketDelisted),
+            _ => Ok(&mut self.listings[market]),
+        }
+    }
+
+    fn set_fund_cap(&mut self, total: Rate) -> Result<(), Refusal> {
+        Refusal::unless((Rate::ZERO..=Rate::ONE).contains(&total), "the cap must be from 0 to 1")?;
+        self.fund.total_cap = total;
         Ok(())
     }
 }

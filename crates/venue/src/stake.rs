@@ -3,11 +3,12 @@
 use std::ops::{Add, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{MarketId, Price, Side, Size, Usd};
+use wire::{FinePrice, MarketId, Price, Side, Size, Usd};
 
 use crate::collections::PerMarket;
+use crate::funding::upgraded_index;
 use crate::listings::MarketState;
-use crate::math::{magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
+use crate::math::{fine_value_floor, magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
 use crate::trading::orders::Chain;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -19,7 +20,7 @@ pub(crate) struct Position {
     /// Negative for a short.
     pub cost: Usd,
     /// The market's funding index when funding was last moved to cash.
-    pub funded_to: Usd,
+    pub funded_to: FinePrice,
 }
 
 /// An account's open orders in one market.
@@ -50,8 +51,10 @@ pub(crate) struct Exposure {
     pub initial: Usd,
     /// What resting orders need on top of that.
     pub reserved: Usd,
-    /// The part of `notional` whose mark is too old.
+    /// The part of `notional` whose mark is in doubt.
     pub unpriced: Usd,
+    /// How far `unrealised` would fall if those marks took their worse values.
+    pub at_risk: Usd,
 }
 
 impl PerMarket for Position {
@@ -75,6 +78,11 @@ impl PerMarket for Quote {
 }
 
 impl Position {
+    pub fn upgraded(old: &venue_v1::stake::Position, lot: Size) -> Self {
+        let venue_v1::stake::Position { market, rank, size, cost, funded_to } = *old;
+        Self { market, rank, size, cost, funded_to: upgraded_index(funded_to, lot) }
+    }
+
     /// The side that would close it.
     pub fn closing_side(&self) -> Side {
         if self.size > Size::ZERO { Side::Sell } else { Side::Buy }
@@ -90,8 +98,12 @@ impl Position {
         if self.funded_to == market.funding.index {
             return Usd::ZERO;
         }
-        let lots = self.size.0 / market.terms.lot.0;
-        Usd((self.funded_to - market.funding.index).0 * i128::from(lots))
+        fine_value_floor(self.size, self.funding_per_contract(market))
+    }
+
+    /// What one long contract has been paid since funding was last moved to cash.
+    pub fn funding_per_contract(&self, market: &MarketState) -> FinePrice {
+        FinePrice(self.funded_to.0 - market.funding.index.0)
     }
 
     /// Returns the accrued funding, which the caller moves to cash.
@@ -118,15 +130,23 @@ impl Position {
     #[inline(always)]
     pub fn exposure(&self, market: &MarketState) -> Exposure {
         let notional = value_ceil(magnitude(self.size), market.mark());
+        let (value, in_doubt) = (value_floor(self.size, market.mark()), market.feed.in_doubt());
         Exposure {
-            unrealised: value_floor(self.size, market.mark()) - self.cost,
+            unrealised: value - self.cost,
             funding: self.accrued_funding(market),
             notional,
             maintenance: share_ceil(notional, market.terms.maintenance_margin),
             initial: share_ceil(notional, market.terms.initial_margin),
             reserved: Usd::ZERO,
-            unpriced: if market.feed.fresh { Usd::ZERO } else { notional },
+            unpriced: if in_doubt { notional } else { Usd::ZERO },
+            at_risk: if in_doubt { value - self.worse_value(market) } else { Usd::ZERO },
         }
+    }
+
+    #[cold]
+    fn worse_value(&self, market: &MarketState) -> Usd {
+        let price = if self.size > Size::ZERO { market.feed.low() } else { market.feed.high() };
+        value_floor(self.size, price)
     }
 }
 
@@ -176,9 +196,9 @@ impl Exposure {
         self.initial + self.reserved
     }
 
-    /// `cash` with its funding, less any unrealised loss.
+    /// `cash` with its funding, less any unrealised loss. Marks in doubt take their worse values.
     pub fn net_cash(&self, cash: Usd) -> Usd {
-        cash + self.funding + self.unrealised.min(Usd::ZERO)
+        cash + self.funding + (self.unrealised - self.at_risk).min(Usd::ZERO)
     }
 }
 
@@ -197,6 +217,7 @@ macro_rules! fieldwise {
                     initial: self.initial.$method(other.initial),
                     reserved: self.reserved.$method(other.reserved),
                     unpriced: self.unpriced.$method(other.unpriced),
+                    at_risk: self.at_risk.$method(other.at_risk),
                 }
             }
         }

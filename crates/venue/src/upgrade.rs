@@ -3,6 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Venue;
+use crate::account::Accounts;
+use crate::listings::Listings;
+use crate::loss::fund::Fund;
+use crate::loss::review::Trouble;
 
 impl Venue {
     pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
@@ -10,15 +14,18 @@ impl Venue {
             now: old.now,
             terms: old.terms.clone(),
             links: same(&old.links),
-            listings: same(&old.listings),
+            listings: Listings::upgraded(old),
             prices_moved: old.prices_moved,
-            accounts: same(&old.accounts),
+            accounts: Accounts::upgraded(old),
             claims: same(&old.claims),
             sweeps: same(&old.sweeps),
             orders: same(&old.orders),
             timers: same(&old.timers),
-            trouble: same(&old.trouble),
-            fund: same(&old.fund),
+            trouble: Trouble::upgraded(&old.trouble),
+            sweep: Default::default(),
+            write_downs: Default::default(),
+            pause: None,
+            fund: Fund::upgraded(&old.fund),
             settlement: same(&old.settlement),
             counts: same(&old.counts),
             allowance: Default::default(),

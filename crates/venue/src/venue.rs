@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Rules};
 use wire::{
-    Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Query,
-    Refusal, Span, Stamp, Usd, VenueTerms, View,
+    Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
+    Query, Refusal, Span, Stamp, Usd, VenueTerms, View,
 };
 
 use crate::account::{AccountId, Accounts};
@@ -15,7 +15,9 @@ use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
 use crate::loss::review::Trouble;
+use crate::loss::sweep::Sweep;
 use crate::loss::watch::Watch;
+use crate::loss::write_down::WriteDowns;
 use crate::oracle::Feed;
 use crate::settlement::Settlement;
 use crate::trading::orders::Orders;
@@ -37,6 +39,9 @@ pub struct Venue {
     pub(crate) orders: Orders,
     pub(crate) timers: Timers,
     pub(crate) trouble: Trouble,
+    pub(crate) sweep: Sweep,
+    pub(crate) write_downs: WriteDowns,
+    pub(crate) pause: Option<Pause>,
     pub(crate) fund: Fund,
     pub(crate) settlement: Settlement,
     pub(crate) counts: Counts,
@@ -75,6 +80,9 @@ impl Rules for Venue {
             orders: Orders::default(),
             timers: Timers::default(),
             trouble: Trouble::default(),
+            sweep: Sweep::default(),
+            write_downs: WriteDowns::default(),
+            pause: None,
             fund: Fund::default(),
             settlement: Settlement::default(),
             counts: Counts::default(),
@@ -90,8 +98,9 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
-        let (epoch, was_in_grace) = (self.listings.epoch, self.links.in_grace());
+        let before = (self.listings.epoch, self.links.in_grace(), self.pause);
         let elapsed = self.advance(context);
+        self.resume(context);
 
         // Prices first, wherever the reports stand in the block.
         let reported: Vec<_> = (commands.iter())
@@ -99,9 +108,14 @@ impl Rules for Venue {
             .map(|command| self.act(context, &command.signer, &command.action))
             .collect();
         self.update_prices(context);
-        self.settle(context);
-        let changed = self.listings.epoch != epoch || self.links.in_grace() != was_in_grace;
+        self.settle();
+        self.accrue_funding(
+            context,
+            if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
+        );
+        let changed = before != (self.listings.epoch, self.links.in_grace(), self.pause);
         let rechecked = self.recheck(changed);
+        self.run_task(Task::Breaches, Self::continue_round);
         self.survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.
@@ -117,15 +131,15 @@ impl Rules for Venue {
         // Then losses, before any order can fill.
         self.run_task(Task::Switches, Self::fire_switches);
         self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
-        self.work_off_trouble(context);
-        if rechecked {
-            self.run_task(Task::Unwinding, |venue, budget| venue.unwind_fund(context, budget));
-        }
-        self.run_task(Task::Collection, |venue, budget| {
-            venue.collect_debts(context, elapsed, budget)
+        self.run_task(Task::Bankruptcies, |venue, budget| {
+            venue.sweep_bankrupt(context, budget);
+            venue.reckon();
+            venue.write_down(context, budget);
         });
-        self.reckon();
-        self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
+        self.pause_if_unfinished(context);
+        if self.pause.is_none() {
+            self.work_while_running(context, elapsed, rechecked);
+        }
 
         let (mut outcomes, mut reported) =
             (Vec::with_capacity(commands.len()), reported.into_iter());
@@ -158,11 +172,20 @@ impl Rules for Venue {
     }
 
     fn has_work(&self) -> bool {
-        self.has_trouble()
+        let money_waits = match self.pause {
+            Some(Pause::Restored) => false,
+            Some(Pause::Sweep | Pause::WriteDown) => true,
+            None => {
+                self.has_trouble()
+                    || self.next_trigger().is_some()
+                    || self.market_to_empty().is_some()
+                    || self.write_downs.is_repaying()
+                    || self.settlement.is_collecting()
+            }
+        };
+        money_waits
             || self.sweeps.is_behind()
             || self.timers.is_behind(self.now)
-            || self.next_trigger().is_some()
-            || self.settlement.is_collecting()
             || self.fund.survey.is_blind()
     }
 }
@@ -187,9 +210,33 @@ impl Venue {
         self.links.advance(&context.peers, elapsed);
         if self.links.is_jump(elapsed) {
             self.listings.feeds().for_each(Feed::forget);
+        }
+        if self.was_stopped(context, elapsed) {
             self.settlement.skip(elapsed);
         }
         elapsed
+    }
+
+    /// Whether nobody could trade in the time since the last block, which then costs no funding.
+    fn was_stopped(&self, context: &Context, elapsed: Span) -> bool {
+        context.held || self.links.is_jump(elapsed)
+    }
+
+    /// The background work that a pause holds up.
+    fn work_while_running(&mut self, context: &mut Context, elapsed: Span, rechecked: bool) {
+        self.work_off_trouble(context);
+        if rechecked {
+            self.run_task(Task::Unwinding, |venue, budget| venue.unwind_fund(context, budget));
+        }
+        self.run_task(Task::Delisting, |venue, budget| {
+            venue.empty_delisted_markets(context, budget)
+        });
+        self.run_task(Task::Repayment, |venue, budget| venue.repay(context, budget));
+        self.run_task(Task::Collection, |venue, budget| {
+            venue.collect_debts(context, elapsed, budget)
+        });
+        self.reckon();
+        self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
     }
 
     /// Other ledgers and traders may know ids that a backup does not, and the result of a forgotten

@@ -81,7 +81,7 @@ impl Venue {
             orders: orders.map(Order::view).collect(),
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
-            written_down: Usd::ZERO,
+            written_down: self.write_downs.owed_to(id),
         }
     }
 
@@ -89,23 +89,23 @@ impl Venue {
         let market = |it: &MarketState| ListedMarket {
             market: it.terms.clone(),
             mark: it.feed.known_price(),
-            fresh: it.feed.fresh,
+            fresh: !it.feed.in_doubt(),
             open_interest: it.open_interest,
             funding_rate: it.funding.rate(),
-            status: wire::MarketStatus::Open,
-            doubt: (!it.feed.fresh).then_some(wire::Doubt::Old),
+            status: it.status,
+            doubt: it.feed.doubt(),
         };
         let asset = |it: &AssetState| ListedAsset {
             asset: it.terms.clone(),
             price: it.feed.known_price(),
-            fresh: it.feed.fresh,
-            doubt: (!it.feed.fresh).then_some(wire::Doubt::Old),
+            fresh: !it.feed.in_doubt(),
+            doubt: it.feed.doubt(),
         };
         wire::Listings {
             markets: self.listings.markets.iter().map(market).collect(),
             assets: self.listings.assets.iter().map(asset).collect(),
             terms: self.terms.clone(),
-            fund_total_cap: wire::Rate::ONE,
+            fund_total_cap: self.fund.total_cap,
         }
     }
 
@@ -121,8 +121,8 @@ impl Venue {
             fund_balance: self.fund_balance(),
             fund_value: self.fund.reckoning.value,
             deficit: self.fund.reckoning.deficit(),
-            pause: None,
-            written_down: Usd::ZERO,
+            pause: self.pause(),
+            written_down: self.write_downs.total(),
             assets: self.listings.assets.iter().map(|asset| self.asset_risk(asset)).collect(),
         }
     }

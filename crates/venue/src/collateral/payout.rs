@@ -48,6 +48,11 @@ impl Venue {
         to: Key,
     ) -> Result<Payout, Refusal> {
         Refusal::unless(!to.is_weak(), "nobody, or everybody, can sign for that key")?;
+        let owed = self.write_downs.total();
+        Refusal::unless(
+            owed == Usd::ZERO,
+            format_args!("the fund must first repay the ${owed} that it wrote down"),
+        )?;
         self.check_payable(context, asset, value)?;
         let available = self.fund.reckoning.drawable();
         if value > available {
@@ -68,11 +73,10 @@ impl Venue {
         if value <= Usd::ZERO {
             return Err(Refusal::out_of_range("value"));
         }
-        let priced = listed.feed.fresh;
+        self.require_running()?;
+        listed.feed.require_usable(&listed.terms.name)?;
         self.reckon();
-        if !priced || !self.fund.reckoning.is_priced() {
-            return Err(Refusal::PricesStale);
-        }
+        self.require_priced_fund()?;
         if !self.links.bound(ledger).fresh {
             return Err(Refusal::LinkStale { ledger });
         }
@@ -92,15 +96,14 @@ impl Venue {
         let standing = self.current_standing(id);
         let account = &self.accounts[id];
         let (cash, engaged) = (standing.exposure.net_cash(account.cash), account.is_engaged());
-        if engaged && !standing.is_priced() {
-            return Err(Refusal::PricesStale);
-        }
         let available = self.backing(&account.holdings, cash, engaged).cash.max(Usd::ZERO);
         if value > available {
-            return Err(Refusal::CashShort { needed: value, available });
+            let waits = value <= available + standing.exposure.at_risk;
+            let doubt = self.doubt_in(account).filter(|_| waits);
+            return Err(doubt.unwrap_or(Refusal::CashShort { needed: value, available }));
         }
         let after = self.backing(&account.holdings, cash - value, engaged);
-        after.cover(self.withdrawal_margin(id, &standing.exposure)).map(drop)
+        self.cover(account, &after, self.withdrawal_margin(id, &standing.exposure)).map(drop)
     }
 
     /// As much of `asset` as `value` buys. If the pool is short, debts are called in early.

@@ -24,12 +24,10 @@ impl Venue {
         wanted: Option<Amount>,
     ) -> Result<Amount, Refusal> {
         let (place, mut left) = self.releasable(context, owner, lien, wanted)?;
+        self.require_running()?;
         let id = place.account;
         let standing = self.current_standing(id);
         let engaged = self.accounts[id].is_engaged();
-        if !standing.is_priced() && (engaged || standing.owes() > Usd::ZERO) {
-            return Err(Refusal::PricesStale);
-        }
         if standing.exposure.net_cash(self.accounts[id].cash) > Usd::ZERO {
             self.reckon();
         }
@@ -56,7 +54,7 @@ impl Venue {
             Some(wanted) => wanted.min(left),
             None => {
                 let backing = self.backing(&holdings, cash, engaged);
-                let spare = backing.cover(required)?;
+                let spare = self.cover(&self.accounts[id], &backing, required)?;
                 if !engaged && backing.cash < cash.min(Usd::ZERO) {
                     // A seizure that may be late is unconfirmed, so what is spare is not known yet.
                     return Err(Refusal::Backlogged);
@@ -66,7 +64,7 @@ impl Venue {
             }
         };
         self.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
-        self.backing(&holdings, cash, engaged).cover(required)?;
+        self.cover(&self.accounts[id], &self.backing(&holdings, cash, engaged), required)?;
 
         self.issue_seizures(context, id, &plan);
         if amount > Amount::ZERO {
@@ -110,7 +108,12 @@ impl Venue {
             return Amount(u64::MAX);
         };
         let (asset, total) = (&self.listings[place.asset], holding[Phase::Backing].claimed);
-        total - amount_ceil(asset.credit(total) - spare, asset.feed.price, asset.haircut())
+        match asset.credit_low(total) - spare {
+            kept if kept > Usd::ZERO => {
+                total - amount_ceil(kept, asset.feed.low(), asset.haircut())
+            }
+            _ => total,
+        }
     }
 }
 

@@ -111,7 +111,7 @@ impl Venue {
     }
 
     /// At least what the claims would fetch that are proven expired, and not written off yet.
-    pub(super) fn expired_unswept(&self) -> Usd {
+    pub(crate) fn expired_unswept(&self) -> Usd {
         let expired = |asset: &AssetState| {
             asset.fetch(asset.expiries.by(self.links.bound(asset.terms.ledger).proven))
         };

@@ -1,24 +1,34 @@
 //! The insurance fund's value, and the deficit that everyone's gains share.
 //!
 //! Debts beyond what can be seized are a running total, exact at every block. What more would be
-//! lost with the stale links depends on every account that has claims there, so a survey goes round
-//! them, and the most that prices could have added since it passed is counted as lost too.
-//! That estimate never exceeds what those claims would fetch, so a small ledger has a small effect.
+//! lost with the stale links, or with the collateral prices in doubt, depends on every account that
+//! has such claims. So a survey goes round them, and the most that prices could have added since it
+//! passed is counted as lost too. That estimate never exceeds what those claims could lose, so a
+//! small ledger or asset has a small effect.
+//!
+//! During a sweep, positions are valued at the anchors.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{ASSETS_MAX, Amount, AssetId, LedgerId, MICRO, Rate, Span, Usd};
+use wire::{ASSETS_MAX, Amount, AssetId, LedgerId, MICRO, Priced, Rate, Refusal, Span, Usd};
 
 use crate::Venue;
 use crate::account::{AccountId, FUND};
 use crate::collections::Sorted;
+use crate::listings::AssetState;
 use crate::margin::Standing;
 use crate::math::{mul_div_ceil, mul_div_floor};
+use crate::upgrade::same;
 use crate::warm::WARM_BATCH;
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+/// Until the operators change it, the fund may put half its value at risk in all markets together.
+const TOTAL_CAP: Rate = Rate(500_000);
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Fund {
     /// Pool funding + seizures confirmed or in flight − payouts, which all balances sum to.
     pub booked: Usd,
+    /// The share of its value that it may put at risk in all markets in one interval.
+    pub total_cap: Rate,
     bad_debt: BadDebt,
     pub survey: Survey,
     pub reckoning: Reckoning,
@@ -32,17 +42,27 @@ pub(crate) struct BadDebt {
     certain: Usd,
     /// What is owed and can be seized only over stale links.
     doubtful: Usd,
+    /// What more could not be seized if collateral prices in doubt took their worse values.
+    unpriced: Usd,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Survey {
-    /// A bit for each stale link that has claims.
-    ledgers: u64,
+    aim: Aim,
     next: AccountId,
     /// The most that prices have added to debts since this round began.
     this_round: Usd,
-    /// The same since the last whole round began, if there has been one for these links.
+    /// The same since the last whole round began, if there has been one with this aim.
     last_round: Option<Usd>,
+}
+
+/// The claims that a survey is about.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Aim {
+    /// A bit for each stale link that has claims.
+    ledgers: u64,
+    /// Whether any claims have a price in doubt.
+    prices: bool,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -50,9 +70,10 @@ pub(crate) struct Reckoning {
     pub value: Usd,
     /// The value with stale links counted as nothing.
     cautious: Usd,
-    /// What the pool and the fund's positions were last worth, where those prices are too old.
+    /// What prices in doubt could cost it, through its positions, the pools and debtors' claims.
     unpriced: Usd,
-    /// The pool and the seizures in flight on fresh links.
+    /// The pools and the seizures in flight, and the part of them on fresh links.
+    pub pooled: Usd,
     held: Usd,
 }
 
@@ -63,12 +84,34 @@ pub(crate) fn round_pace(elapsed: Span) -> u64 {
 }
 
 impl BadDebt {
+    pub fn upgraded(old: &venue_v1::loss::fund::BadDebt) -> Self {
+        Self { certain: old.certain, doubtful: old.doubtful, unpriced: Usd::ZERO }
+    }
+
     pub fn is_certain(&self) -> bool {
         self.certain > Usd::ZERO
     }
 }
 
+impl Default for Fund {
+    fn default() -> Self {
+        Self {
+            booked: Usd::ZERO,
+            total_cap: TOTAL_CAP,
+            bad_debt: BadDebt::default(),
+            survey: Survey::default(),
+            reckoning: Reckoning::default(),
+            unlisted: Sorted::default(),
+        }
+    }
+}
+
 impl Fund {
+    pub fn upgraded(old: &venue_v1::loss::fund::Fund) -> Self {
+        let (bad_debt, unlisted) = (BadDebt::upgraded(&old.bad_debt), same(&old.unlisted));
+        Self { booked: old.booked, bad_debt, unlisted, ..Self::default() }
+    }
+
     pub fn keep_unlisted(&mut self, ledger: LedgerId, asset: AssetId, amount: Amount) {
         if asset.index() < ASSETS_MAX {
             let total = self.unlisted.entry((ledger, asset)).or_default();
@@ -82,18 +125,22 @@ impl Fund {
 }
 
 impl Survey {
-    /// Whether the debts that rest on stale links are not known yet.
+    fn is_needed(&self) -> bool {
+        self.aim != Aim::default()
+    }
+
+    /// Whether the debts that rest on stale links or on prices in doubt are not known yet.
     pub fn is_blind(&self) -> bool {
-        self.ledgers != 0 && self.last_round.is_none()
+        self.is_needed() && self.last_round.is_none()
     }
 
     pub fn restart(&mut self) {
-        *self = Self { ledgers: self.ledgers, ..Self::default() };
+        *self = Self { aim: self.aim, ..Self::default() };
     }
 
     /// Allows for debts having grown by up to `most`.
     pub fn drift(&mut self, most: Usd) {
-        if self.ledgers != 0 {
+        if self.is_needed() {
             self.this_round += most;
             self.last_round = self.last_round.map(|drift| drift + most);
         }
@@ -106,8 +153,8 @@ impl Reckoning {
         (self.cautious - self.unpriced).max(Usd::ZERO)
     }
 
-    /// Whether the deficit is the same however wrong the old prices are.
-    pub fn is_priced(&self) -> bool {
+    /// Whether the deficit is the same even if the prices in doubt take their worse values.
+    fn is_priced(&self) -> bool {
         self.unpriced <= self.cautious.max(Usd::ZERO)
     }
 
@@ -133,21 +180,28 @@ impl Reckoning {
 impl Venue {
     /// Brings an account's part of the running totals up to date.
     pub(super) fn count_bad_debt(&mut self, id: AccountId, standing: &Standing) {
-        let certain = (-standing.solvency()).max(Usd::ZERO);
-        let doubtful = (standing.stale_fetch - standing.solvency()).max(Usd::ZERO) - certain;
-        let (old, new) = (self.accounts[id].bad_debt, BadDebt { certain, doubtful });
+        let mut solvency = standing.solvency();
+        if solvency < Usd::ZERO {
+            solvency -= self.gain_from_anchors(&self.accounts[id]);
+        }
+        let unpaid_without = |lost: Usd| (lost - solvency).max(Usd::ZERO);
+        let certain = unpaid_without(Usd::ZERO);
+        let doubtful = unpaid_without(standing.stale_fetch) - certain;
+        let unpriced = unpaid_without(standing.fetch_at_risk) - certain;
+        let (old, new) = (self.accounts[id].bad_debt, BadDebt { certain, doubtful, unpriced });
         if old != new {
             self.fund.bad_debt.certain += new.certain - old.certain;
             self.fund.bad_debt.doubtful += new.doubtful - old.doubtful;
+            self.fund.bad_debt.unpriced += new.unpriced - old.unpriced;
             self.accounts[id].bad_debt = new;
         }
     }
 
-    /// Continues the round of accounts, if links are stale and prices have moved since the last.
+    /// Continues the round of accounts, if one is needed and prices have moved since the last.
     pub(crate) fn survey(&mut self, elapsed: Span) {
         self.aim_survey();
         let survey = &mut self.fund.survey;
-        if survey.ledgers == 0 || survey.next == FUND && survey.last_round == Some(Usd::ZERO) {
+        if !survey.is_needed() || survey.next == FUND && survey.last_round == Some(Usd::ZERO) {
             return;
         }
         if survey.next == FUND {
@@ -168,22 +222,41 @@ impl Venue {
 
     fn survey_account(&mut self, id: AccountId) {
         let account = &self.accounts[id];
-        let mut ledgers = account.holdings.iter().map(|it| self.listings[it.asset].terms.ledger);
-        if account.bad_debt.doubtful > Usd::ZERO || ledgers.any(|it| !self.links.bound(it).fresh) {
+        let is_unsure = |asset: &AssetState| {
+            asset.feed.in_doubt() || !self.links.bound(asset.terms.ledger).fresh
+        };
+        if account.bad_debt.doubtful + account.bad_debt.unpriced > Usd::ZERO
+            || account.holdings.iter().any(|it| is_unsure(&self.listings[it.asset]))
+        {
             let standing = self.standing(account);
             self.count_bad_debt(id, &standing);
         }
     }
 
     fn aim_survey(&mut self) {
-        let ledgers = (self.listings.assets.iter())
-            .filter(|asset| {
-                asset.claimed > Amount::ZERO && !self.links.bound(asset.terms.ledger).fresh
-            })
-            .fold(0, |ledgers, asset| ledgers | 1 << (asset.terms.ledger.index() - 1));
-        if ledgers != self.fund.survey.ledgers {
-            self.fund.survey = Survey { ledgers, ..Survey::default() };
+        let mut aim = Aim::default();
+        for asset in self.listings.assets.iter().filter(|it| it.claimed > Amount::ZERO) {
+            let ledger = asset.terms.ledger;
+            aim.ledgers |= u64::from(!self.links.bound(ledger).fresh) << (ledger.index() - 1);
+            aim.prices |= asset.feed.low() < asset.feed.price;
         }
+        if aim != self.fund.survey.aim {
+            self.fund.survey = Survey { aim, ..Survey::default() };
+        }
+    }
+
+    /// Refuses a payout while a price in doubt could yet cause a deficit, and names such a price.
+    pub(crate) fn require_priced_fund(&self) -> Result<(), Refusal> {
+        if self.fund.reckoning.is_priced() {
+            return Ok(());
+        }
+        let at_risk =
+            |it: &&AssetState| it.at_risk(it.claimed + it.pool + it.in_flight, Rate::ZERO);
+        let asset =
+            self.listings.assets.iter().filter(|it| at_risk(it) > Usd::ZERO).max_by_key(at_risk);
+        let doubt =
+            asset.and_then(|it| self.listings.doubt_about(Priced::Asset { asset: it.terms.id }));
+        Err(doubt.or_else(|| self.doubt_in(&self.accounts[FUND])).unwrap_or(Refusal::PricesStale))
     }
 
     pub(crate) fn fund_balance(&self) -> Usd {
@@ -199,21 +272,30 @@ impl Venue {
 
     pub(super) fn reckoning(&self) -> Reckoning {
         let own = self.standing(&self.accounts[FUND]);
-        let ([mut held, mut stale, mut at_stake], mut unpriced) = ([Usd::ZERO; 3], own.unpriced);
+        let balance = own.balance - self.gain_from_anchors(&self.accounts[FUND]);
+        let ([mut held, mut stale], mut unpriced) = ([Usd::ZERO; 2], own.unpriced);
+        let [mut stale_claims, mut claims_at_risk] = [Usd::ZERO; 2];
         for asset in &self.listings.assets {
             let pooled = asset.pool + asset.in_flight;
-            unpriced += asset.unpriced(pooled);
+            unpriced += asset.at_risk(pooled, Rate::ZERO);
+            claims_at_risk += asset.at_risk(asset.claimed, asset.terms.conversion_fee);
             if self.links.bound(asset.terms.ledger).fresh {
                 held += asset.worth(pooled);
             } else {
                 stale += asset.worth(pooled);
-                at_stake += asset.fetch(asset.claimed);
+                stale_claims += asset.fetch(asset.claimed);
             }
         }
         let Fund { booked, bad_debt, ref survey, .. } = self.fund;
-        let value = own.balance + held + stale - booked - bad_debt.certain;
-        let surveyed = survey.last_round.map(|drift| bad_debt.doubtful + drift);
-        let doubtful = surveyed.map_or(at_stake, |surveyed| surveyed.min(at_stake));
-        Reckoning { value, cautious: value - stale - doubtful, unpriced, held }
+        let surveyed =
+            |debts: Usd, most: Usd| survey.last_round.map_or(most, |drift| most.min(debts + drift));
+        let value = balance + held + stale - booked - bad_debt.certain;
+        Reckoning {
+            value,
+            cautious: value - stale - surveyed(bad_debt.doubtful, stale_claims),
+            unpriced: unpriced + surveyed(bad_debt.unpriced, claims_at_risk),
+            pooled: held + stale,
+            held,
+        }
     }
 }

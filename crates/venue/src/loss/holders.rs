@@ -25,6 +25,19 @@ pub(crate) struct Holders([Ranking; 2]);
 #[derive(Clone, Default)]
 struct Ranking(Sorted<u32, Arc<RoaringBitmap>>);
 
+/// A holder's place in the order of one side.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Place {
+    rank: u32,
+    pub account: AccountId,
+}
+
+impl Place {
+    pub fn next(self) -> Self {
+        Self { account: AccountId(self.account.0 + 1), ..self }
+    }
+}
+
 impl Ranking {
     fn iter(&self) -> impl Iterator<Item = (u32, AccountId)> {
         self.0.iter().flat_map(|(rank, ids)| ids.iter().map(|id| (*rank, AccountId(id))))
@@ -64,6 +77,18 @@ impl Holders {
     /// Those who would close by trading on `side`.
     pub fn closing_on(&self, side: Side) -> impl Iterator<Item = AccountId> {
         self.0[side as usize].iter().map(|(_, id)| id)
+    }
+
+    /// The same, starting at `from`.
+    pub fn closing_from(&self, side: Side, from: Place) -> impl Iterator<Item = Place> {
+        self.0[side as usize].0.range(from.rank..).flat_map(move |(&rank, ids)| {
+            let first = if rank == from.rank { from.account.0 } else { 0 };
+            ids.range(first..).map(move |id| Place { rank, account: AccountId(id) })
+        })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.iter().flat_map(|side| side.0.values()).map(|ids| ids.len()).sum()
     }
 
     pub fn all(&self) -> impl Iterator<Item = AccountId> {

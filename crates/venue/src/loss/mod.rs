@@ -1,10 +1,15 @@
-//! The loss path: `watch` says whom to look at, `review` finds breaches, `liquidation` seizes and
-//! uses the book, and `backstop` turns to the `fund` and then to profitable `holders`.
+//! The loss path. `watch` says whom to look at, and `review` finds breaches and bankruptcies. The
+//! `sweep` closes bankrupt accounts, and `liquidation` attends to the rest. Positions go to the book
+//! (`closing`), and then to the `fund` and to opposite `holders` (`backstop`). What the fund cannot
+//! bear ends in a `write_down`.
 
-pub(crate) mod backstop;
+mod backstop;
+mod closing;
 pub(crate) mod fund;
 pub(crate) mod holders;
 pub(crate) mod liquidation;
 mod queue;
 pub(crate) mod review;
+pub(crate) mod sweep;
 pub(crate) mod watch;
+pub(crate) mod write_down;

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Event, MarketId, Stamp, Usd};
+use wire::{Event, Stamp, Usd};
 
 use super::liquidation::Need;
 use super::queue::Queue;
@@ -16,23 +16,21 @@ use super::watch::Line;
 use crate::Venue;
 use crate::account::{Account, AccountId, FUND};
 use crate::budget::Budget;
-use crate::collections::Sorted;
 use crate::margin::Standing;
+use crate::upgrade::same;
 use crate::warm::WARM_BATCH;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
 const ROUNDING_ALLOWANCE: i128 = 8;
-/// A block takes a round through this share of the accounts, or this many if that is more...
-const ROUND_BLOCKS: u32 = 16;
-const ROUND_STRIDE_MIN: u32 = 4_096;
-/// ...but stops once it has found this many breaches.
-const BREACHES_PER_BLOCK: usize = 512;
+/// A round passes over most accounts without reading them, so one step takes it past this many.
+const ROUND_STRIDE: u32 = 64;
+/// The steps that a round gets in a price's own block, before it draws on the allowance. They are
+/// enough for 4,096 accounts of which 512 are in breach.
+const ROUND_FIRST_STEPS: u32 = 4_096 / ROUND_STRIDE + 512;
 
 /// The accounts that the venue has work to do on.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Trouble {
-    /// The positions of bankrupt accounts. Nothing fills in their markets until they are closed.
-    pub(super) bankrupt: Sorted<(MarketId, AccountId)>,
     pub(super) seizing: Queue,
     pub(super) closing: Queue,
     /// Everyone in breach or with a lapsed claim, and how many are due another review.
@@ -44,24 +42,24 @@ pub(crate) struct Trouble {
     /// Where the round has got to, and how many accounts it has not seen since prices moved.
     next: u32,
     unseen: u32,
+    /// Liquidations charge no fee before this.
+    pub(super) free_until: Stamp,
 }
 
 impl Trouble {
-    pub fn list_bankrupt(&mut self, id: AccountId, market: MarketId, listed: bool) {
-        match listed {
-            true => self.bankrupt.insert((market, id), ()),
-            false => self.bankrupt.remove(&(market, id)),
-        };
+    pub fn upgraded(old: &venue_v1::loss::review::Trouble) -> Self {
+        Self {
+            seizing: same(&old.seizing),
+            closing: same(&old.closing),
+            watched: same(&old.watched),
+            due: old.due,
+            in_breach: old.in_breach,
+            ..Self::default()
+        }
     }
 }
 
 impl Venue {
-    /// Whether a bankrupt account still has a position in `market`.
-    #[inline]
-    pub(crate) fn is_busy(&self, market: MarketId) -> bool {
-        self.trouble.bankrupt.first_from(&(market, FUND)).is_some_and(|(it, _)| it == market)
-    }
-
     /// Notes that an account has changed. Its debts are counted now, and it is reviewed later.
     pub(crate) fn touch(&mut self, id: AccountId) {
         if id != FUND {
@@ -73,37 +71,42 @@ impl Venue {
     }
 
     /// Rechecks when something has `changed`, and once a `pace` for those who wait for the book.
-    /// Returns whether it did. A round that is running goes on either way.
+    /// Returns whether it did. A pause puts it off, as the end of one counts as a change.
     pub(crate) fn recheck(&mut self, changed: bool) -> bool {
         let due = changed || self.since(self.trouble.rechecked) >= self.links.protocol.pace;
-        if due {
-            self.trouble.rechecked = self.now;
-            self.trouble.due = self.trouble.watched.len();
+        if !due || self.pause().is_some() {
+            return false;
+        }
+        self.trouble.rechecked = self.now;
+        self.trouble.due = self.trouble.watched.len();
+        if !self.sweep.is_searching() {
             self.find_past(Line::Bankruptcy, 0..self.accounts.len(), usize::MAX);
         }
         if changed {
             self.trouble.unseen = self.accounts.len();
+            self.continue_round(&mut Budget::new(ROUND_FIRST_STEPS));
         }
-        self.continue_round();
-        due
+        true
     }
 
-    fn continue_round(&mut self) {
-        let (accounts, before) = (self.accounts.len(), self.touched.len());
-        let mut stride = accounts.div_ceil(ROUND_BLOCKS).max(ROUND_STRIDE_MIN);
-        while let Trouble { next, unseen, .. } = self.trouble
-            && let most @ 1.. = BREACHES_PER_BLOCK - (self.touched.len() - before)
-            && let count @ 1.. = stride.min(unseen).min(accounts - next)
+    /// Looks for breaches among the accounts that have not been seen since prices moved.
+    pub(crate) fn continue_round(&mut self, budget: &mut Budget) {
+        let accounts = self.accounts.len();
+        while let Trouble { next, unseen: unseen @ 1.., .. } = self.trouble
+            && !budget.is_spent()
         {
-            let reached = self.find_past(Line::Breach, next..next + count, most);
-            stride -= reached - next;
-            self.trouble.unseen -= reached - next;
-            self.trouble.next = reached % accounts;
+            let count =
+                (budget.left().min(16) as u32 * ROUND_STRIDE).min(unseen).min(accounts - next);
+            let before = self.touched.len();
+            let passed = self.find_past(Line::Breach, next..next + count, budget.left()) - next;
+            budget.spend(passed.div_ceil(ROUND_STRIDE) as usize + self.touched.len() - before);
+            self.trouble.unseen -= passed;
+            self.trouble.next = (next + passed) % accounts;
         }
     }
 
     /// Touches up to `most` of the accounts `among` that are past `line`. Returns how far it got.
-    fn find_past(&mut self, line: Line, among: Range<u32>, most: usize) -> u32 {
+    pub(super) fn find_past(&mut self, line: Line, among: Range<u32>, most: usize) -> u32 {
         let (end, mut found) = (among.end, 0);
         for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
             self.accounts.warm(batch);
@@ -162,7 +165,7 @@ impl Venue {
             || *unseen > 0
             || !seizing.is_empty()
             || !closing.is_empty()
-            || self.next_bankruptcy().is_some()
+            || self.sweep.has_queue()
     }
 
     pub(crate) fn review_touched(&mut self, context: &mut Context) {
@@ -181,21 +184,21 @@ impl Venue {
 
     fn review(&mut self, context: &mut Context, id: AccountId) {
         let standing = self.current_standing(id);
-        let account = &mut self.accounts[id];
+        let account = &self.accounts[id];
         let (breached, bankrupt) = (standing.in_breach(), standing.shortfall() > Usd::ZERO);
         if breached && !account.breached {
             self.counts.breaches += 1;
-            context.emit(Event::Breach { account: account.key, figures: None });
+            let figures = Some(self.figures(account, &standing));
+            context.emit(Event::Breach { account: account.key, figures });
         }
+        if bankrupt || account.bankrupt {
+            self.queue_for_sweep(id, standing.solvency());
+        }
+        let account = &mut self.accounts[id];
         let waiting = breached && account.follows_prices();
         let was_waiting = account.waiting;
         self.trouble.in_breach += u64::from(waiting);
         self.trouble.in_breach -= u64::from(was_waiting);
-        if bankrupt != account.bankrupt {
-            for position in account.positions() {
-                self.trouble.list_bankrupt(id, position.market, bankrupt);
-            }
-        }
         (account.breached, account.waiting, account.bankrupt) = (breached, waiting, bankrupt);
         if waiting || standing.has_lapsed {
             self.trouble.watched.add(id);

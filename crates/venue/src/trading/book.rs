@@ -48,6 +48,14 @@ impl Book {
         Some((Price(rank(side, *key)), level.orders.first?))
     }
 
+    /// Any order that is resting or held here.
+    pub fn any_order(&self) -> Option<Slot> {
+        let resting = [Side::Buy, Side::Sell].into_iter().find_map(|side| self.best(side));
+        resting
+            .map(|(_, slot)| slot)
+            .or_else(|| self.held.iter().find_map(|it| Some(it.get_min()?.1)))
+    }
+
     pub fn levels(&self, side: Side) -> impl Iterator<Item = wire::Level> {
         let levels = self.sides[side as usize].iter();
         levels.map(move |(key, it)| wire::Level { price: Price(rank(side, *key)), size: it.size })

@@ -212,9 +212,7 @@ impl Venue {
     /// The worst price that `order` may fill at, if the market can take it now.
     fn limit_for(&self, order: &NewOrder) -> Result<Price, Refusal> {
         let (market, side) = (&self.listings[order.market], order.side);
-        if !market.feed.fresh {
-            return Err(Refusal::PricesStale);
-        }
+        market.require_open()?;
         let limit = match order.kind {
             OrderKind::Market { slippage } => market.worst_price(side, slippage),
             priced => limit_of(priced).expect("every other kind has a price"),
@@ -230,8 +228,7 @@ impl Venue {
         match order.kind {
             _ if best.is_none_or(|(price, _)| !is_within(side, price, limit)) => Ok(limit),
             OrderKind::PostOnly { .. } => Err(Refusal::WouldCross),
-            _ if self.is_busy(order.market) => Err(Refusal::MarketBusy),
-            _ => Ok(limit),
+            _ => self.require_running().map(|()| limit),
         }
     }
 
@@ -272,6 +269,9 @@ impl Venue {
         let reducing = if can_rest(order) { quote.size(side) } else { order.size };
         if reducing <= account.position(order.market).reducible(side) {
             return Ok(());
+        }
+        if market.status == wire::MarketStatus::ReduceOnly {
+            return Err(Refusal::MarketReduceOnly);
         }
         let reserved = exposure.reserved + account.extra_reserve(&quote, &self.listings);
         self.check_new_risk(account, account.cash, &Exposure { reserved, ..exposure })
@@ -333,6 +333,9 @@ fn repriced(kind: OrderKind, price: Price) -> OrderKind {
 
 /// Refuses numbers that are out of range, or off the market's ticks and lots.
 fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), Refusal> {
+    if market.status == wire::MarketStatus::Delisted {
+        return Err(Refusal::MarketDelisted);
+    }
     let (tick, lot) = (market.terms.tick, market.terms.lot);
     if !(Size(1)..=Size::MAX).contains(&order.size) {
         return Err(Refusal::out_of_range("size"));

@@ -78,9 +78,6 @@ impl Venue {
         market.open_interest += position.max(Size::ZERO) - held.max(Size::ZERO);
         self.counts.positions += u64::from(position != Size::ZERO);
         self.counts.positions -= u64::from(held != Size::ZERO);
-        if account.bankrupt {
-            self.trouble.list_bankrupt(party.id, deal.market, position != Size::ZERO);
-        }
         account.set_position(after, &self.listings);
         account.cash += realised - party.fee;
 

@@ -78,7 +78,7 @@ impl Venue {
         context.emit(Event::Order { account: self.accounts[id].key, order, change });
     }
 
-    pub(super) fn cancel_order(&mut self, context: &mut Context, slot: Slot, change: OrderChange) {
+    pub(crate) fn cancel_order(&mut self, context: &mut Context, slot: Slot, change: OrderChange) {
         let id = self.orders[slot].account;
         let order = self.close_order(context, slot);
         self.announce_order(context, id, order, change);

@@ -118,10 +118,8 @@ impl Venue {
     }
 
     pub(crate) fn next_trigger(&self) -> Option<Slot> {
-        self.listings.markets.iter().filter(|market| market.feed.fresh).find_map(|market| {
-            let slot = market.book.triggered(market.mark())?;
-            (!self.is_busy(market.terms.id)).then_some(slot)
-        })
+        let mut open = self.listings.markets.iter().filter(|market| market.is_open());
+        open.find_map(|market| market.book.triggered(market.mark()))
     }
 
     pub(crate) fn fire_triggers(&mut self, context: &mut Context, budget: &mut Budget) {

@@ -8,12 +8,16 @@ use wire::*;
 
 use crate::desk::Desk;
 
+const FINE: i128 = MICRO * FinePrice::PER_MICRO;
+
 #[derive(Clone, Default)]
 pub struct Shadow {
     accounts: BTreeMap<Key, Rebuilt>,
     levels: BTreeMap<(MarketId, Side, Price), Size>,
     /// Pool funding + seizures confirmed or in flight − payouts.
     booked: Usd,
+    /// What funding payments have left over, in `FINE` parts of a micro-dollar.
+    dust: i128,
     /// The pool and the seizures in flight.
     held: BTreeMap<AssetId, i128>,
 }
@@ -21,8 +25,8 @@ pub struct Shadow {
 #[derive(Clone, Default)]
 struct Rebuilt {
     cash: Usd,
-    /// Size, cost and accrued funding.
-    positions: BTreeMap<MarketId, (Size, Usd, Usd)>,
+    /// Size, cost, and the funding that has accrued to one long contract.
+    positions: BTreeMap<MarketId, (Size, Usd, i128)>,
     claims: BTreeMap<LienId, (Amount, Height)>,
     seizures: BTreeMap<SeizureId, Seizure>,
     orders: BTreeMap<OrderId, NewOrder>,
@@ -33,7 +37,7 @@ impl Shadow {
     pub fn follow(&mut self, desk: &Desk) {
         let listings = desk.listings();
         self.of(Key::FUND);
-        desk.events.iter().for_each(|event| self.apply(event, &listings));
+        desk.events.iter().for_each(|event| self.apply(event));
         let mut bad_debt = Usd::ZERO;
         let mut fund_balance = Usd::ZERO;
         for (key, rebuilt) in &mut self.accounts {
@@ -66,7 +70,7 @@ impl Shadow {
         self.accounts.entry(key).or_default()
     }
 
-    fn apply(&mut self, event: &Event, listings: &Listings) {
+    fn apply(&mut self, event: &Event) {
         match *event {
             Event::Claim { account, claim, change, amount } => {
                 let claims = &mut self.of(account).claims;
@@ -90,12 +94,10 @@ impl Shadow {
                 self.of(Key::FUND).cash += fill.fee;
                 self.of(account).fill(&fill);
             }
-            Event::Funding { market, per_lot, .. } => {
-                let lot = listings.markets[market.index()].market.lot;
-                for it in self.accounts.values_mut().filter_map(|it| it.positions.get_mut(&market))
-                {
-                    it.2 -= Usd(per_lot.0 * it.0.wide() / lot.wide());
-                }
+            Event::Funding { market, per_contract, .. } => {
+                let held =
+                    self.accounts.values_mut().filter_map(|it| it.positions.get_mut(&market));
+                held.for_each(|it| it.2 -= per_contract.unwrap().0);
             }
             Event::Cash { account, reason, change, cash } => {
                 self.cash(account, reason, change, cash)
@@ -127,8 +129,12 @@ impl Shadow {
         match reason {
             CashReason::PoolFunded { asset, amount } => self.book(asset, amount.wide(), change),
             CashReason::Funding { market } => {
-                self.of(account).positions.get_mut(&market).unwrap().2 -= change
+                let (size, _, each) = self.of(account).positions.get_mut(&market).unwrap();
+                let (whole, dust) = funding(*size, std::mem::take(each));
+                assert_eq!(change, whole);
+                self.dust += dust;
             }
+            CashReason::Rounding => self.dust -= change.0 * FINE,
             _ => {}
         }
         self.of(account).cash += change;
@@ -138,8 +144,14 @@ impl Shadow {
     fn check_conservation(&self, desk: &Desk, listings: &Listings) {
         let positions = || self.accounts.values().flat_map(|it| &it.positions);
         let cash: Usd = self.accounts.values().map(|it| it.cash).sum();
-        let open: Usd = positions().map(|(_, (_, cost, funding))| *funding - *cost).sum();
-        assert_eq!(cash + open, self.booked, "balances must sum to what was booked");
+        let open: Usd = positions().map(|(_, it)| funding(it.0, it.2).0 - it.1).sum();
+        let dust = self.dust + positions().map(|(_, it)| funding(it.0, it.2).1).sum::<i128>();
+        assert!(self.dust >= 0 && dust % FINE == 0);
+        assert_eq!(
+            cash + open + Usd(dust / FINE),
+            self.booked,
+            "balances must sum to what was booked"
+        );
         for listed in &listings.markets {
             let sizes = || positions().filter(|it| *it.0 == listed.market.id).map(|it| it.1.0);
             assert_eq!(sizes().sum::<Size>(), Size::ZERO);
@@ -182,7 +194,7 @@ impl Rebuilt {
         self.cash += fill.realised - fill.fee;
         let (size, cost, funding) = self.positions.remove(&fill.market).unwrap_or_default();
         let (size, cost) = (size + fill.size, cost + fill.notional + fill.realised);
-        assert_eq!((size, self.cash, funding), (fill.position, fill.cash, Usd::ZERO));
+        assert_eq!((size, self.cash, funding), (fill.position, fill.cash, 0));
         assert!(size != Size::ZERO || cost == Usd::ZERO);
         self.positions.extend((size != Size::ZERO).then_some((fill.market, (size, cost, funding))));
     }
@@ -191,7 +203,9 @@ impl Rebuilt {
         let positions =
             account.positions.iter().map(|it| (it.market, (it.size, it.cost, it.funding)));
         let claims = account.claims.iter().map(|it| (it.lien, (it.amount, it.expiry)));
-        assert_eq!(BTreeMap::from_iter(positions), self.positions);
+        let rebuilt =
+            self.positions.iter().map(|(id, it)| (*id, (it.0, it.1, funding(it.0, it.2).0)));
+        assert_eq!(Vec::from_iter(positions), Vec::from_iter(rebuilt));
         assert_eq!(BTreeMap::from_iter(claims), self.claims);
         assert_eq!(
             BTreeMap::from_iter(account.seizures.iter().map(|it| (it.id, *it))),
@@ -204,10 +218,10 @@ impl Rebuilt {
 
         let (mut balance, mut maintenance) = (self.cash, Usd::ZERO);
         let ceil = |product: i128| -(-product).div_euclid(MICRO);
-        for (market, (size, cost, funding)) in &self.positions {
+        for (market, (size, cost, each)) in &self.positions {
             let listed = &listings.markets[market.index()];
             let value = size.wide() * listed.mark.unwrap().wide();
-            balance += Usd(value.div_euclid(MICRO)) - *cost + *funding;
+            balance += Usd(value.div_euclid(MICRO)) - *cost + funding(*size, *each).0;
             maintenance += Usd(ceil(ceil(value.abs()) * listed.market.maintenance_margin.wide()));
         }
         let credit = worth(account, listings, |it| it.haircut, Stage::Expiring);
@@ -217,6 +231,12 @@ impl Rebuilt {
             (self.cash, balance, maintenance, credit)
         );
     }
+}
+
+/// What `size` is paid at `each` a contract: whole micro-dollars, and `FINE` parts of one.
+fn funding(size: Size, each: i128) -> (Usd, i128) {
+    let low = size.wide() * each.rem_euclid(FINE);
+    (Usd(size.wide() * each.div_euclid(FINE) + low.div_euclid(FINE)), low.rem_euclid(FINE))
 }
 
 fn price_of(listings: &Listings, asset: AssetId) -> i128 {

@@ -1,0 +1,55 @@
+//! Emptying a delisted market: its orders are cancelled, and its positions close at the final price.
+//!
+//! That price is one more mark, so the sweep has already closed everyone whom it made bankrupt.
+
+use ledger::Context;
+use wire::{FillKind, MarketId, MarketStatus, OrderChange, Side, Size};
+
+use crate::Venue;
+use crate::budget::Budget;
+use crate::listings::MarketState;
+use crate::math::{magnitude, value_floor};
+use crate::trading::fills::{Deal, Party};
+
+impl Venue {
+    /// A delisted market whose final price is in force, and which is not empty yet.
+    pub(crate) fn market_to_empty(&self) -> Option<MarketId> {
+        let is_due = |it: &&MarketState| {
+            it.status == MarketStatus::Delisted
+                && !it.feed.in_doubt()
+                && (it.open_interest > Size::ZERO || !it.book.is_empty())
+        };
+        self.listings.markets.iter().find(is_due).map(|it| it.terms.id)
+    }
+
+    pub(crate) fn empty_delisted_markets(&mut self, context: &mut Context, budget: &mut Budget) {
+        while let Some(market) = self.market_to_empty()
+            && budget.step()
+        {
+            match self.listings[market].book.any_order() {
+                Some(slot) => self.cancel_order(context, slot, OrderChange::Delisted),
+                None => self.close_one_pair(context, market),
+            }
+        }
+    }
+
+    fn close_one_pair(&mut self, context: &mut Context, market: MarketId) {
+        let listed = &self.listings[market];
+        let [long, short] = [Side::Sell, Side::Buy].map(|side| {
+            listed.holders.closing_on(side).next().expect("sizes sum to zero in each market")
+        });
+        let held = |id| magnitude(self.accounts[id].position(market).size);
+        let (size, price) = (held(long).min(held(short)), listed.mark());
+        let deal = Deal {
+            market,
+            kind: FillKind::Delisting,
+            side: Side::Sell,
+            size,
+            price,
+            notional: value_floor(size, price),
+            taker: Party::off_book(long),
+            maker: Party::off_book(short),
+        };
+        self.settle_deal(context, &deal);
+    }
+}

@@ -1,0 +1,135 @@
+//! Closing a solvent account's positions against its will: on the book if possible, and its fee.
+
+use ledger::Context;
+use wire::{FillKind, MICRO, MarketId, Price, Rate, Size, Span, Usd};
+
+use super::backstop::Closing;
+use crate::Venue;
+use crate::account::AccountId;
+use crate::budget::Budget;
+use crate::listings::{MarketState, is_within};
+use crate::margin::Standing;
+use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, value_floor};
+use crate::stake::Position;
+use crate::trading::matching::Taker;
+
+/// A position worth more than this is closed a fifth at a time.
+const WHOLE_STEP_MAX: Usd = Usd::whole(100_000);
+const STEPS: i64 = 5;
+/// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
+const WAITING_MAX: u64 = 1_000;
+/// How long liquidations are free after the operators make terms stricter.
+const FEE_WAIVER: Span = Span::hours(1);
+
+impl Venue {
+    /// One step of a liquidation. It closes the largest position that the book will take. If it
+    /// takes none, and waiting is too dangerous, the largest is closed off the book at the mark.
+    /// An account with a `lapsed` claim never waits.
+    pub(super) fn liquidate(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        standing: &Standing,
+        lapsed: bool,
+        budget: &mut Budget,
+    ) {
+        self.clear_orders(context, id, budget);
+        let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
+        let mut positions = self.accounts[id].positions().to_vec();
+        positions.retain(|it| self.listings[it.market].is_open());
+        positions.sort_by_cached_key(|it| -it.exposure(&self.listings[it.market]).maintenance);
+        for position in &positions {
+            let size = step_size(position, &self.listings[position.market]);
+            let Some(taker) = self.forced_order(id, standing, position, size, kind) else {
+                continue;
+            };
+            if self.take(context, &taker, budget).filled > Size::ZERO || budget.is_spent() {
+                return;
+            }
+        }
+        let deep = 3 * self.liquidation_equity(standing).0 < 2 * standing.exposure.maintenance.0;
+        let crowded = self.trouble.in_breach > WAITING_MAX;
+        if let Some(largest) = positions.first().filter(|_| lapsed || deep || crowded) {
+            let size = match deep {
+                true => magnitude(largest.size),
+                false => step_size(largest, &self.listings[largest.market]),
+            };
+            self.close_off_book(context, &Closing::new(id, largest, lapsed), size, budget);
+        }
+    }
+
+    /// Closes up to `size` of one position for a lapse: on the book, or if that takes none, off it.
+    pub(super) fn close_for_lapse(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        market: MarketId,
+        size: Size,
+        budget: &mut Budget,
+    ) {
+        let (standing, position) = (self.current_standing(id), self.accounts[id].position(market));
+        if let Some(taker) = self.forced_order(id, &standing, &position, size, FillKind::Lapse)
+            && (self.take(context, &taker, budget).filled > Size::ZERO || budget.is_spent())
+        {
+            return;
+        }
+        self.close_off_book(context, &Closing::new(id, &position, true), size, budget);
+    }
+
+    /// An order for `size` of `position`, within the band and no worse than the bankruptcy price,
+    /// if the book has anything within the band.
+    fn forced_order(
+        &self,
+        id: AccountId,
+        standing: &Standing,
+        position: &Position,
+        size: Size,
+        kind: FillKind,
+    ) -> Option<Taker> {
+        let (market, side) = (&self.listings[position.market], position.closing_side());
+        let edge = market.worst_price(side, Rate::ONE);
+        market.book.best(side.opposite()).filter(|(best, _)| is_within(side, *best, edge))?;
+        let room = standing.solvency_behind(position.exposure(market).notional);
+        let room = mul_div_floor(room.0, MICRO, magnitude(position.size).wide());
+        let bankruptcy = market.beyond_mark(side, room);
+        let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };
+        Some(Taker { id, order: None, kind, market: position.market, side, size, limit })
+    }
+
+    /// The fee for a forced trade of a signed `size`. It never takes the account past its
+    /// bankruptcy price, nor a liquidated one below zero equity.
+    pub(crate) fn closing_fee(
+        &mut self,
+        id: AccountId,
+        kind: FillKind,
+        market: MarketId,
+        size: Size,
+        price: Price,
+    ) -> Usd {
+        let liquidated = kind == FillKind::Liquidation;
+        if liquidated && self.now < self.trouble.free_until {
+            return Usd::ZERO;
+        }
+        let (standing, mark) = (self.current_standing(id), self.listings[market].mark());
+        // The rest of the account keeps its share, as it may close at the same price.
+        let mut spare = standing.solvency_behind(value_floor(magnitude(size), mark));
+        if liquidated {
+            spare = spare.min(self.liquidation_equity(&standing));
+        }
+        let left = (spare + value_floor(size, mark) - value_floor(size, price)).max(Usd::ZERO);
+        share_ceil(value_floor(magnitude(size), price), self.terms.liquidation_fee).min(left)
+    }
+
+    /// Nobody pays a liquidation fee for a breach that the operators may have caused.
+    pub(crate) fn waive_liquidation_fees(&mut self) {
+        self.trouble.free_until = self.now.after(FEE_WAIVER);
+    }
+}
+
+fn step_size(position: &Position, market: &MarketState) -> Size {
+    let (whole, lot) = (magnitude(position.size), market.terms.lot);
+    match position.exposure(market).notional > WHOLE_STEP_MAX {
+        true => lots_floor(Size(whole.0 / STEPS), lot).max(lot),
+        false => whole,
+    }
+}

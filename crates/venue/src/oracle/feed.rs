@@ -1,0 +1,172 @@
+//! One price: what its reporters say, and whether it can be relied on.
+//!
+//! Two liars are most of three reports. So while some reporters are silent, the median is taken
+//! only if nothing that they could say would move it far.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{Doubt, MICRO, MarketStatus, Price, Rate, Refusal, Span, Stamp, VenueTerms};
+
+use super::gap;
+use super::guard::Guard;
+
+/// How far apart the lowest and the highest possible median of all reporters may be: 1%.
+const SPREAD_MAX: Rate = Rate(10_000);
+
+/// The price of one market or asset.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Feed {
+    /// The price in force: the last accepted, except that it stands still while the venue is
+    /// paused. Zero until a majority has reported.
+    pub price: Price,
+    /// The price that was in force when the last sweep ended.
+    pub before: Price,
+    doubt: Option<Doubt>,
+    guard: Guard,
+    /// When a majority last agreed, unless the venue has stopped since.
+    heard: Option<Stamp>,
+    /// The latest from each reporter that has sent one.
+    reports: Vec<Report>,
+    /// Whether a report has arrived since the median was taken.
+    unread: bool,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Report {
+    pub seat: u8,
+    pub price: Price,
+    pub stamp: Stamp,
+}
+
+impl Default for Feed {
+    fn default() -> Self {
+        Self::at(Price::ZERO)
+    }
+}
+
+impl Feed {
+    /// A price that is too old until a majority reports.
+    pub fn at(price: Price) -> Self {
+        Self {
+            price,
+            before: price,
+            doubt: Some(Doubt::Old),
+            guard: Guard::starting(price, Stamp(0)),
+            heard: None,
+            reports: vec![],
+            unread: false,
+        }
+    }
+
+    pub fn known_price(&self) -> Option<Price> {
+        (self.price > Price::ZERO).then_some(self.price)
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubt
+    }
+
+    #[inline]
+    pub fn in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    #[inline]
+    pub fn is_missing(&self) -> bool {
+        matches!(self.doubt, Some(Doubt::Old | Doubt::Halted))
+    }
+
+    /// Refuses to trade or pay at this price, which is that of `name`, while it is in doubt.
+    #[inline]
+    pub fn require_usable(&self, name: &str) -> Result<(), Refusal> {
+        match self.doubt {
+            None => Ok(()),
+            Some(Doubt::Old) => Err(Refusal::PricesStale),
+            Some(doubt) => Err(Refusal::PriceInDoubt { name: name.to_owned(), doubt }),
+        }
+    }
+
+    /// The worse value for a long or a claim.
+    pub fn low(&self) -> Price {
+        match self.doubt {
+            None => self.price,
+            Some(Doubt::Suspect { reported }) => self.price.min(reported),
+            Some(Doubt::Old | Doubt::Halted) => Price::ZERO,
+        }
+    }
+
+    /// The worse value for a short.
+    pub fn high(&self) -> Price {
+        let least = if self.is_missing() { self.price + self.price } else { self.price };
+        self.guard.suspect().map_or(least, |reported| reported.max(least))
+    }
+
+    /// Makes the price too old until a majority reports again.
+    pub fn forget(&mut self) {
+        self.reports.clear();
+        self.heard = None;
+        self.guard.interrupt();
+    }
+
+    /// Lets a suspect price around `price` through. Returns whether there is one.
+    pub fn confirm(&mut self, price: Price) -> bool {
+        self.guard.confirm(price)
+    }
+
+    /// Accepts a delisted market's last price.
+    pub fn finish_at(&mut self, price: Price, now: Stamp) {
+        self.guard = Guard::starting(price, now);
+    }
+
+    pub(super) fn hear(&mut self, report: Report) {
+        self.reports.retain(|earlier| earlier.seat != report.seat);
+        self.reports.push(report);
+        self.unread = true;
+    }
+
+    /// Judges the median of any new reports. Returns whether it differs from the last.
+    pub(super) fn read(&mut self, now: Stamp, terms: &VenueTerms) -> bool {
+        let Some((median, heard)) = self.take_median(now, terms) else { return false };
+        let before = (self.guard.accepted, self.guard.suspect());
+        self.heard = Some(heard);
+        self.guard.judge(median, now);
+        before != (self.guard.accepted, self.guard.suspect())
+    }
+
+    /// The median, and the stamp of the report that made a majority.
+    fn take_median(&mut self, now: Stamp, terms: &VenueTerms) -> Option<(Price, Stamp)> {
+        if !std::mem::take(&mut self.unread) {
+            return None;
+        }
+        self.reports.retain(|report| now.since(report.stamp) <= terms.price_age_max);
+        let majority = terms.reporters.len() / 2 + 1;
+        let decisive = self.reports.iter().nth_back(majority - 1)?;
+        let mut prices: Vec<_> = self.reports.iter().map(|report| report.price).collect();
+        prices.sort_unstable();
+        let (lowest, highest) = (prices[prices.len() - majority], prices[majority - 1]);
+        let agreed = gap(lowest, highest).wide() * MICRO <= lowest.wide() * SPREAD_MAX.wide();
+        agreed.then(|| (prices[(prices.len() - 1) / 2], decisive.stamp))
+    }
+
+    /// Puts the accepted price in force, and returns the old one if it differs.
+    pub(super) fn advance(&mut self) -> Option<Price> {
+        let old = std::mem::replace(&mut self.price, self.guard.accepted);
+        (old != self.price).then_some(old)
+    }
+
+    /// Works out whether the price is in doubt, and returns whether the answer has changed.
+    pub(super) fn assess(&mut self, now: Stamp, age_max: Span, status: MarketStatus) -> bool {
+        let is_old =
+            self.price == Price::ZERO || self.heard.is_none_or(|it| now.since(it) > age_max);
+        let doubt = match status {
+            MarketStatus::Delisted if self.price == self.guard.accepted => None,
+            MarketStatus::Delisted | MarketStatus::Halted => Some(Doubt::Halted),
+            _ if is_old => Some(Doubt::Old),
+            _ => self.guard.suspect().map(|reported| Doubt::Suspect { reported }),
+        };
+        let changed = std::mem::replace(&mut self.doubt, doubt) != doubt;
+        if self.is_missing() {
+            self.guard.interrupt();
+        }
+        changed
+    }
+}

@@ -1,0 +1,124 @@
+//! Prices. Reports become a median (`feed`), which is accepted unless it jumps (`guard`), and
+//! accepted prices become marks and collateral prices, at most once a `pace`.
+
+mod feed;
+mod guard;
+
+use ledger::Context;
+use wire::{
+    AssetPrice, Done, Event, Key, MarketPrice, MarketStatus, Outcome, Price, Priced, Rate, Refusal,
+    Span, Stamp,
+};
+
+pub(crate) use self::feed::Feed;
+use self::feed::Report;
+use crate::Venue;
+use crate::loss::watch::Moves;
+use crate::math::{fine, magnitude, value_ceil, worth_floor};
+
+impl Venue {
+    pub(crate) fn report(
+        &mut self,
+        signer: &Key,
+        markets: &[MarketPrice],
+        assets: &[AssetPrice],
+    ) -> Outcome {
+        let seat = self.terms.reporters.iter().position(|reporter| reporter == signer);
+        let seat = seat.ok_or(Refusal::NotAllowed)? as u8;
+        for it in markets {
+            self.listings.market(it.market)?;
+            check_price(it.price)?;
+        }
+        for it in assets {
+            self.listings.asset(it.asset)?;
+            check_price(it.price)?;
+        }
+        let report = |price| Report { seat, price, stamp: self.now };
+        markets.iter().for_each(|it| self.listings[it.market].feed.hear(report(it.price)));
+        assets.iter().for_each(|it| self.listings[it.asset].feed.hear(report(it.price)));
+        Ok(Done::Accepted)
+    }
+
+    /// Sets the prices that this whole block is judged at.
+    pub(crate) fn update_prices(&mut self, context: &mut Context) {
+        if self.since(self.prices_moved) >= self.links.protocol.pace && self.read_reports() {
+            self.prices_moved = self.now;
+        }
+        if self.pause.is_none() {
+            self.move_prices(context);
+        }
+        self.assess_prices(context);
+    }
+
+    /// Returns whether any median has moved.
+    fn read_reports(&mut self) -> bool {
+        let markets = self.listings.markets.iter_mut();
+        let markets = markets.filter(|it| it.takes_reports()).map(|it| &mut it.feed);
+        let feeds = markets.chain(self.listings.assets.iter_mut().map(|it| &mut it.feed));
+        feeds.fold(false, |moved, feed| feed.read(self.now, &self.terms) | moved)
+    }
+
+    fn move_prices(&mut self, context: &mut Context) {
+        let (mut markets, mut assets, mut moves) = (vec![], vec![], Moves::default());
+        for market in &mut self.listings.markets {
+            let Some(old) = market.feed.advance() else { continue };
+            let (id, price) = (market.terms.id, market.feed.price);
+            if old == Price::ZERO {
+                market.anchor = fine(price);
+            }
+            markets.push(MarketPrice { market: id, price });
+            moves.market(id, old, price);
+            self.fund.survey.drift(value_ceil(magnitude(market.open_interest), gap(old, price)));
+        }
+        for asset in &mut self.listings.assets {
+            let Some(old) = asset.feed.advance() else { continue };
+            let price = asset.feed.price;
+            assets.push(AssetPrice { asset: asset.terms.id, price });
+            moves.asset(old, price);
+            self.fund.survey.drift(worth_floor(asset.claimed, gap(old, price), Rate::ZERO));
+        }
+        if markets.is_empty() && assets.is_empty() {
+            return;
+        }
+        self.watch.charge(&moves, &self.listings);
+        self.begin_sweep();
+        self.listings.epoch += 1;
+        context.emit(Event::Prices { markets, assets });
+    }
+
+    /// Works out which prices are in doubt, by the terms now in force, and announces any change.
+    pub(crate) fn assess_prices(&mut self, context: &mut Context) {
+        let (now, age_max, mut changed) = (self.now, self.terms.price_age_max, false);
+        let mut announce = |of, feed: &Feed| {
+            context.emit(Event::Doubt { of, doubt: feed.doubt() });
+            changed = true;
+        };
+        for market in &mut self.listings.markets {
+            if market.feed.assess(now, age_max, market.status) {
+                announce(Priced::Market { market: market.terms.id }, &market.feed);
+            }
+        }
+        for asset in &mut self.listings.assets {
+            let low = asset.feed.low();
+            if asset.feed.assess(now, age_max, MarketStatus::Open) {
+                announce(Priced::Asset { asset: asset.terms.id }, &asset.feed);
+                let step = gap(low, asset.feed.low());
+                self.fund.survey.drift(worth_floor(asset.claimed, step, Rate::ZERO));
+            }
+        }
+        self.listings.epoch += u64::from(changed);
+    }
+
+    pub(crate) fn since(&self, earlier: Stamp) -> Span {
+        self.now.since(earlier)
+    }
+}
+
+pub(crate) fn gap(old: Price, new: Price) -> Price {
+    Price(old.0.abs_diff(new.0))
+}
+
+pub(crate) fn check_price(price: Price) -> Result<(), Refusal> {
+    let sane = (Price(1)..=Price::MAX).contains(&price);
+    if sane { Ok(()) } else { Err(Refusal::out_of_range("price")) }
+}
