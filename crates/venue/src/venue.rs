@@ -276,6 +276,7 @@ impl Venue {
             | Action::Lock { .. }
             | Action::TopUp { .. }
             | Action::Extend { .. }
+            | Action::ReleaseWithLimits { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

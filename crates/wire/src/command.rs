@@ -56,9 +56,18 @@ pub enum Action {
     Report { markets: Vec<MarketPrice>, assets: Vec<AssetPrice> },
     /// On either ledger, signed by three of its five operators: an operation that overwrites nothing.
     Operate { operation: Box<Operation> },
-    /// The same for an operation that overwrites a value. It runs only while that value still has
-    /// the digest `basis`.
-    Propose { operation: Box<Operation>, basis: Hash },
+    /// The same for an operation that overwrites a value, or on a ledger that has been restored. It
+    /// runs only while that value has the digest `basis`, and the last [`Restore`] has the stamp
+    /// `restored`.
+    Propose { operation: Box<Operation>, basis: Option<Hash>, restored: Option<Stamp> },
+    /// On either ledger: a release that is refused if the account owes more than `seize_max`. On a
+    /// collateral ledger it must reach the venue `within` this long, or else by the deadline.
+    ReleaseWithLimits {
+        lien: LienId,
+        amount: Option<Amount>,
+        seize_max: Option<Usd>,
+        within: Option<Span>,
+    },
 }
 
 /// One recipient of newly minted units.
@@ -85,6 +94,8 @@ pub enum Done {
     Traded { results: Vec<InstructionResult> },
     /// The venue issued this payout.
     Payout { payout: Payout },
+    /// The venue dropped this much of its claim, after these seizures for what was owed.
+    Released { lien: LienId, amount: Amount, seizures: Vec<Seizure> },
 }
 
 /// A ledger's final word on a command. A refusal changes nothing.

@@ -52,6 +52,7 @@ impl Venue {
                 self.check_bad_debt(account, change, out);
                 self.block.transferred += change;
             }
+            CashReason::Restated { .. } => self.booked += change,
             CashReason::WriteDown | CashReason::Repayment => self.block.transferred += change,
             CashReason::Rounding => {}
             CashReason::Seizure { .. }
