@@ -17,4 +17,4 @@ pub use checked::CheckedBlock;
 pub use export::Export;
 pub use gate::Gate;
 pub use ledger::{Executed, Frozen, Ledger, TERMS_SKIPPED_BY_RESTORE};
-pub use rules::{Context, Peer, Rules};
+pub use rules::{Context, Peer, Rules, Work};

@@ -182,6 +182,8 @@ pub struct Account {
     /// Seizures whose result has not arrived.
     pub seizures: Vec<Seizure>,
     pub orders: Vec<OpenOrder>,
+    /// Those of `orders` whose trigger has fired, and which are still trying to fill.
+    pub fired: Vec<OrderId>,
     pub agents: Vec<Agent>,
     /// When the dead-man's switch fires.
     pub cancel_at: Option<Stamp>,
@@ -299,7 +301,7 @@ pub enum Pause {
 }
 
 /// The venue as a risk desk sees it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
     pub accounts: u64,
@@ -320,7 +322,7 @@ pub struct Risk {
     pub written_down: Usd,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct AssetRisk {
     pub asset: AssetId,
