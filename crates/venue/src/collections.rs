@@ -24,12 +24,6 @@ impl<K: Ord + Clone> Sorted<K> {
     pub fn first(&self) -> Option<K> {
         self.0.get_min().map(|(key, ())| key.clone())
     }
-
-    /// The first key that is at least `from`.
-    pub fn first_from(&self, from: &K) -> Option<K> {
-        // A search allocates, even in an empty set.
-        self.first().and_then(|_| self.0.get_next(from)).map(|(key, ())| key.clone())
-    }
 }
 
 impl<K, V> Default for Sorted<K, V> {

@@ -16,7 +16,11 @@ impl Venue {
 
     #[inline]
     pub(crate) fn require_running(&self) -> Result<(), Refusal> {
-        self.pause.map_or(Ok(()), |pause| Err(Refusal::Paused { pause }))
+        match self.pause {
+            None => Ok(()),
+            Some(Pause::Sweep) => Err(Refusal::MarketBusy),
+            Some(pause) => Err(Refusal::Paused { pause }),
+        }
     }
 
     /// Ends a pause whose cause has gone. That waits for the start of a block, so that the prices

@@ -66,6 +66,7 @@ impl Venue {
 
     fn fill(&mut self, context: &mut Context, deal: &Deal, party: &Party, side: Side) {
         let (size, notional) = (side.signed(deal.size), deal.cost(side));
+        self.accounts[FUND].cash += party.fee;
         let market = &mut self.listings[deal.market];
         let account = &mut self.accounts[party.id];
         let before = account.position(deal.market);
@@ -97,7 +98,6 @@ impl Venue {
             cash: account.cash,
         };
         context.emit(Event::Fill { account: account.key, fill });
-        self.accounts[FUND].cash += party.fee;
         self.touch(party.id);
     }
 }

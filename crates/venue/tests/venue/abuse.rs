@@ -41,10 +41,10 @@ fn two_reporters_cannot_set_a_price_by_being_first_after_a_restart() {
 #[test]
 fn three_reporters_within_one_percent_are_enough() {
     let mut desk = Desk::new();
-    quote(&mut desk, minutes(1), &[(0, "200"), (1, "201"), (2, "202")]);
-    assert_eq!(desk.listings().markets[0].mark, Some(n("201")));
-    quote(&mut desk, PACE, &[(1, "202"), (2, "202.000001")]);
-    assert_eq!(desk.listings().markets[0].mark, Some(n("201")));
+    quote(&mut desk, minutes(1), &[(0, "100"), (1, "100.5"), (2, "101")]);
+    assert_eq!(desk.listings().markets[0].mark, Some(n("100.5")));
+    quote(&mut desk, PACE, &[(1, "101"), (2, "101.000001")]);
+    assert_eq!(desk.listings().markets[0].mark, Some(n("100.5")));
 }
 
 #[test]
@@ -57,11 +57,11 @@ fn dust_with_a_dead_price_does_not_hold_off_liquidation() {
 }
 
 #[test]
-fn a_hedged_trader_is_not_called_bankrupt_on_half_its_prices() {
+fn a_hedged_trader_is_not_liquidated_on_half_its_prices() {
     let mut desk = Desk::long(USD, "11000", "1000");
     desk.cross_in(SOL, 'B', 'A', "1000");
-    desk.marks[SOL.index()] = n("85");
-    mark_with_dead_feeds(&mut desk, "85");
+    desk.marks[SOL.index()] = n("90");
+    mark_with_dead_feeds(&mut desk, "90");
     assert_eq!((desk.trades(), desk.claimed('A')), (vec![], n("11000")));
     desk.dead_feeds = false;
     desk.tick();
@@ -87,7 +87,8 @@ fn dust_in_the_pool_with_a_dead_price_does_not_stop_payouts() {
     desk.block_after(Span::hours(25), vec![]);
     desk.operate(Operation::DrawFund { asset: USD, value: n("4000.01"), to }).unwrap();
     mark_with_dead_feeds(&mut desk, "100");
-    assert_eq!(pay(&desk), "prices_stale");
+    let refusal = Refusal::PriceInDoubt { name: desk.deployment.assets[1].name.clone(), doubt: Doubt::Old };
+    assert_eq!(desk.payout('B', USD, "1000", "0"), Err(refusal));
 }
 
 #[test]
@@ -193,5 +194,6 @@ fn nobody_is_paid_in_full_against_liens_that_are_about_to_be_written_off() {
     let raced = desk.block_after(Span::hours(2), vec![(key('B'), payout)]).remove(0);
     assert_eq!(code(raced), "backlogged");
     desk.finish_work();
-    assert_eq!(desk.payout('B', USD, "1000", "0"), Err(Refusal::CutTooLarge { cut: n("0.75") }));
+    let winner = desk.account('B');
+    assert_eq!((winner.margin.cash, winner.written_down), (n("1000"), n("3000")));
 }

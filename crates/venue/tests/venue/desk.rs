@@ -224,14 +224,31 @@ impl Desk {
         self.run('o', Action::Operate { operation: Box::new(operation) })
     }
 
+    /// Runs a block. If it finds prices suspect, the operators confirm them and another is run.
+    pub fn confirm_prices(&mut self) {
+        self.tick();
+        let confirmation = |event: &Event| match *event {
+            Event::Doubt { of, doubt: Some(Doubt::Suspect { reported: price }) } => {
+                let operation = Box::new(Operation::ConfirmPrice { of, price });
+                Some((key('o'), Action::Operate { operation }))
+            }
+            _ => None,
+        };
+        let confirmations = Vec::from_iter(self.events.iter().filter_map(confirmation));
+        if !confirmations.is_empty() {
+            assert!(self.block_after(PACE, confirmations).iter().all(Result::is_ok));
+            self.tick();
+        }
+    }
+
     pub fn mark(&mut self, price: &str) {
         self.marks[BTC.index()] = n(price);
-        self.tick();
+        self.confirm_prices();
     }
 
     pub fn price(&mut self, asset: AssetId, price: &str) {
         self.prices[asset.index()] = n(price);
-        self.tick();
+        self.confirm_prices();
     }
 
     pub fn set_link(&mut self, asset: AssetId, fresh: bool) {

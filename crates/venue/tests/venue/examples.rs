@@ -15,6 +15,7 @@ fn dydx_account(first: &str, second: &str) -> Desk {
         (it.markets[1].initial_margin, it.markets[1].maintenance_margin) = (n("0.2"), n("0.1"));
     });
     desk.marks = vec![n(first), n(second)];
+    desk.confirm_prices();
     desk.lock('A', USD, "1000");
     desk.lock('B', USD, "1000000");
     desk
@@ -169,14 +170,10 @@ fn k_winners_share_a_fall_in_the_pool() {
     desk.confirm('A', true);
     assert_eq!((desk.margin('C').cash, desk.risk().assets[2].pool), (n("4875"), n("10000")));
     desk.price(ALT, "0.7");
-    assert_eq!((desk.risk().fund_value, desk.risk().deficit), (n("-2750"), n("2750")));
-    assert_eq!(
-        desk.payout('C', ALT, "4875", "0"),
-        Err(Refusal::CutTooLarge { cut: n("0.282052") })
-    );
+    assert!(desk.events.contains(&Event::WriteDown { loss: n("2750"), gains: n("9750") }));
     for winner in ['C', 'D'] {
-        let payout = desk.payout(winner, ALT, "4875", "0.3").unwrap();
-        assert_eq!((payout.amount, payout.value, payout.cut), (n("5000"), n("3500"), n("1375")));
+        assert_eq!(desk.account(winner).written_down, n("1375"));
+        assert_eq!(desk.payout(winner, ALT, "3500", "0").unwrap().amount, n("5000"));
     }
     assert_eq!((desk.risk().assets[2].pool, desk.risk().fund_value), (n("0"), n("0")));
 }
@@ -231,7 +228,10 @@ fn n_winners_share_a_bad_debt_whatever_else_is_going_on() {
                 .push((ledger_of(USD), Message::SeizureResult { seizure: seizure.id, executed }));
         }
         for winner in ['C', 'D'] {
-            assert_eq!(desk.payout(winner, USD, "5000", "1").unwrap().amount, n("3000"));
+            // The paper gain of 100,000 bears its share of the 4,000 too.
+            let left = if paper { "4818.181818" } else { "3000" };
+            desk.tick();
+            assert_eq!(desk.margin(winner).cash, n(left));
         }
     }
 }

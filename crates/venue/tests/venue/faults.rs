@@ -125,7 +125,7 @@ fn fault_8_closing_an_odd_size_in_three_parts_leaves_no_debt() {
     }
     desk.mark("71.234567");
     let prices: Vec<_> = desk.trades().iter().map(|(_, _, price)| *price).collect();
-    assert_eq!(prices, [n("92.376306"); 3]);
+    assert_eq!(prices, [n("92.376305"); 3]);
     assert_eq!((desk.margin('A').equity, desk.risk().fund_value), (n("0.000015"), n("0")));
 }
 
@@ -148,6 +148,7 @@ fn fault_9_an_account_that_another_has_closed_is_left_alone() {
 fn fault_10_the_largest_numbers_are_handled_or_refused() {
     let mut desk = Desk::with(|it| it.markets[0].open_interest_cap = Size::MAX);
     (desk.marks[0], desk.prices[0]) = (Price::MAX, Price::MAX);
+    desk.confirm_prices();
     for name in ['A', 'B'] {
         desk.queue_lock(key(name), USD, Amount::MAX, DAY);
     }
@@ -164,7 +165,7 @@ fn fault_10_the_largest_numbers_are_handled_or_refused() {
 
     desk.wait(Span::hours(1));
     (desk.marks[0], desk.prices[0]) = (Price(1), Price(1));
-    desk.tick();
+    desk.confirm_prices();
     assert_eq!((desk.risk().positions, desk.claimed('A')), (0, n("0")));
 }
 
@@ -227,5 +228,5 @@ fn fault_14_a_seizure_that_fails_mid_batch_leaves_nothing_behind() {
     desk.tick();
     let risk = desk.risk();
     assert_eq!((risk.assets[0].pool, risk.assets[0].seizures_in_flight), (n("5000"), n("0")));
-    assert_eq!((desk.margin('A').cash, risk.fund_value), (n("-1000"), n("-1000")));
+    assert_eq!((desk.margin('A').cash, risk.written_down), (n("-1000"), n("1000")));
 }

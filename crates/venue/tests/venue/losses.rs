@@ -85,7 +85,7 @@ fn deleveraging_ranks_by_profit_ratio_times_leverage() {
 }
 
 #[test]
-fn a_counterparty_gives_up_at_most_its_gain_and_the_fund_bears_the_rest() {
+fn a_counterparty_gives_up_no_more_than_the_move_gave_it() {
     let mut desk = Desk::long(USD, "6000", "1000");
     desk.lock('C', USD, "100000");
     desk.mark("98");
@@ -94,20 +94,22 @@ fn a_counterparty_gives_up_at_most_its_gain_and_the_fund_bears_the_rest() {
     desk.mark("80");
     assert_eq!(desk.margin('C').cash, n("4000"), "a gain of 18,000 bears a shortfall of 14,000");
 
+    // What a fall in collateral leaves unpaid is no market's loss, so the fund bears it.
     let mut desk = Desk::long(USD, "6000", "1000");
+    desk.fund_pool(USD, "9000");
     desk.lock('C', USD, "100000");
     desk.lock('A', ETH, "10");
     desk.mark("85");
     desk.cross('B', 'C', "1000");
-    (desk.marks[0], desk.prices[1]) = (n("80"), n("1"));
-    desk.tick();
-    assert_eq!(desk.trades(), [(FillKind::Deleverage, n("1000"), n("85"))]);
-    assert_eq!((desk.margin('A').cash, desk.margin('C').cash), (n("0"), n("0")));
-    assert_eq!(desk.risk().fund_balance, n("-8990.25"));
+    desk.prices[1] = n("1");
+    desk.confirm_prices();
+    assert_eq!(desk.position('A'), n("0"));
+    assert_eq!((desk.margin('A').cash, desk.margin('C').cash), (n("-8990.25"), n("0")));
+    assert_eq!(desk.risk().fund_value, n("9.75"));
 }
 
 #[test]
-fn deleveraging_never_bankrupts_a_hedged_counterparty() {
+fn a_hedged_counterparty_that_pays_last_is_closed_where_it_runs_out_in_turn() {
     let mut desk = Desk::new();
     desk.lock('A', USD, "6000");
     desk.lock('C', USD, "11000");
@@ -116,9 +118,9 @@ fn deleveraging_never_bankrupts_a_hedged_counterparty() {
     desk.cross_in(SOL, 'C', 'B', "1000");
     desk.marks = vec![n("80"), n("80")];
     desk.tick();
-    assert_eq!(desk.trades()[0], (FillKind::Deleverage, n("1000"), n("90.999999")));
-    assert_eq!(desk.trades()[1], (FillKind::Deleverage, n("1000"), n("80")));
-    assert_eq!((desk.claimed('C'), desk.risk().fund_balance), (n("0.001"), n("-3000.001")));
+    let closed = |price| (FillKind::Deleverage, n("1000"), n(price));
+    assert_eq!(desk.trades(), [closed("94"), closed("83")]);
+    assert_eq!((desk.claimed('C'), desk.risk().fund_value), (n("0"), n("0")));
 }
 
 /// A thousand traders are each long 10 at 100 against `B`, with 100 locked.
