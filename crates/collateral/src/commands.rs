@@ -4,26 +4,60 @@ use ledger::{Context, Gate};
 use planted::Bug;
 use wire::{
     Action, Amount, Asset, AssetId, Basis, Command, Done, Event, Height, Key, LIEN_LIFE_MAX,
-    LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span, Version,
+    LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span, Usd, Version,
 };
 
 use crate::{Collateral, LIENS_PER_OWNER_MAX, funds};
 
 impl Collateral {
     pub(crate) fn run(&mut self, context: &mut Context, command: &Command) -> Outcome {
+        let (signer, now) = (command.signer, context.block.stamp);
+        let Some(asset) = self.asset_charged(context, command) else {
+            return self.act(context, command);
+        };
+        self.funds.holders.check_command(signer, asset, now)?;
+        let done = self.act(context, command)?;
+        // A transfer has been charged already, so that the charge goes with what it moved.
+        if !matches!(command.action, Action::Transfer { .. }) {
+            self.funds.holders.charge_command(signer, asset, now);
+        }
+        Ok(done)
+    }
+
+    /// The asset whose holding pays for an owner's command.
+    fn asset_charged(&self, context: &Context, command: &Command) -> Option<AssetId> {
+        match command.action {
+            _ if context.version == Version::V1 => None,
+            Action::Transfer { asset, .. }
+            | Action::Lock { asset, .. }
+            | Action::FundPool { asset, .. } => Some(asset),
+            Action::TopUp { lien, .. }
+            | Action::Extend { lien, .. }
+            | Action::Release { lien, .. }
+            | Action::ReleaseWithLimits { lien, .. } => {
+                Some(self.lien_of(context, command.signer, lien).ok()?.asset)
+            }
+            _ => None,
+        }
+    }
+
+    fn act(&mut self, context: &mut Context, command: &Command) -> Outcome {
         let signer = command.signer;
         match command.action {
             Action::Lock { asset, amount, life } => {
                 return self.lock(context, signer, asset, amount, life);
             }
             Action::TopUp { lien, amount, life } => {
-                return self.top_up(context, self.lien_of(signer, lien)?, amount, life);
+                return self.top_up(context, self.lien_of(context, signer, lien)?, amount, life);
             }
             Action::Extend { lien, life } => {
-                return self.extend(context, self.lien_of(signer, lien)?, life);
+                return self.extend(context, self.lien_of(context, signer, lien)?, life);
             }
             Action::Release { lien, amount } => {
-                self.ask_release(context, self.lien_of(signer, lien)?, amount)?
+                self.ask_release(context, command, lien, amount, None, None)?;
+            }
+            Action::ReleaseWithLimits { lien, amount, seize_max, within } => {
+                self.ask_release(context, command, lien, amount, seize_max, within)?;
             }
             Action::Mint { asset, ref grants } => {
                 if self.funds.supply(asset)?.asset.issuer != signer {
@@ -32,24 +66,44 @@ impl Collateral {
                 self.funds.mint(context, asset, grants)?;
             }
             Action::Transfer { asset, to, amount } => {
-                Gate::check_recipient(&to)?;
-                self.funds.transfer(context, signer, to, asset, amount)?;
+                self.transfer(context, signer, to, asset, amount)?;
             }
             Action::FundPool { asset, amount } => {
-                require_room(context)?;
+                self.require_room(context)?;
                 self.funds.fund_pool(context, signer, asset, amount)?;
                 context.send(LedgerId::VENUE, Message::PoolFunded { asset, amount });
             }
             Action::Operate { ref operation } | Action::Propose { ref operation, .. } => {
-                let Operation::SetAsset { asset } = &**operation else {
-                    return Err(Refusal::WrongLedger);
-                };
-                self.set_asset(context, asset, command)?;
+                match **operation {
+                    Operation::SetAsset { ref asset } => self.set_asset(context, asset, command)?,
+                    Operation::SetMinimumBalance { asset, amount } => {
+                        self.funds.supply(asset)?;
+                        self.funds.holders.set_minimum(asset, amount);
+                    }
+                    _ => return Err(Refusal::WrongLedger),
+                }
                 context.emit(Event::Operated { operation: operation.clone() });
             }
             _ => return Err(Refusal::WrongLedger),
         }
         Ok(Done::Accepted)
+    }
+
+    fn transfer(
+        &mut self,
+        context: &mut Context,
+        from: Key,
+        to: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        Gate::check_recipient(&to)?;
+        if context.version != Version::V1 {
+            self.funds.require_free(from, asset, amount)?;
+            self.funds.holders.check_transfer(from, to, asset, amount)?;
+            self.funds.holders.charge_command(from, asset, context.block.stamp);
+        }
+        self.funds.transfer(context, from, to, asset, amount)
     }
 
     fn lock(
@@ -60,7 +114,7 @@ impl Collateral {
         amount: Amount,
         life: Span,
     ) -> Outcome {
-        require_room(context)?;
+        self.require_room(context)?;
         Refusal::unless_within(
             "liens",
             self.liens.count_owned_by(&owner) + 1,
@@ -78,18 +132,19 @@ impl Collateral {
     fn top_up(
         &mut self,
         context: &mut Context,
-        mut lien: Lien,
+        lien: Lien,
         amount: Amount,
         life: Option<Span>,
     ) -> Outcome {
-        if let Some(life) = life {
-            lien.expiry = lien.expiry.max(self.expiry_after(context, life)?);
-        }
-        self.require_seizable(context, lien.expiry)?;
+        let asked = life.map(|life| self.expiry_after(context, life)).transpose()?;
+        let expiry = lien.expiry.max(asked.unwrap_or_default());
+        self.require_seizable(context, expiry)?;
         // The same units can be released and topped up again, so this total outgrows the supply.
         lien.locked.0.checked_add(amount.0).ok_or_else(|| Refusal::out_of_range("lien's total"))?;
+        self.funds.require_free(lien.owner, lien.asset, amount)?;
+        self.admit_change(context, &lien, amount, expiry)?;
         self.funds.lock(context, lien.owner, lien.asset, amount)?;
-        Ok(self.add_to(context, lien, amount, LienChange::ToppedUp))
+        Ok(self.add_to(context, Lien { expiry, ..lien }, amount, LienChange::ToppedUp))
     }
 
     fn extend(&mut self, context: &mut Context, lien: Lien, life: Span) -> Outcome {
@@ -97,7 +152,21 @@ impl Collateral {
         if expiry <= lien.expiry {
             return Err(Refusal::ExpiryNotLater);
         }
+        self.admit_change(context, &lien, Amount::ZERO, expiry)?;
         Ok(self.add_to(context, Lien { expiry, ..lien }, Amount::ZERO, LienChange::Extended))
+    }
+
+    fn admit_change(
+        &mut self,
+        context: &Context,
+        lien: &Lien,
+        added: Amount,
+        expiry: Height,
+    ) -> Result<(), Refusal> {
+        match context.version != Version::V1 && self.is_backlogged(context) {
+            true => self.backlog.admit(lien, added, expiry, context.block.height),
+            false => Ok(()),
+        }
     }
 
     /// Stores a lien that has grown or been extended, and tells the venue.
@@ -121,15 +190,24 @@ impl Collateral {
     fn ask_release(
         &mut self,
         context: &mut Context,
-        lien: Lien,
+        command: &Command,
+        id: LienId,
         amount: Option<Amount>,
+        seize_max: Option<Usd>,
+        within: Option<Span>,
     ) -> Result<(), Refusal> {
-        require_room(context)?;
+        let (owner, now) = (command.signer, context.block);
+        let lien = self.lien_of(context, owner, id)?;
+        self.require_room(context)?;
         funds::require(amount.unwrap_or(lien.remaining), lien.remaining)?;
-        context.send(
-            LedgerId::VENUE,
-            Message::ReleaseAsked { lien: lien.id, owner: lien.owner, amount },
-        );
+        Refusal::unless(seize_max.is_none_or(|it| it >= Usd::ZERO), "seize_max is negative")?;
+        let within = within.unwrap_or(command.deadline.since(now.stamp));
+        let deadline = now.height.plus(self.protocol.heights_ceil(within));
+        let request = match context.version {
+            Version::V1 => Message::ReleaseAsked { lien: id, owner, amount },
+            _ => Message::ReleaseRequested { lien: id, owner, amount, deadline, seize_max },
+        };
+        context.send(LedgerId::VENUE, request);
         if Bug::ReleaseWithoutProof.planted() {
             self.take_from(context, lien, amount.unwrap_or(lien.remaining), LienChange::Released);
         }
@@ -155,9 +233,9 @@ impl Collateral {
         Ok(())
     }
 
-    fn lien_of(&self, owner: Key, id: LienId) -> Result<Lien, Refusal> {
+    fn lien_of(&self, context: &Context, owner: Key, id: LienId) -> Result<Lien, Refusal> {
         self.liens
-            .get(id)
+            .get(id, context.block.height)
             .filter(|lien| lien.owner == owner)
             .ok_or(Refusal::UnknownLien { lien: id })
     }
@@ -177,8 +255,8 @@ impl Collateral {
         }
         Ok(())
     }
-}
 
-fn require_room(context: &Context) -> Result<(), Refusal> {
-    if context.peers.iter().any(|peer| peer.backlogged) { Err(Refusal::Backlogged) } else { Ok(()) }
+    fn require_room(&self, context: &Context) -> Result<(), Refusal> {
+        if self.is_backlogged(context) { Err(Refusal::Backlogged) } else { Ok(()) }
+    }
 }

@@ -1,10 +1,13 @@
 //! Where each asset's supply is. Every move keeps minted = free + locked + pool (P6).
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, stored};
-use wire::{Amount, Asset, AssetId, Balance, Event, Grant, Key, Refusal, Supply};
+use wire::{Amount, Asset, AssetId, Balance, Event, Grant, Key, Lien, Refusal, Supply};
+
+use crate::holders::Holders;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Funds {
@@ -12,9 +15,21 @@ pub(crate) struct Funds {
     /// No balance here is zero.
     #[borsh(serialize_with = "stored::write_map", deserialize_with = "stored::read_map")]
     free: imbl::OrdMap<(Key, AssetId), Amount>,
+    pub holders: Holders,
 }
 
 impl Funds {
+    /// Reads format 1, which kept no holders. The caller adds what they have locked.
+    pub fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
+        let supplies = BTreeMap::deserialize_reader(reader)?;
+        let mut funds =
+            Self { supplies, free: stored::read_map(reader)?, holders: Holders::default() };
+        for (&(owner, asset), &free) in &funds.free {
+            funds.holders.add(owner, asset, free);
+        }
+        Ok(funds)
+    }
+
     /// Adds an asset, or changes the terms of one.
     pub fn list(&mut self, asset: &Asset) {
         let [minted, free, locked, pool] = [Amount::ZERO; 4];
@@ -54,6 +69,7 @@ impl Funds {
         for grant in grants {
             self.totals(asset).minted += grant.amount;
             self.credit(context, grant.to, asset, grant.amount);
+            self.holders.add(grant.to, asset, grant.amount);
         }
         Ok(())
     }
@@ -68,6 +84,7 @@ impl Funds {
     ) -> Result<(), Refusal> {
         self.debit(context, from, asset, amount)?;
         self.credit(context, to, asset, amount);
+        self.holders.transfer(from, to, asset, amount, context.block.stamp);
         Ok(())
     }
 
@@ -88,9 +105,10 @@ impl Funds {
         self.credit(context, owner, asset, amount);
     }
 
-    pub fn seize(&mut self, context: &mut Context, asset: AssetId, amount: Amount) {
-        self.totals(asset).locked -= amount;
-        self.change_pool(context, asset, |pool| pool + amount);
+    pub fn seize(&mut self, context: &mut Context, lien: &Lien, amount: Amount) {
+        self.totals(lien.asset).locked -= amount;
+        self.holders.remove(lien.owner, lien.asset, amount);
+        self.change_pool(context, lien.asset, |pool| pool + amount);
     }
 
     pub fn fund_pool(
@@ -101,6 +119,7 @@ impl Funds {
         amount: Amount,
     ) -> Result<(), Refusal> {
         self.debit(context, from, asset, amount)?;
+        self.holders.remove(from, asset, amount);
         self.change_pool(context, asset, |pool| pool + amount);
         Ok(())
     }
@@ -115,7 +134,14 @@ impl Funds {
         require(amount, self.supply(asset)?.pool)?;
         self.change_pool(context, asset, |pool| pool - amount);
         self.credit(context, to, asset, amount);
+        self.holders.add(to, asset, amount);
         Ok(())
+    }
+
+    /// Refuses unless `owner` has `amount` of a listed asset free.
+    pub fn require_free(&self, owner: Key, asset: AssetId, amount: Amount) -> Result<(), Refusal> {
+        self.supply(asset)?;
+        require(amount, self.balance(owner, asset))
     }
 
     fn totals(&mut self, asset: AssetId) -> &mut Supply {

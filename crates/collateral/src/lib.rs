@@ -1,23 +1,29 @@
 //! The collateral ledger: balances, liens, expiry and the venue's pool.
 //!
 //! Locked collateral leaves a lien in only three ways: a proven `Drop` returns it, a proven `Seize`
-//! moves it to the pool, or the lien expires and what remains returns (P3). Expiry is judged first
-//! in each block, by this ledger's own height, so a seizure is either in time or late (P4). This
-//! crate knows nothing of clocks, I/O or markets.
+//! moves it to the pool, or the lien expires and what remains returns (P3). A lien is dead from
+//! the height of its expiry, even if its funds return a few blocks later, so a seizure is either in
+//! time or late (P4). This crate knows nothing of clocks, I/O or markets.
 
+mod backlog;
 mod commands;
 mod funds;
+mod holders;
 mod liens;
 mod messages;
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Rules};
 use wire::{
     Amount, Command, Deployment, Event, Holdings, LedgerId, Lien, LienChange, Message, Outcome,
-    Protocol, Query, Refusal, View,
+    Protocol, Query, Refusal, Version, View,
 };
 
+use crate::backlog::Backlog;
 use crate::funds::Funds;
+pub use crate::holders::{COMMANDS_PER_MINIMUM, MINIMUM_BALANCE_USUAL, SMALL_HOLDERS_MAX};
 use crate::liens::Liens;
 
 /// The most live liens that one owner may have on one ledger.
@@ -30,13 +36,23 @@ pub struct Collateral {
     protocol: Protocol,
     funds: Funds,
     liens: Liens,
+    backlog: Backlog,
+    /// Whether the last block left expired liens to return.
+    is_behind: bool,
 }
 
 impl Rules for Collateral {
     fn found(deployment: &Deployment, id: LedgerId) -> Self {
         let mut funds = Funds::default();
         deployment.assets.iter().filter(|it| it.ledger == id).for_each(|asset| funds.list(asset));
-        Self { id, protocol: deployment.protocol, funds, liens: Liens::default() }
+        Self::new(id, deployment.protocol, funds, Liens::default())
+    }
+
+    fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
+        let (id, protocol) = BorshDeserialize::deserialize_reader(reader)?;
+        let (mut funds, liens) = (Funds::load_v1(reader)?, Liens::deserialize_reader(reader)?);
+        liens.iter().for_each(|lien| funds.holders.add(lien.owner, lien.asset, lien.remaining));
+        Ok(Self::new(id, protocol, funds, liens))
     }
 
     fn execute(
@@ -48,8 +64,9 @@ impl Rules for Collateral {
         if context.restored {
             self.liens.skip_lost_serials(context.block.stamp);
         }
-        while let Some(lien) = self.liens.first_expired(context.block.height) {
-            self.take_from(context, lien, lien.remaining, LienChange::Expired);
+        self.return_expired(context);
+        if !self.is_backlogged(context) {
+            self.backlog.clear();
         }
         inbox.iter().for_each(|(_, message)| self.receive(context, message));
         commands.iter().map(|command| self.run(context, command)).collect()
@@ -69,9 +86,37 @@ impl Rules for Collateral {
             _ => Err(Refusal::WrongLedger),
         }
     }
+
+    fn has_work(&self) -> bool {
+        self.is_behind
+    }
 }
 
 impl Collateral {
+    fn new(id: LedgerId, protocol: Protocol, funds: Funds, liens: Liens) -> Self {
+        Self { id, protocol, funds, liens, backlog: Backlog::default(), is_behind: false }
+    }
+
+    /// Returns the funds of as many expired liens as the block allows, earliest first.
+    fn return_expired(&mut self, context: &mut Context) {
+        let most = match context.version {
+            Version::V1 => u32::MAX,
+            _ => context.allowance.max(1),
+        };
+        for _ in 0..most {
+            let Some(lien) = self.liens.first_expired(context.block.height) else { break };
+            self.take_from(context, lien, lien.remaining, LienChange::Expired);
+            context.work.background += 1;
+        }
+        self.is_behind = self.liens.first_expired(context.block.height).is_some();
+    }
+
+    /// Whether the link to the venue is full. Version 1 did not count the block's own messages.
+    fn is_backlogged(&self, context: &Context) -> bool {
+        let sent = if context.version == Version::V1 { 0 } else { context.sent.len() as u64 };
+        context.peers.iter().any(|peer| peer.backlog + sent >= self.protocol.backlog_max)
+    }
+
     /// The one way out of a lien: to the pool if seized, and otherwise back to the owner.
     fn take_from(
         &mut self,
@@ -89,7 +134,7 @@ impl Collateral {
         self.liens.put(lien);
         context.emit(Event::Lien { lien, change: why, amount });
         match why {
-            LienChange::Seized => self.funds.seize(context, lien.asset, amount),
+            LienChange::Seized => self.funds.seize(context, &lien, amount),
             _ => self.funds.unlock(context, lien.owner, lien.asset, amount),
         }
     }

@@ -1,4 +1,4 @@
-//! The live liens, found by id, by owner or by expiry.
+//! The liens, found by id, by owner or by expiry. One that has expired stays until its funds return.
 
 use std::io;
 
@@ -27,8 +27,13 @@ impl Liens {
         self.last_serial = self.last_serial.max(now.0);
     }
 
-    pub fn get(&self, id: LienId) -> Option<Lien> {
-        self.by_serial.get(&id.serial).filter(|lien| lien.id == id).copied()
+    /// The lien, if it is live at `height`.
+    pub fn get(&self, id: LienId, height: Height) -> Option<Lien> {
+        self.by_serial.get(&id.serial).filter(|it| it.id == id && height < it.expiry).copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Lien> {
+        self.by_serial.values()
     }
 
     pub fn owned_by(&self, owner: &Key) -> impl Iterator<Item = Lien> {

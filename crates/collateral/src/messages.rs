@@ -17,12 +17,13 @@ impl Collateral {
                 context.send(LedgerId::VENUE, Message::SeizureResult { seizure, executed });
             }
             Message::Drop { lien, amount } => {
-                if let Some(lien) = self.liens.get(lien) {
+                if let Some(lien) = self.liens.get(lien, context.block.height) {
                     self.take_from(context, lien, amount.min(lien.remaining), LienChange::Released);
                 }
             }
             Message::Payout { payout, to, asset, amount } => {
-                if self.funds.pay(context, to, asset, amount).is_ok() {
+                let paid = self.funds.pay(context, to, asset, amount);
+                if paid.is_ok() {
                     context.emit(Event::Paid { payout, to, asset, amount });
                 }
             }
@@ -35,7 +36,8 @@ impl Collateral {
 
     /// Takes the whole amount or nothing, so that the venue can reverse exactly what it booked.
     fn seize(&mut self, context: &mut Context, lien: LienId, amount: Amount) -> bool {
-        let lien = self.liens.get(lien).filter(|lien| amount <= lien.remaining);
+        let lien =
+            self.liens.get(lien, context.block.height).filter(|lien| amount <= lien.remaining);
         lien.map(|lien| self.take_from(context, lien, amount, LienChange::Seized)).is_some()
     }
 }

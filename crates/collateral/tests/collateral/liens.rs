@@ -1,88 +1,11 @@
-//! A collateral ledger, against a venue that says whatever each story needs.
+//! Liens, balances and the pool.
 
-use ledger::testing::{Puppet, Solo, deployment, key};
+use ledger::testing::{deployment, key};
 use rand::{RngExt, SeedableRng};
-use tidewater_collateral::{Collateral, LIENS_PER_OWNER_MAX};
+use tidewater_collateral::LIENS_PER_OWNER_MAX;
 use wire::*;
 
-const HOME: LedgerId = LedgerId(1);
-const USD: AssetId = AssetId(0);
-const HOUR: Span = Span::hours(1);
-
-/// Alice has 1,000 dollars.
-struct World {
-    venue: Solo<Puppet>,
-    home: Solo<Collateral>,
-    alice: SecretKey,
-}
-
-fn usd(whole: u64) -> Amount {
-    Amount::whole(whole)
-}
-
-fn seize(number: u64, lien: LienId, whole: u64) -> Message {
-    Message::Seize { seizure: SeizureId(number), lien, amount: usd(whole) }
-}
-
-fn mint(to: Key, amount: Amount) -> Action {
-    Action::Mint { asset: USD, grants: vec![Grant { to, amount }] }
-}
-
-impl World {
-    fn new() -> Self {
-        Self::of(&deployment(2))
-    }
-
-    fn of(deployment: &Deployment) -> Self {
-        let alice = SecretKey::from_phrase("alice");
-        let mut home = Solo::found(deployment, HOME);
-        home.run(&key("issuer", HOME, 0), mint(alice.public(), usd(1_000))).unwrap();
-        Self { venue: Solo::found(deployment, LedgerId::VENUE), home, alice }
-    }
-
-    fn ask(&mut self, action: Action) -> Outcome {
-        self.home.run(&self.alice, action)
-    }
-
-    fn lock(&mut self, whole: u64, life: Span) -> LienId {
-        match self.ask(Action::Lock { asset: USD, amount: usd(whole), life }) {
-            Ok(Done::Lien { lien }) => lien.id,
-            other => panic!("{other:?}"),
-        }
-    }
-
-    fn prove(&mut self, messages: impl IntoIterator<Item = Message>) -> Effects {
-        self.venue.say(HOME, messages);
-        self.venue.relay_to(&mut self.home)
-    }
-
-    fn holdings(&self) -> Holdings {
-        match self.home.ledger.query(&Query::Holdings { owner: self.alice.public() }) {
-            Ok(View::Holdings(holdings)) => holdings,
-            other => panic!("{other:?}"),
-        }
-    }
-
-    /// What is free, locked and in the pool, checked against the supply and Alice's holdings.
-    fn totals(&self) -> [Amount; 3] {
-        let Ok(View::Supply(supply)) = self.home.ledger.query(&Query::Supply) else { panic!() };
-        let Supply { minted, free, locked, pool, .. } = supply[0];
-        let holdings = self.holdings();
-        assert_eq!(minted, free + locked + pool);
-        assert_eq!(free, holdings.balances.iter().map(|balance| balance.free).sum());
-        assert_eq!(locked, holdings.liens.iter().map(|lien| lien.remaining).sum());
-        assert!(holdings.liens.iter().all(|it| it.locked == it.remaining + it.seized + it.dropped));
-        [free, locked, pool]
-    }
-}
-
-fn results(effects: &Effects) -> Vec<bool> {
-    let result = |sent: &Sent| match sent.message {
-        Message::SeizureResult { executed, .. } => Some(executed),
-        _ => None,
-    };
-    effects.sent.iter().filter_map(result).collect()
-}
+use crate::world::*;
 
 #[test]
 fn a_lock_a_top_up_and_an_extension_each_reach_the_venue() {

@@ -1,0 +1,147 @@
+//! What an owner may make this ledger keep and do, in proportion to what it holds.
+//!
+//! Commands cost no fee. Instead each one marks a small part of its signer's holding as spent until
+//! the hour ends, and spent units stay spent when they are transferred. So neither repetition nor
+//! new keys can fill a log or a history for free. The ledger has no prices, so all this is in units.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::stored;
+use wire::{Amount, AssetId, Key, Refusal, Span, Stamp};
+
+/// An asset's minimum balance until its ledger's operators set one. It is at most $1 for any asset
+/// that costs up to $1,000.
+pub const MINIMUM_BALANCE_USUAL: Amount = Amount(1_000);
+/// Transfers leave at most this many owners with less than an asset's minimum balance.
+pub const SMALL_HOLDERS_MAX: u64 = 1_000;
+/// How many commands an hour each minimum balance pays for.
+pub const COMMANDS_PER_MINIMUM: u64 = 10;
+
+const HOUR: Span = Span::hours(1);
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Holders {
+    #[borsh(serialize_with = "stored::write_map", deserialize_with = "stored::read_map")]
+    holders: imbl::OrdMap<(Key, AssetId), Holder>,
+    minimums: BTreeMap<AssetId, Amount>,
+    /// How many holders of each asset are small. No count here is zero.
+    small: BTreeMap<AssetId, u64>,
+}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Holder {
+    /// Free and locked together. It is never zero.
+    held: Amount,
+    /// The part of `held` that commands have used, and the hour in which they did.
+    spent: Amount,
+    hour: u32,
+    /// Whether `held` was below the minimum balance when it last changed.
+    is_small: bool,
+}
+
+impl Holder {
+    fn spent_by(&self, now: Stamp) -> Amount {
+        if self.hour == hour_of(now) { self.spent } else { Amount::ZERO }
+    }
+
+    fn spend(&mut self, amount: Amount, now: Stamp) {
+        let spent = self.spent_by(now);
+        self.spent = spent + amount.min(self.held - spent);
+        self.hour = hour_of(now);
+    }
+}
+
+fn hour_of(stamp: Stamp) -> u32 {
+    (stamp.0 / HOUR.0) as u32
+}
+
+impl Holders {
+    pub fn set_minimum(&mut self, asset: AssetId, amount: Amount) {
+        self.minimums.insert(asset, amount);
+    }
+
+    fn minimum(&self, asset: AssetId) -> Amount {
+        self.minimums.get(&asset).copied().unwrap_or(MINIMUM_BALANCE_USUAL)
+    }
+
+    fn command_cost(&self, asset: AssetId) -> Amount {
+        Amount(self.minimum(asset).0 / COMMANDS_PER_MINIMUM)
+    }
+
+    fn get(&self, owner: Key, asset: AssetId) -> Holder {
+        self.holders.get(&(owner, asset)).copied().unwrap_or_default()
+    }
+
+    /// Refuses a command of an owner whose whole holding is spent.
+    pub fn check_command(&self, owner: Key, asset: AssetId, now: Stamp) -> Result<(), Refusal> {
+        let (holder, cost) = (self.get(owner, asset), self.command_cost(asset));
+        if Amount::ZERO < holder.held.min(cost) && holder.spent_by(now) == holder.held {
+            let what = "commands in an hour for a holding of this size".to_owned();
+            return Err(Refusal::PastLimit { what, limit: holder.held.0.div_ceil(cost.0) });
+        }
+        Ok(())
+    }
+
+    pub fn charge_command(&mut self, owner: Key, asset: AssetId, now: Stamp) {
+        let cost = self.command_cost(asset);
+        if let Some(holder) = self.holders.get_mut(&(owner, asset)) {
+            holder.spend(cost, now);
+        }
+    }
+
+    /// Refuses a transfer that would add to the small holders, once there are too many.
+    pub fn check_transfer(
+        &self,
+        from: Key,
+        to: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        let minimum = self.minimum(asset);
+        let (sender, recipient) = (self.get(from, asset), self.get(to, asset));
+        let is_small = |held| u64::from(Amount::ZERO < held && held < minimum);
+        let before = u64::from(sender.is_small) + u64::from(recipient.is_small);
+        let after = is_small(sender.held - amount) + is_small(recipient.held + amount);
+        let count = self.small.get(&asset).copied().unwrap_or(0);
+        if from != to && after > before && count + after - before > SMALL_HOLDERS_MAX {
+            return Err(Refusal::BelowMinimum { minimum });
+        }
+        Ok(())
+    }
+
+    /// Unspent units go first, and a recipient is never left with less to spend than it had.
+    pub fn transfer(&mut self, from: Key, to: Key, asset: AssetId, amount: Amount, now: Stamp) {
+        let spent = self.get(from, asset).spent_by(now);
+        self.remove(from, asset, amount);
+        let moved = spent - self.get(from, asset).spent_by(now);
+        self.add(to, asset, amount);
+        if moved > Amount::ZERO {
+            self.holders[&(to, asset)].spend(moved, now);
+        }
+    }
+
+    pub fn add(&mut self, owner: Key, asset: AssetId, amount: Amount) {
+        self.change(owner, asset, |held| held + amount);
+    }
+
+    pub fn remove(&mut self, owner: Key, asset: AssetId, amount: Amount) {
+        self.change(owner, asset, |held| held - amount);
+    }
+
+    fn change(&mut self, owner: Key, asset: AssetId, to: impl FnOnce(Amount) -> Amount) {
+        let old = self.get(owner, asset);
+        let held = to(old.held);
+        let is_small = Amount::ZERO < held && held < self.minimum(asset);
+        let new = Holder { held, spent: old.spent.min(held), is_small, ..old };
+        match held {
+            Amount::ZERO => self.holders.remove(&(owner, asset)),
+            _ => self.holders.insert((owner, asset), new),
+        };
+        if is_small != old.is_small {
+            let count = self.small.remove(&asset).unwrap_or(0) + u64::from(is_small);
+            let count = count - u64::from(old.is_small);
+            self.small.extend((count > 0).then_some((asset, count)));
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! A collateral ledger, driven block by block through its public interface.
+
+mod liens;
+mod limits;
+mod world;
