@@ -5,10 +5,11 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Agent, Key, MarketId, Stamp, Usd};
+use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
 
+use crate::Venue;
 use crate::collateral::holding::Holding;
-use crate::collections::{ByMarket, Pages};
+use crate::collections::{ByMarket, Pages, Sorted};
 use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
@@ -17,7 +18,7 @@ use crate::trading::timers::Voided;
 use crate::upgrade::same;
 use crate::warm::prefetch;
 
-/// An account's place in the order of first locks.
+/// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct AccountId(pub u32);
@@ -44,6 +45,8 @@ pub(crate) struct Account {
     pub waiting: bool,
     /// Its share of the fund's running total.
     pub bad_debt: BadDebt,
+    /// Its margin to free, less the credit of the lapsed claims that it still holds.
+    pub lapse_carry: Usd,
     /// The exposure, and the epoch of the listings that it holds for.
     #[borsh(skip)]
     memo: (u64, Exposure),
@@ -72,6 +75,7 @@ impl Account {
             bankrupt: false,
             waiting: false,
             bad_debt: BadDebt::default(),
+            lapse_carry: Usd::ZERO,
             memo: Default::default(),
         }
     }
@@ -85,7 +89,7 @@ impl Account {
             cash: old.cash,
             positions,
             quotes: same(&old.quotes),
-            holdings: same(&old.holdings),
+            holdings: old.holdings.iter().map(Holding::upgraded).collect(),
             open_orders: old.open_orders,
             claims: old.claims,
             agents: old.agents.clone(),
@@ -110,6 +114,19 @@ impl Account {
     /// Whether it has positions or orders.
     pub fn is_engaged(&self) -> bool {
         !self.positions.is_empty() || self.open_orders > 0
+    }
+
+    /// Whether it neither holds nor owes anything.
+    pub fn is_empty(&self) -> bool {
+        self.holdings.is_empty() && self.cash == Usd::ZERO && !self.is_engaged()
+    }
+
+    pub fn holding(&self, asset: AssetId) -> Option<&Holding> {
+        self.holdings.iter().find(|holding| holding.asset == asset)
+    }
+
+    pub fn holding_mut(&mut self, asset: AssetId) -> Option<&mut Holding> {
+        self.holdings.iter_mut().find(|holding| holding.asset == asset)
     }
 
     /// Whether it has claims or positions.
@@ -175,26 +192,41 @@ impl Account {
     }
 }
 
-/// Every account there has ever been. Only a proven lock opens one.
+/// The open accounts. Only a proven lock opens one, and it is closed when it is empty.
 #[derive(Clone, BorshSerialize)]
 pub(crate) struct Accounts {
     /// One to a page, because a copy of an account is a copy of its lists too.
     list: Pages<Account, 1>,
     #[borsh(skip)]
     ids: Lookup<Key, AccountId>,
+    /// The places of closed accounts. Each holds a blank, which has the fund's key.
+    #[borsh(skip)]
+    vacant: Sorted<AccountId>,
+    /// Accounts to close when the block ends, if they are still empty.
+    #[borsh(skip)]
+    pub emptied: Vec<AccountId>,
 }
 
 impl BorshDeserialize for Accounts {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (list, mut ids) = (Pages::<Account, _>::deserialize_reader(reader)?, Lookup::default());
-        (0..list.len()).try_for_each(|id| ids.restore(list[id].key, AccountId(id)))?;
-        Ok(Self { list, ids })
+        let mut accounts = Self::of(Pages::deserialize_reader(reader)?);
+        for id in (0..accounts.len()).map(AccountId) {
+            match accounts[id].key {
+                Key::FUND if id != FUND => accounts.vacant.add(id),
+                key => accounts.ids.restore(key, id)?,
+            }
+        }
+        Ok(accounts)
     }
 }
 
 impl Accounts {
+    fn of(list: Pages<Account, 1>) -> Self {
+        Self { list, ids: Lookup::default(), vacant: Sorted::default(), emptied: vec![] }
+    }
+
     pub fn with_fund() -> Self {
-        let mut accounts = Self { list: Pages::default(), ids: Lookup::default() };
+        let mut accounts = Self::of(Pages::default());
         accounts.open(Key::FUND);
         accounts
     }
@@ -208,8 +240,20 @@ impl Accounts {
         accounts
     }
 
+    /// The keys of the open accounts, the fund's first.
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        let traders = self.list.iter().map(|it| it.key).filter(|key| *key != Key::FUND);
+        std::iter::once(Key::FUND).chain(traders)
+    }
+
+    /// How many places there are, vacant ones included.
     pub fn len(&self) -> u32 {
         self.list.len()
+    }
+
+    /// How many accounts are open, apart from the fund's.
+    pub fn traders(&self) -> u64 {
+        self.ids.len() as u64 - 1
     }
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
@@ -242,10 +286,36 @@ impl Accounts {
 
     pub fn open(&mut self, key: Key) -> AccountId {
         self.find(&key).unwrap_or_else(|| {
-            let id = AccountId(self.list.push(Account::new(key)));
+            let id = self
+                .vacant
+                .first()
+                .unwrap_or_else(|| AccountId(self.list.push(Account::default())));
+            self.vacant.remove(&id);
+            self[id] = Account::new(key);
             self.ids.insert(key, id);
             id
         })
+    }
+
+    fn close(&mut self, id: AccountId) {
+        let key = std::mem::take(&mut self[id]).key;
+        self.ids.remove(&key);
+        self.vacant.add(id);
+    }
+}
+
+impl Venue {
+    /// Closes the accounts that this block has emptied, so that nothing is kept for free. Their
+    /// agents and dead-man's switches go with them.
+    pub(crate) fn close_empty_accounts(&mut self) {
+        for id in std::mem::take(&mut self.accounts.emptied) {
+            let account = &self.accounts[id];
+            let is_done = account.is_empty() && self.write_downs.owed_to(id) == Usd::ZERO;
+            if is_done && account.key != Key::FUND && account.voided.is_none() {
+                self.set_switch(Some(id), None).expect("a switch can always be disarmed");
+                self.accounts.close(id);
+            }
+        }
     }
 }
 

@@ -25,6 +25,7 @@ pub(crate) enum Task {
     Delisting,
     Repayment,
     Collection,
+    Calls,
     Triggers,
 }
 
@@ -42,6 +43,7 @@ const WEIGHTS: &[(Task, u64)] = &[
     (Task::Delisting, 1),
     (Task::Repayment, 1),
     (Task::Collection, 1),
+    (Task::Calls, 1),
     (Task::Triggers, 2),
 ];
 
@@ -51,6 +53,9 @@ const BEHIND_FACTOR: u64 = 16;
 /// Bankruptcies get this many steps before they draw on the allowance. Trading waits until all are
 /// closed, so an ordinary move in prices must be dealt with in its own block, whatever the leader allows.
 const BANKRUPTCY_STEPS: u32 = 4_096;
+
+/// Looking at this many accounts takes about as long as one fill.
+pub(crate) const VISITS_PER_STEP: usize = 16;
 
 /// The block's allowance for background work.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -136,6 +141,11 @@ impl Budget {
 
     pub fn spend(&mut self, steps: usize) {
         self.spent = self.spent.saturating_add(steps.try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Charges a round of all accounts for judging the one at `place`.
+    pub fn spend_on_visit(&mut self, place: u32) {
+        self.spend(usize::from(place.is_multiple_of(VISITS_PER_STEP as u32)));
     }
 
     /// Spends one step, if there is one.

@@ -1,9 +1,18 @@
 //! What the venue knows of each collateral ledger's height, and what that makes of a claim.
+//!
+//! After an outage the upper bounds have run on, though the ledgers may have been stopped too, and
+//! top-ups are waiting. So each link has a grace, until it has delivered them and is fresh again, or
+//! for half a seizure window. A lien's replacement may be on any ledger, so a link that is back waits
+//! for the others, but only for a tenth of a window.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Peer;
+use ledger::Context;
 use planted::Bug;
-use wire::{Bound, Height, LedgerId, Protocol, Span, Stage};
+use wire::{Bound, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
+
+/// How long after an outage liquidation waits for top-ups, and a lapse for prices. It is cut to a
+/// tenth of a short seizure window, which leaves the rest for seizures to arrive.
+const OUTAGE_WAIT: Span = Span::seconds(30);
 
 /// How near a lien is to expiry. `Overdue` is the end of `Lapsed`: the lien may have expired.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,9 +29,22 @@ pub(crate) struct Links {
     /// How far before expiry each phase but the last ends, in heights.
     leads: [u64; 3],
     /// One for each collateral ledger.
-    bounds: Vec<Bound>,
-    /// What is left of the grace that follows a jump of the venue's clock.
-    grace: Option<Span>,
+    links: Vec<Link>,
+    /// Whether any link is in a grace.
+    in_grace: bool,
+    /// What is left of the wait that follows an outage.
+    outage_wait: Span,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Link {
+    bound: Bound,
+    /// The greatest height that the ledger has signed for. Messages before it may still wait.
+    seen: Height,
+    /// The upper bound as this block's messages found it, before their own checkpoint lowered it.
+    upper_on_arrival: Option<Height>,
+    /// What is left of its grace.
+    grace: Span,
 }
 
 impl Links {
@@ -30,26 +52,69 @@ impl Links {
         Self {
             protocol,
             leads: [protocol.backing_window(), protocol.window(), 0],
-            bounds: vec![Bound::default(); collateral_ledgers],
-            grace: None,
+            links: vec![Link::default(); collateral_ledgers],
+            in_grace: false,
+            outage_wait: Span(0),
         }
     }
 
+    /// Version 1 had one grace, for every link that was not fresh.
+    pub fn upgraded(old: &venue_v1::links::Links) -> Self {
+        let link = |&bound: &Bound| {
+            let grace = old.grace.filter(|_| !bound.fresh).unwrap_or_default();
+            Link { bound, grace, ..Link::default() }
+        };
+        Self { links: old.bounds.iter().map(link).collect(), ..Self::new(old.protocol, 0) }
+    }
+
     /// Takes the bounds of a block that comes `elapsed` after the last.
-    pub fn advance(&mut self, peers: &[Peer], elapsed: Span) {
-        for peer in peers {
+    pub fn advance(&mut self, context: &mut Context, elapsed: Span) {
+        for peer in &context.peers {
             let mut bound = peer.bound;
             if Bug::CreditFromLastSeenHeight.planted() {
                 bound.upper = bound.upper.map(|_| bound.proven);
             }
-            self.bounds[peer.ledger.index() - 1] = bound;
+            let link = &mut self.links[peer.ledger.index() - 1];
+            let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
+            link.upper_on_arrival = run_on.max(bound.upper);
+            link.seen = peer.seen.max(bound.proven);
+            link.bound = bound;
         }
-        let grace = if self.is_jump(elapsed) {
-            self.grace.or(Some(Span(self.protocol.seizure_window.0 / 10)))
-        } else {
-            self.grace.map(|left| Span(left.0.saturating_sub(elapsed.0)))
+        let (window, was_down) = (self.protocol.seizure_window.0, self.is_jump(elapsed));
+        let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
+        self.outage_wait = match was_down {
+            true => OUTAGE_WAIT.min(Span(window / 10)),
+            false => run_down(self.outage_wait),
         };
-        self.grace = grace.filter(|left| left.0 > 0 && !self.all_fresh());
+        let all_fresh = self.first_stale().is_none();
+        self.set_graces(context, |link| {
+            let left = match link.grace {
+                Span(0) if was_down => Span(window / 2),
+                // A second outage does not renew it, or a dead link could put off lapses for ever.
+                left if was_down => left,
+                left => run_down(left),
+            };
+            let has_waited = left.0 <= window / 2 - window / 10;
+            if all_fresh || link.bound.fresh && has_waited { Span(0) } else { left }
+        });
+    }
+
+    /// Ends every link's grace at the operators' word.
+    pub fn end_grace(&mut self, context: &mut Context) {
+        self.set_graces(context, |_| Span(0));
+    }
+
+    fn set_graces(&mut self, context: &mut Context, left: impl Fn(&Link) -> Span) {
+        self.in_grace = false;
+        for (ledger, link) in self.ledgers().zip(&mut self.links) {
+            let was_running = link.grace > Span(0);
+            link.grace = left(link);
+            let running = link.grace > Span(0);
+            self.in_grace |= running;
+            if running != was_running {
+                context.emit(Event::Grace { ledger, running });
+            }
+        }
     }
 
     /// Whether so long a gap between two blocks means that the venue was down.
@@ -57,16 +122,25 @@ impl Links {
         elapsed > self.protocol.stale_after
     }
 
-    pub fn in_grace(&self) -> bool {
-        self.grace.is_some()
+    /// Whether the venue came back from an outage only moments ago.
+    pub fn follows_outage(&self) -> bool {
+        self.outage_wait > Span(0)
     }
 
-    pub fn all_fresh(&self) -> bool {
-        self.bounds.iter().all(|bound| bound.fresh)
+    pub fn in_grace(&self) -> bool {
+        self.in_grace
+    }
+
+    pub fn require_grace(&self) -> Result<(), Refusal> {
+        Refusal::unless(self.in_grace, "no link is in a grace")
+    }
+
+    pub fn in_grace_on(&self, ledger: LedgerId) -> bool {
+        self.link(ledger).grace > Span(0)
     }
 
     pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> + use<> {
-        (1..=self.bounds.len() as u16).map(LedgerId)
+        (1..=self.links.len() as u16).map(LedgerId)
     }
 
     pub fn first_stale(&self) -> Option<LedgerId> {
@@ -74,8 +148,21 @@ impl Links {
     }
 
     #[inline]
+    fn link(&self, ledger: LedgerId) -> &Link {
+        &self.links[ledger.index() - 1]
+    }
+
+    #[inline]
     pub fn bound(&self, ledger: LedgerId) -> &Bound {
-        &self.bounds[ledger.index() - 1]
+        &self.link(ledger).bound
+    }
+
+    pub fn seen(&self, ledger: LedgerId) -> Height {
+        self.link(ledger).seen
+    }
+
+    pub fn upper_on_arrival(&self, ledger: LedgerId) -> Option<Height> {
+        self.link(ledger).upper_on_arrival
     }
 
     /// Whether claims on `ledger` may back new risk.

@@ -11,6 +11,8 @@ use wire::{
 };
 
 use crate::collateral::expiries::Expiries;
+use crate::collateral::outflow::Outflow;
+use crate::collateral::supply::Supply;
 use crate::funding::Funding;
 use crate::loss::holders::Holders;
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, worth_floor};
@@ -56,6 +58,8 @@ pub(crate) struct AssetState {
     pub pool: Amount,
     /// Seizures whose result has not arrived.
     pub in_flight: Amount,
+    pub supply: Supply,
+    pub outflow: Outflow,
 }
 
 impl Listings {
@@ -204,6 +208,8 @@ impl AssetState {
             expiries: Expiries::default(),
             pool: Amount::ZERO,
             in_flight: Amount::ZERO,
+            supply: Supply::default(),
+            outflow: Outflow::default(),
         }
     }
 
@@ -216,6 +222,8 @@ impl AssetState {
             expiries: same(&old.expiries),
             pool: old.pool,
             in_flight: old.in_flight,
+            supply: Supply::upgraded(old.claimed),
+            outflow: Outflow::default(),
         }
     }
 
@@ -261,12 +269,6 @@ impl AssetState {
             false => Usd::ZERO,
             true => Usd(mul_div_ceil(amount.wide(), self.feed.price.wide(), MICRO)),
         }
-    }
-
-    /// Whether `more` can be counted. Only a ledger that lies about its supply gets near the limit.
-    pub fn has_room_for(&self, more: Amount) -> bool {
-        let total = self.claimed.wide() + self.pool.wide() + self.in_flight.wide() + more.wide();
-        total <= 8 * Amount::MAX.wide()
     }
 }
 

@@ -22,6 +22,8 @@ pub(crate) struct Standing {
     pub lapsed_credit: Usd,
     /// The cash from unconfirmed seizures on liens that may have expired.
     pub overdue: Usd,
+    /// The part of `lapsed_credit` and `overdue` that is on links in a grace.
+    pub excused: Usd,
     /// What seizing every claim would raise.
     pub fetch: Usd,
     /// The part of `fetch` that is on stale links.
@@ -116,6 +118,9 @@ impl Venue {
             if !self.links.bound(asset.terms.ledger).fresh {
                 standing.stale_fetch += fetch;
             }
+            if self.links.in_grace_on(asset.terms.ledger) {
+                standing.excused += asset.credit(lapsed) + holding[Phase::Overdue].seized_value;
+            }
             standing.has_lapsed |= lapsed > Amount::ZERO;
             standing.unpriced += asset.unpriced(live + lapsed);
             standing.fetch_at_risk += asset.at_risk(live + lapsed, asset.terms.conversion_fee);
@@ -149,7 +154,7 @@ impl Venue {
 
     /// The equity that liquidation goes by.
     pub(crate) fn liquidation_equity(&self, standing: &Standing) -> Usd {
-        if self.links.in_grace() { standing.lenient_equity() } else { standing.equity() }
+        standing.equity() + standing.excused
     }
 
     /// Judges `holdings` and `net_cash`. `engaged` says whether there are positions or orders.

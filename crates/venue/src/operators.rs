@@ -48,11 +48,16 @@ impl Venue {
                 context.emit(operated);
                 return Ok(self.issue_payout(context, FUND, payout));
             }
+            Operation::SetSupplyCap { asset, cap } => self.check_cap(*asset, *cap)?,
+            Operation::EndGrace => self.links.require_grace()?,
             _ => return Err(Refusal::WrongLedger),
         }
         context.emit(operated);
-        if let Operation::SetAsset { asset } = operation {
-            self.fund_pool_late(context, asset);
+        match operation {
+            Operation::SetAsset { asset } => self.fund_pool_late(context, asset),
+            Operation::SetSupplyCap { asset, cap } => self.set_cap(context, *asset, *cap),
+            Operation::EndGrace => self.links.end_grace(context),
+            _ => {}
         }
         self.assess_prices(context);
         self.listings.epoch += 1;

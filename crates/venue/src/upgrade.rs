@@ -4,21 +4,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Venue;
 use crate::account::Accounts;
+use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
 use crate::loss::review::Trouble;
+use crate::settlement::Settlement;
 
 impl Venue {
     pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
         Self {
             now: old.now,
             terms: old.terms.clone(),
-            links: same(&old.links),
+            links: Links::upgraded(&old.links),
             listings: Listings::upgraded(old),
             prices_moved: old.prices_moved,
             accounts: Accounts::upgraded(old),
             claims: same(&old.claims),
-            sweeps: same(&old.sweeps),
+            ageing: same(&old.sweeps),
             orders: same(&old.orders),
             timers: same(&old.timers),
             trouble: Trouble::upgraded(&old.trouble),
@@ -26,7 +28,8 @@ impl Venue {
             write_downs: Default::default(),
             pause: None,
             fund: Fund::upgraded(&old.fund),
-            settlement: same(&old.settlement),
+            settlement: Settlement::upgraded(&old.settlement),
+            calls: Default::default(),
             counts: same(&old.counts),
             allowance: Default::default(),
             watch: Default::default(),

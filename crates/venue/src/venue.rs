@@ -9,8 +9,10 @@ use wire::{
 
 use crate::account::{AccountId, Accounts};
 use crate::budget::{Allowance, Task};
+use crate::collateral::calls::Calls;
 use crate::collateral::claims::Claims;
-use crate::collateral::stages::Sweeps;
+use crate::collateral::release::Release;
+use crate::collateral::stages::Ageing;
 use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
@@ -35,7 +37,7 @@ pub struct Venue {
     pub(crate) prices_moved: Stamp,
     pub(crate) accounts: Accounts,
     pub(crate) claims: Claims,
-    pub(crate) sweeps: Sweeps,
+    pub(crate) ageing: Ageing,
     pub(crate) orders: Orders,
     pub(crate) timers: Timers,
     pub(crate) trouble: Trouble,
@@ -44,6 +46,7 @@ pub struct Venue {
     pub(crate) pause: Option<Pause>,
     pub(crate) fund: Fund,
     pub(crate) settlement: Settlement,
+    pub(crate) calls: Calls,
     pub(crate) counts: Counts,
     pub(crate) allowance: Allowance,
     #[borsh(skip)]
@@ -76,7 +79,7 @@ impl Rules for Venue {
             prices_moved: Stamp(0),
             accounts: Accounts::with_fund(),
             claims: Claims::default(),
-            sweeps: Sweeps::new(collateral_ledgers),
+            ageing: Ageing::new(collateral_ledgers),
             orders: Orders::default(),
             timers: Timers::default(),
             trouble: Trouble::default(),
@@ -85,6 +88,7 @@ impl Rules for Venue {
             pause: None,
             fund: Fund::default(),
             settlement: Settlement::default(),
+            calls: Calls::default(),
             counts: Counts::default(),
             allowance: Allowance::default(),
             watch: Watch::default(),
@@ -108,7 +112,9 @@ impl Rules for Venue {
             .map(|command| self.act(context, &command.signer, &command.action))
             .collect();
         self.update_prices(context);
-        self.settle();
+        self.set_default_caps(context);
+        self.refill_outflows(context, elapsed);
+        self.settle(context);
         self.accrue_funding(
             context,
             if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
@@ -123,7 +129,7 @@ impl Rules for Venue {
             self.warm_messages(batch);
             batch.iter().for_each(|(source, message)| self.receive(context, *source, message));
         }
-        self.run_task(Task::Stages, |venue, budget| venue.sweep_stages(context, budget));
+        self.run_task(Task::Stages, |venue, budget| venue.age_claims(context, budget));
         self.run_task(Task::Revisits, Self::revisit_watched);
         self.review_touched(context);
         self.reckon();
@@ -138,9 +144,10 @@ impl Rules for Venue {
         });
         self.pause_if_unfinished(context);
         if self.pause.is_none() {
-            self.work_while_running(context, elapsed, rechecked);
+            self.work_while_running(context, rechecked);
         }
 
+        self.run_home_releases(context, inbox);
         let (mut outcomes, mut reported) =
             (Vec::with_capacity(commands.len()), reported.into_iter());
         for batch in commands.chunks(WARM_BATCH) {
@@ -154,6 +161,7 @@ impl Rules for Venue {
             }));
         }
         self.review_touched(context);
+        self.close_empty_accounts();
         self.reckon();
         self.allowance.end_block(&mut context.work);
         outcomes
@@ -164,7 +172,7 @@ impl Rules for Venue {
     }
 
     fn holders(&self) -> Vec<wire::Key> {
-        (0..self.accounts.len()).map(|id| self.accounts[AccountId(id)].key).collect()
+        self.accounts.keys().collect()
     }
 
     fn drop_indexes(&mut self) {
@@ -182,10 +190,11 @@ impl Rules for Venue {
                     || self.market_to_empty().is_some()
                     || self.write_downs.is_repaying()
                     || self.settlement.is_collecting()
+                    || self.calls.is_running()
             }
         };
         money_waits
-            || self.sweeps.is_behind()
+            || self.ageing.is_behind()
             || self.timers.is_behind(self.now)
             || self.fund.survey.is_blind()
     }
@@ -197,7 +206,7 @@ fn is_report(command: &Command) -> bool {
 
 impl Venue {
     /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
-    fn advance(&mut self, context: &Context) -> Span {
+    fn advance(&mut self, context: &mut Context) -> Span {
         if self.now == Stamp(0) {
             self.now = context.block.stamp;
             self.settlement = Settlement::starting(self.now);
@@ -208,7 +217,7 @@ impl Venue {
         if context.restored {
             self.skip_lost_ids();
         }
-        self.links.advance(&context.peers, elapsed);
+        self.links.advance(context, elapsed);
         if self.links.is_jump(elapsed) {
             self.listings.feeds().for_each(Feed::forget);
         }
@@ -224,7 +233,7 @@ impl Venue {
     }
 
     /// The background work that a pause holds up.
-    fn work_while_running(&mut self, context: &mut Context, elapsed: Span, rechecked: bool) {
+    fn work_while_running(&mut self, context: &mut Context, rechecked: bool) {
         self.work_off_trouble(context);
         if rechecked {
             self.run_task(Task::Unwinding, |venue, budget| venue.unwind_fund(context, budget));
@@ -233,9 +242,8 @@ impl Venue {
             venue.empty_delisted_markets(context, budget)
         });
         self.run_task(Task::Repayment, |venue, budget| venue.repay(context, budget));
-        self.run_task(Task::Collection, |venue, budget| {
-            venue.collect_debts(context, elapsed, budget)
-        });
+        self.run_task(Task::Collection, |venue, budget| venue.collect_debts(context, budget));
+        self.run_task(Task::Calls, |venue, budget| venue.continue_calls(context, budget));
         self.reckon();
         self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
     }
@@ -256,9 +264,11 @@ impl Venue {
                 let results = instructions.iter().map(|it| self.instruct(context, id, it));
                 Ok(Done::Traded { results: results.collect() })
             }
-            Action::Release { lien, amount } => {
-                let amount = self.release(context, signer, *lien, *amount)?;
-                Ok(Done::Dropped { lien: *lien, amount })
+            &Action::Release { lien, amount } => {
+                self.release(context, signer, Release { lien, amount, seize_max: None })
+            }
+            &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => {
+                self.release(context, signer, Release { lien, amount, seize_max })
             }
             Action::Payout { asset, value, cut_max } => {
                 self.pay_out(context, signer, *asset, *value, *cut_max)
@@ -277,7 +287,6 @@ impl Venue {
             | Action::Lock { .. }
             | Action::TopUp { .. }
             | Action::Extend { .. }
-            | Action::ReleaseWithLimits { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

@@ -112,7 +112,7 @@ impl Venue {
 
     fn risk_view(&self) -> Risk {
         Risk {
-            accounts: u64::from(self.accounts.len() - 1),
+            accounts: self.accounts.traders(),
             positions: self.counts.positions,
             open_orders: self.orders.len() as u64,
             in_breach: self.trouble.in_breach,
@@ -142,6 +142,11 @@ impl Venue {
             pool: asset.pool,
             seizures_in_flight: asset.in_flight,
             expiries: HORIZONS.map(expiring).to_vec(),
+            supply_cap: asset.supply.cap.unwrap_or_default(),
+            room: asset.room(),
+            deposits_waiting: asset.supply.deposits_waiting,
+            outflow_limit: asset.outflow.size,
+            outflow_available: asset.outflow.tokens,
         }
     }
 
@@ -152,9 +157,12 @@ impl Venue {
         key: &Key,
         action: &wire::Action,
     ) -> Result<Preview, Refusal> {
-        use wire::Action::{Payout, Release, Trade};
+        use wire::Action::{Payout, Release, ReleaseWithLimits, Trade};
         Refusal::unless(
-            matches!(action, Trade { .. } | Release { .. } | Payout { .. }) && *key != Key::FUND,
+            matches!(
+                action,
+                Trade { .. } | Release { .. } | ReleaseWithLimits { .. } | Payout { .. }
+            ) && *key != Key::FUND,
             "only a trader's orders, releases and payouts can be previewed",
         )?;
         action.check_size()?;

@@ -83,7 +83,7 @@ impl Venue {
                     self.claims.warm_lien(*lien);
                     self.accounts.warm_key(owner);
                 }
-                Message::ReleaseAsked { lien, .. } => self.claims.warm_lien(*lien),
+                Message::ReleaseRequested { lien, .. } => self.claims.warm_lien(*lien),
                 Message::SeizureResult { seizure, .. } => self.claims.warm_seizure(*seizure),
                 _ => {}
             }
@@ -96,7 +96,7 @@ impl Venue {
                     owners.extend(self.accounts.find(owner));
                     expiries.push((*source, expiry));
                 }
-                Message::ReleaseAsked { lien, .. } => {
+                Message::ReleaseRequested { lien, .. } => {
                     let Some(place) = self.claims.place(lien) else { continue };
                     owners.push(place.account);
                     expiries.push((place.ledger, place.expiry));

@@ -88,14 +88,21 @@ pub enum Done {
     Accepted,
     /// The lien as a lock, top-up or extension left it.
     Lien { lien: Lien },
-    /// The venue dropped this much of its claim.
+    /// What version 1 of the rules said in place of [`Released`](Self::Released).
+    #[serde(skip_deserializing)]
     Dropped { lien: LienId, amount: Amount },
     /// One result for each instruction, in order.
     Traded { results: Vec<InstructionResult> },
     /// The venue issued this payout.
     Payout { payout: Payout },
     /// The venue dropped this much of its claim, after these seizures for what was owed.
-    Released { lien: LienId, amount: Amount, seizures: Vec<Seizure> },
+    #[serde(rename = "dropped")]
+    Released {
+        lien: LienId,
+        amount: Amount,
+        #[serde(default)]
+        seizures: Vec<Seizure>,
+    },
 }
 
 /// A ledger's final word on a command. A refusal changes nothing.

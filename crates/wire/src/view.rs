@@ -332,6 +332,14 @@ pub struct AssetRisk {
     pub pool: Amount,
     pub seizures_in_flight: Amount,
     pub expiries: Vec<Expiring>,
+    pub supply_cap: Amount,
+    /// What is left under the cap for newcomers.
+    pub room: Amount,
+    /// Deposits to the fund that count once the cap is raised.
+    pub deposits_waiting: Amount,
+    /// The size of the pool's outflow bucket, and what may leave now.
+    pub outflow_limit: Amount,
+    pub outflow_available: Amount,
 }
 
 /// `amount` is claimed on liens that expire within `within`.

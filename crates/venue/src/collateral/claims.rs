@@ -273,8 +273,13 @@ impl Venue {
         change: ClaimChange,
     ) {
         let left = self.claims.amount(&place) - amount;
+        let reserve = self.free_reserve(place.account, place.asset);
         self.set_claim(place, left);
+        self.set_reserve(place.account, place.asset, reserve);
         let claim = self.claim_view(place, left);
+        if claim.stage == Stage::Lapsed || change == ClaimChange::WrittenOff {
+            self.carry_lapsed(place, amount, change);
+        }
         context.emit(Event::Claim {
             account: self.accounts[place.account].key,
             claim,

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Amount, AssetId, Height, Seizure, Usd};
 
 use crate::links::{Links, Phase};
+use crate::upgrade::same;
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tally {
@@ -23,6 +24,8 @@ pub(crate) struct Holding {
     /// No lien in it expires before this.
     pub soonest: Height,
     pub tallies: [Tally; 4],
+    /// The room under the asset's cap that is kept for it. It is never more than its claims.
+    pub reserve: Amount,
 }
 
 impl Tally {
@@ -52,6 +55,12 @@ impl SubAssign for Tally {
 }
 
 impl Holding {
+    pub fn upgraded(old: &venue_v1::collateral::holding::Holding) -> Self {
+        let (asset, staged_at, soonest) = (old.asset, old.staged_at, old.soonest);
+        let reserve = old.tallies.iter().map(|tally| tally.claimed).sum();
+        Self { asset, staged_at, soonest, tallies: same(&old.tallies), reserve }
+    }
+
     /// Whether its link has never had a fresh echo.
     pub fn is_pending(&self) -> bool {
         self.staged_at.is_none()
@@ -89,8 +98,8 @@ pub(super) fn retally(
     removed: Tally,
 ) {
     let index = holdings.binary_search_by_key(&asset, |it| it.asset).unwrap_or_else(|index| {
-        let empty =
-            Holding { asset, staged_at: upper, soonest: expiry, tallies: Default::default() };
+        let (tallies, reserve) = Default::default();
+        let empty = Holding { asset, staged_at: upper, soonest: expiry, tallies, reserve };
         holdings.reserve_exact(1);
         holdings.insert(index, empty);
         index

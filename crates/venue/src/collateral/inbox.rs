@@ -5,23 +5,18 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, ClaimChange, Event, Height, Key, LedgerId, LienId, Message,
+    Amount, AssetId, ClaimChange, Event, Height, Key, LedgerId, LienId, Message, ReturnCause,
 };
 
 use super::claims::Place;
-use crate::account::FUND;
-use crate::{ACCOUNT_CLAIMS_MAX, Venue};
+use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN, Venue};
 
 impl Venue {
+    /// Applies any message but a request for a release, which runs later in the block.
     pub(crate) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
         match *message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == source => {
                 self.lock(context, lien, owner, asset, added, expiry);
-            }
-            Message::ReleaseAsked { lien, owner, amount } if lien.ledger == source => {
-                if let Err(refusal) = self.release(context, &owner, lien, amount) {
-                    context.send(source, Message::ReleaseRefused { lien, owner, refusal });
-                }
             }
             Message::SeizureResult { seizure, executed } => {
                 self.settle_seizure(context, source, seizure, executed);
@@ -48,27 +43,59 @@ impl Venue {
         if foreign || mismatched || owner == Key::FUND || known.is_none() && added == Amount::ZERO {
             return;
         }
-        let has_room = listed.is_some_and(|it| it.has_room_for(added));
-        let account = known.map_or_else(|| self.accounts.open(owner), |known| known.account);
-        let mut place = Place { account, asset, expiry, ledger, serial };
-        if let Some(known) = known {
-            place = self.extend(known, expiry);
+        let place = match known {
+            Some(known) => self.extend(known, expiry),
+            None => Place { account: self.accounts.open(owner), asset, expiry, ledger, serial },
+        };
+        self.admit_claim(context, place, added);
+    }
+
+    /// Adds to a claim as much of `added` as can be kept, and drops the rest back to its owner.
+    pub(super) fn admit_claim(&mut self, context: &mut Context, place: Place, added: Amount) {
+        let Place { account: id, asset, .. } = place;
+        let (account, lien) = (self.accounts[id].key, place.lien());
+        let resets_reserve = added > Amount::ZERO && self.listings.asset(asset).is_ok();
+        if resets_reserve {
+            self.free_reserve(id, asset);
         }
-        let claimed = known.and_then(|_| self.claims.get(&place));
-        let before = claimed.map_or(Amount::ZERO, |it| it.amount);
-        if !has_room || known.is_none() && self.accounts[account].claims >= ACCOUNT_CLAIMS_MAX {
-            return self.send_back(context, place, before, added);
+        let claimed = self.claims.get(&place);
+        let (amount, cause) = self.admissible(place, claimed.is_none(), added);
+        let total = claimed.map_or(Amount::ZERO, |it| it.amount) + amount;
+        let claim = self.claim_view(place, total);
+        if total > Amount::ZERO || added == Amount::ZERO {
+            self.replace_claim(place, claimed, total);
+            self.ageing.admit(&place);
+            context.emit(Event::Claim { account, claim, change: ClaimChange::Locked, amount });
         }
-        self.replace_claim(place, claimed, before + added);
-        self.sweeps.admit(&place);
-        let claim = self.claim_view(place, before + added);
-        context.emit(Event::Claim {
-            account: owner,
-            claim,
-            change: ClaimChange::Locked,
-            amount: added,
-        });
-        self.touch(account);
+        if resets_reserve {
+            self.set_reserve(id, asset, self.listings[asset].room());
+        }
+        if amount < added {
+            let amount = added - amount;
+            context.emit(Event::LockReturned { account, claim, amount, cause });
+            context.send(lien.ledger, Message::Drop { lien, amount });
+        }
+        self.touch(id);
+    }
+
+    /// How much of `added` can be kept, and why any more cannot.
+    fn admissible(&self, place: Place, is_new: bool, added: Amount) -> (Amount, ReturnCause) {
+        let Ok(asset) = self.listings.asset(place.asset) else {
+            return (Amount::ZERO, ReturnCause::UnlistedAsset);
+        };
+        let is_dust = |amount| {
+            is_new && asset.feed.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN
+        };
+        let fitting = added.min(asset.room());
+        if is_new && self.accounts[place.account].claims >= ACCOUNT_CLAIMS_MAX {
+            (Amount::ZERO, ReturnCause::TooManyClaims)
+        } else if !is_dust(fitting) {
+            (fitting, ReturnCause::SupplyCap)
+        } else if is_dust(added) {
+            (Amount::ZERO, ReturnCause::TooSmall)
+        } else {
+            (Amount::ZERO, ReturnCause::SupplyCap)
+        }
     }
 
     /// Moves a lien's claim and seizures to `expiry`, if that is later, and returns their place.
@@ -78,49 +105,14 @@ impl Venue {
         }
         let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));
         let seizures: Vec<_> = self.claims.seizures_on(old).collect();
+        let reserve = self.free_reserve(old.account, old.asset);
         seizures.iter().for_each(|seizure| _ = self.take_seizure(old.ledger, seizure.id));
         self.set_claim(old, Amount::ZERO);
         self.set_claim(new, amount);
         self.claims.remember(new);
         seizures.iter().for_each(|seizure| self.add_seizure(new, *seizure));
-        self.sweeps.admit(&new);
-        self.touch(new.account);
+        self.set_reserve(new.account, new.asset, reserve);
+        self.ageing.admit(&new);
         new
-    }
-
-    /// Drops at once what cannot be kept: an asset that is not listed here, or a lock past a limit.
-    fn send_back(&self, context: &mut Context, place: Place, kept: Amount, amount: Amount) {
-        let (account, lien) = (self.accounts[place.account].key, place.lien());
-        let whole = Amount(kept.0.saturating_add(amount.0));
-        for (total, change) in [(whole, ClaimChange::Locked), (kept, ClaimChange::Released)] {
-            let claim = wire::Claim { amount: total, ..self.claim_view(place, kept) };
-            context.emit(Event::Claim { account, claim, change, amount });
-        }
-        context.send(lien.ledger, Message::Drop { lien, amount });
-    }
-
-    fn fund_pool(
-        &mut self,
-        context: &mut Context,
-        source: LedgerId,
-        asset: AssetId,
-        amount: Amount,
-    ) {
-        let Ok(listed) = self.listings.asset(asset) else {
-            return self.fund.keep_unlisted(source, asset, amount);
-        };
-        if listed.terms.ledger == source && listed.has_room_for(amount) {
-            let value = listed.worth(amount);
-            self.listings[asset].pool += amount;
-            self.fund.booked += value;
-            self.move_cash(context, FUND, value, CashReason::PoolFunded { asset, amount });
-        }
-    }
-
-    /// Counts the deposits that were proven before `asset` was listed here.
-    pub(crate) fn fund_pool_late(&mut self, context: &mut Context, asset: &wire::Asset) {
-        if let Some(amount) = self.fund.take_unlisted(asset.ledger, asset.id) {
-            self.fund_pool(context, asset.ledger, asset.id, amount);
-        }
     }
 }

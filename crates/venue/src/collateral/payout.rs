@@ -81,7 +81,7 @@ impl Venue {
             return Err(Refusal::LinkStale { ledger });
         }
         check_backlog(context, ledger)?;
-        if self.expired_unswept() > self.fund.reckoning.drawable() {
+        if self.awaiting_write_off() > self.fund.reckoning.drawable() {
             return Err(Refusal::Backlogged);
         }
         // Nobody is cut by a deficit that is only the worst case.
@@ -108,15 +108,19 @@ impl Venue {
 
     /// As much of `asset` as `value` buys. If the pool is short, debts are called in early.
     fn plan_payout(&mut self, to: Key, asset: AssetId, value: Usd) -> Result<Payout, Refusal> {
-        let listed = &self.listings[asset];
+        let listed = &mut self.listings[asset];
         let amount = amount_floor(value, listed.feed.price);
         let mut available = listed.pool;
         if Bug::PayoutFromUnconfirmedSeizure.planted() {
             available += listed.in_flight;
         }
+        let may_leave = listed.outflow.allows(amount.min(listed.pool));
         if amount > available || available == Amount::ZERO {
-            self.settlement.collect_early(asset, amount.max(Amount(1)));
+            self.calls.call_in(asset, amount.max(Amount(1)));
             return Err(Refusal::PoolShort { available });
+        }
+        if !may_leave {
+            return Err(Refusal::OutflowLimit { asset, available: listed.outflow.tokens });
         }
         Refusal::unless(
             amount > Amount::ZERO,
@@ -134,10 +138,12 @@ impl Venue {
     ) -> Done {
         let Payout { id, to, asset, amount, value, cut } = payout;
         let listed = &mut self.listings[asset];
-        listed.pool -= match Bug::PayoutFromUnconfirmedSeizure.planted() {
+        let pooled = match Bug::PayoutFromUnconfirmedSeizure.planted() {
             true => amount.min(listed.pool),
             false => amount,
         };
+        listed.pool -= pooled;
+        listed.outflow.tokens -= pooled;
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
         self.counts.last_payout += 1;
         self.fund.booked -= value;

@@ -2,32 +2,46 @@
 //! the block that issues the `Drop`. A refused release seizes nothing.
 
 use ledger::Context;
-use wire::{Amount, ClaimChange, Key, LedgerId, LienId, Refusal, SeizureReason, Usd};
+use wire::{
+    Amount, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal, SeizureReason, Usd,
+};
 
 use super::claims::Place;
 use super::holding::{Holding, Tally};
-use crate::Venue;
 use crate::account::AccountId;
 use crate::budget::Budget;
 use crate::links::Phase;
 use crate::math::{amount_ceil, share_ceil};
 use crate::stake::Exposure;
 use crate::trading::entry::order_deposit;
+use crate::{CLAIM_VALUE_MIN, Venue};
+
+/// What an owner asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Release {
+    pub lien: LienId,
+    /// `None` is all that can be spared.
+    pub amount: Option<Amount>,
+    /// The most that may be seized first.
+    pub seize_max: Option<Usd>,
+}
 
 impl Venue {
-    /// Drops `wanted` of a claim, or all that can be spared, and returns how much that was.
     pub(crate) fn release(
         &mut self,
         context: &mut Context,
         owner: &Key,
-        lien: LienId,
-        wanted: Option<Amount>,
-    ) -> Result<Amount, Refusal> {
+        release: Release,
+    ) -> Outcome {
+        let Release { lien, amount: wanted, seize_max } = release;
         let (place, mut left) = self.releasable(context, owner, lien, wanted)?;
         self.require_running()?;
         let id = place.account;
         let standing = self.current_standing(id);
         let engaged = self.accounts[id].is_engaged();
+        if let Some(limit) = seize_max.filter(|limit| standing.owes() > *limit) {
+            return Err(Refusal::SeizureTooLarge { owed: standing.owes(), limit });
+        }
         if standing.exposure.net_cash(self.accounts[id].cash) > Usd::ZERO {
             self.reckon();
         }
@@ -37,7 +51,7 @@ impl Venue {
         let plan = self.plan_seizures(id, standing.owes(), SeizureReason::Release, budget);
         let mut holdings = self.accounts[id].holdings.clone();
         let mut cash = standing.exposure.net_cash(self.accounts[id].cash);
-        for (from, seizure) in &plan {
+        for (from, seizure) in &plan.seizures {
             self.retally(
                 &mut holdings,
                 *from,
@@ -65,13 +79,33 @@ impl Venue {
         };
         self.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
         self.cover(&self.accounts[id], &self.backing(&holdings, cash, engaged), required)?;
+        let amount = self.leaving_no_dust(place, amount, left)?;
 
         self.issue_seizures(context, id, &plan);
         if amount > Amount::ZERO {
             self.cut_claim(context, place, amount, ClaimChange::Released);
             self.touch(id);
         }
-        Ok(amount)
+        let seizures = plan.seizures.iter().map(|(_, seizure)| *seizure).collect();
+        Ok(Done::Released { lien, amount, seizures })
+    }
+
+    /// Cuts `amount` so that what is left of `claimed` is nothing, or enough to be worth keeping.
+    fn leaving_no_dust(
+        &self,
+        place: Place,
+        amount: Amount,
+        claimed: Amount,
+    ) -> Result<Amount, Refusal> {
+        let price = self.listings[place.asset].feed.known_price();
+        let minimum = price.map_or(Amount::ZERO, |it| amount_ceil(CLAIM_VALUE_MIN, it, Rate::ZERO));
+        if amount == claimed {
+            Ok(amount)
+        } else if claimed > minimum {
+            Ok(amount.min(claimed - minimum))
+        } else {
+            Err(Refusal::BelowMinimum { minimum })
+        }
     }
 
     /// The claim that `owner` is asking about, if its link can take a release.

@@ -1,6 +1,6 @@
 //! Ageing claims as the bound on their ledger's height moves, forwards or back.
 //!
-//! An account is restaged whenever it is judged, so no decision rests on an old stage. A sweep
+//! An account is restaged whenever it is judged, so no decision rests on an old stage. A pass
 //! finds the accounts that nobody is asking about, and tells their owners.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,20 +15,20 @@ use crate::account::AccountId;
 use crate::budget::Budget;
 use crate::listings::AssetState;
 
-/// A point in one ledger's liens, ordered by expiry and serial. Those before it have been swept.
+/// A point in one ledger's liens, ordered by expiry and serial. Those before it have been aged.
 type Cursor = Date;
 
-/// What a ledger is swept for, most urgent first.
+/// What each ledger's liens are searched for, most urgent first.
 const LINES: usize = 5;
 const EXPIRED: usize = 2;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Sweeps {
+pub(crate) struct Ageing {
     cursors: Vec<[Cursor; LINES]>,
     behind: bool,
 }
 
-impl Sweeps {
+impl Ageing {
     pub fn new(collateral_ledgers: usize) -> Self {
         Self { cursors: vec![Default::default(); collateral_ledgers], behind: false }
     }
@@ -97,36 +97,36 @@ impl Venue {
         holding.soonest = claim.into_iter().chain(seizure).min().unwrap_or_default();
     }
 
-    pub(crate) fn sweep_stages(&mut self, context: &mut Context, budget: &mut Budget) {
-        self.sweeps.behind = false;
+    pub(crate) fn age_claims(&mut self, context: &mut Context, budget: &mut Budget) {
+        self.ageing.behind = false;
         for line in 0..LINES {
             for ledger in self.links.ledgers() {
-                let target = (self.sweep_targets(ledger)[line], 0);
-                let mut cursor = self.sweeps.cursors[ledger.index() - 1][line];
-                self.sweep(context, ledger, &mut cursor, target, budget);
-                self.sweeps.cursors[ledger.index() - 1][line] = cursor;
-                self.sweeps.behind |= cursor != target;
+                let target = (self.ageing_targets(ledger)[line], 0);
+                let mut cursor = self.ageing.cursors[ledger.index() - 1][line];
+                self.age_toward(context, ledger, &mut cursor, target, budget);
+                self.ageing.cursors[ledger.index() - 1][line] = cursor;
+                self.ageing.behind |= cursor != target;
             }
         }
     }
 
     /// At least what the claims would fetch that are proven expired, and not written off yet.
-    pub(crate) fn expired_unswept(&self) -> Usd {
+    pub(crate) fn awaiting_write_off(&self) -> Usd {
         let expired = |asset: &AssetState| {
             asset.fetch(asset.expiries.by(self.links.bound(asset.terms.ledger).proven))
         };
-        if self.sweeps.behind { self.listings.assets.iter().map(expired).sum() } else { Usd::ZERO }
+        if self.ageing.behind { self.listings.assets.iter().map(expired).sum() } else { Usd::ZERO }
     }
 
     /// The expiries below which liens are lapsed, overdue, expired, expiring, and not pending.
-    fn sweep_targets(&self, ledger: LedgerId) -> [Height; LINES] {
+    fn ageing_targets(&self, ledger: LedgerId) -> [Height; LINES] {
         let bound = self.links.bound(ledger);
         let [expiring, lapsed, overdue] = self.links.thresholds(bound.upper);
         let known = Height(if bound.upper.is_some() { u64::MAX } else { 0 });
         [lapsed, overdue, bound.proven.plus(1), expiring, known]
     }
 
-    fn sweep(
+    fn age_toward(
         &mut self,
         context: &mut Context,
         ledger: LedgerId,
@@ -161,6 +161,7 @@ impl Venue {
         self.restage(place.account);
         let Some(claimed) = self.claims.get(&place) else { return };
         if place.expiry <= self.links.bound(lien.ledger).proven {
+            self.count_write_off(place.account, place.asset, claimed.amount);
             self.cut_claim(context, place, claimed.amount, ClaimChange::WrittenOff);
             self.touch(place.account);
         } else if claimed.told != self.links.stage(lien.ledger, place.expiry) {

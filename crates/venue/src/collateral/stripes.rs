@@ -52,6 +52,7 @@ impl<K: Grouped, V: Copy> Stripes<K, V> {
     /// The entries within `keys`, which must all be in one group.
     pub fn range(&self, keys: RangeInclusive<K>) -> impl DoubleEndedIterator<Item = (K, V)> {
         let list = match self.of(keys.start().group()) {
+            _ if keys.is_empty() => &[],
             Some(Stripe::Tree(tree)) => return Right(tree.range(keys).map(copied)),
             Some(Stripe::List(list)) => list.as_slice(),
             None => &[],

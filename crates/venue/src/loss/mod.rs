@@ -7,6 +7,7 @@ mod backstop;
 mod closing;
 pub(crate) mod fund;
 pub(crate) mod holders;
+mod lapses;
 pub(crate) mod liquidation;
 mod queue;
 pub(crate) mod review;

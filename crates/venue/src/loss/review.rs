@@ -200,14 +200,17 @@ impl Venue {
         self.trouble.in_breach += u64::from(waiting);
         self.trouble.in_breach -= u64::from(was_waiting);
         (account.breached, account.waiting, account.bankrupt) = (breached, waiting, bankrupt);
-        if waiting || standing.has_lapsed {
+        if account.is_empty() {
+            self.accounts.emptied.push(id);
+        }
+        if self.review_lapses(id, &standing) || waiting || standing.has_lapsed {
             self.trouble.watched.add(id);
         } else if was_waiting {
             self.trouble.watched.remove(id);
         }
         self.arm(id, &standing);
         match self.need(id, &standing) {
-            Some(Need::Seize(_)) => self.trouble.seizing.add(id),
+            Some(Need::Seize) => self.trouble.seizing.add(id),
             Some(_) => self.trouble.closing.add(id),
             None => {}
         }
@@ -220,6 +223,8 @@ fn slack(id: AccountId, account: &Account, standing: &Standing, line: Line) -> O
     match line {
         _ if id == FUND || !account.follows_prices() => None,
         Line::Bankruptcy if account.bankrupt || account.bad_debt.is_certain() => Some(Usd(-1)),
+        // No price can hurt an account that has no positions and owes nothing.
+        _ if account.positions().is_empty() && standing.balance >= standing.overdue => None,
         Line::Bankruptcy => Some(standing.solvency()),
         Line::Breach if account.breached => None,
         Line::Breach => Some(standing.equity() - standing.exposure.maintenance),

@@ -13,7 +13,7 @@ use super::holders::Place;
 use super::watch::Line;
 use crate::Venue;
 use crate::account::{Account, AccountId, FUND};
-use crate::budget::Budget;
+use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::collections::Sorted;
 use crate::listings::MarketState;
 use crate::math::{FINE_UNIT, fine, fine_value_floor, magnitude, mul_div_floor, value_floor};
@@ -24,8 +24,6 @@ use crate::stake::Position;
 const WHOLE_WAY: i128 = 10_i128.pow(30);
 /// A price has jumped if it moves this far at once. Smaller moves bring few accounts near bankruptcy.
 const JUMP: Rate = Rate(50_000);
-/// Looking at this many accounts takes about as long as one fill.
-pub(super) const VISITS_PER_STEP: usize = 16;
 /// If no more accounts than this hold what has jumped, they are all searched in the price's block.
 const SEARCHED_AT_ONCE: u64 = 65_536;
 

@@ -6,10 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
 
-use super::sweep::VISITS_PER_STEP;
 use crate::Venue;
 use crate::account::{AccountId, FUND};
-use crate::budget::Budget;
+use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::collections::Sorted;
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
 
@@ -149,7 +148,7 @@ impl Venue {
         let Some(repayment) = self.write_downs.repayment.take() else { return };
         self.reckon();
         let before = self.write_downs.total;
-        let spare = self.fund.reckoning.drawable() - self.expired_unswept();
+        let spare = self.fund.reckoning.drawable() - self.awaiting_write_off();
         let (mut next, value, owed) = match repayment {
             Repayment::Paying { next, value, owed } => (next, value, owed),
             Repayment::Due if spare <= Usd::ZERO => return,

@@ -290,6 +290,10 @@ impl Desk {
             .push((lien.ledger, Message::Locked { lien, owner, asset, added: n(amount), expiry }));
     }
 
+    pub fn set_cap(&mut self, asset: AssetId, cap: &str) {
+        self.operate(Operation::SetSupplyCap { asset, cap: n(cap) }).unwrap();
+    }
+
     pub fn fund_pool(&mut self, asset: AssetId, amount: &str) {
         self.inbox.push((ledger_of(asset), Message::PoolFunded { asset, amount: n(amount) }));
         self.tick();
@@ -332,7 +336,7 @@ impl Desk {
         amount: Option<&str>,
     ) -> Result<Amount, Refusal> {
         match self.run(name, Action::Release { lien, amount: amount.map(n) })? {
-            Done::Dropped { amount, .. } => Ok(amount),
+            Done::Released { amount, .. } => Ok(amount),
             other => panic!("{other:?}"),
         }
     }

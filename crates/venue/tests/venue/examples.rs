@@ -208,7 +208,9 @@ fn m_a_debtor_cannot_swap_in_a_lien_that_is_about_to_expire() {
     assert_eq!(code(ledger.run(&owner, brief)), "life_too_short");
 
     desk.wait(minutes(20));
-    assert_eq!((desk.account('A').seizures[0].amount, desk.dropped(lien)), (n("5000"), n("1000")));
+    assert_eq!((desk.account('A').seizures[0].amount, desk.dropped(lien)), (n("5000"), n("0")));
+    desk.confirm('A', true);
+    assert_eq!(desk.dropped(lien), n("1000"));
 }
 
 #[test]

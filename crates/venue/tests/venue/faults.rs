@@ -149,6 +149,7 @@ fn fault_10_the_largest_numbers_are_handled_or_refused() {
     let mut desk = Desk::with(|it| it.markets[0].open_interest_cap = Size::MAX);
     (desk.marks[0], desk.prices[0]) = (Price::MAX, Price::MAX);
     desk.confirm_prices();
+    desk.set_cap(USD, "4000000000000");
     for name in ['A', 'B'] {
         desk.queue_lock(key(name), USD, Amount::MAX, DAY);
     }
@@ -196,13 +197,12 @@ fn fault_13_shuffled_orders_all_land_and_none_lands_twice() {
     let mut venue = Solo::<Venue>::found(&desk.deployment, LedgerId::VENUE);
     let mut home = Solo::<testing::Puppet>::found(&desk.deployment, ledger_of(USD));
     desk.queue_lock(trader.public(), USD, n("100000"), DAY);
-    venue.commit(vec![], vec![]);
-    venue.relay_to(&mut home);
-    home.say(LedgerId::VENUE, desk.inbox.drain(..).map(|(_, locked)| locked));
-    home.relay_to(&mut venue);
     let reporters = (0..3).map(|seat| testing::key("reporter", LedgerId::VENUE, seat));
     let reports = reporters.map(|reporter| venue.sign(&reporter, desk.report())).collect();
     venue.commit(vec![], reports);
+    venue.relay_to(&mut home);
+    home.say(LedgerId::VENUE, desk.inbox.drain(..).map(|(_, locked)| locked));
+    home.relay_to(&mut venue);
 
     let mut orders: Vec<_> =
         (0..100).map(|_| venue.sign(&trader, place(limit(Buy, "1", "99")))).collect();

@@ -1,13 +1,19 @@
 //! The venue, driven block by block through its public interface.
 
 mod abuse;
+mod caps;
 mod desk;
 mod examples;
 mod faults;
 mod histories;
+mod lapses;
 mod liens;
 mod losses;
 mod matcher;
 mod operators;
 mod orders;
+mod outages;
+mod payouts;
+mod releases;
 mod shadow;
+mod usual;

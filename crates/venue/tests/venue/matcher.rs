@@ -128,6 +128,7 @@ fn the_book_trades_exactly_as_a_naive_matcher_does() {
     for seed in 0..20 {
         let (mut desk, mut naive) = (Desk::new(), Naive::default());
         let mut random = ChaCha8Rng::seed_from_u64(seed);
+        desk.set_cap(USD, "10000000000");
         for name in TRADERS {
             desk.lock(name, USD, "100000000");
         }

@@ -1,0 +1,154 @@
+//! Supply caps. An asset's collapse costs others at most its cap times its highest price, because
+//! the venue never counts more units than that, wherever they are.
+//!
+//! Each holder has a reserve: room under the cap that is kept so that it can double its claims.
+//! So a flood of locks cannot shut out a rescue.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Context;
+use wire::{Amount, AssetId, CashReason, Event, LedgerId, Rate, Refusal, Usd};
+
+use crate::Venue;
+use crate::account::{AccountId, FUND};
+use crate::listings::AssetState;
+use crate::math::{amount_ceil, amount_floor, clamp_unsigned};
+
+/// What an asset's cap is worth at its first price, unless operators have set one.
+const DEFAULT_CAP: Usd = Usd::whole(50_000_000);
+/// An asset that was held before it had a cap gets at least this multiple of those holdings. Half
+/// of that is left for newcomers, once the holders have their reserves.
+const HEADROOM: i128 = 4;
+/// Keeps every sum of an asset's units within 64 bits.
+const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Supply {
+    /// Nothing is admitted until there is one.
+    pub cap: Option<Amount>,
+    /// The sum of the holders' reserves.
+    pub reserved: Amount,
+    /// Units that debtors traded against and the venue never received.
+    lost: Amount,
+    /// Deposits to the fund that found no room.
+    pub deposits_waiting: Amount,
+}
+
+impl Supply {
+    /// Every holder gets its full reserve. The default cap follows in the same block.
+    pub fn upgraded(claimed: Amount) -> Self {
+        Self { reserved: claimed, ..Self::default() }
+    }
+
+    pub(super) fn lose(&mut self, amount: Amount) {
+        self.lost = Amount(self.lost.0.saturating_add(amount.0));
+    }
+}
+
+impl AssetState {
+    fn held(&self) -> i128 {
+        self.claimed.wide() + self.pool.wide() + self.in_flight.wide()
+    }
+
+    /// What is left under the cap, outside the holders' reserves.
+    pub fn room(&self) -> Amount {
+        let Supply { cap, reserved, lost, .. } = self.supply;
+        let used = self.held() + reserved.wide() + lost.wide();
+        Amount(clamp_unsigned(cap.unwrap_or_default().wide() - used))
+    }
+
+    fn default_cap(&self) -> Option<Amount> {
+        let worth = amount_floor(DEFAULT_CAP, self.feed.known_price()?);
+        Some(worth.max(Amount(clamp_unsigned(HEADROOM * self.held()))).min(CAP_MAX))
+    }
+}
+
+impl Venue {
+    /// Gives the default cap to each asset that has a price and no cap.
+    pub(crate) fn set_default_caps(&mut self, context: &mut Context) {
+        for index in 0..self.listings.assets.len() {
+            let asset = &self.listings.assets[index];
+            if asset.supply.cap.is_none()
+                && let Some(cap) = asset.default_cap()
+            {
+                self.set_cap(context, asset.terms.id, cap);
+            }
+        }
+    }
+
+    pub(crate) fn check_cap(&self, asset: AssetId, cap: Amount) -> Result<(), Refusal> {
+        self.listings.asset(asset)?;
+        if cap > CAP_MAX { Err(Refusal::out_of_range("supply cap")) } else { Ok(()) }
+    }
+
+    /// A cap below what is counted already takes nothing away, and leaves no room.
+    pub(crate) fn set_cap(&mut self, context: &mut Context, asset: AssetId, cap: Amount) {
+        self.listings[asset].supply.cap = Some(cap);
+        context.emit(Event::SupplyCap { asset, cap });
+        let waiting = std::mem::take(&mut self.listings[asset].supply.deposits_waiting);
+        self.admit_deposit(context, asset, waiting);
+    }
+
+    pub(super) fn fund_pool(
+        &mut self,
+        context: &mut Context,
+        source: LedgerId,
+        asset: AssetId,
+        amount: Amount,
+    ) {
+        match self.listings.asset(asset) {
+            Ok(listed) if listed.terms.ledger == source => {
+                self.admit_deposit(context, asset, amount);
+            }
+            Ok(_) => {}
+            Err(_) => self.fund.keep_unlisted(source, asset, amount),
+        }
+    }
+
+    /// Counts the deposits that were proven before `asset` was listed here.
+    pub(crate) fn fund_pool_late(&mut self, context: &mut Context, asset: &wire::Asset) {
+        if let Some(amount) = self.fund.take_unlisted(asset.ledger, asset.id) {
+            self.admit_deposit(context, asset.id, amount);
+        }
+    }
+
+    /// Counts as much of a deposit as fits. The rest waits for a higher cap.
+    pub(super) fn admit_deposit(&mut self, context: &mut Context, asset: AssetId, deposit: Amount) {
+        let listed = &mut self.listings[asset];
+        let amount = deposit.min(listed.room());
+        let waiting = &mut listed.supply.deposits_waiting;
+        *waiting = Amount(waiting.0.saturating_add((deposit - amount).0));
+        if amount > Amount::ZERO {
+            let value = listed.worth(amount);
+            listed.pool += amount;
+            listed.outflow.add_deposit(amount, listed.pool);
+            self.fund.booked += value;
+            self.move_cash(context, FUND, value, CashReason::PoolFunded { asset, amount });
+        }
+    }
+
+    /// Returns an account's reserve to the asset's room, and says how much it was.
+    pub(super) fn free_reserve(&mut self, id: AccountId, asset: AssetId) -> Amount {
+        let holding = self.accounts[id].holding_mut(asset);
+        let reserve = holding.map_or(Amount::ZERO, |it| std::mem::take(&mut it.reserve));
+        self.listings[asset].supply.reserved -= reserve;
+        reserve
+    }
+
+    /// Gives an account whose reserve is freed one as large as its claims, up to `most`.
+    pub(super) fn set_reserve(&mut self, id: AccountId, asset: AssetId, most: Amount) {
+        if let Some(holding) = self.accounts[id].holding_mut(asset) {
+            holding.reserve = most.min(holding.live() + holding.lapsed());
+            self.listings[asset].supply.reserved += holding.reserve;
+        }
+    }
+
+    /// Keeps under the cap as much of an expired claim as would have paid its owner's debt.
+    pub(super) fn count_write_off(&mut self, id: AccountId, asset: AssetId, claimed: Amount) {
+        let owed = self.current_standing(id).owes();
+        let asset = &mut self.listings[asset];
+        let fee = asset.terms.conversion_fee;
+        if let Some(price) = asset.feed.known_price().filter(|_| fee < Rate::ONE) {
+            asset.supply.lose(claimed.min(amount_ceil(owed, price, fee)));
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What a lapse closes, and what that costs.
+
+use wire::Side::Buy;
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+/// Lets a new lien of `A`'s lapse, and confirms whatever is seized from it.
+fn lapse(desk: &mut Desk, amount: &str) -> LienId {
+    let lien = desk.lock_for('A', USD, amount, Span::seconds(30 * 60 + 2));
+    pass(desk, Span::seconds(2));
+    lien
+}
+
+fn pass(desk: &mut Desk, span: Span) {
+    desk.wait(span);
+    desk.finish_work();
+    desk.confirm('A', true);
+}
+
+/// How far `A`'s equity is below initial margin, without its unrealised gains.
+fn gap(desk: &Desk) -> Usd {
+    let Account { margin, positions, .. } = desk.account('A');
+    margin.initial - margin.equity
+        + positions.iter().map(|it| it.unrealised).sum::<Usd>().max(n("0"))
+}
+
+#[test]
+fn a_dollar_that_lapses_closes_a_dollars_worth_of_margin() {
+    let mut desk = usual().with_long(FERRO, "12500", "950", DAY);
+    desk.price(FERRO, "0.9");
+    desk.place('B', limit(Buy, "2000", "97")).unwrap();
+    desk.place('A', NewOrder { reduce_only: true, ..limit(Side::Sell, "1", "104") }).unwrap();
+    let lien = lapse(&mut desk, "1");
+    assert_eq!((desk.position('A'), desk.account('A').orders.len()), (n("949.902"), 1));
+    assert_eq!((seized(&desk), desk.dropped(lien)), (vec![(lien, n("0.38906"))], n("0.61094")));
+}
+
+#[test]
+fn a_lapse_closes_nothing_where_the_rest_covers_initial_margin() {
+    let mut desk = usual().with_long(FERRO, "12500", "1000", DAY);
+    let lien = lapse(&mut desk, "5000");
+    assert_eq!((desk.position('A'), desk.dropped(lien)), (n("1000"), n("5000")));
+}
+
+#[test]
+fn a_lapse_is_no_free_exit_and_its_fee_goes_to_the_holder_that_is_closed() {
+    let mut desk = usual().with_long(USD, "400000", "20000", minutes(50));
+    desk.mark("110");
+    let before = desk.margin('B').balance;
+    pass(&mut desk, minutes(21));
+    let cents = |value: i128| (value + 5_000) / 10_000;
+    assert_eq!(cents((n::<Size>("20000") - desk.position('A')).wide()), 1_127_106);
+    assert_eq!(cents((desk.margin('B').balance - before).0), 1_239_816);
+    assert_eq!(desk.claimed('A'), n("0"));
+}
+
+#[test]
+fn a_hedgers_lapse_closes_its_winner_and_leaves_the_gap_no_wider() {
+    let mut desk = usual();
+    desk.lock_for('A', USD, "1000", minutes(50));
+    let mut desk = desk.with_long(USD, "1050", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.marks = vec![n("130"), n("131")];
+    desk.tick();
+    assert_eq!(gap(&desk), n("701"));
+    pass(&mut desk, minutes(21));
+    let sizes: Vec<_> = desk.account('A').positions.iter().map(|it| it.size).collect();
+    assert_eq!((sizes, gap(&desk)), (vec![n("32.154"), n("-100")], n("699.002")));
+}
+
+#[test]
+fn lapses_of_less_than_a_lot_add_up() {
+    let mut desk = usual();
+    for price in ["200", "400", "800", "1600", "3200", "4000"] {
+        desk.wait(minutes(2));
+        desk.mark(price);
+    }
+    let mut desk = desk.with_long(USD, "42000", "100", DAY);
+    desk.mark("4600");
+    let positions = (0..50).map(|_| {
+        lapse(&mut desk, "0.01");
+        desk.position('A')
+    });
+    assert_eq!(positions.collect::<Vec<_>>(), [vec![n("100"); 46], vec![n("99.999"); 4]].concat());
+}
+
+#[test]
+fn a_stage_that_goes_back_takes_its_margin_to_free_with_it() {
+    let mut desk = usual();
+    desk.lock('B', USD, "10000000");
+    desk.lock('A', FERRO, "12500");
+    let lien = desk.lock_for('A', USD, "500", minutes(46));
+    desk.cross_in(SOL, 'A', 'B', "1000");
+    desk.price(FERRO, "0.9");
+    desk.dead_feeds = true;
+    desk.wait(minutes(17));
+    assert_eq!(desk.claimed('A'), n("13000"), "it is kept while the position is in doubt");
+
+    desk.queue_top_up('A', lien, "0", DAY);
+    desk.dead_feeds = false;
+    pass(&mut desk, Span::seconds(2));
+    assert_eq!(desk.account('A').positions[0].size, n("1000"));
+}
+
+#[test]
+fn a_claim_that_expires_while_prices_are_in_doubt_is_made_good_when_they_return() {
+    let mut desk = usual();
+    desk.lock('B', USD, "10000000");
+    desk.lock('A', FERRO, "12500");
+    desk.lock_for('A', USD, "500", minutes(46));
+    desk.cross_in(SOL, 'A', 'B', "1000");
+    desk.price(FERRO, "0.9");
+    desk.dead_feeds = true;
+    desk.wait(minutes(47));
+    assert_eq!((desk.claimed('A'), desk.account('A').positions[0].size), (n("12500"), n("1000")));
+    desk.dead_feeds = false;
+    pass(&mut desk, Span::seconds(2));
+    assert_eq!(desk.account('A').positions[0].size, n("951"));
+}
+
+#[test]
+fn a_lapsed_claim_is_kept_until_its_seizure_is_confirmed_and_pays_if_that_was_late() {
+    let mut desk = usual();
+    let lien = desk.lock_for('A', USD, "5000", minutes(46));
+    desk.lose('A', 1_000);
+    desk.wait(minutes(17));
+    desk.confirm('A', false);
+    assert_eq!((seized(&desk), desk.dropped(lien)), (vec![(lien, n("1000")); 2], n("0")));
+    desk.confirm('A', true);
+    assert_eq!(desk.dropped(lien), n("3000"));
+}

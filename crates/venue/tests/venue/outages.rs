@@ -1,0 +1,101 @@
+//! The grace after an outage.
+
+use wire::Side::Buy;
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+/// What is left of a long of 960 on 10,000, when the mark falls to `mark` and a top-up comes `late`.
+fn left_after(outage: Span, mark: &str, late: u64) -> Size {
+    let mut desk = usual().with_long(USD, "10000", "960", DAY);
+    desk.place('B', limit(Buy, "960", "93.5")).unwrap();
+    desk.set_link(USD, false);
+    desk.marks[0] = n(mark);
+    desk.block_after(outage, vec![]);
+    desk.wait(Span::seconds(late));
+    desk.set_link(USD, true);
+    desk.lock('A', USD, "50000");
+    desk.finish_work();
+    desk.position('A')
+}
+
+#[test]
+fn a_top_up_that_waited_through_an_outage_counts_before_a_liquidation() {
+    assert_eq!(left_after(Span::seconds(5), "93.75", 2), n("960"));
+    assert_eq!(left_after(Span::seconds(5), "93.75", 29), n("960"));
+}
+
+#[test]
+fn liquidation_waits_no_longer_than_30_s_nor_near_bankruptcy_nor_for_a_lagging_relay() {
+    assert_eq!(left_after(Span::seconds(5), "93.75", 30), n("0"));
+    assert_eq!(left_after(Span::seconds(5), "92", 2), n("0"));
+    assert_eq!(left_after(PACE, "93.75", 2), n("0"));
+}
+
+/// `A` owes 5,000 when every ledger stops, for so long that its lien seems to have lapsed.
+fn long_night() -> Desk {
+    let mut desk = usual().with_long(FERRO, "100000", "1000", minutes(50));
+    desk.mark("95");
+    (desk.fresh, desk.reporting) = (vec![false; 4], false);
+    desk.block_after(minutes(25), vec![]);
+    desk
+}
+
+#[test]
+fn nothing_is_seized_at_last_nights_prices() {
+    let mut desk = long_night();
+    desk.wait(Span::seconds(29));
+    (desk.marks[0], desk.prices[FERRO.index()], desk.reporting) = (n("105"), n("2"), true);
+    desk.wait(Span::seconds(10));
+    assert_eq!(seized(&desk), []);
+}
+
+#[test]
+fn a_lapse_waits_only_30_s_for_prices() {
+    let mut desk = long_night();
+    desk.wait(Span::seconds(30));
+    assert_eq!(seized(&desk)[0].1, n("5128.205129"));
+}
+
+/// `A`'s only lien seems to have lapsed in an outage, and its ledger is not back yet.
+fn late_ledger() -> Desk {
+    let mut desk = usual().with_long(FERRO, "12500", "40", minutes(60));
+    desk.set_link(FERRO, false);
+    desk.block_after(minutes(45), vec![]);
+    desk
+}
+
+#[test]
+fn a_ledger_that_returns_six_minutes_after_the_venue_finds_its_claims_whole() {
+    let mut desk = late_ledger();
+    assert!(desk.events.contains(&Event::Grace { ledger: ledger_of(FERRO), running: true }));
+    desk.wait(minutes(6));
+    desk.stalled = minutes(51);
+    desk.set_link(FERRO, true);
+    desk.tick();
+    assert!(desk.events.contains(&Event::Grace { ledger: ledger_of(FERRO), running: false }));
+    assert_eq!((desk.position('A'), desk.margin('A').credit), (n("40"), n("10000")));
+}
+
+#[test]
+fn a_dead_link_puts_off_another_links_lapses_for_only_a_tenth_of_the_window() {
+    let mut desk = usual().with_long(FERRO, "12500", "40", minutes(60));
+    desk.set_link(QUILL, false);
+    desk.block_after(minutes(45), vec![]);
+    desk.wait(Span::millis(179_900));
+    assert_eq!(desk.position('A'), n("40"));
+    desk.tick();
+    desk.finish_work();
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn operators_can_end_a_grace() {
+    let mut desk = late_ledger();
+    desk.wait(minutes(1));
+    desk.operate(Operation::EndGrace).unwrap();
+    desk.tick();
+    assert_eq!(desk.position('A'), n("0"));
+    assert_eq!(code(desk.operate(Operation::EndGrace)), "invalid");
+}

@@ -1,0 +1,139 @@
+//! The limits on a release, what it says that it seized, and the order of seizure.
+
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+/// Queues a request that was made `ago`, and had 10 s to arrive.
+fn ask_at_home(desk: &mut Desk, lien: LienId, ago: u64, seize_max: Option<&str>) {
+    let deadline = Height(desk.height_in(Span::seconds(10)).0 - 10 * ago);
+    let (owner, seize_max) = (key('A'), seize_max.map(n));
+    let request = Message::ReleaseRequested { lien, owner, amount: None, deadline, seize_max };
+    desk.inbox.push((lien.ledger, request));
+}
+
+fn last_refusal(desk: &Desk) -> Option<Refusal> {
+    match desk.sent.last()? {
+        Message::ReleaseRefused { refusal, .. } => Some(refusal.clone()),
+        _ => None,
+    }
+}
+
+/// `A` has 1,000,000 `FERRO` and is long 20,000 at 100.
+fn long() -> (Desk, LienId) {
+    let mut desk = usual().with_long(FERRO, "1000000", "20000", DAY);
+    desk.wait(Span::seconds(20));
+    let lien = desk.account('A').claims[0].lien;
+    (desk, lien)
+}
+
+#[test]
+fn a_request_that_arrives_late_in_a_dip_seizes_and_frees_nothing() {
+    let (mut desk, lien) = long();
+    ask_at_home(&mut desk, lien, 15, None);
+    desk.mark("95");
+    assert_eq!(last_refusal(&desk), Some(Refusal::ReleaseExpired));
+    assert_eq!(desk.claimed('A'), n("1000000"));
+}
+
+#[test]
+fn a_request_in_time_is_judged_at_its_blocks_prices_against_its_limit() {
+    let (mut desk, lien) = long();
+    ask_at_home(&mut desk, lien, 1, Some("99999.999999"));
+    desk.mark("95");
+    let refusal = Refusal::SeizureTooLarge { owed: n("100000"), limit: n("99999.999999") };
+    assert_eq!((last_refusal(&desk), desk.claimed('A')), (Some(refusal), n("1000000")));
+    ask_at_home(&mut desk, lien, 1, Some("100000"));
+    desk.tick();
+    assert_eq!(seized(&desk), [(lien, n("102564.102565"))]);
+}
+
+#[test]
+fn a_deadline_is_met_at_its_exact_height() {
+    for (slack, refusal) in [(3, None), (2, Some(Refusal::ReleaseExpired))] {
+        let (mut desk, lien) = long();
+        let deadline = desk.height_in(Span(0)).plus(slack);
+        let (owner, amount, seize_max) = (key('A'), Some(n("1")), None);
+        desk.inbox.push((
+            lien.ledger,
+            Message::ReleaseRequested { lien, owner, amount, deadline, seize_max },
+        ));
+        desk.tick();
+        assert_eq!(last_refusal(&desk), refusal);
+    }
+}
+
+#[test]
+fn a_ledger_that_stalls_does_not_stretch_a_deadline() {
+    let (mut desk, lien) = long();
+    ask_at_home(&mut desk, lien, 0, None);
+    let waiting = std::mem::take(&mut desk.inbox);
+    desk.set_link(FERRO, false);
+    desk.wait(minutes(10));
+    (desk.stalled, desk.inbox) = (minutes(10), waiting);
+    desk.set_link(FERRO, true);
+    desk.tick();
+    assert_eq!((last_refusal(&desk), desk.dropped(lien)), (Some(Refusal::ReleaseExpired), n("0")));
+}
+
+#[test]
+fn a_release_and_its_preview_name_the_seizure_and_its_event_has_the_figures() {
+    let (mut desk, lien) = long();
+    let other = desk.lock_for('A', USD, "100", Span::hours(48));
+    desk.mark("95");
+    let action = Action::Release { lien: other, amount: Some(n("1")) };
+    let (amount, value, reason) = (n("102564.102565"), n("100000"), SeizureReason::Release);
+    let seizure = Seizure { id: SeizureId(1), lien, asset: FERRO, amount, value, reason };
+    let done = Done::Released { lien: other, amount: n("1"), seizures: vec![seizure] };
+
+    let preview = desk.query(Query::Preview { account: key('A'), action: action.clone() });
+    assert!(matches!(preview, Ok(View::Preview(it)) if it.done.as_ref() == Some(&done)));
+    assert_eq!(desk.run('A', action), Ok(done));
+    let figures = Figures {
+        equity: n("700098"),
+        requirement: n("95000"),
+        debt: n("100000"),
+        markets: vec![MarketPrice { market: BTC, price: n("95") }],
+        assets: [USD, FERRO].map(|asset| AssetPrice { asset, price: n("1") }).to_vec(),
+    };
+    let figures = Some(Box::new(figures));
+    assert_eq!(desk.events[0], Event::Seizure { account: key('A'), seizure, figures });
+}
+
+/// `A` owes 1,000, and the venue has been down while one of its two liens may have expired.
+fn debtor_after_an_outage() -> (Desk, [LienId; 2]) {
+    let mut desk = usual();
+    let liens = [desk.lock_for('A', FERRO, "5000", minutes(50)), desk.lock('A', USD, "600")];
+    desk.lose('A', 1_000);
+    desk.set_link(FERRO, false);
+    (desk, liens)
+}
+
+#[test]
+fn a_lien_that_surely_has_time_left_is_seized_before_one_that_may_have_expired() {
+    let (mut desk, [overdue, sure]) = debtor_after_an_outage();
+    desk.block_after(minutes(51), vec![]);
+    assert_eq!(seized(&desk), [(sure, n("600")), (overdue, n("410.256411"))]);
+}
+
+#[test]
+fn a_lien_is_not_seized_once_a_checkpoint_shows_it_expired_though_messages_still_wait() {
+    let (mut desk, [_, sure]) = debtor_after_an_outage();
+    desk.peers[FERRO.index()].seen = desk.height_in(minutes(51));
+    desk.block_after(minutes(51), vec![]);
+    assert_eq!((seized(&desk), desk.claimed('A')), (vec![(sure, n("600"))], n("5000")));
+}
+
+#[test]
+fn a_claim_whose_price_is_in_doubt_is_seized_only_once_it_lapses() {
+    let mut desk = usual();
+    let lien = desk.lock_for('A', ETH, "5", minutes(100));
+    desk.lock('B', USD, "100000");
+    hand_over(&mut desk, 'A', 'B', 3_900);
+    desk.dead_feeds = true;
+    desk.wait(minutes(69));
+    assert_eq!(seized(&desk), [], "settlement has passed it over");
+    desk.wait(minutes(1));
+    assert_eq!((seized(&desk), desk.margin('A').cash), (vec![(lien, n("2"))], n("0")));
+}
