@@ -56,7 +56,7 @@ pub use proofs::Proofs;
 pub use queries::At;
 pub use records::Records;
 pub use survey::{LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, survey};
-pub use trader::{Placed, Trader};
+pub use trader::{Placed, Released, Trader};
 pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts};
 
 /// How a client reaches its deployment, and how long it keeps trying.

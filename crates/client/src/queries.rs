@@ -41,6 +41,16 @@ impl Ledger {
         Ok(operation.into_action(answer.as_ref(), &self.overview().await?.value.restores))
     }
 
+    /// Draws up an operation and signs it, for a caller that holds a quorum of `operators`.
+    pub async fn sign_operation(
+        &self,
+        operators: &[SecretKey],
+        operation: Operation,
+    ) -> Result<Signed> {
+        let signed = self.sign(&operators[0], self.propose(operation).await?).await?;
+        Ok(operators[1..QUORUM].iter().fold(signed, Signed::cosign))
+    }
+
     typed! {
         /// Either ledger: its replicas, operators and links.
         overview(): Ledger -> Ledger(Box<LedgerView>);

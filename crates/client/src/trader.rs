@@ -24,6 +24,13 @@ pub struct Placed {
 
 const UNEXPECTED: Error = Error::Protocol { expected: "the result of this action" };
 
+/// What a release freed, and what it seized first for what the account owed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Released {
+    pub amount: Amount,
+    pub seizures: Vec<Seizure>,
+}
+
 impl Trader {
     pub(crate) fn new(client: Client, key: SecretKey) -> Self {
         Self { client, key, principal: None }
@@ -82,10 +89,36 @@ impl Trader {
 
     /// Has the venue drop `amount` of its claim, or all that it can spare, and returns how much.
     pub async fn release(&self, lien: LienId, amount: Option<Amount>) -> Result<Amount> {
-        match self.execute(Action::Release { lien, amount }).await? {
-            Done::Dropped { amount, .. } | Done::Released { amount, .. } => Ok(amount),
+        Ok(self.release_with_limit(lien, amount, None).await?.amount)
+    }
+
+    /// The same, but refused if the account owes more than `seize_max`, which would be seized first.
+    pub async fn release_with_limit(
+        &self,
+        lien: LienId,
+        amount: Option<Amount>,
+        seize_max: Option<Usd>,
+    ) -> Result<Released> {
+        match self
+            .execute(Action::ReleaseWithLimits { lien, amount, seize_max, within: None })
+            .await?
+        {
+            Done::Released { amount, seizures, .. } => Ok(Released { amount, seizures }),
             _ => Err(UNEXPECTED),
         }
+    }
+
+    /// Asks for a release on the lien's own ledger. The request must reach the venue `within` that
+    /// long, or else by the command's deadline. The answer comes on that ledger's feed.
+    pub async fn release_at_home(
+        &self,
+        lien: LienId,
+        amount: Option<Amount>,
+        seize_max: Option<Usd>,
+        within: Option<Span>,
+    ) -> Result<()> {
+        let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
+        self.client.ledger(lien.ledger)?.execute(&self.key, action).await.map(drop)
     }
 
     /// Gives free funds to the venue's insurance fund.

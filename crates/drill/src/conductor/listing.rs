@@ -1,4 +1,4 @@
-//! Readies the venue for a scenario: its markets, their prices, and the insurance fund.
+//! Readies the venue for a scenario: its markets, their prices, its supply caps and the insurance fund.
 
 use std::time::Duration;
 
@@ -58,14 +58,39 @@ pub async fn list_markets(
     let list = async |id: MarketId| {
         let name = format!("{}{}", if id.index() < ordinary { "PERP" } else { "BREACH" }, id.0 + 1);
         let operation = Operation::SetMarket { market: Market::standard(id, &name) };
-        let signed = venue.sign(&operators[0], venue.propose(operation).await?).await?;
-        let signed = operators[1..QUORUM].iter().fold(signed, Signed::cosign);
-        Ok::<_, client::Error>(caller.submit(venue, signed).await?.outcome?)
+        operate(client, caller, &operators, operation).await
     };
     for id in ids.clone() {
         list(id).await?;
     }
     Ok(ids.filter(|id| id.index() >= ordinary).collect())
+}
+
+/// Has the operators raise the supply caps, so that the venue admits all that the drill mints.
+pub async fn raise_caps(
+    scenario: &Scenario,
+    site: &Site,
+    client: &Client,
+    caller: &Caller,
+    board: &Board,
+) -> Result<()> {
+    // Holders' reserves take half of a cap.
+    let (operators, cap) = (site.operators(LedgerId::VENUE)?, Amount::MAX + Amount::MAX);
+    for ledger in scenario.population.collateral_ledgers() {
+        let asset = board.asset(ledger).0.id;
+        operate(client, caller, &operators, Operation::SetSupplyCap { asset, cap }).await?;
+    }
+    Ok(())
+}
+
+async fn operate(
+    client: &Client,
+    caller: &Caller,
+    operators: &[SecretKey],
+    operation: Operation,
+) -> client::Result<Done> {
+    let venue = client.venue();
+    Ok(caller.submit(venue, venue.sign_operation(operators, operation).await?).await?.outcome?)
 }
 
 /// The listings, once everything that the scenario uses has a fresh price.

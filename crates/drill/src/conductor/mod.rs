@@ -121,6 +121,7 @@ impl Conductor<'_> {
             listing::list_markets(self.scenario, &self.site, &self.client, &self.caller).await?;
         let oracle = self.oracle(&breach_markets).await?;
         let board = listing::priced_board(self.scenario, &self.client, breach_markets).await?;
+        listing::raise_caps(self.scenario, &self.site, &self.client, &self.caller, &board).await?;
         let (breaching, wait) = self.load(source, &board).await?;
         self.findings.loading = began.elapsed();
 

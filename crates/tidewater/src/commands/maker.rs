@@ -20,6 +20,8 @@ const QUOTE: Usd = Usd::whole(100_000);
 const PER_MARKET: usize = 1 + 2 * LEVELS as usize;
 /// It locks this much of the first asset whenever less than a tenth of that is left.
 const COLLATERAL: Amount = Amount::whole(100_000_000);
+/// Under the supply cap, its lock and its reserve take two thirds of this. The rest is for traders.
+const ROOM: Amount = Amount(3 * COLLATERAL.0);
 /// What it gives an empty insurance fund, so that gains can be paid from the start.
 const INSURANCE: Amount = Amount::whole(1_000_000);
 
@@ -34,6 +36,7 @@ pub struct Maker {
 struct Desk {
     maker: Trader,
     issuer: Trader,
+    operators: Vec<SecretKey>,
     asset: AssetId,
 }
 
@@ -47,7 +50,8 @@ impl Maker {
         let issuer = client.trader(site.issuer(&asset.name)?);
         let path = site.folder().join("keys/maker.key");
         let key = if path.exists() { keys::read(&path)? } else { keys::create(&path)? };
-        let desk = Desk { maker: client.trader(key), issuer, asset: asset.id };
+        let operators = site.operators(LedgerId::VENUE)?;
+        let desk = Desk { maker: client.trader(key), issuer, operators, asset: asset.id };
         until_stopped(async {
             loop {
                 if let Err(error) = desk.requote().await {
@@ -83,12 +87,25 @@ impl Desk {
         let lasting = |lien: &&Lien| at.height.until(lien.expiry) > 2 * protocol.backing_window();
         let locked: Amount = holdings.liens.iter().filter(lasting).map(|lien| lien.remaining).sum();
         if locked.0 < COLLATERAL.0 / 10 {
+            self.make_room().await?;
             if home.supply().await?.value.iter().all(|supply| supply.pool == Amount::ZERO) {
                 self.issuer.mint(self.asset, self.maker.key(), INSURANCE).await?;
                 self.maker.fund_pool(self.asset, INSURANCE).await?;
             }
             self.issuer.mint(self.asset, self.maker.key(), COLLATERAL).await?;
             self.maker.lock(self.asset, COLLATERAL, LIEN_LIFE_MAX).await?;
+        }
+        Ok(())
+    }
+
+    /// Has the operators raise the asset's supply cap, until it has [`ROOM`].
+    async fn make_room(&self) -> client::Result<()> {
+        let venue = self.maker.client().venue();
+        let AssetRisk { asset, supply_cap, room, .. } =
+            venue.risk().await?.value.assets[self.asset.index()];
+        if room < ROOM {
+            let raise = Operation::SetSupplyCap { asset, cap: supply_cap + ROOM - room };
+            venue.submit(venue.sign_operation(&self.operators, raise).await?).await?.outcome?;
         }
         Ok(())
     }

@@ -66,6 +66,25 @@ Example:
         #[arg(long, value_name = "KEY")]
         to: Key,
     },
+    /// At the venue: set the most units of an asset that it counts
+    #[command(after_help = "Example:\n  tidewater operator propose … supply-cap SALT 200000000")]
+    SupplyCap {
+        /// The asset's name
+        asset: String,
+        /// How many units. Holders' reserves take half of them
+        cap: Amount,
+    },
+    /// At the venue: end the grace that follows an outage, for links that are not coming back
+    #[command(after_help = "Example:\n  tidewater operator propose … end-grace")]
+    EndGrace,
+    /// On an asset's own ledger: set its minimum balance, which should be worth at most $1
+    #[command(after_help = "Example:\n  tidewater operator propose … minimum-balance FERRO 0.005")]
+    MinimumBalance {
+        /// The asset's name
+        asset: String,
+        /// How many units
+        amount: Amount,
+    },
     /// Sign checkpoints with new keys
     #[command(after_help = "Example:\n  tidewater operator propose … rotate-keys a?-new.card")]
     RotateKeys {
@@ -110,7 +129,14 @@ Example:
 
 impl Change {
     pub async fn operation(self, client: &Client, ledger: &Ledger) -> Outcome<Operation> {
-        if matches!(self, Self::Market { .. } | Self::Terms { .. } | Self::Draw { .. }) {
+        if matches!(
+            self,
+            Self::Market { .. }
+                | Self::Terms { .. }
+                | Self::Draw { .. }
+                | Self::SupplyCap { .. }
+                | Self::EndGrace
+        ) {
             let venue = client.venue().name();
             require(Refusal::unless(
                 ledger.id() == LedgerId::VENUE,
@@ -160,6 +186,17 @@ impl Change {
             Self::Draw { value, asset, to } => {
                 let asset = Catalog::from(listings().await?).asset(&asset)?.id;
                 Operation::DrawFund { asset, value, to }
+            }
+            Self::SupplyCap { asset, cap } => {
+                let asset = Catalog::from(listings().await?).asset(&asset)?.id;
+                Operation::SetSupplyCap { asset, cap }
+            }
+            Self::EndGrace => Operation::EndGrace,
+            Self::MinimumBalance { asset, amount } => {
+                let asset = Catalog::from(listings().await?).asset(&asset)?.clone();
+                let elsewhere = format_args!("{} lives on another ledger", asset.name);
+                require(Refusal::unless(asset.ledger == ledger.id(), elsewhere))?;
+                Operation::SetMinimumBalance { asset: asset.id, amount }
             }
             Self::RotateKeys { cards } => {
                 let keys = wire::latest_keys(&view.links);

@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
-use client::{LienWhereabouts, Trader};
+use client::{LienWhereabouts, Released, Trader};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use wire::{Action, Amount, Lien, LienId, Span};
+use wire::{Action, Amount, Lien, LienId, Span, Usd};
 
 use super::{Catalog, READ_WAIT, Signer, show};
 use crate::failure::Outcome;
@@ -98,6 +98,12 @@ pub struct Release {
     /// Ask on the lien's own ledger. The venue then judges it when the request arrives
     #[arg(long, conflicts_with = "preview")]
     at_home: bool,
+    /// With --at-home: how long the request may take to arrive [default: the command's deadline]
+    #[arg(long, value_name = "DURATION", requires = "at_home")]
+    within: Option<Span>,
+    /// Refuse the release if more than this would be seized first [default: no limit]
+    #[arg(long, value_name = "DOLLARS")]
+    seize_max: Option<Usd>,
     #[command(flatten)]
     signer: Signer,
 }
@@ -105,30 +111,48 @@ pub struct Release {
 impl Release {
     pub async fn run(self, output: Output) -> Outcome {
         let (trader, catalog) = self.signer.open().await?;
-        let Self { lien, amount, .. } = self;
-        let action = Action::Release { lien, amount };
+        let Self { lien, amount, seize_max, within, .. } = self;
         if self.preview {
+            let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
             return show::preview(&trader.preview(action).await?, &catalog, output);
         }
         if self.at_home {
-            trader.client().ledger(lien.ledger)?.execute(&self.signer.key.read()?, action).await?;
+            trader.release_at_home(lien, amount, seize_max, within).await?;
             let text = "Asked. `tidewater collateral` shows what comes back.";
             return output.show(&json!({ "lien": lien, "asked": amount }), text);
         }
-        let amount = trader.release(lien, amount).await?;
+        let Released { amount, seizures } =
+            trader.release_with_limit(lien, amount, seize_max).await?;
         let arrived = timeout(READ_WAIT, settled(&trader, lien)).await.is_ok();
         let place = if arrived { "It is free again" } else { "It is on its way back to you" };
-        let data = json!({ "lien": lien, "released": amount, "arrived": arrived });
-        output.show(&data, format!("Released {amount} of lien {lien}. {place}."))
+        let data =
+            json!({ "lien": lien, "released": amount, "seizures": seizures, "arrived": arrived });
+        let mut sections = vec![format!("Released {amount} of lien {lien}. {place}.")];
+        sections.extend(show::seizures(
+            "This was seized first, for what you owed:",
+            &seizures,
+            &catalog,
+        ));
+        output.show(&data, sections.join("\n\n"))
     }
 }
 
 async fn report(trader: &Trader, catalog: &Catalog, lien: Lien, output: Output) -> Outcome {
     let settled = timeout(READ_WAIT, settled(trader, lien.id)).await;
-    let claim = settled.ok().flatten().and_then(|it| it.claim);
-    let credit = match claim {
-        Some(claim) => format!("The venue gives ${} of credit for it", claim.credit),
-        None => "The venue has not heard yet; `tidewater status` shows the link".to_owned(),
+    let now = settled.as_ref().ok().and_then(Option::as_ref);
+    let claim = now.and_then(|it| it.claim);
+    let dropped = now.and_then(|it| it.lien).map_or(lien.dropped, |it| it.dropped);
+    let returned = dropped.max(lien.dropped) - lien.dropped;
+    let credit = match (claim, settled) {
+        (Some(claim), _) if returned > Amount::ZERO => format!(
+            "The venue returned {returned} of that for want of room under the asset's supply cap, and gives ${} of credit for the rest",
+            claim.credit
+        ),
+        (Some(claim), _) => format!("The venue gives ${} of credit for it", claim.credit),
+        (None, Ok(None)) => {
+            "The venue has returned or seized all of it; `tidewater statement` says why".to_owned()
+        }
+        (None, _) => "The venue has not heard yet; `tidewater status` shows the link".to_owned(),
     };
     let (id, remaining, asset) = (lien.id, lien.remaining, catalog.asset_name(lien.asset));
     let data = json!({ "lien": lien, "claim": claim });

@@ -141,6 +141,15 @@ fn in_flight(InFlight { seizing, locking, releasing, extension }: InFlight) -> S
     or_dash(parts.into_iter().flatten().reduce(|all, part| format!("{all}, {part}")))
 }
 
+/// A table of `seizures` under `heading`, if there are any.
+pub fn seizures(heading: &str, seizures: &[Seizure], catalog: &Catalog) -> Option<String> {
+    let rows = seizures.iter().map(|&Seizure { lien, asset, amount, value, .. }| {
+        [lien.to_string(), catalog.asset_name(asset), amount.to_string(), value.to_string()]
+    });
+    let columns = ["LIEN", "ASSET", "SEIZED", "DOLLARS AFTER THE CONVERSION FEE"];
+    (!seizures.is_empty()).then(|| format!("{heading}\n{}", table(columns, rows)))
+}
+
 /// Prints what an action would do. If it would be refused, so is the command, in the same words.
 pub fn preview(preview: &Preview, catalog: &Catalog, output: Output) -> Outcome {
     let (before, after) =
@@ -158,8 +167,13 @@ pub fn preview(preview: &Preview, catalog: &Catalog, output: Output) -> Outcome 
             InstructionResult::Refused { refusal } => Some(refusal),
             _ => None,
         }),
-        Some(Done::Dropped { lien, amount }) => {
+        Some(Done::Released { lien, amount, seizures: seized }) => {
             sections.push(format!("{amount} of lien {lien} would be released."));
+            sections.extend(seizures(
+                "This would be seized first, for what you owe:",
+                seized,
+                catalog,
+            ));
             None
         }
         _ => preview.refusal.as_ref(),
