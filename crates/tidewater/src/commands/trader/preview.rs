@@ -4,7 +4,7 @@ use client::Trader;
 use wire::*;
 
 use super::Labels;
-use super::show::{MARGIN, margin_cells, positions};
+use super::show::{MARGIN, margin_cells, positions, seizures};
 use crate::failure::Outcome;
 use crate::output::{Output, table};
 
@@ -27,8 +27,13 @@ pub async fn preview(trader: &Trader, action: Action, output: Output) -> Outcome
             InstructionResult::Refused { refusal } => Some(refusal),
             _ => None,
         }),
-        Some(Done::Dropped { lien, amount }) => {
+        Some(Done::Released { lien, amount, seizures: seized }) => {
             sections.push(format!("{amount} of lien {lien} would be released."));
+            sections.extend(seizures(
+                "This would be seized first, for what you owe:",
+                seized,
+                &labels,
+            ));
             None
         }
         _ => preview.refusal.as_ref(),

@@ -142,3 +142,12 @@ fn in_flight(InFlight { seizing, locking, releasing, extension }: InFlight) -> S
     ];
     or_dash(parts.into_iter().flatten().reduce(|all, part| format!("{all}, {part}")))
 }
+
+/// A table of `seizures` under `heading`, if there are any.
+pub fn seizures(heading: &str, seizures: &[Seizure], labels: &Labels) -> Option<String> {
+    let rows = seizures.iter().map(|&Seizure { lien, asset, amount, value, .. }| {
+        [lien.to_string(), labels.asset_name(asset), amount.to_string(), value.to_string()]
+    });
+    let columns = ["LIEN", "ASSET", "SEIZED", "DOLLARS AFTER THE CONVERSION FEE"];
+    (!seizures.is_empty()).then(|| format!("{heading}\n{}", table(columns, rows)))
+}
