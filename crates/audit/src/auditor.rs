@@ -4,6 +4,7 @@
 //! therefore always at a state that the ledgers could all have been in at once.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -18,6 +19,7 @@ use crate::*;
 
 /// Rechecks every promise of one deployment. It does no I/O and reads no clock.
 pub struct Auditor {
+    deployment: Deployment,
     protocol: Protocol,
     ledgers: Vec<Followed>,
     /// Absent if some ledger's first records are missing.
@@ -40,6 +42,9 @@ struct Followed {
     /// Records that are received and not yet executed.
     queue: VecDeque<(Record, Moment)>,
     executed: u64,
+    /// The block whose exported state has begun to come, and has not ended.
+    #[borsh(skip)]
+    importing: Option<BlockInfo>,
     /// Other observations, by the block that each waits for.
     #[borsh(skip)]
     early: BTreeMap<u64, Vec<Observation>>,
@@ -48,6 +53,33 @@ struct Followed {
 /// What [`Auditor::model`] encodes.
 #[derive(BorshDeserialize)]
 pub(crate) struct Model(Vec<Followed>, Money);
+
+/// An exported state does not say what its ledger has echoed, so until the next, any echo may be.
+const ANY_ECHO: Echo = Echo { term: u64::MAX, stamp: Stamp(0) };
+
+impl Model {
+    /// Reads the model that version 1 saved.
+    pub(crate) fn read_v1(deployment: &Deployment, bytes: &mut &[u8]) -> io::Result<Self> {
+        let mut ledgers = vec![];
+        for _ in 0..u32::deserialize(bytes)? {
+            let chain = Chain::read_v1(bytes)?;
+            let (signers, knowledge, echo, queue, executed) = BorshDeserialize::deserialize(bytes)?;
+            let (commands, importing, early) = Default::default();
+            ledgers.push(Followed {
+                chain,
+                commands,
+                signers,
+                knowledge,
+                echo,
+                queue,
+                executed,
+                importing,
+                early,
+            });
+        }
+        Ok(Self(ledgers, Money::read_v1(deployment, bytes)?))
+    }
+}
 
 impl Auditor {
     /// An auditor of a sound deployment, as it was founded.
@@ -60,9 +92,11 @@ impl Auditor {
             echo: None,
             queue: VecDeque::new(),
             executed: 0,
+            importing: None,
             early: BTreeMap::new(),
         };
         Self {
+            deployment: deployment.clone(),
             protocol: deployment.protocol,
             ledgers: deployment.ledger_ids().map(followed).collect(),
             money: Some(Money::new(deployment)),
@@ -71,15 +105,21 @@ impl Auditor {
         }
     }
 
-    /// The newest block that has been received of each ledger, or zero.
-    pub fn received(&self) -> Vec<u64> {
-        self.ledgers.iter().map(|ledger| ledger.chain.head()).collect()
+    /// Where it needs each ledger's records to go on from.
+    pub fn starts(&self) -> Vec<Start> {
+        self.ledgers
+            .iter()
+            .map(|it| it.chain.newest().map_or(Start::Founding, Start::After))
+            .collect()
     }
 
     /// The model, for a later audit to go on from. There is none once a promise is broken or money
     /// has gone unchecked, so an audit that resumes and is clean speaks for all that came before.
     pub(crate) fn model(&self) -> Option<impl BorshSerialize> {
-        let money = self.money.as_ref().filter(|_| self.report().is_clean())?;
+        let is_sound = self.report().is_clean()
+            && self.report().partial.is_empty()
+            && self.ledgers.iter().all(|ledger| ledger.importing.is_none());
+        let money = self.money.as_ref().filter(|_| is_sound)?;
         Some((&self.ledgers, money))
     }
 
@@ -99,6 +139,8 @@ impl Auditor {
                 .findings
                 .at(id, block)
                 .violate(Check::MalformedRecord, "there is no such ledger"),
+            (Some(_), Observation::State { at, page, .. }) => self.import(id, at, &page),
+            (Some(ledger), _) if ledger.importing.is_some() => self.findings.count().unchecked += 1,
             (Some(ledger), Observation::Record { at, encoded, .. }) => {
                 if let Some(record) = ledger.chain.receive(block, &encoded, at, &mut self.findings)
                 {
@@ -122,8 +164,15 @@ impl Auditor {
     /// Ends the audit. Each ledger's records must have been given up to a block that was read
     /// linearizably after the last acknowledgement: one that names a later block is lost.
     pub fn finish(mut self) -> Report {
+        let awaited: Vec<_> =
+            self.deployment.ledger_ids().filter_map(|id| self.awaited_by(id)).collect();
         let out = &mut self.findings;
+        out.report.awaited =
+            awaited.iter().map(|(ledger, block)| out.place(*ledger, *block)).collect();
         for ledger in &mut self.ledgers {
+            if ledger.importing.is_some() {
+                out.report.partial.push(out.name(ledger.chain.ledger()));
+            }
             // These wait for another ledger's records, which their receipts do not need.
             for (record, seen) in std::mem::take(&mut ledger.queue) {
                 ledger.commands.execute(
@@ -142,10 +191,58 @@ impl Auditor {
                 }
             }
         }
-        if let Some(money) = &self.money {
+        if let Some(money) = self.money.as_ref().filter(|_| out.report.partial.is_empty()) {
             money.check_across_links(out);
         }
         self.findings.report
+    }
+
+    /// Takes a page of an exported state.
+    fn import(&mut self, id: LedgerId, at: BlockInfo, mut page: &[u8]) {
+        let (ledger, out) = (&mut self.ledgers[id.index()], self.findings.at(id, at.number));
+        if ledger.importing.replace(at) != Some(at) {
+            out.count().unchecked += (ledger.queue.len() + ledger.early.len()) as u64;
+            ledger.chain.restart(at);
+            (ledger.commands, ledger.queue, ledger.early) = Default::default();
+            (ledger.executed, ledger.echo) = (at.number, Some(ANY_ECHO));
+            self.money.iter_mut().for_each(|money| money.restart(&self.deployment, id));
+        }
+        if page.is_empty() {
+            ledger.importing = None;
+            out.report.states.push(out.place(id, at.number));
+            if let Some(money) = &mut self.money {
+                money.finish_import(id);
+                let name = out.name(id);
+                out.report.partial.retain(|partial| *partial != name);
+            }
+            return self.advance();
+        }
+        while !page.is_empty() {
+            let Ok((query, view)) = BorshDeserialize::deserialize(&mut page) else {
+                return self.findings.violate(Check::MalformedRecord, "its state cannot be read");
+            };
+            if let View::Ledger(overview) = &view {
+                self.import_overview(id, at, overview);
+            }
+            if let Some(money) = &mut self.money {
+                money.import(id, at, query, view, &mut self.findings);
+            }
+        }
+    }
+
+    fn import_overview(&mut self, id: LedgerId, at: BlockInfo, overview: &LedgerView) {
+        self.ledgers[id.index()].signers.import(overview);
+        for link in overview.links.iter().filter(|_| id == LedgerId::VENUE) {
+            if let Some(peer) = self.ledgers.get_mut(link.peer.index()) {
+                peer.knowledge = Knowledge::import(link, at);
+            }
+        }
+        for restore in &overview.restores {
+            let place = self.findings.place(id, restore.kept);
+            if !self.findings.report.restores.contains(&place) {
+                self.findings.report.restores.push(place);
+            }
+        }
     }
 
     fn enqueue(&mut self, id: LedgerId, record: Record, seen: Moment) {
@@ -160,7 +257,9 @@ impl Auditor {
 
     /// Executes records until each ledger's next one is missing, or waits for a missing one.
     fn advance(&mut self) {
-        while let Some(id) = self.next_ready() {
+        while self.ledgers.iter().all(|ledger| ledger.importing.is_none())
+            && let Some(id) = self.next_ready()
+        {
             let Some((record, seen)) = self.ledgers[id.index()].queue.pop_front() else { return };
             self.execute(id, &record, seen);
             let early = &mut self.ledgers[id.index()].early;
@@ -177,19 +276,21 @@ impl Auditor {
             !self.ledgers[id.index()].queue.is_empty() && self.awaited_by(*id).is_none()
         };
         let in_a_circle = |id: &LedgerId| {
-            self.awaited_by(*id).and_then(|other| self.awaited_by(other)) == Some(*id)
+            let other = self.awaited_by(*id).and_then(|(other, _)| self.awaited_by(other));
+            other.is_some_and(|(awaited, _)| awaited == *id)
         };
         ids().find(is_ready).or_else(|| ids().find(in_a_circle))
     }
 
-    fn awaited_by(&self, id: LedgerId) -> Option<LedgerId> {
+    /// The ledger and block that a ledger's next record waits for.
+    fn awaited_by(&self, id: LedgerId) -> Option<(LedgerId, u64)> {
         let (record, _) = self.ledgers[id.index()].queue.front()?;
         let is_ahead = |checkpoint: &&Checkpoint| {
             let source = self.ledgers.get(checkpoint.source.index());
-            source.is_some_and(|source| source.executed < checkpoint.block)
+            source.is_some_and(|it| it.executed < it.chain.last_kept_of(checkpoint))
         };
         let awaited = checkpoints(record).find(is_ahead)?;
-        Some(awaited.source)
+        Some((awaited.source, awaited.block))
     }
 
     fn execute(&mut self, id: LedgerId, record: &Record, seen: Moment) {
@@ -201,6 +302,7 @@ impl Auditor {
             require!(out, addressed, FalseCheckpoint, "it holds a proof from another link");
             self.check_checkpoint(checkpoint);
             if let Some(source) = self.ledgers.get_mut(checkpoint.source.index())
+                && !source.chain.is_out_of_sight(checkpoint)
                 && self.money.is_some()
             {
                 source.signers.check_certificate(certificate, &mut self.findings);
@@ -212,7 +314,13 @@ impl Auditor {
         let mut arrived = vec![];
         if let Some(money) = &mut self.money {
             ledger.signers.check_operations(&accepted, out);
-            arrived = money.lanes.deliver(id, record, out);
+            money.lanes.follow_links(id, record);
+            let is_out_of_sight = |it: &Checkpoint| {
+                self.ledgers
+                    .get(it.source.index())
+                    .is_some_and(|source| source.chain.is_out_of_sight(it))
+            };
+            arrived = money.lanes.deliver(id, record, is_out_of_sight, out);
         }
         if id == LedgerId::VENUE {
             self.take_bounds(record)
@@ -242,7 +350,8 @@ impl Auditor {
         let offered = self.applied_in_full(record);
         let ledger = &mut self.ledgers[id.index()];
         let echoes = offered.iter().map(|it| Echo { term: it.term, stamp: it.stamp });
-        ledger.echo = echoes.chain(ledger.echo).max_by_key(|echo| (echo.term, echo.stamp));
+        let known = ledger.echo.filter(|echo| *echo != ANY_ECHO || offered.is_empty());
+        ledger.echo = echoes.chain(known).max_by_key(|echo| (echo.term, echo.stamp));
         ledger.chain.set_echo(record.number, ledger.echo);
     }
 
@@ -271,7 +380,11 @@ impl Auditor {
     fn check_checkpoint(&mut self, checkpoint: &Checkpoint) {
         let Checkpoint { source, block, term, stamp, height, echo, .. } = *checkpoint;
         let (info, out) = (BlockInfo { number: block, term, stamp, height }, &mut self.findings);
-        let ledger = self.ledgers.get(source.index()).filter(|ledger| block <= ledger.executed);
+        let ledger = self.ledgers.get(source.index());
+        if ledger.is_some_and(|ledger| ledger.chain.is_out_of_sight(checkpoint)) {
+            return;
+        }
+        let ledger = ledger.filter(|ledger| block <= ledger.executed);
         let committed = match ledger.map(|ledger| ledger.chain.find(block)) {
             Some(Known::Forgotten) => return,
             Some(Known::Block(summary)) => Some(summary).filter(|summary| summary.info == info),
@@ -303,7 +416,7 @@ impl Auditor {
         let (id, block) = observation.place();
         let (ledger, out) = (&self.ledgers[id.index()], self.findings.at(id, block));
         match observation {
-            Observation::Record { .. } => {}
+            Observation::Record { .. } | Observation::State { .. } => {}
             Observation::Signed(checkpoint) => self.check_checkpoint(checkpoint),
             Observation::Acknowledged(ack) => {
                 if !ledger.commands.confirm(ack, out) || id != LedgerId::VENUE {

@@ -60,6 +60,22 @@ pub struct Knowledge {
 }
 
 impl Knowledge {
+    /// Takes what the venue's exported state says after block `at`. The echo behind its bound is
+    /// not given, so this assumes the one that allows the most.
+    pub fn import(link: &LinkView, at: BlockInfo) -> Self {
+        let declared = link.bound.unwrap_or_default();
+        let pair =
+            |upper: Height| Pair { height: Height(upper.0.saturating_sub(3)), echo: at.stamp };
+        Self {
+            declared,
+            proven: declared.proven,
+            term: at.term,
+            echo: link.lag.map(|lag| Stamp(at.stamp.0.saturating_sub(lag.0))),
+            tightest: declared.upper.map(pair),
+            ..Self::default()
+        }
+    }
+
     pub fn declared(&self) -> Bound {
         self.declared
     }

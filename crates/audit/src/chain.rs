@@ -14,6 +14,28 @@ use crate::{Check, Moment, Reading};
 const KEPT_FOR: Duration = Duration::from_secs(120);
 const KEPT_BLOCKS_MIN: usize = 1 << 15;
 
+/// A restore or an override skips about a million terms, which elections never do.
+pub fn is_restore_between(earlier_term: u64, later_term: u64) -> bool {
+    later_term.saturating_sub(earlier_term) > 500_000
+}
+
+/// Whether a record is of the same history as block `last`, and not of one that a restore began
+/// from an earlier block.
+pub fn leads_on(last: BlockInfo, record: &Record) -> bool {
+    let kept =
+        |it: &Event| matches!(*it, Event::Restored { last_kept } if last_kept == last.number);
+    let is_v1 = record.block.version == Version::V1;
+    !is_restore_between(last.term, record.term)
+        || last.number == 0
+        || record.effects.previous == last.number
+            && (is_v1 || record.effects.events.iter().any(kept))
+}
+
+pub fn info(record: &Record) -> BlockInfo {
+    let Record { number, term, block: Block { stamp, height, .. }, .. } = *record;
+    BlockInfo { number, term, stamp, height }
+}
+
 /// What is remembered of a block.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
@@ -46,12 +68,60 @@ pub struct Chain {
     raised: Option<Stamp>,
     /// After a gap nothing can be modelled, so later records are only counted.
     broken: bool,
+    /// For each restore: the last block that it surely kept, and a term that came after it.
+    restores: Vec<(u64, u64)>,
+    /// The block of the exported state that it starts from, or zero.
+    exported: u64,
 }
 
 impl Chain {
     pub fn new(ledger: LedgerId, pace: Span) -> Self {
         let blocks = VecDeque::new();
-        Self { ledger, pace, blocks, forgotten_through: 0, raised: None, broken: false }
+        Self {
+            ledger,
+            pace,
+            blocks,
+            forgotten_through: 0,
+            raised: None,
+            broken: false,
+            restores: vec![],
+            exported: 0,
+        }
+    }
+
+    pub fn read_v1(bytes: &mut &[u8]) -> std::io::Result<Self> {
+        let (ledger, pace, blocks, forgotten_through, raised, broken) =
+            BorshDeserialize::deserialize(bytes)?;
+        Ok(Self { blocks, forgotten_through, raised, broken, ..Self::new(ledger, pace) })
+    }
+
+    /// Starts again from the block of an exported state.
+    pub fn restart(&mut self, at: BlockInfo) {
+        let (seen, fingerprint) = (Moment::default(), Fingerprint::of(&at));
+        *self = Self {
+            blocks: [Summary { info: at, seen, echo: None, fingerprint }].into(),
+            forgotten_through: at.number,
+            restores: vec![(at.number, at.term)],
+            exported: at.number,
+            ..Self::new(self.ledger, self.pace)
+        };
+    }
+
+    /// Whether a checkpoint is of a block that a restore lost, or that an exported state includes.
+    pub fn is_out_of_sight(&self, checkpoint: &Checkpoint) -> bool {
+        let kept = self.last_kept_of(checkpoint);
+        kept < checkpoint.block || kept <= self.exported && self.exported > 0
+    }
+
+    /// A checkpoint's block, or if a restore lost that, the last block before it that was kept.
+    pub fn last_kept_of(&self, checkpoint: &Checkpoint) -> u64 {
+        let later =
+            self.restores.iter().filter(|(_, term)| is_restore_between(checkpoint.term, *term));
+        later.map(|(kept, _)| *kept).fold(checkpoint.block, u64::min)
+    }
+
+    pub fn newest(&self) -> Option<BlockInfo> {
+        self.blocks.back().map(|block| block.info)
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -74,6 +144,7 @@ impl Chain {
 
     pub fn find(&self, number: u64) -> Known<'_> {
         match self.blocks.binary_search_by_key(&number, |block| block.info.number) {
+            _ if number <= self.exported => Known::Forgotten,
             Ok(place) => Known::Block(&self.blocks[place]),
             Err(_) if number > self.head() => Known::NotYet,
             Err(_) if number <= self.forgotten_through => Known::Forgotten,
@@ -84,7 +155,7 @@ impl Chain {
     /// The newest block that is known to have committed before `moment`.
     pub fn final_before(&self, moment: Moment) -> Option<BlockInfo> {
         let count = self.blocks.partition_point(|block| block.seen < moment);
-        Some(self.blocks[count.checked_sub(1)?].info)
+        Some(self.blocks[count.checked_sub(1)?].info).filter(|it| it.number > self.exported)
     }
 
     /// Checks that a read names a committed block, and that a linearizable one missed none.
@@ -109,40 +180,58 @@ impl Chain {
         at: Moment,
         out: &mut Findings,
     ) -> Option<Record> {
-        let fingerprint = Fingerprint::of_bytes(encoded);
         out.at(self.ledger, number);
         match self.find(number) {
-            Known::NotYet if !self.broken => return self.extend(encoded, fingerprint, at, out),
+            _ if self.is_undone_by(encoded) => {
+                self.broken = true;
+                out.report.partial.push(out.name(self.ledger));
+            }
+            Known::NotYet if !self.broken => return self.extend(encoded, at, out),
+            _ if self.broken => out.count().unchecked += 1,
             Known::NotYet | Known::Forgotten => out.count().unchecked += 1,
             Known::Skipped => {
                 out.violate(Check::ReplicasDisagree, "one replica has this block, another has none")
             }
             Known::Block(first) => {
                 out.count().blocks_compared += 1;
-                let same = first.fingerprint == fingerprint;
+                let same = first.fingerprint == Fingerprint::of_bytes(encoded)
+                    || decode::<Record>(encoded)
+                        .is_ok_and(|it| first.fingerprint == Fingerprint::of(&it));
                 require!(out, same, ReplicasDisagree, "two replicas gave different records");
             }
         }
         None
     }
 
-    fn extend(
-        &mut self,
-        encoded: &[u8],
-        fingerprint: Fingerprint,
-        at: Moment,
-        out: &mut Findings,
-    ) -> Option<Record> {
+    /// Whether a record shows that a restore has undone blocks of this chain. The audit then needs
+    /// an exported state to go on from.
+    fn is_undone_by(&self, encoded: &[u8]) -> bool {
+        let Some(last) = self.newest().filter(|_| !self.broken) else { return false };
+        // A record starts with its number and term, so few need to be decoded here.
+        let term = <(u64, u64)>::deserialize(&mut &*encoded).map_or(0, |(_, term)| term);
+        is_restore_between(last.term, term)
+            && decode::<Record>(encoded).is_ok_and(|record| !leads_on(last, &record))
+    }
+
+    fn extend(&mut self, encoded: &[u8], at: Moment, out: &mut Findings) -> Option<Record> {
         let record = self.next_record(encoded, out);
         self.broken = record.is_none();
         let record = record?;
-        let (stamp, height) = (record.block.stamp, record.block.height);
-        let info = BlockInfo { number: record.number, term: record.term, stamp, height };
+        let info = info(&record);
+        // A replica that replayed a block of version 1 has its record in the current layout.
+        let fingerprint = match record.block.version {
+            Version::V1 => Fingerprint::of(&record),
+            _ => Fingerprint::of_bytes(encoded),
+        };
         let last = self.blocks.back().map(|last| (last.info, last.seen));
         if last.is_none() {
             self.forgotten_through = record.effects.previous;
         }
         let (last, last_seen) = last.unwrap_or((info, at));
+        if is_restore_between(last.term, info.term) {
+            self.restores.push((last.number, info.term));
+            out.report.restores.push(out.place(self.ledger, last.number));
+        }
         self.check_time(last, info, out);
         self.blocks.push_back(Summary { info, seen: at.max(last_seen), echo: None, fingerprint });
         Some(record)

@@ -2,47 +2,94 @@
 //!
 //! It reads each ledger's records twice over, from replicas drawn at random. It also sends the
 //! venue a harmless command twice a second: that is what ties the venue's blocks to real heights.
+//! Where the records do not lead on from what it has, it takes the ledger's exported state.
 
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{At, Client, Error, Ledger, Records, Result};
+use client::{At, Client, Ledger, Records};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use futures::stream::{self, Stream, StreamExt};
 use host::Host;
 use tokio::sync::mpsc::Sender;
+use tokio::time::{Instant, sleep, timeout};
 use wire::stream::Consistency;
 use wire::*;
 
+use crate::chain::{is_restore_between, leads_on};
 use crate::{Moment, Observation, Reading};
 
 const READERS_PER_LEDGER: usize = 2;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How often each ledger is asked for its newest block, which shows a restore.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A ledger cuts a block every `pace`, so an audit that gets none for this long is stuck.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// An export fails if a replica that is sending it stops, or hears of it too late.
+const EXPORT_ATTEMPTS: usize = 3;
 /// How many recently active traders on each ledger have their accounts compared at the end.
 const TRADERS_SAMPLED: usize = 200;
 
+/// Why a deployment could not be followed.
+#[derive(Debug, thiserror::Error)]
+pub enum FollowError {
+    #[error(transparent)]
+    Client(#[from] client::Error),
+    #[error("the audit is stuck: {ledger} has given no record after block {after} for 30s")]
+    Stuck { ledger: String, after: u64 },
+}
+
+type Result<T, E = FollowError> = std::result::Result<T, E>;
+
+/// Where an audit takes up a ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// At its founding, or at its present state if its first records are gone.
+    Founding,
+    /// After this block, or at its present state if a restore has undone the block.
+    After(BlockInfo),
+    /// At its present state.
+    Now,
+}
+
 /// Sends `sink` all that an [`Auditor`](crate::Auditor) needs to check the deployment up to now,
-/// and then on until `stop`. It also ends early if `sink` closes.
-///
-/// It starts after the blocks that the auditor has `received`, and fails if what follows them has
-/// been pruned. With none, it starts from founding or from the oldest records that are kept.
+/// and then on until `stop`. It also ends early if `sink` closes. There is a start for each ledger.
 pub async fn follow(
     host: &Host,
     client: &Client,
-    received: &[u64],
+    starts: &[Start],
     sink: Sender<Observation>,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let starts =
-        client.ledgers().iter().zip(received).map(|(it, after)| Progress::start(it, *after));
-    let progress = try_join_all(starts).await?;
-    let mut follower = Follower { host, client, sink, progress };
-    follower.keep_up(stop).await?;
+    let starts = client.ledgers().iter().zip(starts);
+    let progress =
+        try_join_all(starts.map(|(it, start)| Progress::start(it, *start, &sink))).await?;
+    let mut follower = Follower { host, client, sink, progress, stopped: false };
+    let mut stop = pin!(stop.fuse());
+    while let Some(restored) = follower.keep_up(&mut stop).await? {
+        let ledger = &client.ledgers()[restored.index()];
+        tracing::warn!("{} was restored, so the audit goes on from its state", ledger.name());
+        follower.progress[restored.index()] =
+            Progress::start(ledger, Start::Now, &follower.sink).await?;
+    }
     follower.read_views().await?;
     follower.complete().await
+}
+
+/// Sends `sink` a ledger's state, as three of its replicas give it, and returns its block.
+pub async fn export(ledger: &Ledger, sink: &Sender<Observation>) -> client::Result<BlockInfo> {
+    let mut export = ledger.export().await?;
+    loop {
+        let page = export.next().await?.unwrap_or_default();
+        let is_last = page.is_empty();
+        let state = Observation::State { ledger: ledger.id(), at: export.at, page };
+        if sink.send(state).await.is_err() || is_last {
+            return Ok(export.at);
+        }
+    }
 }
 
 struct Follower<'a> {
@@ -50,59 +97,150 @@ struct Follower<'a> {
     client: &'a Client,
     sink: Sender<Observation>,
     progress: Vec<Progress>,
+    stopped: bool,
 }
 
 /// How far one ledger has been read.
 struct Progress {
-    newest: u64,
+    newest: BlockInfo,
+    /// When that was read, or when its reader last said that it was stuck.
+    moved: Instant,
+    /// Its newest block when the audit took it up.
+    present: BlockInfo,
     /// The newest block that something already observed depends on.
     needed: u64,
     traders: VecDeque<Key>,
 }
 
 impl Progress {
-    async fn start(ledger: &Ledger, received: u64) -> Result<Self> {
-        let needed = ledger.overview().await?.at.number;
-        let mut newest = received;
-        loop {
-            match ledger.records(newest).next().await {
-                Ok(_) => return Ok(Self { newest, needed, traders: VecDeque::new() }),
-                // The oldest records are about to be pruned too, so start well clear of them.
-                Err(Error::Refused(Refusal::RecordsGone { oldest }))
-                    if received == 0 && oldest > newest =>
-                {
-                    newest = oldest.midpoint(needed.max(oldest));
-                }
-                Err(error) => return Err(error),
-            }
-        }
+    async fn start(ledger: &Ledger, start: Start, sink: &Sender<Observation>) -> Result<Self> {
+        let present = ledger.overview().await?.at;
+        let newest = match last_before_records(ledger, start, present).await? {
+            Some(last) => last,
+            None => export_patiently(ledger, sink).await?,
+        };
+        let (moved, traders) = (Instant::now(), VecDeque::new());
+        Ok(Self { newest, moved, present, needed: present.number, traders })
     }
 }
 
+/// The block that `start` names, if the ledger's records lead on from it.
+async fn last_before_records(
+    ledger: &Ledger,
+    start: Start,
+    present: BlockInfo,
+) -> Result<Option<BlockInfo>> {
+    let last = match start {
+        Start::Founding => BlockInfo::default(),
+        Start::After(last) => last,
+        Start::Now => return Ok(None),
+    };
+    let restored = is_restore_between(last.term, present.term);
+    if restored && present.number <= last.number {
+        return Ok(None);
+    }
+    let next = timeout(SILENCE_MAX, ledger.records(last.number).next()).await;
+    match next.map_err(|_| stuck(ledger, last))? {
+        Ok(record) => Ok(leads_on(last, &record).then_some(last)),
+        Err(client::Error::Refused(Refusal::RecordsGone { .. }))
+            if restored || start == Start::Founding =>
+        {
+            Ok(None)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+async fn export_patiently(ledger: &Ledger, sink: &Sender<Observation>) -> Result<BlockInfo> {
+    for _ in 1..EXPORT_ATTEMPTS {
+        match export(ledger, sink).await {
+            Ok(at) => return Ok(at),
+            Err(error) => tracing::warn!("asking again for an export: {error}"),
+        }
+    }
+    Ok(export(ledger, sink).await?)
+}
+
+fn stuck(ledger: &Ledger, last: BlockInfo) -> FollowError {
+    FollowError::Stuck { ledger: ledger.name().to_owned(), after: last.number }
+}
+
 impl Follower<'_> {
-    async fn keep_up(&mut self, stop: impl Future<Output = ()>) -> Result<()> {
-        let readers = self.client.ledgers().iter().flat_map(|ledger| {
-            let after = self.progress[ledger.id().index()].newest;
+    /// Reads until it has stopped and reached the present, or returns a ledger that was restored.
+    async fn keep_up(
+        &mut self,
+        mut stop: impl Future<Output = ()> + Unpin,
+    ) -> Result<Option<LedgerId>> {
+        let ledgers = self.client.ledgers();
+        let readers = ledgers.iter().flat_map(|ledger| {
+            let after = self.progress[ledger.id().index()].newest.number;
             (0..READERS_PER_LEDGER)
                 .map(move |_| records(ledger.id(), ledger.records(after)).boxed())
         });
         let mut readers = stream::select_all(readers);
+        let mut heads = stream::select_all(ledgers.iter().map(|ledger| heads(ledger).boxed()));
         let mut probes = pin!(probes(self.host, self.client));
-        let mut stop = pin!(stop.fuse());
-        let present: Vec<u64> = self.progress.iter().map(|progress| progress.needed).collect();
-        let mut stopped = false;
-        while !self.sink.is_closed() {
-            if stopped && self.progress.iter().zip(&present).all(|(it, block)| it.newest >= *block)
-            {
-                break;
-            }
-            tokio::select! {
-                Some((ledger, record)) = readers.next() => self.take(ledger, record?).await,
-                Some(probe) = probes.next() => self.send(probe).await,
-                () = &mut stop => stopped = true,
+        self.progress.iter_mut().for_each(|progress| progress.moved = Instant::now());
+        let is_present = |it: &Progress| it.newest.number >= it.present.number;
+        while !(self.sink.is_closed() || self.stopped && self.progress.iter().all(is_present)) {
+            let restored = tokio::select! {
+                Some((ledger, record)) = readers.next() => self.read(ledger, record).await?,
+                Some((ledger, head)) = heads.next() => self.watch(ledger, head)?,
+                Some(probe) = probes.next() => {
+                    self.send(probe).await;
+                    None
+                }
+                () = &mut stop => {
+                    self.stopped = true;
+                    None
+                }
+            };
+            if restored.is_some() {
+                return Ok(restored);
             }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Takes what a reader gave, or returns its ledger if a restore has undone what came before.
+    async fn read(
+        &mut self,
+        id: LedgerId,
+        read: client::Result<(Record, Bytes)>,
+    ) -> Result<Option<LedgerId>> {
+        let newest = self.progress[id.index()].newest;
+        match read {
+            Ok(read) if leads_on(newest, &read.0) => {
+                self.take(id, read).await;
+                Ok(None)
+            }
+            Ok(_) => Ok(Some(id)),
+            Err(error) => {
+                let present = self.client.ledgers()[id.index()].overview().await?.at;
+                let restored = is_restore_between(newest.term, present.term);
+                if restored { Ok(Some(id)) } else { Err(error.into()) }
+            }
+        }
+    }
+
+    /// Returns a ledger whose `head` shows that it was restored. An audit that is still following
+    /// waits through an outage, and one that is only finishing does not.
+    fn watch(&mut self, id: LedgerId, head: Option<BlockInfo>) -> Result<Option<LedgerId>> {
+        let Progress { newest, moved, .. } = &mut self.progress[id.index()];
+        let went_back =
+            |it: BlockInfo| is_restore_between(newest.term, it.term) && it.number <= newest.number;
+        if head.is_some_and(went_back) {
+            return Ok(Some(id));
+        }
+        if moved.elapsed() >= SILENCE_MAX {
+            let error = stuck(&self.client.ledgers()[id.index()], *newest);
+            if self.stopped {
+                return Err(error);
+            }
+            tracing::error!("{error}");
+            *moved = Instant::now();
+        }
+        Ok(None)
     }
 
     /// No records flow meanwhile, so the model has not passed the blocks that these name.
@@ -123,10 +261,10 @@ impl Follower<'_> {
             let read = async |query: Query| {
                 let At { at, value: view } =
                     ledger.query(query.clone(), Consistency::Linearizable).await?;
-                Ok::<_, Error>(Reading { ledger: ledger.id(), query, asked, at, view })
+                Ok::<_, client::Error>(Reading { ledger: ledger.id(), query, asked, at, view })
             };
             for reading in try_join_all(queries.into_iter().map(read)).await? {
-                self.need(reading.ledger, reading.at.number);
+                self.need(reading.ledger, reading.at.number, reading.at.term);
                 self.send(Observation::Read(reading.into())).await;
             }
         }
@@ -135,24 +273,28 @@ impl Follower<'_> {
 
     /// Reads exactly the records that are still needed. Each may need others, but only earlier ones.
     async fn complete(&mut self) -> Result<()> {
-        let after = |ledger: &Ledger| ledger.records(self.progress[ledger.id().index()].newest);
-        let mut readers: Vec<Records> = self.client.ledgers().iter().map(after).collect();
+        let ledgers = self.client.ledgers();
+        let after = |it: &Ledger| it.records(self.progress[it.id().index()].newest.number);
+        let mut readers: Vec<Records> = ledgers.iter().map(after).collect();
         while !self.sink.is_closed()
-            && let Some(behind) = self.progress.iter().position(|it| it.newest < it.needed)
+            && let Some(behind) = self.progress.iter().position(|it| it.newest.number < it.needed)
         {
-            let record = readers[behind].next_with_bytes().await?;
-            self.take(LedgerId(behind as u16), record).await;
+            let next = timeout(SILENCE_MAX, readers[behind].next_with_bytes()).await;
+            let record = next.map_err(|_| stuck(&ledgers[behind], self.progress[behind].newest))?;
+            self.take(LedgerId(behind as u16), record?).await;
         }
         Ok(())
     }
 
     async fn take(&mut self, ledger: LedgerId, (record, encoded): (Record, Bytes)) {
         for proof in &record.block.proofs {
-            let Checkpoint { source, block, .. } = proof.certificate.checkpoint;
-            self.need(source, block);
+            let Checkpoint { source, block, term, .. } = proof.certificate.checkpoint;
+            self.need(source, block, term);
         }
         let Progress { newest, traders, .. } = &mut self.progress[ledger.index()];
-        *newest = record.number.max(*newest);
+        if record.number > newest.number {
+            *newest = crate::chain::info(&record);
+        }
         if let Some(signed) = record.block.commands.last()
             && !traders.contains(&signed.command.signer)
         {
@@ -160,26 +302,42 @@ impl Follower<'_> {
             traders.truncate(TRADERS_SAMPLED);
         }
         self.send(Observation::Record { ledger, at: now(self.host), encoded }).await;
+        self.progress[ledger.index()].moved = Instant::now();
     }
 
-    fn need(&mut self, ledger: LedgerId, block: u64) {
-        if let Some(progress) = self.progress.get_mut(ledger.index()) {
+    /// A block from before a restore is either older than the present one, or lost.
+    fn need(&mut self, ledger: LedgerId, block: u64, term: u64) {
+        if let Some(progress) = self.progress.get_mut(ledger.index())
+            && !is_restore_between(term, progress.present.term.max(progress.newest.term))
+        {
             progress.needed = progress.needed.max(block);
         }
     }
 
-    async fn send(&self, observation: Observation) {
+    /// Time spent waiting for the auditor does not count as a ledger's silence.
+    async fn send(&mut self, observation: Observation) {
+        let began = Instant::now();
         // A sink that has closed ends the loops above.
         let _ = self.sink.send(observation).await;
+        let waited = began.elapsed();
+        self.progress.iter_mut().for_each(|progress| progress.moved += waited);
     }
 }
 
 fn records(
     ledger: LedgerId,
     reader: Records,
-) -> impl Stream<Item = (LedgerId, Result<(Record, Bytes)>)> {
+) -> impl Stream<Item = (LedgerId, client::Result<(Record, Bytes)>)> {
     stream::unfold(reader, move |mut reader| async move {
         Some(((ledger, reader.next_with_bytes().await), reader))
+    })
+}
+
+/// A ledger's newest block, now and then, or `None` while it does not answer.
+fn heads(ledger: &Ledger) -> impl Stream<Item = (LedgerId, Option<BlockInfo>)> {
+    stream::repeat(()).then(async |()| {
+        sleep(WATCH_INTERVAL).await;
+        (ledger.id(), ledger.overview().await.ok().map(|overview| overview.at))
     })
 }
 
@@ -195,7 +353,7 @@ fn probes(host: &Host, client: &Client) -> impl Stream<Item = Observation> {
     };
     let attempts =
         stream::unfold(SecretKey::from_seed(host.random.bytes()), move |key| async move {
-            tokio::time::sleep(PROBE_INTERVAL).await;
+            sleep(PROBE_INTERVAL).await;
             Some((probe(&key).await, key))
         });
     attempts.filter_map(std::future::ready)

@@ -1,6 +1,8 @@
 //! Messages between ledgers: each one applied was really sent, and is applied in order and once.
 //!
 //! No Merkle root is recomputed. The audit has the sender's own records, so it compares messages.
+//! Where it lacks them, before an exported state or in blocks that a restore lost, it takes the
+//! receiver's proofs as they are.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,8 +12,8 @@ use wire::*;
 use crate::Check;
 use crate::report::{Findings, require};
 
-/// A lane's source, destination and number.
-type LaneId = (LedgerId, LedgerId, u8);
+/// A lane's source, destination, epoch and number.
+type LaneId = (LedgerId, LedgerId, u32, u8);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Lane {
@@ -22,9 +24,22 @@ struct Lane {
     waiting: VecDeque<(u64, Message)>,
 }
 
+/// One ledger's end of a link.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct End {
+    /// Each repair starts new lanes, under a new epoch.
+    epoch: u32,
+    /// From a freeze to its repair, and at the venue on to the statement's end, it sends nothing.
+    silent: bool,
+}
+
 /// Every lane of the deployment.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Lanes(BTreeMap<LaneId, Lane>);
+pub struct Lanes {
+    lanes: BTreeMap<LaneId, Lane>,
+    /// By ledger and peer.
+    ends: BTreeMap<(LedgerId, LedgerId), End>,
+}
 
 /// A message that a block applied, and the ledger that it came from.
 pub type Arrived = (LedgerId, Message);
@@ -45,13 +60,76 @@ impl Lane {
             && last.is_none_or(|(sent_in, _)| *sent_in <= block)
             && self.at(size).is_none_or(|(sent_in, _)| *sent_in > block)
     }
+
+    /// Forgets what the receiver is known to have applied.
+    fn trim(&mut self) {
+        let applied = self.applied.saturating_sub(self.first_waiting());
+        self.waiting.drain(..self.waiting.len().min(applied as usize));
+    }
 }
 
 impl Lanes {
+    pub fn read_v1(bytes: &mut &[u8]) -> std::io::Result<Self> {
+        let old = BTreeMap::<(LedgerId, LedgerId, u8), Lane>::deserialize(bytes)?;
+        let lanes = old.into_iter().map(|((from, to, number), lane)| ((from, to, 0, number), lane));
+        Ok(Self { lanes: lanes.collect(), ..Self::default() })
+    }
+
+    /// Takes one end of a link from `ledger`'s exported state.
+    pub fn import(&mut self, ledger: LedgerId, link: &LinkView) {
+        let (peer, epoch) = (link.peer, link.lane_epoch);
+        let silent = link.frozen.is_some() || link.restating;
+        self.ends.insert((ledger, peer), End { epoch, silent });
+        for (number, view) in (0..=u8::MAX).zip(&link.outbound) {
+            let lane = self.lanes.entry((ledger, peer, epoch, number)).or_default();
+            (lane.sent, lane.waiting) = (view.sent, VecDeque::new());
+        }
+        for (number, cursor) in (0..=u8::MAX).zip(&link.inbound) {
+            let lane = self.lanes.entry((peer, ledger, epoch, number)).or_default();
+            lane.applied = cursor.size;
+            lane.trim();
+        }
+    }
+
+    fn end(&self, ledger: LedgerId, peer: LedgerId) -> End {
+        self.ends.get(&(ledger, peer)).copied().unwrap_or_default()
+    }
+
+    /// Follows the freezes and repairs in a block of `ledger`, before its messages.
+    pub fn follow_links(&mut self, ledger: LedgerId, record: &Record) {
+        for event in &record.effects.events {
+            let (peer, epoch, silent) = match event {
+                Event::Frozen { peer, .. } => (*peer, None, true),
+                Event::Restated { ledger: peer, statement } => (*peer, None, !statement.applied),
+                Event::Operated { operation } => match &**operation {
+                    Operation::RepairLink { repair } => {
+                        (repair.peer, Some(repair.epoch), ledger == LedgerId::VENUE)
+                    }
+                    Operation::RewindLink { rewind } => (rewind.peer, None, false),
+                    _ => continue,
+                },
+                _ => continue,
+            };
+            let end = self.ends.entry((ledger, peer)).or_default();
+            *end = End { epoch: epoch.unwrap_or(end.epoch), silent };
+            if epoch.is_some() {
+                self.forget_old_lanes(ledger, peer);
+            }
+        }
+    }
+
+    fn forget_old_lanes(&mut self, one: LedgerId, other: LedgerId) {
+        let oldest = self.end(one, other).epoch.min(self.end(other, one).epoch);
+        self.lanes.retain(|&(from, to, epoch, _), _| {
+            epoch >= oldest || ![(one, other), (other, one)].contains(&(from, to))
+        });
+    }
+
     /// Appends what a block of `source` sent.
     pub fn send(&mut self, source: LedgerId, record: &Record, out: &mut Findings) {
         for Sent { destination, position, message } in &record.effects.sent {
-            let lane = self.0.entry((source, *destination, message.lane())).or_default();
+            let epoch = self.end(source, *destination).epoch;
+            let lane = self.lanes.entry((source, *destination, epoch, message.lane())).or_default();
             let next = lane.sent;
             require!(
                 out,
@@ -59,7 +137,10 @@ impl Lanes {
                 WrongMessages,
                 "{message:?} is at {position}, not {next}"
             );
-            lane.waiting.push_back((record.number, message.clone()));
+            // A receiver whose state was exported may be ahead of the sender's records.
+            if lane.applied <= next || !lane.waiting.is_empty() {
+                lane.waiting.push_back((record.number, message.clone()));
+            }
             lane.sent += 1;
         }
     }
@@ -69,6 +150,7 @@ impl Lanes {
         &mut self,
         destination: LedgerId,
         record: &Record,
+        is_out_of_sight: impl Fn(&Checkpoint) -> bool,
         out: &mut Findings,
     ) -> Vec<Arrived> {
         let mut arrived = vec![];
@@ -76,7 +158,8 @@ impl Lanes {
             let from = delivery.before.size;
             match record.block.proofs.get(delivery.proof as usize) {
                 Some(proof) if (proof.run.start..=proof.run.end()).contains(&from) => {
-                    self.apply_run(destination, proof, from, &mut arrived, out);
+                    let unseen = is_out_of_sight(&proof.certificate.checkpoint);
+                    self.apply_run(destination, proof, (from, unseen), &mut arrived, out);
                 }
                 _ => out.violate(Check::MalformedRecord, "a delivery does not fit its proof"),
             }
@@ -89,30 +172,37 @@ impl Lanes {
         &mut self,
         destination: LedgerId,
         Proof { certificate, run }: &Proof,
-        from: u64,
+        (from, unseen): (u64, bool),
         arrived: &mut Vec<Arrived>,
         out: &mut Findings,
     ) {
-        let Checkpoint { source, block, .. } = certificate.checkpoint;
-        let lane = self.0.entry((source, destination, run.lane)).or_default();
-        let (name, cursor) = (out.name(source), lane.applied);
+        let Checkpoint { source, block, lane_epoch, .. } = certificate.checkpoint;
+        let (name, epoch) = (out.name(source), self.end(destination, source).epoch);
+        let lane = self.lanes.entry((source, destination, lane_epoch, run.lane)).or_default();
+        let cursor = lane.applied;
         require!(
             out,
-            from == cursor,
+            (lane_epoch, from) == (epoch, cursor),
             FalseMessage,
-            "{name}'s lane was at {cursor}, and went on from {from}"
+            "{name}'s lane was at {cursor} in epoch {epoch}, and went on from {from} in epoch {lane_epoch}"
         );
         lane.applied = run.end();
         for (position, payload) in
             (from..run.end()).zip(&run.messages[(from - run.start) as usize..])
         {
-            let (applied, is_next) = (payload.message(), position == lane.first_waiting());
+            let (applied, first) = (payload.message(), lane.first_waiting());
             let is_true = |(sent_in, sent): &mut (u64, Message)| {
-                is_next && *sent_in <= block && applied.as_ref() == Ok(sent)
+                position == first && *sent_in <= block && applied.as_ref() == Ok(sent)
             };
-            match lane.waiting.pop_front_if(is_true) {
-                Some((_, message)) => arrived.push((source, message)),
-                None => out.violate(
+            match (lane.waiting.pop_front_if(is_true), applied) {
+                (Some((_, message)), _) => arrived.push((source, message)),
+                (None, Ok(message))
+                    if cursor <= position && position < first
+                        || unseen && lane.at(position).is_none() =>
+                {
+                    arrived.push((source, message))
+                }
+                (None, applied) => out.violate(
                     Check::FalseMessage,
                     format_args!(
                         "applied {applied:?} as {name}'s message {position}, which by its block \
@@ -125,9 +215,12 @@ impl Lanes {
 
     /// Checks that a checkpoint counts exactly the messages that had been sent by its block.
     pub fn check_sizes(&self, checkpoint: &Checkpoint, out: &mut Findings) {
-        let Checkpoint { source, destination, block, .. } = *checkpoint;
+        let Checkpoint { source, destination, block, lane_epoch, .. } = *checkpoint;
+        if checkpoint.frozen || lane_epoch < self.end(destination, source).epoch {
+            return;
+        }
         for (number, TreeHead { size, .. }) in (0..=u8::MAX).zip(&checkpoint.lanes) {
-            let lane = self.0.get(&(source, destination, number));
+            let lane = self.lanes.get(&(source, destination, lane_epoch, number));
             let right = lane.map_or(*size == 0, |lane| lane.had_size(*size, block));
             require!(
                 out,
@@ -140,39 +233,62 @@ impl Lanes {
 
     /// Whether the checkpoint's destination has applied all of its urgent lane.
     pub fn is_applied_in_full(&self, checkpoint: &Checkpoint) -> bool {
-        let lane = self.0.get(&(checkpoint.source, checkpoint.destination, URGENT_LANE));
+        let Checkpoint { source, destination, lane_epoch, frozen, .. } = *checkpoint;
+        let lane = self.lanes.get(&(source, destination, lane_epoch, URGENT_LANE));
         let applied = lane.map_or(0, |lane| lane.applied);
-        checkpoint.lanes.first().is_some_and(|head| head.size <= applied)
+        !frozen && checkpoint.lanes.first().is_some_and(|head| head.size <= applied)
     }
 
-    /// The operators of `ledger` moved its cursors.
-    pub fn repair(&mut self, ledger: LedgerId, repair: &Rewind) {
-        for (number, agreed) in (0..=u8::MAX).zip(&repair.inbound) {
+    /// The operators of `ledger` moved its cursors, as version 1 let them.
+    pub fn rewind(&mut self, ledger: LedgerId, rewind: &Rewind) {
+        for (number, agreed) in (0..=u8::MAX).zip(&rewind.inbound) {
             let Some(agreed) = agreed else { continue };
-            self.0.entry((repair.peer, ledger, number)).or_default().applied = agreed.size;
+            self.lanes.entry((rewind.peer, ledger, 0, number)).or_default().applied = agreed.size;
         }
     }
 
     /// The oldest block of `source` whose messages still wait.
     pub fn oldest_waiting(&self, source: LedgerId) -> Option<u64> {
-        let lanes = self.0.range((source, LedgerId(0), 0)..=(source, LedgerId(u16::MAX), u8::MAX));
+        let last = (source, LedgerId(u16::MAX), u32::MAX, u8::MAX);
+        let lanes = self.lanes.range((source, LedgerId(0), 0, 0)..=last);
         lanes.filter_map(|(_, lane)| Some(lane.waiting.front()?.0)).min()
     }
 
-    /// Every message that has been sent and not applied.
-    pub fn in_flight(&self) -> impl Iterator<Item = &Message> {
-        self.0.values().flat_map(|lane| &lane.waiting).map(|(_, message)| message)
+    /// Whether the link to `ledger` is frozen at either end, or its repair has yet to finish.
+    pub fn awaits_repair(&self, ledger: LedgerId) -> bool {
+        let [near, far] = [self.end(LedgerId::VENUE, ledger), self.end(ledger, LedgerId::VENUE)];
+        near.silent || far.silent || near.epoch != far.epoch
     }
-}
 
-/// Checks that a block sent the `due` messages in order, and nothing else that moves money.
-pub fn check_sent(due: &[(LedgerId, Message)], record: &Record, out: &mut Findings) {
-    let moves_money = |sent: &&Sent| !matches!(sent.message, Message::ReleaseRefused { .. });
-    let mut sent =
-        record.effects.sent.iter().filter(moves_money).map(|it| (it.destination, &it.message));
-    let mut due = due.iter().map(|(destination, message)| (*destination, message));
-    let mut pairs = std::iter::repeat_with(|| (due.next(), sent.next()));
-    if let Some((due, sent)) = pairs.find(|(due, sent)| due != sent || due.is_none()) {
-        require!(out, due == sent, WrongMessages, "it had to send {due:?}, and sent {sent:?}");
+    /// Every message in flight on the link to `ledger`, unless some were sent out of sight.
+    pub fn in_flight(&self, ledger: LedgerId) -> Option<impl Iterator<Item = &Message>> {
+        let on_link =
+            self.lanes.iter().filter(move |((from, to, ..), _)| [*from, *to].contains(&ledger));
+        let lanes = on_link.map(|(_, lane)| lane);
+        let whole = lanes.clone().all(|lane| lane.first_waiting() == lane.applied);
+        whole.then(|| lanes.flat_map(|lane| &lane.waiting).map(|(_, message)| message))
+    }
+
+    /// Checks that a block sent the `due` messages in order, and nothing else that moves money.
+    pub fn check_sent(
+        &self,
+        source: LedgerId,
+        due: &[(LedgerId, Message)],
+        record: &Record,
+        out: &mut Findings,
+    ) {
+        use Message::{CountPayouts, CountSeizures, ReleaseRefused};
+        let moves_money = |sent: &&Sent| {
+            !matches!(sent.message, ReleaseRefused { .. } | CountSeizures | CountPayouts)
+        };
+        let is_heard = |peer| record.block.version == Version::V1 || !self.end(source, peer).silent;
+        let mut sent =
+            record.effects.sent.iter().filter(moves_money).map(|it| (it.destination, &it.message));
+        let mut due =
+            due.iter().map(|(to, message)| (*to, message)).filter(|(to, _)| is_heard(*to));
+        let mut pairs = std::iter::repeat_with(|| (due.next(), sent.next()));
+        if let Some((due, sent)) = pairs.find(|(due, sent)| due != sent || due.is_none()) {
+            require!(out, due == sent, WrongMessages, "it had to send {due:?}, and sent {sent:?}");
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! A plain second model that rechecks promises P1 to P6.
 //!
-//! An [`Auditor`] is fed [`Observation`]s: every ledger's committed records from founding on, in
-//! any interleaving, and what clients sent and were told. It shares only `wire`'s types with the
-//! ledgers that it checks, and never compares one ledger's clock with another's.
+//! An [`Auditor`] is fed [`Observation`]s: every ledger's committed records from its founding or
+//! from an exported state, in any interleaving, and what clients sent and were told. It shares only
+//! `wire`'s types with the ledgers that it checks, and never compares one ledger's clock with another's.
 
 mod auditor;
 mod bounds;
@@ -16,13 +16,14 @@ mod observation;
 mod report;
 pub mod saved;
 mod signatures;
+mod totals;
 mod venue;
 mod wide;
 
 pub use auditor::Auditor;
-pub use follow::follow;
+pub use follow::{FollowError, Start, export, follow};
 pub use observation::{Acknowledgement, Moment, Observation, Reading};
-pub use report::{Check, Coverage, Promise, Report, Violation};
+pub use report::{Check, Coverage, Loss, Place, Promise, Report, Violation};
 pub use venue::SeizureCause;
 
 /// The seed is fixed, so the same observations give the same report.

@@ -5,9 +5,9 @@ use wire::*;
 
 use crate::collateral::Collateral;
 use crate::commands::Accepted;
-use crate::lanes::{Arrived, Lanes, check_sent};
+use crate::lanes::{Arrived, Lanes};
 use crate::report::{Findings, require};
-use crate::venue::Venue;
+use crate::venue::{Held, Venue};
 use crate::wide::{Wide, ZERO, wide};
 use crate::{Map, Reading, SeizureCause};
 
@@ -49,16 +49,54 @@ impl Money {
         }
     }
 
+    pub fn read_v1(deployment: &Deployment, bytes: &mut &[u8]) -> std::io::Result<Self> {
+        let (lanes, venue) = (Lanes::read_v1(bytes)?, Venue::read_v1(deployment, bytes)?);
+        let collateral = (0..u32::deserialize(bytes)?).map(|_| Collateral::read_v1(bytes));
+        Ok(Self { lanes, venue, collateral: collateral.collect::<Result<_, _>>()? })
+    }
+
+    /// Forgets a ledger, whose exported state is about to come.
+    pub fn restart(&mut self, deployment: &Deployment, ledger: LedgerId) {
+        match ledger.index().checked_sub(1) {
+            None => self.venue = Venue::new(deployment),
+            Some(place) => self.collateral[place] = Collateral::new(deployment, ledger),
+        }
+    }
+
+    /// Takes one answer of the state that `ledger` exported after block `at`.
+    pub fn import(
+        &mut self,
+        ledger: LedgerId,
+        at: BlockInfo,
+        query: Query,
+        view: View,
+        out: &mut Findings,
+    ) {
+        if let View::Ledger(overview) = &view {
+            overview.links.iter().for_each(|link| self.lanes.import(ledger, link));
+        }
+        match ledger.index().checked_sub(1) {
+            None => self.venue.import(at, query, view, out),
+            Some(place) => self.collateral[place].import(at, query, view),
+        }
+    }
+
+    pub fn finish_import(&mut self, ledger: LedgerId) {
+        if ledger == LedgerId::VENUE {
+            self.venue.finish_import();
+        }
+    }
+
     pub fn execute(&mut self, block: &Executed, out: &mut Findings) -> Vec<SeizureCause> {
         let (due, causes) = match block.ledger.index().checked_sub(1) {
             None => self.venue.execute(block, out),
             Some(place) => (self.collateral[place].execute(block, out), vec![]),
         };
-        check_sent(&due, block.record, out);
+        self.lanes.check_sent(block.ledger, &due, block.record, out);
         self.lanes.send(block.ledger, block.record, out);
         for operation in block.operations() {
             if let Operation::RewindLink { rewind: repair } = operation {
-                self.lanes.repair(block.ledger, repair);
+                self.lanes.rewind(block.ledger, repair);
             }
         }
         causes
@@ -75,9 +113,26 @@ impl Money {
 
     /// Checks that each live lien and each pool holds what the venue thinks, plus what is in flight.
     pub fn check_across_links(&self, out: &mut Findings) {
+        for ledger in &self.collateral {
+            if self.lanes.awaits_repair(ledger.id()) {
+                out.report.unrepaired.push(out.name(ledger.id()));
+            } else if let Some(in_flight) = self.lanes.in_flight(ledger.id()) {
+                self.check_link(ledger, in_flight, out);
+            } else {
+                out.count().unchecked += 1;
+            }
+        }
+    }
+
+    fn check_link<'a>(
+        &self,
+        ledger: &Collateral,
+        in_flight: impl Iterator<Item = &'a Message>,
+        out: &mut Findings,
+    ) {
         let (mut for_liens, mut for_pools) =
             (Map::<LienId, Wide>::default(), Map::<AssetId, Wide>::default());
-        for message in self.lanes.in_flight() {
+        for message in in_flight {
             match *message {
                 Message::Locked { lien, added: amount, .. }
                 | Message::Seize { lien, amount, .. }
@@ -95,28 +150,38 @@ impl Money {
                 _ => {}
             }
         }
-        for ledger in &self.collateral {
-            ledger.stand_at(out);
-            for (id, owner, remaining) in ledger.live_liens() {
-                let (claim, moving) =
-                    (self.venue.claimed(owner, id), for_liens.remove(&id).unwrap_or(ZERO));
-                require!(
-                    out,
-                    remaining == claim + moving,
-                    NotConserved,
-                    "lien {id} holds {remaining}, against a claim of {claim} and {moving} in flight"
-                );
-            }
-            for (asset, held) in ledger.pools() {
-                let (proven, moving) =
-                    (self.venue.proven_pool(asset), for_pools.remove(&asset).unwrap_or(ZERO));
-                require!(
-                    out,
-                    held == proven + moving,
-                    NotConserved,
-                    "the pool holds {held} of asset {asset}, against {proven} proven and {moving} in flight"
-                );
-            }
+        ledger.stand_at(out);
+        for (id, owner, remaining) in ledger.live_liens() {
+            let (claim, moving) =
+                (self.venue.claimed(owner, id), for_liens.remove(&id).unwrap_or(ZERO));
+            require!(
+                out,
+                remaining == claim + moving,
+                NotConserved,
+                "lien {id} holds {remaining}, against a claim of {claim} and {moving} in flight"
+            );
+        }
+        for (asset, held) in ledger.pools() {
+            let (proven, moving) = (
+                self.venue.proven_pool(asset) + self.venue.deposits_waiting(ledger.id(), asset),
+                for_pools.remove(&asset).unwrap_or(ZERO),
+            );
+            require!(
+                out,
+                held == proven + moving,
+                NotConserved,
+                "the pool holds {held} of asset {asset}, against {proven} proven and {moving} in flight"
+            );
+        }
+        for (owner, Held { lien, amount: claim, .. }) in
+            self.venue.unexpired_claims(ledger.id(), ledger.height())
+        {
+            require!(
+                out,
+                ledger.has_lien(lien),
+                WrongClaim,
+                "{owner} has a claim of {claim} on {lien}, and there is no such lien"
+            );
         }
     }
 }

@@ -25,6 +25,9 @@ pub enum Observation {
     Read(Box<Reading>),
     /// A quorum had signed this checkpoint. Those inside proofs need not be given.
     Signed(Box<Checkpoint>),
+    /// A page of the state that a ledger exported after block `at`. The last page is empty. The
+    /// state replaces all that the audit knew of that ledger, whose next record follows `at`.
+    State { ledger: LedgerId, at: BlockInfo, page: Bytes },
 }
 
 /// A command and its receipt, reduced to what the audit needs.
@@ -82,6 +85,7 @@ impl Observation {
             }
             Self::Acknowledged(ack) => (ack.ledger, ack.block),
             Self::Read(reading) => (reading.ledger, reading.at.number),
+            Self::State { ledger, at, .. } => (*ledger, at.number),
             Self::Signed(checkpoint) => (checkpoint.source, checkpoint.block),
         }
     }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use wire::LedgerId;
+use wire::{Difference, LedgerId, Subject};
 
-/// How many violations of one check are written out. The rest are only counted.
-const WRITTEN_PER_CHECK_MAX: u64 = 10;
+/// Past this many violations, which take some hundreds of megabytes, the rest are only counted.
+const VIOLATIONS_KEPT_MAX: usize = 1_000_000;
 
 /// One of Tidewater's six promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -107,6 +107,8 @@ checks! {
     StaleLink = P5 "stale_link",
     /// Something was decided on prices that were too old, or not their reporters'.
     BadPrice = P5 "bad_price",
+    /// Something went ahead while the venue, or its market, was closed to it.
+    NotPaused = P5 "not_paused",
     /// A payout was not asked for, not covered, or not in the proven pool.
     UnbackedPayout = P6 "unbacked_payout",
     /// Money or positions appeared or vanished.
@@ -119,6 +121,12 @@ checks! {
     WrongLoss = P6 "wrong_loss",
     /// The fund took over more than its caps allow.
     FundCapPassed = P6 "fund_cap_passed",
+    /// An asset passed its supply cap, or left its pool faster than the limit on outflow.
+    LimitPassed = P6 "limit_passed",
+    /// A deficit was not written down or repaid as it should be.
+    WrongWriteDown = P6 "wrong_write_down",
+    /// A statement was untrue, or the venue's corrections do not follow from it.
+    WrongRepair = P6 "wrong_repair",
     /// A query's answer differs from the model.
     WrongView = P6 "wrong_view",
 }
@@ -132,6 +140,23 @@ pub struct Violation {
     pub ledger: String,
     pub block: u64,
     pub detail: String,
+}
+
+/// A block of a ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Place {
+    /// The ledger's name.
+    pub ledger: String,
+    pub block: u64,
+}
+
+/// What a repair found, and the venue booked: a claim with no lien, or cash that was out of line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Loss {
+    /// The name of the ledger whose statement showed it.
+    pub ledger: String,
+    #[serde(flatten)]
+    pub difference: Difference,
 }
 
 /// How much was checked.
@@ -161,19 +186,34 @@ pub struct Coverage {
 /// The result of an audit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Report {
-    /// The first few violations of each check, in the order found.
+    /// In the order found.
     pub violations: Vec<Violation>,
     /// How often each check failed in all.
     pub counts: BTreeMap<Check, u64>,
     pub coverage: Coverage,
-    /// Ledgers whose records did not start at founding. If there are any, no balance is known, so
-    /// only blocks, receipts, checkpoints and bounds were checked.
+    /// Ledgers whose records led on from neither their founding nor an exported state. If there are
+    /// any, only blocks, receipts, checkpoints and bounds were checked from then on.
     pub partial: Vec<String>,
+    /// The exported states that the audit took as given.
+    pub states: Vec<Place>,
+    /// The last block that each restore kept.
+    pub restores: Vec<Place>,
+    pub losses: Vec<Loss>,
+    /// Ledgers whose links await a repair, and whose liens were therefore not compared with claims.
+    pub unrepaired: Vec<String>,
+    /// Blocks that another ledger's record holds a proof of, and that never came. Nothing from that
+    /// record on was checked.
+    pub awaited: Vec<Place>,
 }
 
 impl Report {
     pub fn is_clean(&self) -> bool {
         self.violations.is_empty()
+    }
+
+    /// Whether it checked all the money, in all the records that it was given.
+    pub fn is_whole(&self) -> bool {
+        self.partial.is_empty() && self.unrepaired.is_empty() && self.awaited.is_empty()
     }
 }
 
@@ -199,15 +239,22 @@ impl Findings {
         self.names.get(ledger.index()).cloned().unwrap_or_else(|| format!("ledger {ledger}"))
     }
 
+    pub fn place(&self, ledger: LedgerId, block: u64) -> Place {
+        Place { ledger: self.name(ledger), block }
+    }
+
+    pub fn lose(&mut self, ledger: LedgerId, difference: Difference) {
+        self.report.losses.push(Loss { ledger: self.name(ledger), difference });
+    }
+
     pub fn count(&mut self) -> &mut Coverage {
         &mut self.report.coverage
     }
 
     #[cold]
     pub fn violate(&mut self, check: Check, detail: impl fmt::Display) {
-        let count = self.report.counts.entry(check).or_default();
-        *count += 1;
-        if *count <= WRITTEN_PER_CHECK_MAX {
+        *self.report.counts.entry(check).or_default() += 1;
+        if self.report.violations.len() < VIOLATIONS_KEPT_MAX {
             let (ledger, block) = (self.name(self.place.0), self.place.1);
             let (promise, detail) = (check.promise(), detail.to_string());
             self.report.violations.push(Violation { promise, check, ledger, block, detail });
@@ -235,6 +282,20 @@ impl fmt::Display for Violation {
     }
 }
 
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Difference { account, asset, subject, booked, stated, cash } = self.difference;
+        write!(f, "Loss on {}: ", self.ledger)?;
+        match subject {
+            Subject::Claim { lien } => write!(f, "{account}'s claim on lien {lien}")?,
+            Subject::Seized => write!(f, "the total seized from {account}")?,
+            Subject::Paid => write!(f, "the total paid to {account}")?,
+            Subject::Pool => write!(f, "the fund's pool")?,
+        }
+        write!(f, " was {booked} of asset {asset}, and is {stated}. Cash moved by ${cash}.")
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let seen = &self.coverage;
@@ -257,13 +318,27 @@ impl fmt::Display for Report {
             ("observations left unchecked", seen.unchecked),
         ];
         rows.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))?;
+        for Place { ledger, block } in &self.restores {
+            writeln!(f, "{ledger} was restored, and lost whatever had followed block {block}.")?;
+        }
+        for Place { ledger, block } in &self.states {
+            writeln!(f, "{ledger} was checked from its exported state at block {block}.")?;
+        }
+        self.losses.iter().try_for_each(|loss| writeln!(f, "{loss}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
+        for ledger in &self.unrepaired {
+            writeln!(f, "Claims on {ledger} were NOT checked: its link awaits a repair.")?;
+        }
+        for Place { ledger, block } in &self.awaited {
+            writeln!(f, "The last records were NOT checked: they need block {block} of {ledger}.")?;
+        }
         if !self.partial.is_empty() {
             let ledgers = self.partial.join(", ");
-            writeln!(f, "Money was NOT checked: the records of {ledgers} start after founding.")?;
+            writeln!(f, "Money was NOT checked: the records of {ledgers} have no known start.")?;
         }
         match self.counts.values().sum() {
-            0u64 => write!(f, "The audit is clean."),
+            0u64 if self.is_whole() => write!(f, "The audit is clean."),
+            0 => write!(f, "The audit is not finished, and has found no violation so far."),
             count => write!(f, "A promise is broken. Violations: {count}."),
         }
     }

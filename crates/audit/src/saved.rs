@@ -9,8 +9,9 @@
 use std::io::{self, Read, Write};
 
 use borsh::BorshDeserialize;
-use wire::{Deployment, decode, encode};
+use wire::{Deployment, encode};
 
+use crate::auditor::Model;
 use crate::{Auditor, Observation, Reading};
 
 const MAGIC: &[u8; 16] = b"tidewater audit\n";
@@ -147,13 +148,24 @@ impl<R: Read> Reader<R> {
     }
 
     fn frame<T: BorshDeserialize>(&mut self) -> Result<Option<T>, Error> {
+        self.frame_as(T::deserialize)
+    }
+
+    fn frame_as<T>(
+        &mut self,
+        read: impl Fn(&mut &[u8]) -> io::Result<T>,
+    ) -> Result<Option<T>, Error> {
         let (length, stated) = (self.array()?, self.array()?);
         let bytes = self.bytes(u32::from_le_bytes(length) as usize)?;
         if checksum(length, &bytes) != stated {
             return Err(self.damaged("a checksum does not match"));
         }
-        let value = (!bytes.is_empty()).then(|| decode(&bytes)).transpose();
-        let value = value.map_err(|refusal| self.damaged(refusal))?;
+        let mut rest = &bytes[..];
+        let value = (!rest.is_empty()).then(|| read(&mut rest)).transpose();
+        let value = value.map_err(|error| self.damaged(error))?;
+        if !rest.is_empty() {
+            return Err(self.damaged("a frame has bytes left over"));
+        }
         self.offset += (length.len() + stated.len() + bytes.len()) as u64;
         Ok(value)
     }
@@ -189,7 +201,11 @@ pub fn resume(file: impl Read, deployment: &Deployment) -> Result<Auditor, Error
     if founded.id != deployment.id {
         return Err(Error::NotAState);
     }
-    let model = reader.frame()?.ok_or_else(|| reader.damaged("it has no model"))?;
+    let model = match reader.version {
+        1 => reader.frame_as(|bytes| Model::read_v1(&founded, bytes))?,
+        _ => reader.frame()?,
+    };
+    let model = model.ok_or_else(|| reader.damaged("it has no model"))?;
     Ok(Auditor::resume(&founded, model))
 }
 

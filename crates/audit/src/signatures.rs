@@ -52,6 +52,12 @@ impl Signers {
         }
     }
 
+    /// Takes the keys of an exported state.
+    pub fn import(&mut self, overview: &LedgerView) {
+        self.operators = overview.operators;
+        self.link_keys.extend(overview.links.iter().map(|link| link.own_keys));
+    }
+
     /// Checks that a block's commands were meant for this ledger, and signed.
     pub fn check_commands(&mut self, accepted: &[Accepted], stamp: Stamp, out: &mut Findings) {
         for (signed, _) in accepted {

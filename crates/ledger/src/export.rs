@@ -1,6 +1,6 @@
 //! A ledger's state as the answers to queries, for a reader that knows only `wire`.
 
-use wire::{LedgerId, Query, encode};
+use wire::{LedgerId, Query, View, encode};
 
 use crate::{Ledger, Rules};
 
@@ -11,12 +11,14 @@ const PAGE_BYTES: usize = 256 << 10;
 pub struct Export<R> {
     ledger: Ledger<R>,
     queries: Option<Box<dyn Iterator<Item = Query> + Send>>,
+    /// The rest of an answer that comes in pages of its own.
+    next_page: Option<Query>,
 }
 
 impl<R: Rules> Export<R> {
     /// This only takes a frozen copy. The work is done page by page.
     pub fn of(ledger: &Ledger<R>) -> Self {
-        Self { ledger: ledger.clone(), queries: None }
+        Self { ledger: ledger.clone(), queries: None, next_page: None }
     }
 }
 
@@ -26,12 +28,34 @@ fn queries<R: Rules>(ledger: &Ledger<R>) -> Box<dyn Iterator<Item = Query> + Sen
     holders.sort_unstable();
     holders.dedup();
     let holders = holders.into_iter();
+    let peers: Vec<_> = ledger.links().iter().map(|link| link.peer()).collect();
+    let totals = peers.clone().into_iter().map(|peer| Query::Totals { peer, after: None });
     if ledger.gate().ledger == LedgerId::VENUE {
+        let statements = peers.into_iter().map(|ledger| Query::Statement { ledger, skip: 0 });
         let accounts = holders.map(|account| Query::Account { account });
-        Box::new([Query::Ledger, Query::Listings, Query::Risk].into_iter().chain(accounts))
+        Box::new(
+            [Query::Ledger, Query::Listings, Query::Risk]
+                .into_iter()
+                .chain(totals)
+                .chain(statements)
+                .chain(accounts),
+        )
     } else {
         let holdings = holders.map(|owner| Query::Holdings { owner });
-        Box::new([Query::Ledger, Query::Supply].into_iter().chain(holdings))
+        Box::new([Query::Ledger, Query::Supply].into_iter().chain(totals).chain(holdings))
+    }
+}
+
+fn next_page(query: &Query, view: &View) -> Option<Query> {
+    match (query, view) {
+        (&Query::Totals { peer, .. }, View::Totals(page)) => {
+            Some(Query::Totals { peer, after: Some(*page.last()?) })
+        }
+        (&Query::Statement { ledger, skip }, View::Statement(page)) => {
+            let count = page.differences.len() as u64;
+            (count > 0).then_some(Query::Statement { ledger, skip: skip + count })
+        }
+        _ => None,
     }
 }
 
@@ -42,12 +66,14 @@ impl<R: Rules> Iterator for Export<R> {
         let queries = self.queries.get_or_insert_with(|| queries(&self.ledger));
         let mut page = vec![];
         while page.len() < PAGE_BYTES
-            && let Some(query) = queries.next()
+            && let Some(query) = self.next_page.take().or_else(|| queries.next())
         {
-            match self.ledger.query(&query) {
-                Ok(view) => page.extend(encode(&(query, view))),
+            let view = match self.ledger.query(&query) {
+                Ok(view) => view,
                 Err(refusal) => return Some(Err(refusal)),
-            }
+            };
+            self.next_page = next_page(&query, &view);
+            page.extend(encode(&(query, view)));
         }
         (!page.is_empty()).then_some(Ok(page))
     }

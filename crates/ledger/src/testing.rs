@@ -146,7 +146,10 @@ impl<R: Rules> Solo<R> {
 
     /// Commits one block, along with any handovers that the key ring can sign.
     pub fn commit(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) -> Effects {
-        let block = self.block(proofs, commands);
+        self.commit_block(self.block(proofs, commands))
+    }
+
+    pub fn commit_block(&mut self, block: Block) -> Effects {
         self.now.number += 1;
         let block = CheckedBlock::check(block, self.ledger.links());
         let executed = self.ledger.apply(self.now.number, self.now.term, &block);

@@ -2,6 +2,7 @@
 //! it applied. Only the moment of an expiry is taken from its events; the rest are compared.
 
 mod compare;
+mod repair;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +11,7 @@ use wire::*;
 
 use crate::money::Executed;
 use crate::report::{Findings, require};
+use crate::totals::Tally;
 use crate::wide::{Wide, ZERO, wide};
 use crate::{Check, Map};
 
@@ -28,6 +30,9 @@ pub struct Collateral {
     by_expiry: BTreeSet<(Height, LienId)>,
     newest_lien: Option<LienId>,
     last_return: Height,
+    totals: Tally,
+    /// A ledger that was upgraded counts payouts only from the venue's marker on.
+    counts_payouts: bool,
     #[borsh(skip)]
     changed: Changed,
 }
@@ -45,6 +50,8 @@ struct Stock {
 /// What the current block has changed in the model.
 #[derive(Default)]
 struct Changed {
+    is_v1: bool,
+    stamp: Stamp,
     /// Balances and pools as they were before it.
     free: BTreeMap<(Key, AssetId), Wide>,
     pools: BTreeMap<AssetId, Wide>,
@@ -68,15 +75,56 @@ impl Collateral {
             by_expiry: BTreeSet::new(),
             newest_lien: None,
             last_return: Height(0),
+            totals: Tally::default(),
+            counts_payouts: true,
             changed: Changed::default(),
         }
+    }
+
+    pub fn read_v1(bytes: &mut &[u8]) -> std::io::Result<Self> {
+        let (id, protocol, block, height, assets, free, liens, by_expiry, newest_lien, last_return) =
+            BorshDeserialize::deserialize(bytes)?;
+        let (totals, counts_payouts, changed) = Default::default();
+        Ok(Self {
+            id,
+            protocol,
+            block,
+            height,
+            assets,
+            free,
+            liens,
+            by_expiry,
+            newest_lien,
+            last_return,
+            totals,
+            counts_payouts,
+            changed,
+        })
+    }
+
+    pub fn id(&self) -> LedgerId {
+        self.id
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn has_lien(&self, id: LienId) -> bool {
+        self.liens.contains_key(&id)
     }
 
     /// Checks one block, and returns the messages that it had to send.
     pub fn execute(&mut self, block: &Executed, out: &mut Findings) -> Vec<(LedgerId, Message)> {
         (self.block, self.height) = (block.record.number, block.record.block.height);
         let events = &block.record.effects.events;
+        let Block { version, stamp, .. } = block.record.block;
+        (self.changed.is_v1, self.changed.stamp) = (version == Version::V1, stamp);
+        self.counts_payouts &= version != Version::V1;
         self.return_expired(events, out);
+        if block.operations().any(|it| matches!(it, Operation::RepairLink { .. })) {
+            self.check_statement(repair::statement_in(&block.record.effects.sent), out);
+        }
         for (_, message) in &block.arrived {
             self.apply_message(message, out);
         }
@@ -143,6 +191,9 @@ impl Collateral {
                 if let Some(lien) = lien {
                     self.store(Lien { seized: plus(lien.seized, amount), ..lien });
                     self.add_to_pool(lien.asset, wide(amount), out);
+                    if !self.changed.is_v1 {
+                        self.totals.add_seized(lien.owner, lien.asset, amount);
+                    }
                 }
                 out.count().late_seizures += u64::from(lien.is_none());
                 self.send(Message::SeizureResult { seizure, executed: lien.is_some() });
@@ -156,7 +207,11 @@ impl Collateral {
             Message::Payout { to, asset, amount, .. } => {
                 self.add_to_pool(asset, -wide(amount), out);
                 self.add_free(to, asset, wide(amount), out);
+                if self.counts_payouts {
+                    self.totals.add_paid(to, asset, amount);
+                }
             }
+            Message::CountPayouts => self.counts_payouts = true,
             _ => {}
         }
     }
@@ -194,9 +249,15 @@ impl Collateral {
                     self.lock(lien, Amount::ZERO, Some(life), told, out);
                 }
             }
-            (&Action::Release { lien, amount }, _) => {
+            (&Action::Release { lien, amount }, _) if self.changed.is_v1 => {
                 self.owned(lien, owner, out);
                 self.send(Message::ReleaseAsked { lien, owner, amount });
+            }
+            (&Action::Release { lien, amount }, _) => {
+                self.request_release(command, lien, amount, (None, None), out)
+            }
+            (&Action::ReleaseWithLimits { lien, amount, seize_max, within }, _) => {
+                self.request_release(command, lien, amount, (seize_max, within), out)
             }
             (Action::Operate { operation } | Action::Propose { operation, .. }, _) => {
                 if let Operation::SetAsset { asset } = &**operation {
@@ -208,6 +269,21 @@ impl Collateral {
                 format_args!("{action:?} cannot give {done:?} here"),
             ),
         }
+    }
+
+    fn request_release(
+        &mut self,
+        command: &Command,
+        lien: LienId,
+        amount: Option<Amount>,
+        (seize_max, within): (Option<Usd>, Option<Span>),
+        out: &mut Findings,
+    ) {
+        let owner = command.signer;
+        self.owned(lien, owner, out);
+        let within = within.unwrap_or(command.deadline.since(self.changed.stamp));
+        let deadline = self.height.plus(self.protocol.heights_ceil(within));
+        self.send(Message::ReleaseRequested { lien, owner, amount, deadline, seize_max });
     }
 
     fn mint(&mut self, signer: Key, asset: AssetId, grants: &[Grant], out: &mut Findings) {

@@ -29,7 +29,7 @@ pub struct Holding {
     pub bids: Size,
     pub asks: Size,
     pub cost: Wide,
-    /// Funding accrued to the account is this, less its lots times the market's index.
+    /// Funding accrued to the account is this, less its size times the market's index.
     pub funding_basis: Wide,
 }
 
@@ -70,6 +70,14 @@ impl Book {
 
     pub fn positions(&self) -> impl Iterator<Item = &Holding> {
         self.holdings.iter().filter(|holding| holding.size != Size::ZERO)
+    }
+
+    /// Every price that its positions, claims and seizures depend on.
+    pub fn prices(&self) -> impl Iterator<Item = Priced> {
+        let seized = self.seizures.iter().map(|(seizure, _)| seizure.asset);
+        let assets = self.claims.iter().map(|claim| claim.asset).chain(seized);
+        let markets = self.positions().map(|it| Priced::Market { market: it.market });
+        markets.chain(assets.map(|asset| Priced::Asset { asset }))
     }
 
     pub fn has_positions(&self) -> bool {

@@ -17,6 +17,12 @@ impl Agents {
         agents.extend(life.map(|life| Agent { key, until: now.after(life) }));
     }
 
+    pub fn import(&mut self, owner: Key, agents: Vec<Agent>) {
+        if !agents.is_empty() {
+            self.0.insert(owner, agents);
+        }
+    }
+
     pub fn check(&self, signer: Key, account: Option<Key>, now: Stamp, out: &mut Findings) {
         let Some(owner) = account.filter(|owner| *owner != signer) else { return };
         let mut agents = self.0.get(&owner).into_iter().flatten();

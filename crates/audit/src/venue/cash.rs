@@ -3,7 +3,6 @@
 
 use wire::*;
 
-use super::prices::Priced;
 use super::{Venue, take_first};
 use crate::Check;
 use crate::report::{Findings, require};
@@ -42,23 +41,32 @@ impl Venue {
         out: &mut Findings,
     ) {
         let change = wide(change);
+        let is_trader = account != Key::FUND;
         match reason {
             CashReason::Funding { market } => self.settle_funding(account, market, change, out),
+            CashReason::Rounding => {
+                let allowed = !is_trader && (ZERO..=self.funding_dust).contains(&change);
+                require!(out, allowed, NotConserved, "{account} got ${change} for rounding");
+                self.funding_dust -= change;
+            }
             CashReason::PoolFunded { asset, amount } => {
                 self.booked += change;
                 self.book_deposit(account, asset, amount, change, out)
             }
-            CashReason::BadDebt => {
-                self.check_bad_debt(account, change, out);
+            CashReason::BadDebt | CashReason::WriteDown | CashReason::Repayment => {
                 self.block.transferred += change;
+                match reason {
+                    CashReason::BadDebt => self.check_bad_debt(account, change, out),
+                    CashReason::WriteDown if is_trader => self.write_down(account, -change, out),
+                    CashReason::Repayment if is_trader => self.repay(account, change, out),
+                    _ => {}
+                }
             }
-            CashReason::Restated { .. } => self.booked += change,
-            CashReason::WriteDown | CashReason::Repayment => self.block.transferred += change,
-            CashReason::Rounding => {}
             CashReason::Seizure { .. }
             | CashReason::LateSeizure { .. }
             | CashReason::Payout { .. }
-            | CashReason::PayoutCut { .. } => {
+            | CashReason::PayoutCut { .. }
+            | CashReason::Restated { .. } => {
                 self.booked += change;
                 self.expect_cash(account, -change);
             }
@@ -79,7 +87,13 @@ impl Venue {
         );
     }
 
+    /// Version 2 rounds each payment of funding down, and the model rounds its ends to the nearest.
+    pub(super) fn funding_rounding(&self) -> Wide {
+        if self.is_v1() { ZERO } else { Wide(2) }
+    }
+
     fn settle_funding(&mut self, account: Key, market: MarketId, paid: Wide, out: &mut Findings) {
+        self.funding_dust += self.funding_rounding();
         let world = &self.world;
         let accrued = self.accounts.entry(account).or_default().change_holding(market, |holding| {
             let accrued = world.accrued_funding(holding);
@@ -88,7 +102,7 @@ impl Venue {
         });
         require!(
             out,
-            paid == accrued,
+            paid.is_near(accrued, self.funding_rounding().0),
             NotConserved,
             "{account} got ${paid} of funding in market {market}, and ${accrued} had accrued"
         );
@@ -102,14 +116,18 @@ impl Venue {
         value: Wide,
         out: &mut Findings,
     ) {
-        let proven = take_first(&mut self.block.deposits, |deposit| *deposit == (asset, amount));
+        let home = self.world.home(asset).unwrap_or(LedgerId::VENUE);
+        let waiting = self.deposits.entry((home, asset)).or_default();
+        let proven = wide(amount) <= *waiting;
+        *waiting -= wide(amount).min(*waiting);
+        self.stocks.of_mut(asset).add_deposit(wide(amount), self.now.stamp);
+        self.require_under_cap(asset, out);
         let worth = self.world.scene.worth(asset, amount);
         require!(
             out,
-            proven.is_some() && account == Key::FUND && (ZERO..=worth).contains(&value),
+            proven && account == Key::FUND && (ZERO..=worth).contains(&value),
             NotConserved,
-            "{account} got ${value} for {amount} of asset {asset}, worth ${worth}; proven: {}",
-            proven.is_some()
+            "{account} got ${value} for {amount} of asset {asset}, worth ${worth}; proven: {proven}"
         );
     }
 
@@ -129,17 +147,14 @@ impl Venue {
             UnbackedPayout,
             "{payout:?} is worth ${worth}"
         );
-        let pool = self.pool.entry(asset).or_default();
-        require!(
-            out,
-            wide(amount) <= *pool,
-            UnbackedPayout,
-            "payout {id} takes {amount} of asset {asset}, and the proven pool is {pool}"
-        );
-        *pool -= wide(amount);
+        self.require_running("a payout", out);
+        self.take_from_pool(payout, out);
+        if !self.is_v1() {
+            self.repairs.totals.add_paid(to, asset, amount);
+        }
         self.expect_cash(account, -(value + cut));
         self.expect_cash(Key::FUND, cut);
-        self.require_fresh(Priced::Asset(asset), "a payout", out);
+        self.require_fresh(Priced::Asset { asset }, "a payout", out);
         if account != Key::FUND {
             let left = self.book(account).cash + self.cash_due(account);
             require!(
@@ -163,7 +178,9 @@ impl Venue {
         out: &mut Findings,
     ) {
         let share = self.world.terms.withdrawal_margin;
-        self.require_fresh_marks(account, what, out);
+        if self.is_v1() {
+            self.require_fresh_marks(account, what, out);
+        }
         self.require_cover(
             account,
             what,

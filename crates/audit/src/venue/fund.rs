@@ -6,6 +6,7 @@ use wire::*;
 use super::Venue;
 use super::account::{Book, Held};
 use super::cash::Asked;
+use super::limits::Stock;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
 
@@ -14,7 +15,9 @@ const MICROS_PER_ACCOUNT: u64 = 50;
 
 pub struct Valuation {
     /// The pool and the seizures in flight.
-    held: Wide,
+    pub held: Wide,
+    /// The sum of the traders' positive balances.
+    pub gains: Wide,
     pub value: Wide,
     /// How far the venue's rounding may put its figures from these.
     pub rounding: Wide,
@@ -34,16 +37,12 @@ impl Valuation {
 }
 
 impl Venue {
-    /// The units of an asset in the proven pool, and being seized.
-    pub(super) fn held(&self, asset: AssetId) -> Wide {
-        self.proven_pool(asset) + self.seizing.get(&asset).copied().unwrap_or(ZERO)
-    }
-
     /// The fund's value if every debt could be paid, which needs no look at the accounts.
     pub(super) fn fund_ceiling(&self) -> Wide {
-        let worth = |(asset, units): (&AssetId, &Wide)| units.times(self.world.scene.price(*asset));
-        let held: Wide = self.pool.iter().chain(&self.seizing).map(worth).sum();
-        self.world.now().standing(self.book(Key::FUND)).balance() + held - self.booked
+        let worth = |(asset, stock): (_, &Stock)| stock.held().times(self.world.scene.price(asset));
+        let (held, fund): (Wide, _) = (self.stocks.iter().map(worth).sum(), self.book(Key::FUND));
+        let balance = self.world.now().standing(fund).balance() + self.most_beyond_marks(fund);
+        balance + held - self.booked + self.funding_dust
     }
 
     /// Counting only what is on the ledgers whose bounds are `trusted`.
@@ -55,17 +54,20 @@ impl Venue {
             Some(_) if counts(it.asset) => self.world.fetches(it.asset, it.amount),
             _ => ZERO,
         };
-        let pools = self.pool.iter().map(|(asset, units)| worth(*asset, Amount(units.0 as u64)));
-        let (mut held, mut owed): (Wide, _) = (pools.sum(), ZERO);
+        let pools = self.stocks.iter().map(|(asset, it)| worth(asset, Amount(it.pool.0 as u64)));
+        let (mut held, mut owed, mut gains): (Wide, _, _) = (pools.sum(), ZERO, ZERO);
         for (account, book) in &self.accounts {
             held += book.seizures.iter().map(|(it, _)| worth(it.asset, it.amount)).sum();
             if *account != Key::FUND {
                 let seizable: Wide = book.claims.iter().map(fetches).sum();
-                owed += self.world.now().standing(book).balance().max(-seizable);
+                let balance = self.world.now().standing(book).balance();
+                owed += balance.max(-seizable);
+                gains += balance.max(ZERO);
             }
         }
         let rounding = self.accounts.values().map(Book::rounding).sum::<Wide>();
-        Valuation { held, value: held - owed, rounding: rounding + Wide(self.pool.len() as i128) }
+        let rounding = rounding + self.funding_dust + Wide(self.stocks.iter().count() as i128);
+        Valuation { held, gains, value: held - owed, rounding }
     }
 
     pub(super) fn value_fund_on_fresh_links(&self) -> Valuation {
@@ -93,6 +95,8 @@ impl Venue {
         if !is_draw && self.now.stamp < self.next_valuation {
             return;
         }
+        let repaid = !is_draw || self.write_downs.given.is_empty();
+        require!(out, repaid, UnbackedPayout, "draw {id} came before a write-down was repaid");
         let pause = Span(MICROS_PER_ACCOUNT * self.accounts.len() as u64);
         self.next_valuation = self.now.stamp.after(pause);
         let fund = self.value_fund_on_fresh_links();

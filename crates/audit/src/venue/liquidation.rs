@@ -14,22 +14,29 @@ use crate::wide::{ONE, Wide, ZERO, wide};
 /// With more accounts than this in breach, a liquidation does not wait for the book.
 const CROWD: usize = 1_000;
 
-/// What the fund has taken over in each market since the last settlement.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// No liquidation pays a fee for this long after a maintenance margin or a haircut rises.
+const FREE_TIME: Span = Span::hours(1);
+
+/// What the fund has put at risk in each market since the last settlement.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Takeovers {
+    /// The share of its value that it may put at risk in all markets together.
+    total_cap: Rate,
     since: Option<Stamp>,
     taken: Vec<Wide>,
 }
 
-impl Takeovers {
-    pub fn start_period(&mut self, now: Stamp) {
-        *self = Self { since: Some(now), taken: vec![] };
+impl Default for Takeovers {
+    fn default() -> Self {
+        Self { total_cap: Rate(500_000), since: None, taken: vec![] }
     }
+}
 
-    /// Version 1 has no event for a settlement that pays no funding. Once one may have passed, only
-    /// the takeovers of one block are added up.
+impl Takeovers {
+    /// A settlement may pass without an event: in version 1 if it pays no funding, and in a pause.
+    /// Once one may have, only the takeovers of one block are added up.
     pub fn start_block(&mut self, now: Stamp, interval: Span) {
-        if now.since(*self.since.get_or_insert(now)) >= interval {
+        if self.since.is_none_or(|since| now.since(since) >= interval) {
             self.taken.clear();
         }
     }
@@ -48,6 +55,36 @@ fn price_rounding(book: &Book) -> Wide {
 }
 
 impl Venue {
+    /// Starts a settlement interval. In version 2, what the fund still holds counts against its caps.
+    pub(super) fn start_period(&mut self) {
+        let mut taken = vec![];
+        for position in self.book(Key::FUND).positions().filter(|_| !self.is_v1()) {
+            *slot(&mut taken, position.market.index()) = position.cost.abs();
+        }
+        (self.takeovers.since, self.takeovers.taken) = (Some(self.now.stamp), taken);
+    }
+
+    /// Follows an operation that has yet to change the model's terms.
+    pub(super) fn note_loss_terms(&mut self, operation: &Operation) {
+        let is_stricter = match operation {
+            Operation::SetMarket { market } => self
+                .world
+                .market(market.id)
+                .is_some_and(|old| market.maintenance_margin > old.maintenance_margin),
+            Operation::SetAsset { asset } => {
+                self.world.asset(asset.id).is_some_and(|old| asset.haircut > old.haircut)
+            }
+            Operation::SetFundCap { total } => {
+                self.takeovers.total_cap = *total;
+                false
+            }
+            _ => false,
+        };
+        if is_stricter && !self.is_v1() {
+            self.free_until = self.now.stamp.after(FREE_TIME);
+        }
+    }
+
     pub(super) fn check_breach(&mut self, account: Key, out: &mut Findings) {
         let (book, now) = (self.book(account), self.world.now());
         if !now.is_in_breach(book, book.rounding()) {
@@ -64,9 +101,13 @@ impl Venue {
     pub(super) fn check_forced_close(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
         let off_book = matches!(fill.kind, FillKind::Takeover | FillKind::Deleverage);
         if self.block.closing.replace((account, off_book)) != Some((account, off_book)) {
-            self.check_cause(account, fill.kind, out);
+            self.block.in_breach = self.check_cause(account, fill.kind, out);
             self.block.price_rounding = price_rounding(self.book(account));
             self.patrol.note_close(account);
+        }
+        if !self.is_v1() {
+            let has_cause = self.block.in_breach || self.is_closed_for_breach(self.book(account));
+            self.check_lapse_close(account, fill, has_cause, out);
         }
         let (book, mark) = (self.book(account), self.world.scene.mark(fill.market));
         let (price, loss) = (fill.price, overpaid(fill, mark));
@@ -88,9 +129,12 @@ impl Venue {
             Overcharged,
             "{account} was closed at {price}, and the mark is {mark}"
         );
+        // In version 2 only a sweep gives a better price.
+        let better_max =
+            if self.is_v1() { (-least).max(ZERO) + self.block.price_rounding } else { Wide(1) };
         require!(
             out,
-            -loss <= (-least).max(ZERO) + self.block.price_rounding,
+            -loss <= better_max,
             WrongLoss,
             "{account} was closed at {price}, ${} better than the mark, and was short of ${}",
             -loss,
@@ -98,32 +142,54 @@ impl Venue {
         );
     }
 
-    fn check_cause(&mut self, account: Key, kind: FillKind, out: &mut Findings) {
+    /// Checks why a run of closes begins, and says whether it is for a breach.
+    fn check_cause(&mut self, account: Key, kind: FillKind, out: &mut Findings) -> bool {
         let (book, now) = (self.book(account), self.world.now());
-        let lapsed = kind != FillKind::Liquidation && now.has_lapsed_claim(book);
-        if !lapsed {
+        let may_be_lapse = kind != FillKind::Liquidation
+            && (now.has_lapsed_claim(book) || self.lapses.is_carrying(account));
+        if !may_be_lapse {
             let waits = matches!(kind, FillKind::Takeover | FillKind::Deleverage)
                 && self.accounts.len() <= CROWD
                 && !now.is_deep_in_breach(book, book.rounding());
             require!(out, !waits, FalseBreach, "{account} was closed without waiting for the book");
             self.check_breach(account, out);
         }
-        let in_grace = kind == FillKind::Lapse && self.watch.is_in_grace();
-        require!(out, !in_grace, FalseBreach, "a lapse closed {account}'s position during a grace");
+        if self.is_v1() {
+            let in_grace = kind == FillKind::Lapse && self.is_in_any_grace();
+            require!(
+                out,
+                !in_grace,
+                FalseBreach,
+                "a lapse closed {account}'s position during a grace"
+            );
+            return true;
+        }
+        let book = self.book(account);
+        let (in_breach, has_gap) =
+            (self.is_closed_for_breach(book), self.has_gap(book, book.rounding()));
+        require!(
+            out,
+            in_breach || has_gap,
+            FalseBreach,
+            "{account} was closed, and covers its initial margin"
+        );
+        in_breach
     }
 
     /// Checks the fill of whoever takes a position off the book, before it is booked.
     pub(super) fn check_counterparty(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
         match fill.kind {
             FillKind::Takeover => self.check_takeover(account, fill, out),
-            _ if account == Key::FUND => {}
+            _ if account == Key::FUND || !self.is_v1() => {}
             _ => self.check_deleveraged(account, fill, out),
         }
     }
 
     fn check_takeover(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
         require!(out, account == Key::FUND, WrongLoss, "{account} took a position over");
-        let cap = self.fund_ceiling().max(ZERO).times(self.world.terms.fund_risk_cap);
+        let value = self.fund_ceiling().max(ZERO);
+        let (cap, total_cap) =
+            (value.times(self.world.terms.fund_risk_cap), value.times(self.takeovers.total_cap));
         let (market, rounding) = (fill.market, self.book(Key::FUND).rounding());
         let taken = slot(&mut self.takeovers.taken, market.index());
         *taken += wide(fill.notional).abs();
@@ -133,9 +199,29 @@ impl Venue {
             FundCapPassed,
             "the fund has taken over ${taken} in market {market}, and its cap is at most ${cap}"
         );
+        let total: Wide = self.takeovers.taken.iter().copied().sum();
+        require!(
+            out,
+            total <= total_cap + rounding || self.is_v1(),
+            FundCapPassed,
+            "the fund has taken over ${total} in all, and its cap is at most ${total_cap}"
+        );
     }
 
-    /// A deleveraged trader gives up at most its gain on the part closed, and stays solvent.
+    /// Every position in a delisted market closes at its final price.
+    pub(super) fn check_delisting(&self, account: Key, fill: &Fill, out: &mut Findings) {
+        let last = self.doubts.final_price(Priced::Market { market: fill.market });
+        let right = last.is_some_and(|last| overpaid(fill, last).abs() <= Wide(1));
+        require!(
+            out,
+            right,
+            WrongLoss,
+            "{account} was closed at {}, and the final price is {last:?}",
+            fill.price
+        );
+    }
+
+    /// In version 1 a deleveraged trader gives up at most its gain on the part closed, and stays solvent.
     fn check_deleveraged(&self, account: Key, fill: &Fill, out: &mut Findings) {
         let (book, mark) = (self.book(account), self.world.scene.mark(fill.market));
         let given = overpaid(fill, mark);
@@ -155,14 +241,14 @@ impl Venue {
         );
     }
 
-    /// The fund pays only the account that is being closed, and only until it has nothing.
+    /// In version 1 the fund pays only the account that is being closed, and only until it has nothing.
     pub(super) fn check_bad_debt(&self, account: Key, paid: Wide, out: &mut Findings) {
         if account == Key::FUND {
             return;
         }
         let book = self.book(account);
         let short = (-self.world.now().solvency(book).0).max(ZERO);
-        let closing = self.block.closing == Some((account, true));
+        let closing = self.is_v1() && self.block.closing == Some((account, true));
         require!(
             out,
             closing && (ZERO..=short + self.block.price_rounding).contains(&paid),

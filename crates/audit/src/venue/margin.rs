@@ -7,6 +7,9 @@ use super::account::{Book, Held, Holding};
 use crate::Map;
 use crate::wide::{ONE, Wide, ZERO, wide};
 
+/// The units of a fine price in one unit of a price.
+pub const FINE: Wide = Wide(FinePrice::PER_MICRO);
+
 /// The terms and conditions that every account is judged under.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct World {
@@ -20,7 +23,7 @@ pub struct World {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Listed {
     terms: Market,
-    /// What one lot that was always long has owed in funding.
+    /// What one contract that was always long has owed in funding, as a fine price.
     funding_index: Wide,
 }
 
@@ -67,6 +70,11 @@ impl Standing {
         let Self { cash, unrealised, funding, .. } = *self;
         cash + (funding + unrealised.min(ZERO)).max((funding + unrealised).min(ZERO))
     }
+
+    /// The balance without any net unrealised gain, with unpaid funding as cash.
+    pub fn without_any_gain(&self) -> Wide {
+        self.cash + self.funding + self.unrealised.min(ZERO)
+    }
 }
 
 impl World {
@@ -105,16 +113,33 @@ impl World {
         self.listed(market).map(|listed| &listed.terms)
     }
 
-    pub fn add_funding(&mut self, market: MarketId, per_lot: Usd) {
+    pub fn markets(&self) -> impl Iterator<Item = MarketId> {
+        self.markets.iter().flatten().map(|listed| listed.terms.id)
+    }
+
+    pub fn asset(&self, asset: AssetId) -> Option<&Asset> {
+        self.assets.get(&asset)
+    }
+
+    pub fn add_funding(&mut self, market: MarketId, per_contract: Wide) {
         if let Some(Some(listed)) = self.markets.get_mut(market.index()) {
-            listed.funding_index += wide(per_lot);
+            listed.funding_index += per_contract;
         }
     }
 
-    /// What `size` would have owed in funding, had it always been held.
+    /// Converts the indexes of a state that version 1 saved, which were for each lot.
+    pub fn refine_funding(&mut self) {
+        for listed in self.markets.iter_mut().flatten() {
+            listed.funding_index = for_each_contract(listed.funding_index, listed.terms.lot);
+        }
+    }
+
+    /// What `size` would have owed in funding, had it always been held, to the nearest micro-dollar.
     pub fn funding_on(&self, market: MarketId, size: Size) -> Wide {
         let listed = self.listed(market).filter(|listed| listed.funding_index != ZERO);
-        listed.map_or(ZERO, |listed| wide(size) / wide(listed.terms.lot) * listed.funding_index)
+        let halves =
+            listed.map_or(ZERO, |it| wide(size).share(it.funding_index * Wide(2), ONE * FINE));
+        (halves + Wide(halves.0.signum())) / Wide(2)
     }
 
     pub fn accrued_funding(&self, holding: &Holding) -> Wide {
@@ -159,6 +184,13 @@ impl Scene {
         wide(amount).times(self.price(asset))
     }
 
+    pub fn price_mut(&mut self, priced: Priced) -> &mut Price {
+        match priced {
+            Priced::Market { market } => slot(&mut self.marks, market.index()),
+            Priced::Asset { asset } => slot(&mut self.prices, asset.index()),
+        }
+    }
+
     pub fn price(&self, asset: AssetId) -> Price {
         self.prices.get(asset.index()).copied().unwrap_or_default()
     }
@@ -182,11 +214,16 @@ impl Valuer<'_> {
         }
     }
 
+    /// How many heights a claim's lien surely has left.
+    pub fn heights_left(self, claim: &Held) -> u64 {
+        self.scene.bound(claim.lien.ledger).upper.unwrap_or_default().until(claim.expiry)
+    }
+
     pub fn has_lapsed_claim(self, book: &Book) -> bool {
         book.claims.iter().any(|claim| self.stage(claim.lien, claim.expiry) == Stage::Lapsed)
     }
 
-    fn counts(self, lien: LienId, expiry: Height, counting: Counting) -> bool {
+    pub fn counts(self, lien: LienId, expiry: Height, counting: Counting) -> bool {
         match (self.stage(lien, expiry), counting) {
             (Stage::Backing, Counting::Backing) => self.scene.bound(lien.ledger).fresh,
             (Stage::Backing, _) | (Stage::Expiring, Counting::Credit) => true,
@@ -194,7 +231,7 @@ impl Valuer<'_> {
         }
     }
 
-    fn after_haircut(self, asset: AssetId, amount: Amount) -> Wide {
+    pub fn after_haircut(self, asset: AssetId, amount: Amount) -> Wide {
         let haircut = self.world.assets.get(&asset).map_or(Rate::ONE, |asset| asset.haircut);
         self.scene.worth(asset, amount).times(ONE - wide(haircut))
     }
@@ -291,6 +328,11 @@ impl Valuer<'_> {
         let needed = standing.maintenance + slack;
         self.cover(book, standing.balance(), needed, Counting::Credit) < needed
     }
+}
+
+/// Dollars for each lot, as a fine price.
+pub fn for_each_contract(per_lot: Wide, lot: Size) -> Wide {
+    per_lot.share(ONE * FINE, wide(lot))
 }
 
 /// The item at `index` of a list that grows as needed.

@@ -25,11 +25,27 @@ impl Venue {
         account: Key,
         instructions: &[Instruction],
         results: &[InstructionResult],
+        out: &mut Findings,
     ) {
         for (&instruction, result) in instructions.iter().zip(results) {
-            if let &InstructionResult::Placed { order: id, filled, notional, .. } = result
-                && filled > Size::ZERO
-            {
+            let &InstructionResult::Placed { order: id, filled, notional, open, .. } = result
+            else {
+                continue;
+            };
+            let most = match instruction {
+                Instruction::Place { order } => Some(order.size),
+                Instruction::Amend { size, .. } => Some(size),
+                Instruction::Modify { total, .. } => total,
+                _ => Some(Size::ZERO),
+            };
+            let within = most.is_none_or(|most| wide(filled) + wide(open) <= wide(most));
+            require!(
+                out,
+                within,
+                WrongMatch,
+                "{instruction:?} filled {filled}, and left {open} open"
+            );
+            if filled > Size::ZERO {
                 let (size, notional) = (wide(filled), wide(notional).abs());
                 self.block.takers.push_back(Taking { id, account, instruction, size, notional });
             }
@@ -44,6 +60,14 @@ impl Venue {
         is_taker: bool,
         out: &mut Findings,
     ) {
+        let is_limited = self.reduce_only.contains(&fill.market) && account != Key::FUND;
+        require!(
+            out,
+            !is_limited || reduces(fill),
+            NotPaused,
+            "{account} added risk in market {}, which is reduce-only",
+            fill.market
+        );
         match (fill.order, is_taker) {
             (Some(id), false) => self.check_maker(account, id, fill, out),
             (Some(id), true) => self.check_taker(account, id, fill, out),
@@ -69,6 +93,7 @@ impl Venue {
             require!(out, untold, WrongMatch, "order {id} filled, and was not on the book");
             return;
         };
+        require!(out, !order.void, WrongMatch, "order {id} filled after it was cancelled");
         let (left, size) = (wide(order.size), wide(fill.size).abs());
         let honoured = (order.account, order.market, order.side) == (account, market, side)
             && order.resting_at() == Some(price)
@@ -83,7 +108,7 @@ impl Venue {
             order.kind,
             fill.size
         );
-        if let Some(first) = self.orders.first(market, side).filter(|first| *first != id) {
+        if let Some(first) = self.orders.ahead_of(&order) {
             out.violate(
                 Check::WrongMatch,
                 format_args!("order {id} filled ahead of order {first}"),
@@ -95,7 +120,9 @@ impl Venue {
     }
 
     fn check_taker(&mut self, account: Key, id: OrderId, fill: &Fill, out: &mut Findings) {
-        let (size, open) = (wide(fill.size).abs(), self.orders.get(id).copied());
+        let (size, open) = (wide(fill.size).abs(), self.orders.get(id));
+        let is_void = open.is_some_and(|order| order.void);
+        require!(out, !is_void, WrongMatch, "order {id} filled after it was cancelled");
         let is_held = open.is_some_and(|order| order.resting_at().is_none());
         let told = self.block.takers.front_mut().filter(|told| told.id == id);
         let (owner, asked) = match told {
@@ -104,9 +131,10 @@ impl Venue {
                 told.notional -= wide(fill.notional).abs();
                 let asked = match told.instruction {
                     Instruction::Place { order } => Some(order),
-                    Instruction::Amend { price, size, .. } => open.map(|it| NewOrder {
+                    Instruction::Amend { price, .. }
+                    | Instruction::Modify { price: Some(price), .. } => open.map(|it| NewOrder {
                         reduce_only: it.reduce_only,
-                        ..NewOrder::new(it.market, it.side, size, OrderKind::Limit { price })
+                        ..NewOrder::new(it.market, it.side, Size::MAX, OrderKind::Limit { price })
                     }),
                     _ => None,
                 };
@@ -121,7 +149,14 @@ impl Venue {
             None => match open.filter(|_| is_held) {
                 Some(it) => {
                     let order = NewOrder::new(it.market, it.side, it.size, it.kind);
-                    (it.account, Some(NewOrder { reduce_only: it.reduce_only, ..order }))
+                    (
+                        it.account,
+                        Some(NewOrder {
+                            reduce_only: it.reduce_only,
+                            trigger: it.trigger,
+                            ..order
+                        }),
+                    )
                 }
                 None => {
                     let untold = self.orders.is_untold(id);

@@ -6,36 +6,51 @@ mod agents;
 mod cash;
 mod causes;
 mod claims;
+mod doubts;
 mod fund;
 mod funding;
+mod import;
+mod inputs;
+mod lapses;
+mod limits;
 mod liquidation;
 mod margin;
 mod matching;
 mod orders;
 mod patrol;
 mod prices;
+mod repair;
+mod seizures;
+mod sweep;
 mod trading;
 mod views;
+mod write_down;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use self::account::Book;
+pub use self::account::Held;
 use self::agents::Agents;
 use self::cash::Asked;
 use self::causes::Past;
 pub use self::causes::SeizureCause;
-use self::claims::Watch;
+use self::doubts::Doubts;
 use self::funding::Premiums;
+use self::lapses::{Lapses, Watch};
+use self::limits::Limits;
 use self::liquidation::Takeovers;
 use self::margin::World;
 use self::matching::Taking;
 use self::orders::Orders;
 use self::patrol::Patrol;
 use self::prices::Reports;
+use self::repair::Repairs;
+use self::sweep::Sweep;
+use self::write_down::WriteDowns;
 use crate::money::Executed;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
@@ -46,6 +61,8 @@ const EVENTS_FETCHED_TOGETHER: usize = 128;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Venue {
     now: BlockInfo,
+    /// The rules of the last block.
+    version: Version,
     world: World,
     reports: Reports,
     agents: Agents,
@@ -58,13 +75,24 @@ pub struct Venue {
     /// Whose each unconfirmed seizure is.
     seized_from: Map<SeizureId, Key>,
     newest_seizure: Option<SeizureId>,
-    /// What is proven to be in the pool, less the payouts issued.
-    pool: BTreeMap<AssetId, Wide>,
-    /// The units of each asset in unconfirmed seizures.
-    seizing: BTreeMap<AssetId, Wide>,
+    stocks: Limits,
+    /// Deposits to the fund that are proven and not yet counted, by their ledger and asset.
+    deposits: BTreeMap<(LedgerId, AssetId), Wide>,
+    /// The most units that a payout has found each pool short of.
+    wanted: BTreeMap<AssetId, Wide>,
     /// The sum of all balances: what seizures and deposits brought in, less what payouts took.
     booked: Wide,
+    /// The most that rounding may have taken from payments of funding, and not yet given the fund.
+    funding_dust: Wide,
+    doubts: Doubts,
+    reduce_only: BTreeSet<MarketId>,
+    /// Liquidations are free until this stamp.
+    free_until: Stamp,
+    sweep: Sweep,
+    write_downs: WriteDowns,
     watch: Watch,
+    lapses: Lapses,
+    repairs: Repairs,
     /// The stamp from which the next payout is checked against the fund's value.
     next_valuation: Stamp,
     #[borsh(skip)]
@@ -78,12 +106,19 @@ pub struct Venue {
 struct Open {
     /// Messages that arrived, and whose events have not come yet.
     locks: Map<LienId, VecDeque<Message>>,
-    results: BTreeMap<SeizureId, bool>,
-    deposits: Vec<(AssetId, Amount)>,
+    results: BTreeMap<SeizureId, Verdict>,
+    /// A lock that was cut, its owner, and the rest that must go back.
+    unadmitted: Option<(LienId, Key, Amount)>,
+    /// The links whose statements this block applied, and whether the audit saw each whole.
+    restated: BTreeMap<LedgerId, bool>,
+    /// The claims that those must cut, with their owners and what may be left.
+    to_lose: BTreeMap<LienId, (Key, Amount)>,
     /// Operations that were accepted, and whose events have not come yet.
     operations: Vec<Operation>,
     /// For each owner and lien, how much may be released.
     releases: Map<(Key, LienId), Wide>,
+    /// For each owner, how much its releases may seize.
+    seizure_limits: Map<Key, Wide>,
     payouts: Vec<Asked>,
     /// A seizure whose claim has not been cut yet.
     seizing: Option<(Key, Seizure)>,
@@ -91,6 +126,9 @@ struct Open {
     fills: Vec<trading::Leg>,
     /// The account that was last found to deserve a forced close, and whether off the book.
     closing: Option<(Key, bool)>,
+    /// Whether it was in breach then.
+    in_breach: bool,
+    last_fee: Usd,
     /// How far rounding may have moved what that account is paid.
     price_rounding: Wide,
     /// The orders that filled at once, in the order of their commands.
@@ -99,12 +137,24 @@ struct Open {
     maker: Option<(OrderId, Wide)>,
     /// Whether the block began a settlement.
     settles: bool,
+    follows_outage: bool,
+    /// Whether it ended a pause.
+    resumed: bool,
+    /// Whether its leader allowed it enough background work to attend to an account.
+    has_room: bool,
     /// Cash that is due to move, and whose event has not come yet.
     cash_due: BTreeMap<Key, Wide>,
     /// Cash that moved between accounts, which must come to nothing.
     transferred: Wide,
     due: Vec<(LedgerId, Message)>,
     causes: Vec<SeizureCause>,
+}
+
+/// A seizure's result, and whether it counts in its link's totals.
+#[derive(Clone, Copy)]
+struct Verdict {
+    executed: bool,
+    counts: bool,
 }
 
 impl Venue {
@@ -119,11 +169,21 @@ impl Venue {
             orders: Orders::default(),
             premiums: Premiums::founded(deployment.markets.len()),
             takeovers: Takeovers::default(),
-            seizing: BTreeMap::new(),
             booked: ZERO,
             seized_from: Map::default(),
             newest_seizure: None,
-            pool: BTreeMap::new(),
+            version: Version::CURRENT,
+            stocks: Limits::default(),
+            deposits: BTreeMap::new(),
+            wanted: BTreeMap::new(),
+            funding_dust: ZERO,
+            doubts: Doubts::default(),
+            reduce_only: BTreeSet::new(),
+            free_until: Stamp(0),
+            sweep: Sweep::default(),
+            write_downs: WriteDowns::default(),
+            lapses: Lapses::default(),
+            repairs: Repairs::default(),
             watch: Watch::default(),
             next_valuation: Stamp(0),
             patrol: Patrol::default(),
@@ -145,10 +205,15 @@ impl Venue {
                 self.fetch_ahead(&all[place..all.len().min(place + EVENTS_FETCHED_TOGETHER)]);
             }
             if events.next_if(|(_, next)| self.send_back(event, next, out)).is_none() {
-                self.apply(event, out);
+                self.apply(event, &all[place + 1..], out);
             }
         }
+        self.accrue(passed, out);
         self.watch_lapses(out);
+        if !self.is_v1() {
+            self.watch_deficit(out);
+        }
+        self.sweep.end_block();
         self.patrol(passed, out);
         self.look_for_debtors(block.record);
         self.close(out)
@@ -162,98 +227,20 @@ impl Venue {
     }
 
     pub fn proven_pool(&self, asset: AssetId) -> Wide {
-        self.pool.get(&asset).copied().unwrap_or(ZERO)
+        self.stocks.of(asset).pool
+    }
+
+    pub fn deposits_waiting(&self, ledger: LedgerId, asset: AssetId) -> Wide {
+        self.deposits.get(&(ledger, asset)).copied().unwrap_or(ZERO)
+    }
+
+    fn is_v1(&self) -> bool {
+        self.version == Version::V1
     }
 
     pub fn unconfirmed(&self, id: SeizureId) -> Option<Seizure> {
         let book = self.accounts.get(self.seized_from.get(&id)?)?;
         book.seizures.iter().map(|(seizure, _)| *seizure).find(|seizure| seizure.id == id)
-    }
-
-    /// Takes a block's inputs, and returns how long after the last block it came.
-    fn open(&mut self, block: &Executed, out: &mut Findings) -> Span {
-        let Record { number, term, block: Block { stamp, height, .. }, .. } = *block.record;
-        let passed = if self.now.number == 0 { Span(0) } else { stamp.since(self.now.stamp) };
-        self.now = BlockInfo { number, term, stamp, height };
-        if self.world.scene.bounds != block.bounds {
-            self.world.scene.bounds.clone_from(&block.bounds);
-            self.past.remember(number, &self.world.scene);
-        }
-        self.watch.pass_time(passed, &self.world);
-        self.reports.start_block(stamp);
-        self.takeovers.start_block(stamp, self.world.terms.settlement_interval);
-        for (source, message) in &block.arrived {
-            self.expect_message(*source, message, out);
-        }
-        for (signed, done) in &block.accepted {
-            self.expect_command(&signed.command, done, out);
-        }
-        passed
-    }
-
-    fn expect_message(&mut self, source: LedgerId, message: &Message, out: &mut Findings) {
-        match *message {
-            Message::Locked { lien, owner, expiry, .. } => {
-                let seizures =
-                    self.accounts.get_mut(&owner).into_iter().flat_map(|it| &mut it.seizures);
-                seizures.filter(|(it, _)| it.lien == lien).for_each(|(_, known)| *known = expiry);
-                self.block.locks.entry(lien).or_default().push_back(message.clone());
-            }
-            Message::ReleaseAsked { lien, owner, amount } => {
-                self.allow_release(owner, lien, amount)
-            }
-            Message::SeizureResult { seizure, executed } => {
-                let first = self.block.results.insert(seizure, executed).is_none();
-                require!(out, first, SeizureMisapplied, "seizure {seizure} has two results");
-            }
-            Message::PoolFunded { asset, amount } if self.world.is_home(asset, source) => {
-                *self.pool.entry(asset).or_default() += wide(amount);
-                self.block.deposits.push((asset, amount));
-            }
-            _ => {}
-        }
-    }
-
-    fn expect_command(&mut self, command: &Command, done: &Done, out: &mut Findings) {
-        let signer = command.signer;
-        match &command.action {
-            &Action::Release { lien, amount } => self.allow_release(signer, lien, amount),
-            &Action::Payout { asset, value, cut_max } => self.block.payouts.push(Asked {
-                account: signer,
-                to: signer,
-                asset,
-                value,
-                cut_max,
-            }),
-            Action::Report { markets, assets } => self.reports.take(signer, markets, assets),
-            Action::Operate { operation } | Action::Propose { operation, .. } => {
-                if let Operation::DrawFund { asset, value, to } = **operation {
-                    let (account, cut_max) = (Key::FUND, Rate::ZERO);
-                    self.block.payouts.push(Asked { account, to, asset, value, cut_max });
-                }
-                self.block.operations.push((**operation).clone());
-            }
-            Action::Trade { account, instructions } => {
-                self.agents.check(signer, *account, self.now.stamp, out);
-                if let Done::Traded { results } = done {
-                    self.expect_fills(account.unwrap_or(signer), instructions, results);
-                }
-            }
-            &Action::DeadMansSwitch { account, .. } => {
-                self.agents.check(signer, account, self.now.stamp, out)
-            }
-            &Action::ApproveAgent { agent, life } => {
-                self.agents.approve(signer, agent, life, self.now.stamp)
-            }
-            other => {
-                out.violate(Check::MalformedRecord, format_args!("the venue accepted {other:?}"))
-            }
-        }
-    }
-
-    fn allow_release(&mut self, owner: Key, lien: LienId, amount: Option<Amount>) {
-        *self.block.releases.entry((owner, lien)).or_default() +=
-            wide(amount.unwrap_or(Amount::MAX));
     }
 
     /// Reads the accounts that `events` are about, only to bring them into the cache. The model
@@ -274,12 +261,12 @@ impl Venue {
         }
     }
 
-    fn apply(&mut self, event: &Event, out: &mut Findings) {
+    fn apply(&mut self, event: &Event, later: &[Event], out: &mut Findings) {
         match *event {
             Event::Operated { ref operation } => {
                 let asked = take_first(&mut self.block.operations, |asked| *asked == **operation);
                 require!(out, asked.is_some(), Unauthorised, "no operator asked for {operation:?}");
-                self.world.operate(operation);
+                self.operate(operation);
             }
             Event::Prices { ref markets, ref assets } => self.move_prices(markets, assets, out),
             Event::Claim { account, ref claim, change, amount } => {
@@ -296,10 +283,39 @@ impl Venue {
                 self.start_trade(market, side, size, price, kind, out)
             }
             Event::Fill { account, ref fill } => self.fill(account, fill, out),
-            Event::Funding { market, rate, per_lot, .. } => {
-                self.charge_funding(market, rate, per_lot, out);
-                self.takeovers.start_period(self.now.stamp);
+            Event::Funding { market, rate, per_lot, per_contract, open } => {
+                match per_contract.zip(open) {
+                    Some(paid) => self.charge_contracts(market, rate, paid, out),
+                    None => {
+                        self.charge_lots(market, rate, per_lot, out);
+                        self.start_period();
+                        self.block.settles = true;
+                    }
+                }
+            }
+            Event::Settlement { finished: false } => {
+                self.start_period();
                 self.block.settles = true;
+            }
+            Event::OrdersVoided { account, market, .. } => self.void_orders(account, market),
+            Event::Doubt { of, doubt } => self.doubts.declare(of, doubt, self.now.stamp),
+            Event::Paused { pause } => self.change_pause(pause),
+            Event::Bankruptcy { account, ref anchors, .. } => {
+                self.check_bankruptcy(account, anchors, out)
+            }
+            Event::WriteDown { loss, gains } => self.start_write_down(loss, gains, out),
+            Event::Repayment { value, owed } => self.start_repayment(value, owed, out),
+            Event::LockReturned { account, ref claim, amount, .. } => {
+                self.return_lock(account, claim, amount, out)
+            }
+            Event::SupplyCap { asset, cap } => self.set_cap(asset, cap, out),
+            Event::OutflowLimit { asset, size } => self.resize_bucket(asset, size, out),
+            Event::Grace { ledger, running } => self.change_grace(ledger, running),
+            Event::Restated { ledger, ref statement } => {
+                self.restate(ledger, statement, later, out)
+            }
+            Event::PayoutResent { payout, to, asset, amount } => {
+                self.resend(Message::Payout { payout, to, asset, amount }, asset, out)
             }
             Event::Cash { account, reason, change, cash } => {
                 self.move_cash(account, reason, change, cash, out)
@@ -326,12 +342,24 @@ impl Venue {
         if let Some((_, Seizure { id, .. })) = open.seizing {
             out.violate(Check::WrongClaim, format_args!("seizure {id} cut no claim"));
         }
+        if let Some((lien, _, rest)) = open.unadmitted {
+            out.violate(
+                Check::WrongClaim,
+                format_args!("{rest} of {lien} was neither kept nor sent back"),
+            );
+        }
+        for (lien, (owner, held)) in open.to_lose {
+            out.violate(
+                Check::WrongRepair,
+                format_args!("{owner}'s claim on {lien} was not cut to {held}"),
+            );
+        }
         require!(out, open.fills.is_empty(), NotConserved, "a trade lacks a fill");
         for (account, due) in open.cash_due {
             require!(out, due == ZERO, NotConserved, "{account}'s cash had to move by ${due} more");
         }
         let made = open.transferred;
-        require!(out, made == ZERO, NotConserved, "moving bad debt changed the total by ${made}");
+        require!(out, made == ZERO, NotConserved, "transfers of cash changed the total by ${made}");
         (open.due, open.causes)
     }
 

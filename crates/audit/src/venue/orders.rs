@@ -17,6 +17,10 @@ pub struct Orders {
     /// For each market, the bids and then the asks.
     queues: Vec<[BTreeMap<Place, OrderId>; 2]>,
     turns: u64,
+    /// An exported state does not say which of its orders came first. They have turns up to this.
+    untimed: u64,
+    /// For an account in one market or in all, the turn up to which its orders are void.
+    voided: Map<(Key, Option<MarketId>), u64>,
     pub untold: Untold,
 }
 
@@ -31,6 +35,8 @@ pub struct Open {
     pub reduce_only: bool,
     pub trigger: Option<Trigger>,
     turn: u64,
+    /// It has been cancelled, and is waiting to be removed.
+    pub void: bool,
 }
 
 /// Orders that were open when the audit resumed from a state of version 1, which kept only the
@@ -58,7 +64,8 @@ impl Open {
 
     /// What it could add to a position, and so reserves margin for.
     fn reserved(&self) -> Option<(Side, Size)> {
-        (!self.reduce_only && self.resting_at().is_some()).then_some((self.side, self.size))
+        (!self.reduce_only && !self.void && self.resting_at().is_some())
+            .then_some((self.side, self.size))
     }
 
     fn place(&self) -> Option<Place> {
@@ -66,17 +73,43 @@ impl Open {
     }
 }
 
+fn marked(voided: &Map<(Key, Option<MarketId>), u64>, order: Open) -> Open {
+    let covers =
+        |market| voided.get(&(order.account, market)).is_some_and(|last| order.turn <= *last);
+    Open {
+        void: order.void || !voided.is_empty() && (covers(None) || covers(Some(order.market))),
+        ..order
+    }
+}
+
 impl Orders {
-    pub fn get(&self, id: OrderId) -> Option<&Open> {
-        self.open.get(&id)
+    pub fn get(&self, id: OrderId) -> Option<Open> {
+        self.open.get(&id).map(|order| marked(&self.voided, *order))
+    }
+
+    /// Cancels an account's orders, in one market or in all, without removing them.
+    pub fn void(&mut self, account: Key, market: Option<MarketId>) {
+        self.voided.insert((account, market), self.turns);
+        // Marking the orders themselves takes a look at all of them, so it is done seldom.
+        if self.voided.len() > self.open.len() / 8 {
+            let voided = std::mem::take(&mut self.voided);
+            self.open.values_mut().for_each(|order| *order = marked(&voided, *order));
+        }
+    }
+
+    pub fn forget_turns(&mut self) {
+        self.untimed = self.turns;
     }
 
     pub fn is_untold(&self, id: OrderId) -> bool {
         id < self.untold.below
     }
 
-    pub fn first(&self, market: MarketId, side: Side) -> Option<OrderId> {
-        self.queue(market, side)?.values().next().copied()
+    /// The first order in the queue, if it is known to be ahead of a resting `order`.
+    pub fn ahead_of(&self, order: &Open) -> Option<OrderId> {
+        let ((price, turn), (first, id)) =
+            (order.place()?, self.queue(order.market, order.side)?.first_key_value()?);
+        (first.0 < price || first.1 < turn && turn > self.untimed).then_some(*id)
     }
 
     pub fn best_price(&self, market: MarketId, side: Side) -> Option<Price> {
@@ -98,7 +131,8 @@ impl Orders {
         let NewOrder { market, side, size, kind, reduce_only, trigger, .. } = order;
         self.turns += 1;
         let turn = self.turns;
-        let mut new = Open { account, market, side, size, kind, reduce_only, trigger, turn };
+        let mut new =
+            Open { account, market, side, size, kind, reduce_only, trigger, turn, void: false };
         let is_open = size > Size::ZERO;
         if change == OrderChange::Opened {
             self.untold.below = self.untold.below.min(id);
@@ -109,12 +143,12 @@ impl Orders {
             self.untold.reserved.extend(now.map(|now| (id, now)));
             return [before, now];
         }
-        let old = self.open.remove(&id);
+        let old = self.open.remove(&id).map(|order| marked(&self.voided, order));
         // Only a smaller size at the same price keeps its place.
         if let Some(old) =
             old.filter(|old| old.resting_at() == new.resting_at() && size <= old.size)
         {
-            new.turn = old.turn;
+            (new.turn, new.void) = (old.turn, old.void);
         }
         let new = is_open.then_some(new);
         let [from, to] = [old, new].map(|it| it.and_then(|it| it.place()));

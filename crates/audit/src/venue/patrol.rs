@@ -6,7 +6,6 @@ use wire::*;
 use super::Venue;
 use super::account::{Book, Held};
 use super::margin::Counting;
-use super::prices::Priced;
 use crate::Check;
 use crate::report::Findings;
 use crate::wide::{ONE, Wide, ZERO, wide};
@@ -59,7 +58,9 @@ impl Patrol {
 impl Venue {
     /// Ends a block that came `passed` after the last.
     pub(super) fn patrol(&mut self, passed: Span, out: &mut Findings) {
-        let idle = std::mem::take(&mut self.patrol.steps) < BUSY_STEPS;
+        let idle = std::mem::take(&mut self.patrol.steps) < BUSY_STEPS
+            && self.block.has_room
+            && self.sweep.pause.is_none();
         let blocks_max = IDLE_BLOCKS_MAX + self.accounts.len() as u64 / ACCOUNTS_SEARCHED;
         let mut suspects = std::mem::take(&mut self.patrol.suspects);
         suspects.retain_mut(|it| {
@@ -86,19 +87,8 @@ impl Venue {
         if self.block.settles {
             self.look_for(&[Duty::SeizeAtSettlement]);
         }
-        let mut outcomes = record.block.commands.iter().zip(&record.effects.receipts);
-        let short = outcomes.find_map(|(signed, receipt)| {
-            match (&signed.command.action, &receipt.outcome) {
-                (&Action::Payout { asset, .. }, &Err(Refusal::PoolShort { available, .. }))
-                    if receipt.block == record.number =>
-                {
-                    Some(Duty::SeizeForPool(asset, wide(available) + Wide(1)))
-                }
-                _ => None,
-            }
-        });
-        if let Some(duty) = short {
-            self.look_for(&[duty]);
+        if let Some((asset, wanted)) = self.note_short_pools(record) {
+            self.look_for(&[Duty::SeizeForPool(asset, wanted)]);
         }
     }
 
@@ -152,7 +142,7 @@ impl Venue {
             Duty::SeizeForPool(asset, wanted) => {
                 let backs =
                     |it: &Held| it.asset == asset && now.credit(it, Counting::Backing) > ZERO;
-                self.held(asset) < wanted && owes() && book.claims.iter().any(backs)
+                self.stocks.of(asset).held() < wanted && owes() && book.claims.iter().any(backs)
             }
             Duty::Close => self.can_be_closed(book),
         };
@@ -165,8 +155,8 @@ impl Venue {
         if !book.has_positions() || !now.is_in_breach(book, -book.rounding()) {
             return false;
         }
-        if self.watch.is_in_grace() {
-            return false;
+        if self.is_in_any_grace() {
+            return !self.is_v1() && now.solvency(book).1 + book.rounding() < ZERO;
         }
         if now.is_deep_in_breach(book, -book.rounding()) {
             return true;
@@ -185,13 +175,17 @@ impl Venue {
     }
 
     fn is_freshly_priced(&self, book: &Book) -> bool {
-        let markets = book.positions().map(|position| Priced::Market(position.market));
-        let mut all = markets.chain(book.claims.iter().map(|claim| Priced::Asset(claim.asset)));
-        all.all(|priced| self.reports.is_settled(priced, &self.world.terms))
+        let is_settled = |priced| self.reports.is_settled(priced, &self.world.terms);
+        !self.has_price_in_doubt(book) && book.prices().all(is_settled)
     }
 
     /// Whether a claim may be seized, and would fetch something.
     pub(super) fn is_seizable(&self, claim: &Held) -> bool {
-        self.world.now().is_live(claim) && self.world.fetches(claim.asset, claim.amount) > ZERO
+        let now = self.world.now();
+        let is_sure = now.heights_left(claim) > 0
+            && self.doubts.of(Priced::Asset { asset: claim.asset }).is_none();
+        now.is_live(claim)
+            && (is_sure || self.is_v1())
+            && self.world.fetches(claim.asset, claim.amount) > ZERO
     }
 }

@@ -1,21 +1,17 @@
 //! Prices: each is a median of its reporters', and nothing is decided on one that is too old.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
-use super::margin::slot;
-use crate::Map;
 use crate::report::{Findings, require};
+use crate::wide::ZERO;
 
-/// Something that has a price.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Priced {
-    Market(MarketId),
-    Asset(AssetId),
-}
+/// A price, as a finding names it.
+pub struct Named(pub Priced);
 
 /// One reporter's word on one price.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,7 +27,7 @@ struct Quote {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Reports {
     now: Stamp,
-    quotes: Map<Priced, Vec<Quote>>,
+    quotes: BTreeMap<Priced, Vec<Quote>>,
 }
 
 impl Reports {
@@ -107,54 +103,64 @@ impl Venue {
         assets: &[AssetPrice],
         out: &mut Findings,
     ) {
+        self.require_running("a move of prices", out);
         for (priced, price) in priced(markets, assets) {
-            let supported = self.reports.supports(priced, price, &self.world.terms);
+            let old = std::mem::replace(self.world.scene.price_mut(priced), price);
+            let is_median = self.is_v1() || self.check_step(priced, old, price, out);
             require!(
                 out,
-                supported,
+                !is_median
+                    || self.lacks_reports()
+                    || self.reports.supports(priced, price, &self.world.terms),
                 BadPrice,
-                "{price} is not the median of recent reports on {priced}"
+                "{price} is not the median of recent reports on {}",
+                Named(priced)
             );
-            let scene = &mut self.world.scene;
-            *match priced {
-                Priced::Market(market) => slot(&mut scene.marks, market.index()),
-                Priced::Asset(asset) => slot(&mut scene.prices, asset.index()),
-            } = price;
-            if let Priced::Market(market) = priced {
+            if let Priced::Market { market } = priced {
+                self.sweep.leave(market, old, ZERO);
                 self.note_premium(market);
             }
         }
         self.past.remember(self.now.number, &self.world.scene);
     }
 
+    fn lacks_reports(&self) -> bool {
+        self.now.stamp <= self.doubts.reports_unknown_until
+    }
+
     pub(super) fn require_fresh(&self, priced: Priced, purpose: &str, out: &mut Findings) {
-        let fresh = self.reports.is_fresh(priced, &self.world.terms);
-        require!(
-            out,
-            fresh,
-            BadPrice,
-            "{purpose} went ahead while the price of {priced} was too old"
-        );
+        let is_reported = self.lacks_reports()
+            || self.reports.is_fresh(priced, &self.world.terms)
+            || self.doubts.final_price(priced).is_some();
+        if let Some(doubt) = self.doubts.of(priced).or((!is_reported).then_some(Doubt::Old)) {
+            out.violate(
+                crate::Check::BadPrice,
+                format_args!(
+                    "{purpose} went ahead while the price of {} was {doubt}",
+                    Named(priced)
+                ),
+            );
+        }
     }
 
     /// Requires fresh marks for all of an account's positions.
     pub(super) fn require_fresh_marks(&self, account: Key, purpose: &str, out: &mut Findings) {
         for position in self.book(account).positions() {
-            self.require_fresh(Priced::Market(position.market), purpose, out);
+            self.require_fresh(Priced::Market { market: position.market }, purpose, out);
         }
     }
 }
 
 fn priced(markets: &[MarketPrice], assets: &[AssetPrice]) -> impl Iterator<Item = (Priced, Price)> {
-    let markets = markets.iter().map(|it| (Priced::Market(it.market), it.price));
-    markets.chain(assets.iter().map(|it| (Priced::Asset(it.asset), it.price)))
+    let markets = markets.iter().map(|it| (Priced::Market { market: it.market }, it.price));
+    markets.chain(assets.iter().map(|it| (Priced::Asset { asset: it.asset }, it.price)))
 }
 
-impl fmt::Display for Priced {
+impl fmt::Display for Named {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Priced::Market(market) => write!(f, "market {market}"),
-            Priced::Asset(asset) => write!(f, "asset {asset}"),
+        match self.0 {
+            Priced::Market { market } => write!(f, "market {market}"),
+            Priced::Asset { asset } => write!(f, "asset {asset}"),
         }
     }
 }

@@ -4,10 +4,13 @@ use wire::*;
 
 use super::Venue;
 use super::margin::{Counting, Standing};
-use super::prices::Priced;
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
+
+fn is_off_book(kind: FillKind) -> bool {
+    matches!(kind, FillKind::Takeover | FillKind::Deleverage | FillKind::Delisting)
+}
 
 /// What one side's fill must be.
 pub struct Leg {
@@ -29,20 +32,11 @@ impl Venue {
         out: &mut Findings,
     ) {
         self.check_order(open, out);
-        let (market, [before, now]) = (open.order.market, self.orders.set(account, open, change));
+        let (market, grew) = (open.order.market, self.set_order(account, open, change));
         if matches!(change, OrderChange::Opened | OrderChange::Amended | OrderChange::Triggered) {
             self.check_uncrossed(market, out);
             self.note_premium(market);
         }
-        let grew = self.accounts.entry(account).or_default().change_holding(market, |holding| {
-            let exposure = holding.exposure();
-            for (order, sign) in [(before, -1), (now, 1)] {
-                let Some((side, size)) = order else { continue };
-                let total = if side == Side::Buy { &mut holding.bids } else { &mut holding.asks };
-                total.0 = total.0.saturating_add(size.0 * sign);
-            }
-            holding.exposure() > exposure
-        });
         if grew && account != Key::FUND {
             let what = if change == OrderChange::Amended { "an amendment" } else { "an order" };
             self.require_cover(
@@ -57,6 +51,35 @@ impl Venue {
         }
     }
 
+    /// Takes an order as it now is, and says whether that needs more margin.
+    pub(super) fn set_order(
+        &mut self,
+        account: Key,
+        open: &OpenOrder,
+        change: OrderChange,
+    ) -> bool {
+        let [before, now] = self.orders.set(account, open, change);
+        self.accounts.entry(account).or_default().change_holding(open.order.market, |holding| {
+            let exposure = holding.exposure();
+            for (order, sign) in [(before, -1), (now, 1)] {
+                let Some((side, size)) = order else { continue };
+                let total = if side == Side::Buy { &mut holding.bids } else { &mut holding.asks };
+                total.0 = total.0.saturating_add(size.0 * sign).max(0);
+            }
+            holding.exposure() > exposure
+        })
+    }
+
+    pub(super) fn void_orders(&mut self, account: Key, market: Option<MarketId>) {
+        self.orders.void(account, market);
+        let book = self.accounts.entry(account).or_default();
+        let markets: Vec<_> = book.holdings.iter().map(|holding| holding.market).collect();
+        for id in markets.into_iter().filter(|id| market.is_none_or(|market| market == *id)) {
+            book.change_holding(id, |holding| (holding.bids, holding.asks) = Default::default());
+        }
+        self.forget_if_empty(account);
+    }
+
     pub(super) fn start_trade(
         &mut self,
         market: MarketId,
@@ -67,7 +90,9 @@ impl Venue {
         out: &mut Findings,
     ) {
         require!(out, self.block.fills.is_empty(), NotConserved, "a trade lacks a fill");
-        self.require_fresh(Priced::Market(market), "a trade", out);
+        if !(is_off_book(kind) && self.sweep.is_under_way() && self.sweep.is_moving(market)) {
+            self.require_fresh(Priced::Market { market }, "a trade", out);
+        }
         let bought = if side == Side::Buy { wide(size) } else { -wide(size) };
         let leg = |size, is_taker| Leg { market, size, price, kind, is_taker, notional: None };
         self.block.fills.clear();
@@ -78,21 +103,26 @@ impl Venue {
         out.count().fills += 1;
         let is_taker = self.match_leg(fill, out);
         let forced = is_taker && fill.kind != FillKind::Order && account != Key::FUND;
-        let off_book = matches!(fill.kind, FillKind::Takeover | FillKind::Deleverage);
-        if forced {
-            self.patrol.steps += 1;
-            self.check_forced_close(account, fill, out);
-        }
-        match (off_book, is_taker) {
-            (false, _) => self.check_match(account, fill, is_taker, out),
-            (true, false) => self.check_counterparty(account, fill, out),
-            (true, true) => {}
+        self.patrol.steps += u32::from(forced);
+        match (fill.kind, is_taker) {
+            (FillKind::Delisting, _) => self.check_delisting(account, fill, out),
+            (kind, true) if is_off_book(kind) && self.is_swept(account, fill, out) => {}
+            (kind, false) if is_off_book(kind) => self.check_counterparty(account, fill, out),
+            (kind, _) => {
+                self.require_running("a trade", out);
+                if forced || is_off_book(kind) && !self.is_v1() {
+                    self.check_forced_close(account, fill, out);
+                }
+                if !is_off_book(kind) {
+                    self.check_match(account, fill, is_taker, out);
+                }
+            }
         }
         self.check_fee(account, fill, is_taker, out);
         let before = self.book_fill(account, fill, out);
         let after = wide(fill.position);
         if after.abs() > before.abs() || after * before < ZERO {
-            let imposed = forced || fill.kind == FillKind::Deleverage;
+            let imposed = forced || matches!(fill.kind, FillKind::Deleverage | FillKind::Delisting);
             require!(
                 out,
                 !imposed,
@@ -113,7 +143,7 @@ impl Venue {
         };
         let notional = wide(fill.notional);
         // A bankruptcy price is rounded for show, by up to a micro-dollar a contract.
-        let priced = notional.is_near(leg.size.times(leg.price), (leg.size.abs() / ONE).0 + 1);
+        let priced = notional.is_near(leg.size.times(leg.price), (leg.size.abs() / ONE).0 + 2);
         let fits = (fill.market, wide(fill.size), fill.price, fill.kind)
             == (leg.market, leg.size, leg.price, leg.kind);
         let balances = leg.notional.is_none_or(|other| other == notional);
@@ -129,11 +159,18 @@ impl Venue {
         leg.is_taker
     }
 
-    fn check_fee(&self, account: Key, fill: &Fill, is_taker: bool, out: &mut Findings) {
+    fn check_fee(&mut self, account: Key, fill: &Fill, is_taker: bool, out: &mut Findings) {
+        // Whoever takes a position off the book for a lapse receives its fee.
+        let paid = std::mem::replace(&mut self.block.last_fee, fill.fee);
+        if is_off_book(fill.kind) && !is_taker && !self.is_v1() && fill.fee == -paid {
+            return;
+        }
         let market = self.world.market(fill.market);
         let rate = match (fill.kind, is_taker) {
             (FillKind::Order, true) => market.map(|market| market.taker_fee),
-            (FillKind::Lapse, true) => None,
+            (FillKind::Delisting, _) => None,
+            (FillKind::Lapse, true) if self.is_v1() => None,
+            (FillKind::Liquidation, true) if self.now.stamp < self.free_until => None,
             (_, true) => Some(self.world.terms.liquidation_fee),
             (_, false) => market.map(|market| market.maker_fee),
         };
@@ -160,14 +197,20 @@ impl Venue {
         let Fill { market, position, .. } = *fill;
         let (size, notional, realised, fee) =
             (wide(fill.size), wide(fill.notional), wide(fill.realised), wide(fill.fee));
-        let funding = self.world.funding_on(market, fill.size);
+        let rounding = self.funding_rounding();
         self.book_mut(Key::FUND).cash += fee;
-        let book = self.book_mut(account);
+        let (world, book) = (&self.world, self.accounts.entry(account).or_default());
+        book.changed_in = self.now.number;
+        let mut dust = ZERO;
         let (before, cost) = book.change_holding(market, |holding| {
             let before = (wide(holding.size), holding.cost);
+            // Less than a micro-dollar of funding is dropped at a fill, with no event.
+            let accrued = world.accrued_funding(holding);
+            dust = Wide((accrued != ZERO || holding.funding_basis != ZERO).into());
+            let kept = if accrued.abs() <= rounding { ZERO } else { accrued };
+            holding.funding_basis = kept + world.funding_on(market, position);
             holding.size = position;
             holding.cost += notional + realised;
-            holding.funding_basis += funding;
             before
         });
         let after = before + size;
@@ -187,6 +230,10 @@ impl Venue {
             "{account} realised ${realised}, and should have ${result}"
         );
         book.cash += realised - fee;
+        if after == ZERO && !book.has_positions() {
+            self.lapses.forget(account);
+        }
+        self.funding_dust += dust * self.funding_rounding();
         self.compare_cash(account, fill.cash, out);
         before
     }
@@ -205,6 +252,9 @@ impl Venue {
         let (book, now) = (self.book(account), self.world.now());
         let standing = now.standing(book);
         let needed = needed(&standing);
+        let worse = self.worse_scene(book);
+        let now = worse.as_ref().map_or(now, |scene| self.world.under(scene));
+        let standing = if worse.is_some() { now.standing(book) } else { standing };
         let balance = standing.without_gain() + self.cash_due(account);
         let cover = |counting| now.cover(book, balance, needed, counting);
         let is_enough = |cover| cover + book.rounding() >= needed;

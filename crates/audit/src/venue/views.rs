@@ -33,6 +33,13 @@ impl Venue {
     fn check_account(&self, account: Key, said: &Account, out: &mut Findings) {
         let book = self.book(account);
         self.check_margin(account, &said.margin, out);
+        let (shown, given) = (said.written_down, self.write_downs.given_by(account));
+        require!(
+            out,
+            wide(shown) == given,
+            WrongView,
+            "{account} is shown ${shown} written down, and gave ${given}"
+        );
         said.claims.iter().for_each(|claim| self.check_stage_and_credit(claim, out));
         let positions = said.positions.iter().map(|it| (it.market, it.size, wide(it.cost)));
         let model = book.positions().map(|it| (it.market, it.size, it.cost));

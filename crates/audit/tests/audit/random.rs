@@ -28,7 +28,11 @@ impl Chaos {
             0..45 => self.order(&owner),
             45..53 => {
                 let (units, life) = (self.rng.random_range(1..800), self.life());
-                self.liens.push((owner.clone(), self.world.lock(&owner, asset, units, life)));
+                self.world.mint(asset, &owner, units);
+                let lock = Action::Lock { asset, amount: Amount::whole(units), life };
+                if let Ok(Done::Lien { lien }) = self.world.run(home(asset), &owner, lock) {
+                    self.liens.push((owner, lien.id));
+                }
             }
             53..63 => self.touch_a_lien(),
             63..68 => {
@@ -39,17 +43,59 @@ impl Chaos {
                     Action::Payout { asset, value, cut_max: Rate::ONE },
                 );
             }
-            68 => {
-                self.world.mint(asset, &owner, 50);
-                _ = self.world.run(
-                    home(asset),
-                    &owner,
-                    Action::FundPool { asset, amount: Amount::whole(50) },
-                );
-            }
+            68 => self.world.fund(asset, self.rng.random_range(1..300)),
             69 => self.fault(),
+            70 if self.is_upgraded() => self.operate(),
             _ => self.move_prices(),
         }
+    }
+
+    fn is_upgraded(&self) -> bool {
+        let [first, second] = &self.world.collateral;
+        ![self.world.venue.ledger.version(), first.version, second.version].contains(&Version::V1)
+    }
+
+    fn operate(&mut self) {
+        let (rng, world) = (&mut self.rng, &mut self.world);
+        let (market, asset) = (MarketId(rng.random_range(0..2)), AssetId(rng.random_range(0..2)));
+        let price = world.marks[market.index()];
+        let statuses = [MarketStatus::ReduceOnly, MarketStatus::Halted, MarketStatus::Open];
+        let operation = match rng.random_range(0..16) {
+            0..4 => Operation::SetMarketStatus {
+                market,
+                status: statuses[rng.random_range(0..5).min(2)],
+            },
+            4..7 => Operation::ConfirmPrice { of: Priced::Market { market }, price },
+            7 => Operation::ConfirmPrice {
+                of: Priced::Asset { asset: COINS },
+                price: world.coin_price,
+            },
+            8 => Operation::Delist { market: MarketId(1), price: world.marks[1] },
+            9 | 10 => {
+                Operation::SetSupplyCap { asset, cap: Amount::whole(rng.random_range(0..40_000)) }
+            }
+            11 => Operation::SetFundCap { total: Rate(rng.random_range(0..300_000)) },
+            12 => {
+                Operation::DrawFund { asset, value: Usd::whole(20), to: trader("donor").public() }
+            }
+            13 => Operation::EndGrace,
+            14 => {
+                let old = world.tape.deployment.markets[market.index()].clone();
+                Operation::SetMarket {
+                    market: Market {
+                        maintenance_margin: Rate(rng.random_range(30_000..80_000)),
+                        ..old
+                    },
+                }
+            }
+            _ => {
+                let old = world.tape.deployment.assets[asset.index()].clone();
+                Operation::SetAsset {
+                    asset: Asset { haircut: Rate(rng.random_range(30_000..400_000)), ..old },
+                }
+            }
+        };
+        _ = world.operate(VENUE, operation);
     }
 
     fn life(&mut self) -> Span {
@@ -57,13 +103,14 @@ impl Chaos {
     }
 
     fn order(&mut self, owner: &SecretKey) {
-        let rng = &mut self.rng;
+        let (is_upgraded, rng) = (self.is_upgraded(), &mut self.rng);
         let market = MarketId(rng.random_range(0..2));
         let price = self.world.marks[market.index()].0 * rng.random_range(97..104) / 100;
         let (price, size) =
             (Price(price / 10_000 * 10_000), Size(rng.random_range(200..150_000) * 1_000));
         let kinds = [
             OrderKind::Limit { price },
+            OrderKind::PostOnly { price },
             OrderKind::ImmediateOrCancel { price },
             OrderKind::Market { slippage: Rate(30_000) },
         ];
@@ -72,7 +119,7 @@ impl Chaos {
             market,
             side: if rng.random() { Side::Buy } else { Side::Sell },
             size,
-            kind: kinds[rng.random_range(0..5usize).saturating_sub(2)],
+            kind: kinds[rng.random_range(0..6usize).saturating_sub(2)],
             reduce_only: rng.random_ratio(1, 8),
             trigger: rng.random_ratio(1, 10).then_some(Trigger::Stop { mark: price }),
             client_id: rng.random_bool(0.5).then_some(client_id),
@@ -80,6 +127,12 @@ impl Chaos {
         let instruction = match rng.random_range(0..10) {
             0 => Instruction::CancelAll { market: Some(market) },
             1 => Instruction::Amend { order: OrderRef::ClientId(client_id), price, size },
+            2 if is_upgraded => Instruction::Modify {
+                order: OrderRef::ClientId(client_id),
+                price: rng.random_bool(0.7).then_some(price),
+                total: rng.random_bool(0.5).then_some(size),
+                trigger: None,
+            },
             _ => Instruction::Place { order },
         };
         _ = self.world.run(
@@ -96,7 +149,16 @@ impl Chaos {
             return;
         };
         let (life, amount) = (self.life(), Amount(self.rng.random_range(1..100_000_000)));
-        let release = Action::Release { lien, amount: self.rng.random_bool(0.6).then_some(amount) };
+        let part = self.rng.random_bool(0.6).then_some(amount);
+        let release = match self.is_upgraded() && self.rng.random() {
+            true => Action::ReleaseWithLimits {
+                lien,
+                amount: part,
+                seize_max: Some(Usd::whole(50)),
+                within: Some(Span::millis(600)),
+            },
+            false => Action::Release { lien, amount: part },
+        };
         let (ledger, action) = match self.rng.random_range(0..4) {
             0 => (lien.ledger, Action::Extend { lien, life }),
             1 => (
@@ -117,6 +179,7 @@ impl Chaos {
                 price.0 * self.rng.random_range(1_000_000 - reach..1_000_000 + reach) / 1_000_000;
         }
         if self.rng.random_ratio(1, 45) {
+            self.world.allowance = Block::ALLOWANCE_USUAL;
             (self.world.relayed, self.world.reporting) = ([(true, true); 2], true);
         }
         self.world.pass(1);
@@ -124,7 +187,10 @@ impl Chaos {
 
     fn fault(&mut self) {
         let world = &mut self.world;
-        match self.rng.random_range(0..7) {
+        match self.rng.random_range(0..10) {
+            7 => world.allowance = self.rng.random_range(1..12),
+            8 => world.coin_price.0 = world.coin_price.0 * self.rng.random_range(3..9) / 10,
+            9 => world.marks[0].0 = world.marks[0].0 * self.rng.random_range(3..25) / 10,
             0 => world.reporting = false,
             1 => world.venue.now.term += 1,
             2 => world.venue.now.stamp.0 += Span::seconds(self.rng.random_range(1..12)).0,
@@ -136,35 +202,94 @@ impl Chaos {
     }
 }
 
-fn audit_seed(seed: u64) -> Coverage {
+/// One history in three begins under version 1, and upgrades its ledgers one by one.
+fn audit_seed(seed: u64) -> Result<Coverage, String> {
     let traders: Vec<_> = (0..8).map(|index| trader(&index.to_string())).collect();
     let keys: Vec<_> = traders.iter().map(SecretKey::public).collect();
-    let (world, rng) = (World::found(Span::seconds(9)), ChaCha8Rng::seed_from_u64(seed));
-    let mut chaos = Chaos { world, rng, traders, liens: vec![] };
+    let version = if seed % 3 == 2 { Version::V1 } else { Version::CURRENT };
+    let world = World::found_with(version, |it| it.venue.settlement_interval = Span::seconds(9));
+    let mut chaos = Chaos { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![] };
+    let upgrades = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(550..600)));
+    let exports = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(700..900)));
+    let mut states = vec![];
     for step in 0..STEPS {
         chaos.step();
+        upgrades.iter().filter(|it| it.1 == step).for_each(|it| chaos.world.upgrade(it.0));
+        states.extend(
+            exports
+                .iter()
+                .filter(|it| it.1 == step && std::env::var("NOEXPORT").is_err())
+                .flat_map(|it| chaos.world.export(it.0)),
+        );
         if step % 50 == 0 {
             chaos.world.pass(1);
             chaos.world.read_all(&keys);
         }
     }
-    let report = chaos.world.tape.audit();
-    assert!(report.is_clean(), "seed {seed}:\n{report}");
-    assert_eq!(report.coverage.unchecked, 0);
-    report.coverage
+    if let Ok(blocks) = std::env::var("DUMP") {
+        let (from, to) = blocks.split_once('-').unwrap();
+        for (id, _, r) in chaos
+            .world
+            .tape
+            .records
+            .iter()
+            .filter(|it| it.0.0 == std::env::var("L").map_or(0, |it| it.parse().unwrap()))
+        {
+            if (from.parse().unwrap()..=to.parse().unwrap()).contains(&r.number) {
+                eprintln!(
+                    "== {id} {} {:?} {:?} allowance {}",
+                    r.number, r.block.version, r.block.stamp, r.block.allowance
+                );
+                r.block
+                    .commands
+                    .iter()
+                    .zip(&r.effects.receipts)
+                    .filter(|it| !matches!(it.0.command.action, Action::Report { .. }))
+                    .for_each(|it| {
+                        eprintln!(
+                            "  > {} {:?} {:?}",
+                            it.0.command.signer, it.0.command.action, it.1.outcome
+                        )
+                    });
+                r.effects
+                    .events
+                    .iter()
+                    .filter(|it| !matches!(it, Event::Level { .. }))
+                    .for_each(|it| eprintln!("  {it:?}"));
+                r.effects.sent.iter().for_each(|it| eprintln!("  {it:?}"));
+            }
+        }
+    }
+    let (whole, resumed) = (chaos.world.tape.audit(), chaos.world.tape.audit_from(&states));
+    for (report, start) in [(&whole, "founding"), (&resumed, "exports")] {
+        if let Some(first) = report.violations.first() {
+            return Err(format!("seed {seed}, from {start}: {first}"));
+        }
+    }
+    assert_eq!(whole.coverage.unchecked, 0);
+    Ok(whole.coverage)
 }
 
 /// `AUDIT_SEEDS=500` runs more.
 #[test]
-fn random_histories_are_clean() {
-    let seeds = std::env::var("AUDIT_SEEDS").map_or(8, |count| count.parse().unwrap());
-    let seen: Vec<Coverage> = std::thread::scope(|scope| {
-        let share = |first| (first..seeds).step_by(THREADS).map(audit_seed).collect::<Vec<_>>();
+fn random_histories_are_clean_from_their_founding_and_from_exported_states() {
+    let seeds = std::env::var("AUDIT_SEEDS").map_or(24, |count| count.parse().unwrap());
+    let only: Option<u64> = std::env::var("SEED").ok().map(|it| it.parse().unwrap());
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let share = |first| {
+            (first..seeds)
+                .step_by(THREADS)
+                .filter(|it| only.is_none_or(|o| o == *it))
+                .map(audit_seed)
+                .collect::<Vec<_>>()
+        };
         let threads: Vec<_> =
             (0..THREADS as u64).map(|it| scope.spawn(move || share(it))).collect();
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
     });
-    let total = |count: fn(&Coverage) -> u64| seen.iter().map(count).sum::<u64>();
+    let alarms: Vec<_> = results.iter().filter_map(|result| result.clone().err()).collect();
+    assert!(alarms.is_empty(), "{}", alarms.join("\n"));
+    let total = |count: fn(&Coverage) -> u64| results.iter().flatten().map(count).sum::<u64>();
     let totals = [
         total(|it| it.fills),
         total(|it| it.seizures),

@@ -35,7 +35,7 @@ fn a_saved_record_reads_back_as_it_was_observed() {
 #[test]
 fn the_format_is_pinned() {
     let bytes = small();
-    assert_eq!(bytes[..20], *b"tidewater audit\n\x01\0\0\0");
+    assert_eq!(bytes[..20], *b"tidewater audit\n\x02\0\0\0");
     let tail: String = bytes[bytes.len() - 32..].iter().map(|byte| format!("{byte:02x}")).collect();
     assert_eq!(tail, "100000000126dd9200010002000000000000000100000003000000001cdf4421");
 }

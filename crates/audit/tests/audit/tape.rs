@@ -25,6 +25,21 @@ impl Tape {
         audit(&self.deployment, self.observations())
     }
 
+    /// The audit of someone who has these exported states, and no earlier record of their ledgers.
+    pub fn audit_from(&self, states: &[Observation]) -> Report {
+        let is_kept = |(id, _, record): &&(LedgerId, Moment, Record)| {
+            !states.iter().any(|it| {
+                matches!(it, Observation::State { ledger, at, .. }
+                    if ledger == id && (record.term, record.number) <= (at.term, at.number))
+            })
+        };
+        let rest = Self {
+            records: self.records.iter().filter(is_kept).cloned().collect(),
+            ..self.clone()
+        };
+        audit(&self.deployment, states.iter().cloned().chain(rest.observations()))
+    }
+
     pub fn of(&mut self, ledger: LedgerId) -> impl DoubleEndedIterator<Item = &mut Record> {
         self.records.iter_mut().filter(move |(id, ..)| *id == ledger).map(|(.., record)| record)
     }

@@ -1,10 +1,10 @@
 //! The real venue and two real collateral ledgers, stepped a pace at a time and taped.
 
 use collateral::Collateral;
-use ledger::Rules;
 use ledger::testing::{Solo, deployment, key};
+use ledger::{Export, Rules};
 use tidewater_audit::{Moment, Observation, Reading};
-use venue::Venue;
+use venue::Versioned;
 use wire::*;
 
 use crate::tape::Tape;
@@ -20,13 +20,15 @@ pub const MARKET: MarketId = MarketId(0);
 
 pub struct World {
     pub tape: Tape,
-    pub venue: Solo<Venue>,
+    pub venue: Solo<Versioned>,
     pub collateral: [Solo<Collateral>; 2],
     /// For each collateral ledger, whether relays carry proofs to it and from it.
     pub relayed: [(bool, bool); 2],
     pub reporting: bool,
     pub marks: [Price; 2],
     pub coin_price: Price,
+    /// How much background work each of the venue's blocks may do.
+    pub allowance: u32,
     moment: Moment,
 }
 
@@ -41,15 +43,27 @@ pub fn home(asset: AssetId) -> LedgerId {
 impl World {
     /// The seizure window is 4 s, or 40 heights, and debts are settled every `settlement`.
     pub fn found(settlement: Span) -> Self {
+        Self::found_with(Version::CURRENT, |it| it.venue.settlement_interval = settlement)
+    }
+
+    pub fn found_with(version: Version, change: impl FnOnce(&mut Deployment)) -> Self {
         let mut deployment = deployment(2);
         deployment.protocol.seizure_window = Span::seconds(4);
         deployment.venue.price_age_max = Span::seconds(2);
-        deployment.venue.settlement_interval = settlement;
         deployment.venue.reporters.truncate(3);
         deployment.markets.push(Market::standard(MarketId(1), "ETH"));
+        change(&mut deployment);
+        let (venue, collateral) = match version {
+            Version::V1 => found_v1(&deployment),
+            _ => (
+                Solo::found(&deployment, VENUE),
+                [FIRST, SECOND].map(|id| Solo::found(&deployment, id)),
+            ),
+        };
         let mut world = Self {
-            venue: Solo::found(&deployment, VENUE),
-            collateral: [FIRST, SECOND].map(|id| Solo::found(&deployment, id)),
+            venue,
+            collateral,
+            allowance: Block::ALLOWANCE_USUAL,
             tape: Tape { deployment, records: vec![], told: vec![], told_last: vec![] },
             relayed: [(true, true); 2],
             reporting: true,
@@ -75,7 +89,7 @@ impl World {
                 solo.wait(pace);
                 let lanes = [URGENT_LANE, ORDINARY_LANE].into_iter().filter(|_| to);
                 let proofs = lanes.flat_map(|lane| self.venue.proofs_for(solo, lane)).collect();
-                commit(solo, proofs, vec![], &mut self.moment, &mut self.tape);
+                commit(solo, solo.block(proofs, vec![]), &mut self.moment, &mut self.tape);
                 to_venue
                     .extend(solo.proofs_for(&self.venue, URGENT_LANE).into_iter().filter(|_| from));
             }
@@ -84,7 +98,46 @@ impl World {
             let reports = reporters
                 .map(|it| self.venue.sign(&key("reporter", VENUE, it), report.clone()))
                 .collect();
-            commit(&mut self.venue, to_venue, reports, &mut self.moment, &mut self.tape);
+            self.commit_at_venue(to_venue, reports);
+        }
+    }
+
+    fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) {
+        let block = Block { allowance: self.allowance, ..self.venue.block(proofs, commands) };
+        commit(&mut self.venue, block, &mut self.moment, &mut self.tape);
+    }
+
+    /// From now on, `ledger` runs the current rules.
+    pub fn upgrade(&mut self, ledger: LedgerId) {
+        match ledger {
+            VENUE => self.venue.version = Version::CURRENT,
+            _ => self.collateral[ledger.index() - 1].version = Version::CURRENT,
+        }
+    }
+
+    pub fn operate(&mut self, ledger: LedgerId, operation: Operation) -> Outcome {
+        let signed = match ledger {
+            VENUE => self.venue.sign_operation(operation),
+            _ => self.collateral[ledger.index() - 1].sign_operation(operation),
+        };
+        self.submit(vec![signed])
+    }
+
+    /// Mints, and gives it all to the insurance fund.
+    pub fn fund(&mut self, asset: AssetId, units: u64) {
+        self.mint(asset, &trader("donor"), units);
+        _ = self.run(
+            home(asset),
+            &trader("donor"),
+            Action::FundPool { asset, amount: Amount::whole(units) },
+        );
+    }
+
+    /// A ledger's present state, as the audit is given it.
+    pub fn export(&self, ledger: LedgerId) -> Vec<Observation> {
+        match ledger {
+            VENUE => export(&self.venue),
+            _ => export(&self.collateral[ledger.index() - 1]),
         }
     }
 
@@ -107,11 +160,11 @@ impl World {
 
     /// Commits commands of one ledger in a block of their own, and gives the last one's outcome.
     pub fn submit(&mut self, commands: Vec<Signed>) -> Outcome {
-        let (moment, tape) = (&mut self.moment, &mut self.tape);
         match commands[0].command.ledger {
-            VENUE => commit(&mut self.venue, vec![], commands, moment, tape),
+            VENUE => self.commit_at_venue(vec![], commands),
             ledger => {
-                commit(&mut self.collateral[ledger.index() - 1], vec![], commands, moment, tape)
+                let solo = &mut self.collateral[ledger.index() - 1];
+                commit(solo, solo.block(vec![], commands), &mut self.moment, &mut self.tape)
             }
         }
         self.tape.records.last().unwrap().2.effects.receipts.last().unwrap().outcome.clone()
@@ -165,7 +218,8 @@ impl World {
     pub fn read_all(&mut self, traders: &[Key]) {
         let accounts =
             traders.iter().chain([&Key::FUND]).map(|&account| Query::Account { account });
-        for query in accounts.chain([Query::Risk]) {
+        let is_readable = self.venue.ledger.version() != Version::V1;
+        for query in accounts.chain([Query::Risk]).filter(|_| is_readable) {
             read(&self.venue, query, self.moment, &mut self.tape);
         }
         for solo in &self.collateral {
@@ -178,20 +232,33 @@ impl World {
     }
 }
 
-fn commit<R: Rules>(
-    solo: &mut Solo<R>,
-    proofs: Vec<Proof>,
-    commands: Vec<Signed>,
-    moment: &mut Moment,
-    tape: &mut Tape,
-) {
-    let effects = solo.commit(proofs.clone(), commands.clone());
-    let BlockInfo { number, term, stamp, height } = solo.now;
-    for (signed, receipt) in commands.iter().zip(&effects.receipts) {
+fn found_v1(deployment: &Deployment) -> (Solo<Versioned>, [Solo<Collateral>; 2]) {
+    let old = decode(&encode(deployment)).unwrap();
+    let venue = Solo::found_v1(deployment, VENUE, &encode(&venue_v1::Venue::found(&old)));
+    let collateral = [DOLLARS, COINS].map(|id| {
+        let [minted, free, locked, pool] = [Amount::ZERO; 4];
+        let asset = deployment.assets[id.index()].clone();
+        let supplies = vec![(id, Supply { asset, minted, free, locked, pool })];
+        let (balances, last_serial, liens) = (0u32, 0u64, 0u32);
+        let state = (home(id), deployment.protocol, supplies, balances, last_serial, liens);
+        Solo::found_v1(deployment, home(id), &encode(&state))
+    });
+    (venue, collateral)
+}
+
+fn export<R: Rules>(solo: &Solo<R>) -> Vec<Observation> {
+    let pages = Export::of(&solo.ledger).map(Result::unwrap).chain([vec![]]);
+    let (ledger, at) = (solo.id(), *solo.ledger.last());
+    pages.map(|page| Observation::State { ledger, at, page: page.into() }).collect()
+}
+
+fn commit<R: Rules>(solo: &mut Solo<R>, block: Block, moment: &mut Moment, tape: &mut Tape) {
+    let effects = solo.commit_block(block.clone());
+    let BlockInfo { number, term, .. } = solo.now;
+    for (signed, receipt) in block.commands.iter().zip(&effects.receipts) {
         tape.told.push(Observation::acknowledged(&signed.command, Moment(moment.0 + 1), receipt));
     }
     moment.0 += 2;
-    let block = Block { stamp, height, proofs, commands, ..Block::default() };
     tape.records.push((solo.id(), *moment, Record { number, term, block, effects }));
 }
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use audit::saved::{self, Reader, Writer};
-use audit::{Auditor, Observation, Report};
+use audit::{Auditor, FollowError, Observation, Place, Report, Start};
 use host::Host;
 use tokio::sync::mpsc;
-use wire::{Deployment, Span};
+use wire::{Deployment, Refusal, Span};
 
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
@@ -25,11 +25,11 @@ const KEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// Recheck every promise from the ledgers' records, with a second model. It needs no keys
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  tidewater audit\n  tidewater audit --follow --state audit.state\n  tidewater audit --save today.audit\n  tidewater audit today.audit --json"
+    after_help = "Examples:\n  tidewater audit\n  tidewater audit --follow --state audit.state\n  tidewater audit --from-now --for 10m\n  tidewater audit --save today.audit\n  tidewater audit today.audit --json"
 )]
 pub struct Audit {
     /// A saved record to audit, in place of a live cluster
-    #[arg(value_name = "RECORD", conflicts_with_all = ["follow", "duration", "save", "state"])]
+    #[arg(value_name = "RECORD", conflicts_with_all = ["follow", "duration", "save", "state", "from_now"])]
     record: Option<PathBuf>,
     /// Keep following the cluster until Ctrl-C, and log each violation as it is found
     #[arg(long)]
@@ -43,6 +43,9 @@ pub struct Audit {
     /// Go on from this file if it exists, and keep the audit's model in it for the next run
     #[arg(long, value_name = "FILE", conflicts_with = "save")]
     state: Option<PathBuf>,
+    /// Start from each ledger's present state, as three replicas give it, and check no earlier block
+    #[arg(long)]
+    from_now: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -61,9 +64,7 @@ impl Audit {
             return Err(Failure::promise_broken(first));
         }
         ended?;
-        let advice = "the cluster has pruned its first records, so money was not checked; \
-                      a whole audit starts at founding, and goes on from there with --state";
-        if report.partial.is_empty() { Ok(()) } else { Err(Failure::new("audit_partial", advice)) }
+        require_whole(&report)
     }
 
     /// The report, and whether the cluster could be observed to the end.
@@ -77,11 +78,14 @@ impl Audit {
         let (sink, queue) = mpsc::channel(QUEUE_MAX);
         let state = State { path: self.state.clone(), deployment: client.deployment().clone() };
         let auditor = state.resume()?;
-        let (received, kept) = (auditor.received(), state.clone());
+        let (mut starts, kept) = (auditor.starts(), state.clone());
+        if self.from_now {
+            starts.fill(Start::Now);
+        }
         let checking = tokio::task::spawn_blocking(move || check(auditor, writer, &kept, queue));
-        let followed = audit::follow(&Host::real(), &client, &received, sink, self.stop()?).await;
+        let followed = audit::follow(&Host::real(), &client, &starts, sink, self.stop()?).await;
         let (auditor, writer) = checking.await.map_err(io::Error::other)?;
-        let ended = followed.map_err(Failure::from).and_then(|()| {
+        let ended = followed.map_err(unfollowed).and_then(|()| {
             let Some(writer) = writer? else { return Ok(state.keep(&auditor)?) };
             Ok(writer.finish()?.get_ref().sync_all()?)
         });
@@ -153,9 +157,11 @@ fn check(
             }
             kept = Instant::now();
         }
-        let logged = auditor.report().violations.len();
+        let logged = (auditor.report().violations.len(), auditor.report().losses.len());
         auditor.observe(observation);
-        auditor.report().violations[logged..].iter().for_each(|found| tracing::error!("{found}"));
+        let Report { violations, losses, .. } = auditor.report();
+        violations[logged.0..].iter().for_each(|found| tracing::error!("{found}"));
+        losses[logged.1..].iter().for_each(|loss| tracing::warn!("{loss}"));
     }
     (auditor, Ok(writer))
 }
@@ -179,6 +185,36 @@ fn replay(path: &Path) -> Outcome<(Report, Outcome)> {
 /// An audit that was cut short is not finished, or receipts past the cut would count as lost.
 fn conclude(auditor: Auditor, ended: Outcome) -> (Report, Outcome) {
     (if ended.is_ok() { auditor.finish() } else { auditor.report().clone() }, ended)
+}
+
+/// Fails if the audit had to leave something out.
+fn require_whole(report: &Report) -> Outcome {
+    if let Some(ledger) = report.partial.first() {
+        let cause =
+            format!("the records of {ledger} have no known start, so money was not checked");
+        return Err(Failure::new("audit_partial", cause));
+    }
+    if let Some(Place { ledger, block }) = report.awaited.first() {
+        let cause =
+            format!("the audit is stuck: block {block} of {ledger} is proven, and never came");
+        return Err(Failure::new("audit_stuck", cause));
+    }
+    if let Some(ledger) = report.unrepaired.first() {
+        let advice = format!("the link to {ledger} is frozen; repair it, and audit again");
+        return Err(Failure::new("awaiting_repair", advice));
+    }
+    Ok(())
+}
+
+fn unfollowed(error: FollowError) -> Failure {
+    match error {
+        FollowError::Client(client::Error::Refused(gone @ Refusal::RecordsGone { .. })) => {
+            let advice = "the records that the audit needs have been pruned; go on with --from-now";
+            Failure::new(gone.code(), advice)
+        }
+        FollowError::Client(error) => error.into(),
+        FollowError::Stuck { .. } => Failure::new("audit_stuck", error),
+    }
 }
 
 fn unusable(path: &Path, error: saved::Error) -> Failure {

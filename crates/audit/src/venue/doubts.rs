@@ -1,0 +1,162 @@
+//! Prices in doubt: a far jump waits before it counts, nothing irreversible uses a price in doubt,
+//! and new risk assumes its worse value.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::*;
+
+use super::Venue;
+use super::account::Book;
+use super::margin::Scene;
+use super::prices::Named;
+use crate::report::{Findings, require};
+
+/// A price this many times above or below a recent one is suspect.
+const SUSPECT_FACTOR: i128 = 2;
+/// It counts once it has been reported for this long,
+const HOLD: Span = Span::seconds(60);
+/// unless it is this many times off, which only the operators can confirm.
+const FAR_FACTOR: i128 = 10;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Doubts {
+    /// Each with the stamp since which the price may have been suspect.
+    declared: BTreeMap<Priced, (Doubt, Stamp)>,
+    recent: BTreeMap<Priced, Recent>,
+    /// What the operators have confirmed, and the venue has yet to take as its price.
+    confirmed: BTreeMap<Priced, Price>,
+    final_prices: BTreeMap<MarketId, Price>,
+    /// An exported state has no reports, so until this stamp some that count may be unknown.
+    pub reports_unknown_until: Stamp,
+}
+
+/// The lowest and highest prices that were taken in one minute, and in the minute before.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Recent {
+    minute: u64,
+    ranges: [Option<(Price, Price)>; 2],
+}
+
+impl Recent {
+    fn at(self, minute: u64) -> Self {
+        match minute.saturating_sub(self.minute) {
+            0 => self,
+            1 => Self { minute, ranges: [None, self.ranges[0]] },
+            _ => Self { minute, ranges: [None; 2] },
+        }
+    }
+
+    fn allows(&self, price: Price) -> bool {
+        let mut edges = self.ranges.iter().flatten().flat_map(|(low, high)| [*low, *high]);
+        edges.all(|edge| is_within(price, edge, SUSPECT_FACTOR))
+    }
+
+    fn add(&mut self, price: Price) {
+        let (low, high) = self.ranges[0].unwrap_or((price, price));
+        self.ranges[0] = Some((low.min(price), high.max(price)));
+    }
+}
+
+fn is_within(one: Price, other: Price, factor: i128) -> bool {
+    one.wide() <= factor * other.wide() && other.wide() <= factor * one.wide()
+}
+
+impl Doubts {
+    pub fn declare(&mut self, of: Priced, doubt: Option<Doubt>, now: Stamp) {
+        let before = self.declared.remove(&of).filter(|(before, _)| *before != Doubt::Old);
+        let since = before.map_or(now, |(_, since)| since);
+        self.declared.extend(doubt.map(|doubt| (of, (doubt, since))));
+    }
+
+    pub fn operate(&mut self, operation: &Operation) {
+        match *operation {
+            Operation::ConfirmPrice { of, price } => _ = self.confirmed.insert(of, price),
+            Operation::Delist { market, price } => _ = self.final_prices.insert(market, price),
+            _ => {}
+        }
+    }
+
+    pub fn of(&self, priced: Priced) -> Option<Doubt> {
+        self.declared.get(&priced).map(|(doubt, _)| *doubt)
+    }
+
+    pub fn final_price(&self, priced: Priced) -> Option<Price> {
+        let Priced::Market { market } = priced else { return None };
+        self.final_prices.get(&market).copied()
+    }
+}
+
+impl Venue {
+    /// Checks a move from `old`, and says whether it has to be the median of today's reports.
+    pub(super) fn check_step(
+        &mut self,
+        priced: Priced,
+        old: Price,
+        new: Price,
+        out: &mut Findings,
+    ) -> bool {
+        if let Some(last) = self.doubts.final_price(priced) {
+            require!(
+                out,
+                new == last,
+                BadPrice,
+                "{} was delisted at {last}, not {new}",
+                Named(priced)
+            );
+            return false;
+        }
+        let (now, doubts) = (self.now.stamp, &mut self.doubts);
+        let minute = now.0 / Span::seconds(60).0;
+        let recent = doubts.recent.entry(priced).or_insert(Recent { minute, ranges: [None; 2] });
+        *recent = recent.at(minute);
+        let confirmed = doubts.confirmed.remove(&priced).is_some();
+        let suspect = doubts.declared.get(&priced).filter(|(doubt, _)| *doubt != Doubt::Old);
+        let held = suspect.is_some_and(|(_, since)| now.since(*since) >= HOLD);
+        // Prices were accepted during the pause, with no event to say when.
+        let unseen = self.block.resumed;
+        let is_usual =
+            old == Price::ZERO || is_within(new, old, SUSPECT_FACTOR) && recent.allows(new);
+        require!(
+            out,
+            is_usual
+                || confirmed
+                || unseen
+                || held && is_within(new, old, FAR_FACTOR * SUSPECT_FACTOR),
+            BadPrice,
+            "{} went from {old} to {new}, which was suspect",
+            Named(priced)
+        );
+        if confirmed || held || unseen {
+            recent.ranges = [None; 2];
+        }
+        if !unseen {
+            recent.add(new);
+        }
+        !(confirmed || held || unseen)
+    }
+
+    pub(super) fn has_price_in_doubt(&self, book: &Book) -> bool {
+        !self.doubts.declared.is_empty() && book.prices().any(|it| self.doubts.of(it).is_some())
+    }
+
+    /// Today's prices with those in doubt at their worse values for an account, if it has any.
+    pub(super) fn worse_scene(&self, book: &Book) -> Option<Scene> {
+        if !self.has_price_in_doubt(book) {
+            return None;
+        }
+        let mut scene = self.world.scene.clone();
+        for (&priced, &(doubt, _)) in &self.doubts.declared {
+            let is_short = matches!(priced, Priced::Market { market }
+                if book.positions().any(|it| it.market == market && it.size < Size::ZERO));
+            let price = scene.price_mut(priced);
+            *price = match (doubt, is_short) {
+                (Doubt::Suspect { reported }, true) => reported.max(*price),
+                (Doubt::Suspect { reported }, false) => reported.min(*price),
+                (_, true) => Price(price.0.saturating_mul(2)),
+                (_, false) => Price::ZERO,
+            };
+        }
+        Some(scene)
+    }
+}

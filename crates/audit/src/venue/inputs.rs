@@ -1,0 +1,132 @@
+//! What a block is given: its time and bounds, proven messages, and accepted commands. Its events
+//! must then account for each of them.
+
+use wire::*;
+
+use super::cash::Asked;
+use super::{Premiums, Venue, Verdict};
+use crate::Check;
+use crate::money::Executed;
+use crate::report::{Findings, require};
+use crate::wide::wide;
+
+/// A block whose allowance of background work is below this may do none for an account that waits.
+const ALLOWANCE_MIN: u32 = 64;
+
+impl Venue {
+    /// Takes a block's inputs, and returns how long after the last block it came.
+    pub(super) fn open(&mut self, block: &Executed, out: &mut Findings) -> Span {
+        let Record { number, term, block: Block { stamp, height, .. }, .. } = *block.record;
+        let passed = if self.now.number == 0 { Span(0) } else { stamp.since(self.now.stamp) };
+        self.now = BlockInfo { number, term, stamp, height };
+        if self.world.scene.bounds != block.bounds {
+            self.world.scene.bounds.clone_from(&block.bounds);
+            self.past.remember(number, &self.world.scene);
+        }
+        self.take_version(&block.record.block);
+        self.pass_time(passed, out);
+        self.reports.start_block(stamp);
+        self.takeovers.start_block(stamp, self.world.terms.settlement_interval);
+        block.operations().for_each(|operation| self.repairs.operate(operation));
+        for (source, message) in &block.arrived {
+            self.expect_message(*source, message, out);
+        }
+        for (signed, done) in &block.accepted {
+            self.expect_command(&signed.command, done, out);
+        }
+        passed
+    }
+
+    fn take_version(&mut self, block: &Block) {
+        let was_v1 = self.is_v1();
+        self.version = block.version;
+        self.block.has_room = self.is_v1() || block.allowance >= ALLOWANCE_MIN;
+        if was_v1 != self.is_v1() {
+            let ledgers = 1..self.world.scene.bounds.len() as u16;
+            self.repairs.uncounted = ledgers.map(LedgerId).collect();
+        }
+        if was_v1 && !self.is_v1() {
+            self.premiums = Premiums::default();
+        }
+    }
+
+    fn expect_message(&mut self, source: LedgerId, message: &Message, out: &mut Findings) {
+        match *message {
+            Message::Locked { lien, owner, expiry, .. } => {
+                self.move_seizures(owner, lien, expiry);
+                self.block.locks.entry(lien).or_default().push_back(message.clone());
+            }
+            Message::ReleaseAsked { lien, owner, amount } => {
+                self.allow_release(owner, lien, amount, None)
+            }
+            Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => {
+                if self.world.scene.bound(source).upper.is_some_and(|upper| upper <= deadline) {
+                    self.allow_release(owner, lien, amount, seize_max)
+                }
+            }
+            Message::SeizureResult { seizure, executed } => {
+                let counts = !self.repairs.uncounted.contains(&source);
+                let first =
+                    self.block.results.insert(seizure, Verdict { executed, counts }).is_none();
+                require!(out, first, SeizureMisapplied, "seizure {seizure} has two results");
+            }
+            Message::PoolFunded { asset, amount } => {
+                *self.deposits.entry((source, asset)).or_default() += wide(amount)
+            }
+            _ => self.repairs.take(source, message),
+        }
+    }
+
+    fn expect_command(&mut self, command: &Command, done: &Done, out: &mut Findings) {
+        let signer = command.signer;
+        match &command.action {
+            &Action::Release { lien, amount } => self.allow_release(signer, lien, amount, None),
+            &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => {
+                self.allow_release(signer, lien, amount, seize_max)
+            }
+            &Action::Payout { asset, value, cut_max } => self.block.payouts.push(Asked {
+                account: signer,
+                to: signer,
+                asset,
+                value,
+                cut_max,
+            }),
+            Action::Report { markets, assets } => self.reports.take(signer, markets, assets),
+            Action::Operate { operation } | Action::Propose { operation, .. } => {
+                if let Operation::DrawFund { asset, value, to } = **operation {
+                    let (account, cut_max) = (Key::FUND, Rate::ZERO);
+                    self.block.payouts.push(Asked { account, to, asset, value, cut_max });
+                }
+                self.block.operations.push((**operation).clone());
+            }
+            Action::Trade { account, instructions } => {
+                self.agents.check(signer, *account, self.now.stamp, out);
+                if let Done::Traded { results } = done {
+                    self.expect_fills(account.unwrap_or(signer), instructions, results, out);
+                }
+            }
+            &Action::DeadMansSwitch { account, .. } => {
+                self.agents.check(signer, account, self.now.stamp, out)
+            }
+            &Action::ApproveAgent { agent, life } => {
+                self.agents.approve(signer, agent, life, self.now.stamp)
+            }
+            other => {
+                out.violate(Check::MalformedRecord, format_args!("the venue accepted {other:?}"))
+            }
+        }
+    }
+
+    pub(super) fn operate(&mut self, operation: &Operation) {
+        self.note_loss_terms(operation);
+        self.world.operate(operation);
+        self.doubts.operate(operation);
+        self.stocks.operate(operation);
+        if let Operation::SetMarketStatus { market, status } = *operation {
+            match status {
+                MarketStatus::ReduceOnly => self.reduce_only.insert(market),
+                _ => self.reduce_only.remove(&market),
+            };
+        }
+    }
+}

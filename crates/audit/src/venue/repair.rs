@@ -1,0 +1,341 @@
+//! The end of a link's repair. The audit compares the statement with its own books, requires that
+//! the venue lists and corrects the same differences, and reports them as losses.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::*;
+
+use super::Venue;
+use super::account::Held;
+use crate::report::{Findings, require};
+use crate::totals::Tally;
+use crate::wide::{Wide, ZERO, wide};
+use crate::{Check, Map};
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Repairs {
+    pub totals: Tally,
+    /// Links whose seizures do not count yet: an upgraded ledger marks where they begin to.
+    pub uncounted: Vec<LedgerId>,
+    /// The statements that are arriving. One that began before an exported state is not here.
+    statements: BTreeMap<LedgerId, Stated>,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Stated {
+    cash_max: Usd,
+    /// Each lien with its owner.
+    liens: Map<LienId, (Key, Held)>,
+    totals: Tally,
+    pools: BTreeMap<AssetId, Amount>,
+    end: Option<Height>,
+}
+
+/// A difference without its cash: its account, asset and subject, as booked and as stated.
+type Found = BTreeMap<(Key, AssetId, Vec<u8>), (Amount, Amount)>;
+
+impl Repairs {
+    pub fn operate(&mut self, operation: &Operation) {
+        if let Operation::RepairLink { repair } = operation {
+            self.statements
+                .insert(repair.peer, Stated { cash_max: repair.cash_max, ..Stated::default() });
+        }
+    }
+
+    pub fn take(&mut self, source: LedgerId, message: &Message) {
+        if matches!(message, Message::CountSeizures | Message::StatementEnd { .. }) {
+            self.uncounted.retain(|ledger| *ledger != source);
+        }
+        let Some(stated) = self.statements.get_mut(&source) else { return };
+        match *message {
+            Message::StatedLien { lien, owner, asset, remaining: amount, expiry } => {
+                stated.liens.insert(lien, (owner, Held { lien, asset, amount, expiry }));
+            }
+            Message::StatedTotals { totals } => stated.totals.set(totals),
+            Message::StatedPool { asset, amount } => _ = stated.pools.insert(asset, amount),
+            Message::StatementEnd { height } => stated.end = Some(height),
+            _ => {}
+        }
+    }
+}
+
+/// How far a total that wraps around is above what was booked.
+fn excess(booked: Amount, stated: Amount) -> Wide {
+    Wide((stated.0.wrapping_sub(booked.0) as i64).into())
+}
+
+impl Venue {
+    /// Checks the end of a statement, given the block's events after it.
+    pub(super) fn restate(
+        &mut self,
+        ledger: LedgerId,
+        statement: &Statement,
+        later: &[Event],
+        out: &mut Findings,
+    ) {
+        let differences = later.iter().map_while(|event| match event {
+            Event::Difference { difference, .. } => Some(*difference),
+            _ => None,
+        });
+        let differences: Vec<_> = differences.collect();
+        let stated = self.repairs.statements.remove(&ledger);
+        match &stated {
+            Some(stated) => self.check_differences(ledger, statement, stated, &differences, out),
+            None => out.count().unchecked += 1,
+        }
+        differences.iter().for_each(|difference| self.check_correction(difference, out));
+        if !statement.applied {
+            return;
+        }
+        self.block.due.retain(|(destination, _)| *destination != ledger);
+        self.block.restated.insert(ledger, stated.is_some());
+        for difference in differences {
+            out.lose(ledger, difference);
+            self.book_difference(&difference);
+        }
+        self.expect_seizures_restated(ledger, statement.agreed);
+        if let Some(stated) = stated {
+            self.take_pools(ledger, &stated, later, out);
+            self.expect_claims_restated(ledger, statement, stated);
+        }
+    }
+
+    fn in_flight(&self, owner: Key, lien: LienId) -> Wide {
+        let seizures = self.book(owner).seizures.iter().filter(|(it, _)| it.lien == lien);
+        seizures.map(|(seizure, _)| wide(seizure.amount)).sum()
+    }
+
+    fn check_differences(
+        &self,
+        ledger: LedgerId,
+        statement: &Statement,
+        stated: &Stated,
+        said: &[Difference],
+        out: &mut Findings,
+    ) {
+        let Statement { agreed, applied, cash_moved, height, .. } = *statement;
+        let moved: Wide = said.iter().map(|it| wide(it.cash).abs()).sum();
+        require!(
+            out,
+            stated.end == Some(height)
+                && wide(cash_moved) == moved
+                && applied == (cash_moved <= stated.cash_max),
+            WrongRepair,
+            "{statement:?} ended at {:?}, moves ${moved}, and may move ${}",
+            stated.end,
+            stated.cash_max
+        );
+        let mut due = self.totals_that_differ(ledger, stated, agreed);
+        let lost = self.claims_that_differ(ledger, stated, height);
+        let is_sound = due.is_empty() && lost.is_empty();
+        require!(
+            out,
+            is_sound || !agreed,
+            WrongRepair,
+            "a statement that differs was taken to agree"
+        );
+        due.extend(lost);
+        for &Difference { account, asset, subject, booked, stated, .. } in said {
+            let model = due.remove(&(account, asset, encode(&subject)));
+            require!(
+                out,
+                subject == Subject::Pool || model == Some((booked, stated)),
+                WrongRepair,
+                "{account}'s {subject:?} in asset {asset} went from {booked} to {stated}, and the records give {model:?}"
+            );
+        }
+        for ((account, asset, subject), (booked, stated)) in due {
+            let subject = decode::<Subject>(&subject).ok();
+            out.violate(
+                Check::WrongRepair,
+                format_args!("{account}'s {subject:?} in asset {asset} went from {booked} to {stated}, and is not listed"),
+            );
+        }
+    }
+
+    /// If the statement agrees, what is unpaid is sent again, and so is no difference.
+    fn totals_that_differ(&self, ledger: LedgerId, stated: &Stated, agreed: bool) -> Found {
+        let mut found = Found::new();
+        let all = self.repairs.totals.iter().chain(stated.totals.iter());
+        for Totals { owner, asset, .. } in all.filter(|it| self.world.is_home(it.asset, ledger)) {
+            let (booked, stated) =
+                (self.repairs.totals.get(owner, asset), stated.totals.get(owner, asset));
+            if booked.seized != stated.seized {
+                found.insert(
+                    (owner, asset, encode(&Subject::Seized)),
+                    (booked.seized, stated.seized),
+                );
+            }
+            let overpaid = excess(booked.paid, stated.paid);
+            if overpaid > ZERO || overpaid < ZERO && !agreed {
+                found.insert((owner, asset, encode(&Subject::Paid)), (booked.paid, stated.paid));
+            }
+        }
+        found
+    }
+
+    fn claims_that_differ(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Found {
+        let mut found = Found::new();
+        for (owner, claim) in self.unexpired_claims(ledger, height) {
+            let lien = stated
+                .liens
+                .get(&claim.lien)
+                .filter(|(whose, it)| (*whose, it.asset) == (owner, claim.asset));
+            let held = lien.map_or(Amount::ZERO, |(_, lien)| lien.amount);
+            if claim.amount > held {
+                let subject = encode(&Subject::Claim { lien: claim.lien });
+                found.insert((owner, claim.asset, subject), (claim.amount, held));
+            }
+        }
+        found
+    }
+
+    /// A difference moves its account's cash by what it is worth at the last price.
+    fn check_correction(&self, difference: &Difference, out: &mut Findings) {
+        let Difference { account, asset, subject, booked, stated, cash } = *difference;
+        let worth = excess(booked, stated).times(self.world.scene.price(asset));
+        let due = match subject {
+            Subject::Claim { .. } => ZERO,
+            Subject::Seized | Subject::Pool => worth,
+            Subject::Paid => -worth,
+        };
+        require!(
+            out,
+            wide(cash).is_near(due, 1) && (subject != Subject::Pool || account == Key::FUND),
+            WrongRepair,
+            "{account}'s cash moves by ${cash} for its {subject:?} in asset {asset}, and ${due} is due"
+        );
+    }
+
+    fn book_difference(&mut self, difference: &Difference) {
+        let Difference { account, asset, subject, booked, stated, cash } = *difference;
+        let (totals, excess) = (self.repairs.totals.get(account, asset), excess(booked, stated));
+        self.stocks.of_mut(asset).pool += match subject {
+            Subject::Claim { .. } => ZERO,
+            Subject::Pool => excess,
+            Subject::Seized => {
+                self.repairs.totals.set(Totals { seized: stated, ..totals });
+                excess
+            }
+            Subject::Paid => {
+                self.repairs.totals.set(Totals { paid: stated, ..totals });
+                -excess
+            }
+        };
+        self.expect_cash(account, wide(cash));
+    }
+
+    /// Seizures in flight are sent again if the statement agrees, and are otherwise late.
+    fn expect_seizures_restated(&mut self, ledger: LedgerId, agreed: bool) {
+        let seizures = self.seized_from.keys().filter_map(|id| self.unconfirmed(*id));
+        let mut seizures: Vec<_> = seizures.filter(|it| it.lien.ledger == ledger).collect();
+        seizures.sort_by_key(|seizure| seizure.id);
+        for Seizure { id, lien, amount, .. } in seizures {
+            match agreed {
+                true => self.block.due.push((ledger, Message::Seize { seizure: id, lien, amount })),
+                false => {
+                    _ = self
+                        .block
+                        .results
+                        .insert(id, super::Verdict { executed: false, counts: false })
+                }
+            }
+        }
+    }
+
+    /// The corrected pool, with the payouts that are sent again, must be within the stated one.
+    /// What is left over has found no room under the cap.
+    fn take_pools(
+        &mut self,
+        ledger: LedgerId,
+        stated: &Stated,
+        later: &[Event],
+        out: &mut Findings,
+    ) {
+        let mut left: BTreeMap<_, _> =
+            stated.pools.iter().map(|(asset, units)| (*asset, wide(*units))).collect();
+        for (asset, stock) in
+            self.stocks.iter().filter(|(asset, _)| self.world.is_home(*asset, ledger))
+        {
+            *left.entry(asset).or_default() -= stock.pool;
+        }
+        let mut resent = Map::<(Key, AssetId), Wide>::default();
+        for event in later {
+            if let Event::PayoutResent { to, asset, amount, .. } = *event
+                && self.world.is_home(asset, ledger)
+            {
+                *left.entry(asset).or_default() -= wide(amount);
+                *resent.entry((to, asset)).or_default() += wide(amount);
+            }
+        }
+        for Totals { owner, asset, paid, .. } in
+            self.repairs.totals.iter().filter(|it| self.world.is_home(it.asset, ledger))
+        {
+            *resent.entry((owner, asset)).or_default() +=
+                excess(paid, stated.totals.get(owner, asset).paid);
+        }
+        for ((owner, asset), excess) in resent {
+            require!(
+                out,
+                excess == ZERO,
+                WrongRepair,
+                "{owner} is sent {excess} more of asset {asset} than is unpaid"
+            );
+        }
+        for (asset, left) in left {
+            require!(
+                out,
+                left >= ZERO,
+                WrongRepair,
+                "the pool of asset {asset} is counted {} above what is stated",
+                -left
+            );
+            self.deposits.insert((ledger, asset), left.max(ZERO));
+        }
+    }
+
+    /// Each claim must become its lien, less the seizures that are sent again. One that rises does
+    /// so as if by a lock.
+    fn expect_claims_restated(&mut self, ledger: LedgerId, statement: &Statement, stated: Stated) {
+        let gone = self
+            .unexpired_claims(ledger, statement.height)
+            .filter(|(_, it)| !stated.liens.contains_key(&it.lien));
+        let gone: Vec<_> = gone.map(|(owner, claim)| (claim.lien, (owner, Amount::ZERO))).collect();
+        self.block.to_lose.extend(gone);
+        for (lien, (owner, Held { asset, amount, expiry, .. })) in stated.liens {
+            let in_flight = if statement.agreed { self.in_flight(owner, lien) } else { ZERO };
+            let due = Amount((wide(amount) - in_flight).max(ZERO).0 as u64);
+            let before = self.book(owner).claim(lien);
+            let had = before.map_or(Amount::ZERO, |claim| claim.amount);
+            if due < had || due == had && before.is_some_and(|claim| claim.expiry > expiry) {
+                self.block.to_lose.insert(lien, (owner, due));
+            } else if due > had || before.is_some_and(|claim| claim.expiry < expiry) {
+                let lock = Message::Locked { lien, owner, asset, added: due - had, expiry };
+                self.block.locks.entry(lien).or_default().push_front(lock);
+            }
+            self.move_seizures(owner, lien, expiry);
+        }
+    }
+
+    /// A payout is sent again only at the end of its link's statement.
+    pub(super) fn resend(&mut self, payout: Message, asset: AssetId, out: &mut Findings) {
+        let home = self.world.home(asset).filter(|home| self.block.restated.contains_key(home));
+        require!(out, home.is_some(), UnbackedPayout, "{payout:?} was sent again with no repair");
+        self.block.due.extend(home.map(|home| (home, payout)));
+    }
+
+    /// Checks a claim that a statement has cut.
+    pub(super) fn lose_claim(&mut self, account: Key, claim: &Claim, out: &mut Findings) {
+        let (lien, amount) = (claim.lien, claim.amount);
+        let due = self.block.to_lose.remove(&lien);
+        // A claim that had expired by the statement's height goes too, and a cap may cut any.
+        let allowed = due.is_none_or(|(owner, due)| owner == account && amount <= due);
+        require!(
+            out,
+            allowed && self.block.restated.contains_key(&lien.ledger),
+            WrongRepair,
+            "{account} is left {amount} of lien {lien}, and the statement gives {due:?}"
+        );
+    }
+}

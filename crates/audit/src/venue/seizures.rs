@@ -1,0 +1,236 @@
+//! Seizures: each takes no more than is owed, from the right claim, and is settled once.
+
+use wire::*;
+
+use super::account::Held;
+use super::margin::Counting;
+use super::{Venue, Verdict, take_first};
+use crate::Check;
+use crate::report::{Findings, require};
+use crate::wide::{Wide, ZERO, wide};
+
+impl Venue {
+    pub(super) fn issue_seizure(&mut self, account: Key, seizure: Seizure, out: &mut Findings) {
+        let Seizure { id, lien, asset, .. } = seizure;
+        out.count().seizures += 1;
+        require!(
+            out,
+            Some(id) > self.newest_seizure,
+            SeizureMisapplied,
+            "the seizure id {id} is not new"
+        );
+        self.newest_seizure = self.newest_seizure.max(Some(id));
+        let claim = self.book(account).claim(lien).filter(|claim| claim.asset == asset);
+        let Some(claim) = claim else {
+            return out.violate(
+                Check::SeizedTooMuch,
+                format_args!("{account} has no claim for {seizure:?}"),
+            );
+        };
+        self.check_amount_seized(account, &seizure, out);
+        self.check_lien_seized(account, &claim, seizure.reason, out);
+        self.check_reason(account, &seizure, out);
+        self.note_cause(account, &seizure);
+        self.patrol.steps += 1;
+        self.stocks.of_mut(asset).seizing += wide(seizure.amount);
+        if let Some((_, Seizure { id, .. })) = self.block.seizing.replace((account, seizure)) {
+            out.violate(Check::WrongClaim, format_args!("seizure {id} cut no claim"));
+        }
+        self.seized_from.insert(id, account);
+        self.book_mut(account).seizures.push((seizure, claim.expiry));
+        self.expect_cash(account, wide(seizure.value));
+    }
+
+    fn check_amount_seized(&self, account: Key, seizure: &Seizure, out: &mut Findings) {
+        let Seizure { id, lien, asset, amount, value, .. } = *seizure;
+        let book = self.book(account);
+        let owed = -(self.world.now().standing(book).balance() + self.cash_due(account));
+        let fetches = |amount| match seizure.reason {
+            SeizureReason::PoolShort if !self.is_v1() => self.world.scene.worth(asset, amount),
+            _ => self.world.fetches(asset, amount),
+        };
+        let one_less = fetches(Amount(amount.0.saturating_sub(1)));
+        require!(
+            out,
+            one_less < owed + book.rounding(),
+            SeizedTooMuch,
+            "seizure {id} takes {amount} of {lien}, worth ${value}, and {account} owes ${}",
+            owed.max(ZERO)
+        );
+        let fetches = fetches(amount);
+        require!(
+            out,
+            wide(value).is_near(fetches, 2),
+            NotConserved,
+            "seizure {id} is booked at ${value}, and fetches ${fetches}"
+        );
+    }
+
+    /// A release keeps to its owner's limit, and a short pool calls in only what was wanted.
+    fn check_reason(&mut self, account: Key, seizure: &Seizure, out: &mut Findings) {
+        let Seizure { id, asset, amount, value, reason, .. } = *seizure;
+        let dust = self.world.scene.worth(asset, Amount(1)) + self.book(account).rounding();
+        self.require_running("a seizure", out);
+        match reason {
+            SeizureReason::Release => {
+                let limit = self.block.seizure_limits.entry(account).or_insert(-dust);
+                require!(
+                    out,
+                    wide(value) <= *limit + dust,
+                    SeizedTooMuch,
+                    "seizure {id} takes ${value} for a release that allows ${limit}"
+                );
+                *limit -= wide(value) - dust;
+            }
+            SeizureReason::PoolShort if !self.is_v1() => {
+                let held = self.stocks.of(asset).held() + wide(amount);
+                let wanted = self.wanted.get(&asset).copied().unwrap_or(held);
+                require!(
+                    out,
+                    held <= wanted,
+                    SeizedTooMuch,
+                    "seizure {id} brings the pool of asset {asset} to {held}, and {wanted} was wanted"
+                );
+            }
+            _ => {}
+        }
+    }
+
+    /// Notes the most of each asset that a payout has found its pool short of.
+    pub(super) fn note_short_pools(&mut self, record: &Record) -> Option<(AssetId, Wide)> {
+        let mut short = None;
+        for (signed, receipt) in record.block.commands.iter().zip(&record.effects.receipts) {
+            let Err(Refusal::PoolShort { available }) = receipt.outcome else { continue };
+            let (asset, value) = match (&signed.command.action, signed.command.action.operation()) {
+                (&Action::Payout { asset, value, .. }, _)
+                | (_, Some(&Operation::DrawFund { asset, value, .. })) => (asset, value),
+                _ => continue,
+            };
+            let units = self.units_for(asset, value);
+            let wanted = self.wanted.entry(asset).or_default();
+            *wanted = units.max(*wanted);
+            if receipt.block == record.number {
+                short = Some((asset, wide(available) + Wide(1)));
+            }
+        }
+        short
+    }
+
+    /// A seizure's lien has a new proven expiry.
+    pub(super) fn move_seizures(&mut self, owner: Key, lien: LienId, expiry: Height) {
+        let seizures = self.accounts.get_mut(&owner).into_iter().flat_map(|it| &mut it.seizures);
+        seizures.filter(|(it, _)| it.lien == lien).for_each(|(_, known)| *known = expiry);
+    }
+
+    /// Requires a claim that is not proven expired, and that no other comes before.
+    fn check_lien_seized(
+        &self,
+        account: Key,
+        claim: &Held,
+        reason: SeizureReason,
+        out: &mut Findings,
+    ) {
+        let Held { lien, expiry, .. } = *claim;
+        let bound = self.world.scene.bound(lien.ledger);
+        let allowed = bound.upper.is_some() && bound.proven < expiry;
+        require!(
+            out,
+            allowed,
+            SeizedTooMuch,
+            "{lien}, with expiry {expiry}, was seized under {bound:?}"
+        );
+        let (now, priced) = (self.world.now(), Priced::Asset { asset: claim.asset });
+        if !self.is_v1() && now.stage(lien, expiry) != Stage::Lapsed {
+            self.require_fresh(priced, "a seizure", out);
+        }
+        let is_call = reason == SeizureReason::PoolShort && !self.is_v1();
+        let serves = |it: &Held| {
+            it.asset == claim.asset && now.counts(it.lien, it.expiry, Counting::Backing)
+        };
+        require!(
+            out,
+            !is_call || serves(claim),
+            SeizedTooMuch,
+            "a short pool took {lien}, which backs no new risk"
+        );
+        // Version 2 leaves until last the prices in doubt, and the liens that may be gone.
+        let turn = |it: &Held| {
+            let (left, in_doubt) =
+                (now.heights_left(it), self.doubts.of(Priced::Asset { asset: it.asset }).is_some());
+            (in_doubt, left == 0 && !self.is_v1(), left)
+        };
+        let comes_first = |other: &&Held| {
+            turn(other) < turn(claim) && self.is_seizable(other) && (!is_call || serves(other))
+        };
+        if let Some(Held { lien: earlier, .. }) = self.book(account).claims.iter().find(comes_first)
+        {
+            out.violate(
+                Check::SeizedTooMuch,
+                format_args!("{lien} was seized before {earlier}, which expires first"),
+            );
+        }
+    }
+
+    pub(super) fn cut_for_seizure(
+        &mut self,
+        account: Key,
+        lien: LienId,
+        amount: Amount,
+        out: &mut Findings,
+    ) {
+        match self.block.seizing.take() {
+            Some((from, seizure))
+                if (from, seizure.lien, seizure.amount) == (account, lien, amount) =>
+            {
+                self.block
+                    .due
+                    .push((lien.ledger, Message::Seize { seizure: seizure.id, lien, amount }));
+            }
+            _ => out.violate(
+                Check::WrongClaim,
+                format_args!("{amount} of {lien} was cut for no seizure"),
+            ),
+        }
+    }
+
+    pub(super) fn settle_seizure(
+        &mut self,
+        account: Key,
+        seizure: Seizure,
+        executed: bool,
+        out: &mut Findings,
+    ) {
+        let (id, verdict) = (seizure.id, self.block.results.remove(&seizure.id));
+        let proven = verdict.map(|verdict| verdict.executed);
+        require!(
+            out,
+            proven == Some(executed),
+            SeizureMisapplied,
+            "seizure {id} was settled as executed: {executed}, and the proof says {proven:?}"
+        );
+        self.seized_from.remove(&id);
+        self.stocks.of_mut(seizure.asset).seizing -= wide(seizure.amount);
+        let issued =
+            take_first(&mut self.book_mut(account).seizures, |(issued, _)| *issued == seizure);
+        require!(
+            out,
+            issued.is_some(),
+            SeizureMisapplied,
+            "{account} was not waiting for {seizure:?}"
+        );
+        let (stock, units) = (self.stocks.of_mut(seizure.asset), wide(seizure.amount));
+        if executed {
+            stock.add_to_pool(units, units, self.now.stamp);
+        } else {
+            // A repair that reverses a seizure also restates what its lien holds.
+            if verdict.is_some_and(|it| it.counts) {
+                stock.lost += units;
+            }
+            self.expect_cash(account, -wide(seizure.value));
+        }
+        if let Some(Verdict { executed: true, counts: true }) = verdict {
+            self.repairs.totals.add_seized(account, seizure.asset, seizure.amount);
+        }
+        self.forget_if_empty(account);
+    }
+}

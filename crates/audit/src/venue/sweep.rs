@@ -1,0 +1,187 @@
+//! Sweeps and pauses: a bankrupt account closes where its solvency ran out between the old marks
+//! and the new, and nothing else moves until all of them have.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::*;
+
+use super::Venue;
+use super::account::Book;
+use super::margin::FINE;
+use crate::report::{Findings, require};
+use crate::wide::{ONE, Wide, ZERO, wide};
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Sweep {
+    pub pause: Option<Pause>,
+    /// Where the anchors that are on their way to the marks started, as fine prices.
+    starts: BTreeMap<MarketId, Wide>,
+    /// The account that is being closed, and its anchors.
+    bankrupt: Option<(Key, Vec<Anchor>)>,
+    /// Whether it was under way in an exported state, which gives neither starts nor anchors.
+    pub imported: bool,
+}
+
+impl Sweep {
+    /// Notes that a market's anchor starts from `mark`, moved by a funding payment of `shift`.
+    pub fn leave(&mut self, market: MarketId, mark: Price, shift: Wide) {
+        *self.starts.entry(market).or_insert(fine(mark)) += shift;
+    }
+
+    /// The anchors reach the marks in any block that does not end in a pause.
+    pub fn end_block(&mut self) {
+        if self.pause.is_none() {
+            *self = Self::default();
+        }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.imported || self.bankrupt.is_some()
+    }
+
+    /// Whether a market's anchor may differ from its mark.
+    pub fn is_moving(&self, market: MarketId) -> bool {
+        self.imported || self.starts.contains_key(&market)
+    }
+}
+
+fn fine(price: Price) -> Wide {
+    Wide(FinePrice::from(price).0)
+}
+
+impl Venue {
+    pub(super) fn change_pause(&mut self, pause: Option<Pause>) {
+        if self.sweep.pause.is_some() && pause.is_none() {
+            self.block.resumed = true;
+            // A venue that was held after a restore has not begun its sweep.
+            if self.sweep.pause != Some(Pause::Restored) {
+                self.sweep = Sweep::default();
+            }
+        }
+        self.sweep.pause = pause;
+    }
+
+    pub(super) fn require_running(&self, what: &str, out: &mut Findings) {
+        if let Some(pause) = self.sweep.pause {
+            out.violate(
+                crate::Check::NotPaused,
+                format_args!("{what} went ahead in a pause for {pause:?}"),
+            );
+        }
+    }
+
+    /// The price at which the sweep under way began to move a market's anchor.
+    pub(super) fn anchor_start(&self, market: MarketId) -> Wide {
+        let start = self.sweep.starts.get(&market).copied();
+        start.unwrap_or(fine(self.world.scene.mark(market)))
+    }
+
+    /// What a position is worth at a fine price, beyond its worth at the mark.
+    fn beyond_mark(&self, market: MarketId, size: Size, price: Wide) -> Wide {
+        wide(size).share(price - fine(self.world.scene.mark(market)), ONE * FINE)
+    }
+
+    /// The most that an account's positions may be worth at the anchors, beyond the marks.
+    pub(super) fn most_beyond_marks(&self, book: &Book) -> Wide {
+        let at_start = book
+            .positions()
+            .map(|it| self.beyond_mark(it.market, it.size, self.anchor_start(it.market)));
+        at_start.map(|gain| gain.max(ZERO)).sum()
+    }
+
+    pub(super) fn check_bankruptcy(
+        &mut self,
+        account: Key,
+        anchors: &[Anchor],
+        out: &mut Findings,
+    ) {
+        self.patrol.note_close(account);
+        self.sweep.bankrupt = Some((account, anchors.to_vec()));
+        if self.sweep.pause == Some(Pause::Restored) {
+            self.require_running("a bankruptcy", out);
+        }
+        for &Anchor { market, price } in anchors.iter().filter(|_| !self.sweep.imported) {
+            let (start, end) = (self.anchor_start(market), fine(self.world.scene.mark(market)));
+            require!(
+                out,
+                (start.min(end)..=start.max(end)).contains(&Wide(price.0)),
+                WrongLoss,
+                "{account} closes at {price} in market {market}, which went from {} to {}",
+                FinePrice(start.0),
+                FinePrice(end.0)
+            );
+        }
+        match account {
+            Key::FUND => self.check_doubled(anchors, out),
+            _ => self.check_ran_out(account, anchors, out),
+        }
+    }
+
+    fn check_ran_out(&self, account: Key, anchors: &[Anchor], out: &mut Findings) {
+        let book = self.book(account);
+        let ((least, most), rounding) =
+            (self.world.now().solvency(book), book.rounding() * Wide(2));
+        require!(out, least < rounding, FalseBreach, "{account} is not bankrupt: it has ${least}");
+        let gain_at = |price: &dyn Fn(MarketId) -> Option<Wide>| -> Wide {
+            let priced = book.positions().filter_map(|it| Some((it, price(it.market)?)));
+            priced.map(|(it, price)| self.beyond_mark(it.market, it.size, price)).sum()
+        };
+        let anchor =
+            |market| anchors.iter().find(|it| it.market == market).map(|it| Wide(it.price.0));
+        let (at_anchors, at_start) = (gain_at(&anchor), gain_at(&|it| Some(self.anchor_start(it))));
+        require!(
+            out,
+            least + at_anchors <= rounding,
+            WrongLoss,
+            "{account} is bankrupt, and its anchors leave it ${}",
+            least + at_anchors
+        );
+        // In a sweep that spans blocks, a late seizure may ruin an account part of the way.
+        let began_solvent = self.sweep.pause.is_none() && least + at_start >= ZERO;
+        require!(
+            out,
+            !began_solvent || most + at_anchors >= -rounding,
+            WrongLoss,
+            "{account} is closed ${} after its solvency ran out",
+            -(most + at_anchors)
+        );
+    }
+
+    /// The fund is closed only in a short whose price has doubled.
+    fn check_doubled(&self, anchors: &[Anchor], out: &mut Findings) {
+        let fund = self.book(Key::FUND);
+        for Anchor { market, .. } in anchors {
+            let position = fund.positions().find(|it| it.market == *market);
+            let mark = self.world.scene.mark(*market);
+            let doubled = position.is_some_and(|it| {
+                it.size < Size::ZERO && wide(it.size).times(mark) <= it.cost * Wide(2) + Wide(2)
+            });
+            require!(
+                out,
+                doubled,
+                FalseBreach,
+                "the fund's position in market {market} has not doubled"
+            );
+        }
+    }
+
+    /// Checks the price of a bankrupt account's fill, and says whether it is part of the sweep.
+    pub(super) fn is_swept(&self, account: Key, fill: &Fill, out: &mut Findings) -> bool {
+        let bankrupt = self.sweep.bankrupt.as_ref().filter(|(bankrupt, _)| *bankrupt == account);
+        let anchor =
+            bankrupt.and_then(|(_, anchors)| anchors.iter().find(|it| it.market == fill.market));
+        let Some(&Anchor { price, .. }) = anchor else { return self.sweep.imported };
+        let due = wide(fill.size).share(Wide(price.0), ONE * FINE);
+        require!(
+            out,
+            wide(fill.notional).is_near(due, 1) && fill.fee == Usd::ZERO,
+            WrongLoss,
+            "{account} closed {} for ${} and a fee of ${}, and its anchor is {price}",
+            fill.size,
+            fill.notional,
+            fill.fee
+        );
+        true
+    }
+}

@@ -1,0 +1,139 @@
+//! Write-downs: a real deficit is taken from the positive balances in proportion, and repaid to
+//! them from what the fund can spare.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::*;
+
+use super::Venue;
+use crate::Map;
+use crate::report::{Findings, require};
+use crate::wide::{Wide, ZERO, wide};
+
+/// The least time between two write-downs.
+const SPACING: Span = Span::seconds(60);
+/// A deficit is written down once it is over one part in this many of what the venue holds.
+const THRESHOLD: Wide = Wide(100);
+/// Valuing the fund takes a look at every account, so a missed write-down is sought this seldom.
+const LOOK_INTERVAL: Span = Span::seconds(30);
+/// A deficit at this many looks in a row has outlasted `SPACING`.
+const LOOKS_MAX: u32 = 4;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct WriteDowns {
+    /// What each account gave, and has not been repaid.
+    pub given: Map<Key, Wide>,
+    last: Option<Stamp>,
+    /// The share of each positive balance that the last write-down takes, as a fraction.
+    taking: Option<(Wide, Wide)>,
+    /// The share of what each account gave that the last repayment returns.
+    repaying: Option<(Wide, Wide)>,
+    next_look: Stamp,
+    looks_in_deficit: u32,
+}
+
+impl WriteDowns {
+    pub fn given_by(&self, account: Key) -> Wide {
+        self.given.get(&account).copied().unwrap_or(ZERO)
+    }
+
+    pub fn owed(&self) -> Wide {
+        self.given.values().copied().sum()
+    }
+}
+
+impl Venue {
+    pub(super) fn start_write_down(&mut self, loss: Usd, gains: Usd, out: &mut Findings) {
+        let (fund, now) = (self.value_fund(|_| true), self.now.stamp);
+        let right = wide(loss).is_near(-fund.value, fund.rounding.0)
+            && wide(gains).is_near(fund.gains, fund.rounding.0)
+            && (wide(loss) + fund.rounding) * THRESHOLD > fund.held;
+        require!(
+            out,
+            right,
+            WrongWriteDown,
+            "${loss} is taken from gains of ${gains}; the fund is worth ${}, holds ${}, and gains are ${}",
+            fund.value,
+            fund.held,
+            fund.gains
+        );
+        let spaced =
+            self.write_downs.last.replace(now).is_none_or(|last| now.since(last) >= SPACING);
+        let allowed = spaced && !self.is_in_any_grace() && self.sweep.pause.is_none();
+        require!(
+            out,
+            allowed,
+            WrongWriteDown,
+            "it came too soon after another, an outage or a sweep"
+        );
+        self.write_downs.taking = Some((wide(loss), wide(gains)));
+        self.write_downs.looks_in_deficit = 0;
+    }
+
+    pub(super) fn write_down(&mut self, account: Key, taken: Wide, out: &mut Findings) {
+        let book = self.book(account);
+        let balance = self.world.now().standing(book).balance();
+        let due = match self.write_downs.taking {
+            Some((loss, gains)) => balance.share(loss, gains).min(balance).max(ZERO),
+            None if self.sweep.imported => taken.min(balance),
+            None => ZERO,
+        };
+        require!(
+            out,
+            taken.is_near(due, book.rounding().0),
+            WrongWriteDown,
+            "{account} gave ${taken} of a balance of ${balance}, and its share is ${due}"
+        );
+        *self.write_downs.given.entry(account).or_default() += taken;
+    }
+
+    pub(super) fn start_repayment(&mut self, value: Usd, owed: Usd, out: &mut Findings) {
+        let (fund, due) = (self.value_fund_on_fresh_links(), self.write_downs.owed());
+        require!(
+            out,
+            wide(owed) == due && wide(value) <= due.min(fund.value + fund.rounding),
+            WrongWriteDown,
+            "the fund repays ${value} of ${owed}; it owes ${due}, and can spare ${}",
+            fund.value
+        );
+        self.write_downs.repaying = Some((wide(value), wide(owed)));
+    }
+
+    pub(super) fn repay(&mut self, account: Key, repaid: Wide, out: &mut Findings) {
+        let given = self.write_downs.given.remove(&account).unwrap_or(ZERO);
+        // A repayment may have been under way in an exported state.
+        let due = self
+            .write_downs
+            .repaying
+            .map_or(repaid.min(given), |(value, owed)| given.share(value, owed));
+        require!(
+            out,
+            repaid == due,
+            WrongWriteDown,
+            "{account} was repaid ${repaid} of ${given}, and its share is ${due}"
+        );
+        if given > repaid {
+            self.write_downs.given.insert(account, given - repaid);
+        }
+    }
+
+    /// Notices a deficit that is left for later traders.
+    pub(super) fn watch_deficit(&mut self, out: &mut Findings) {
+        if self.sweep.pause.is_some() || self.is_in_any_grace() {
+            self.write_downs.looks_in_deficit = 0;
+        } else if self.now.stamp >= self.write_downs.next_look {
+            self.write_downs.next_look = self.now.stamp.after(LOOK_INTERVAL);
+            let fund = self.value_fund(|_| true);
+            let is_due = (-fund.value - fund.rounding) * THRESHOLD > fund.held + crate::wide::ONE
+                && fund.gains > fund.rounding;
+            let looks = &mut self.write_downs.looks_in_deficit;
+            *looks = if is_due { *looks + 1 } else { 0 };
+            require!(
+                out,
+                *looks != LOOKS_MAX,
+                WrongWriteDown,
+                "a deficit of ${} is not written down",
+                -fund.value
+            );
+        }
+    }
+}
