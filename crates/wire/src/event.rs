@@ -282,6 +282,22 @@ impl Topic {
 }
 
 impl Event {
+    /// Whether a history may need this event. The others say only how things stand for now.
+    pub fn is_history(&self) -> bool {
+        use Event::*;
+        !matches!(
+            self,
+            Balance { .. }
+                | Pool { .. }
+                | Bound { .. }
+                | Prices { .. }
+                | Order { .. }
+                | Level { .. }
+                | Trade { .. }
+                | Funding { .. }
+        )
+    }
+
     /// The feeds that carry this event.
     pub fn topics(&self) -> impl Iterator<Item = Topic> + use<> {
         use Event::*;

@@ -14,6 +14,8 @@ pub const VERSION: u16 = 2;
 pub const CALL_BYTES_MAX: usize = 1 << 20;
 /// The largest frame that a client reads.
 pub const ANSWER_BYTES_MAX: usize = 256 << 20;
+/// The most of a record that one answer carries.
+pub const RECORD_PART_BYTES_MAX: usize = 1 << 20;
 /// A sound replica sends something on every stream of proofs at least once in this many paces.
 pub const BEAT_PACES_MAX: u64 = 3;
 
@@ -78,6 +80,12 @@ pub enum Request {
     /// To a replica. Answered by `Export`s of the state after the first block stamped `from` or
     /// later, which must still be to come.
     Export { from: Stamp },
+    /// To a replica. Like `Records`, but it goes further back, with only what a history needs of
+    /// old blocks. `restored` is the stamp of the last restore that the reader knows of. If there
+    /// has been a later one, `Restores` comes in place of any more records.
+    Summaries { after: u64, restored: Option<Stamp> },
+    /// `Subscribe`, from a position that can be told from one that a restore has undone.
+    Resume { topic: Topic, from: Resume },
 }
 
 /// What a connection's first call asked for.
@@ -115,11 +123,12 @@ impl Request {
 impl Dialect {
     /// Refuses a call for proofs or records in version 1, which cannot hold today's.
     pub fn check(self, request: &Request) -> Result<(), Refusal> {
-        use Request::{Cursor, Deliver, Proofs, Records};
+        use Request::{Cursor, Deliver, Proofs, Records, Summaries};
         match (self, request) {
-            (Self::V1, Records { .. } | Proofs { .. } | Cursor { .. } | Deliver(_)) => {
-                Err(needs_upgrade())
-            }
+            (
+                Self::V1,
+                Records { .. } | Summaries { .. } | Proofs { .. } | Cursor { .. } | Deliver(_),
+            ) => Err(needs_upgrade()),
             _ => Ok(()),
         }
     }
@@ -176,6 +185,18 @@ pub enum Response {
         at: BlockInfo,
         page: Bytes,
     },
+    /// Part of a large record. Further parts follow, and a `Record` is the last of them.
+    RecordPart(Bytes),
+    /// Every restore of this ledger from a backup, oldest first.
+    Restores(Vec<Restore>),
+}
+
+impl Response {
+    /// Takes as much of an encoded record as one answer carries. The last part leaves it empty.
+    pub fn next_part(record: &mut Bytes) -> Self {
+        let part = record.split_to(record.len().min(RECORD_PART_BYTES_MAX));
+        if record.is_empty() { Self::Record(part) } else { Self::RecordPart(part) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -195,6 +216,35 @@ pub enum Consistency {
 pub struct FeedPosition {
     pub sequence: u64,
     pub block: u64,
+}
+
+/// Where a feed goes on from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Resume {
+    /// Of the last snapshot or update that the subscriber saw.
+    pub sequence: u64,
+    pub block: u64,
+    /// That item's stamp. A restore from a backup uses block numbers again, and never a stamp.
+    pub stamp: Option<Stamp>,
+}
+
+impl Resume {
+    /// Goes on from the item with this `sequence`, which was of block `at`.
+    pub fn after(sequence: u64, at: BlockInfo) -> Self {
+        Self { sequence, block: at.number, stamp: Some(at.stamp) }
+    }
+
+    /// Whether it is known to date from before `stamp`.
+    pub fn is_before(self, stamp: Stamp) -> bool {
+        self.stamp.is_some_and(|own| own < stamp)
+    }
+}
+
+impl From<FeedPosition> for Resume {
+    fn from(FeedPosition { sequence, block }: FeedPosition) -> Self {
+        Self { sequence, block, stamp: None }
+    }
 }
 
 /// How far a replica's feeds have come. A quiet feed's last update may be far too old to replay
