@@ -45,6 +45,9 @@ pub trait Folder: Send + Sync + 'static {
     /// Makes earlier creations, renames and removals durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// How much more its disk has room for.
+    fn free_bytes(&self) -> io::Result<u64>;
+
     /// Fails with [`io::ErrorKind::WouldBlock`] if somebody else holds the lock.
     fn lock(&self) -> io::Result<FolderLock>;
 

@@ -123,6 +123,11 @@ impl Folder for Directory {
         about(&self.0, "sync", fs::File::open(&self.0).and_then(|folder| folder.sync_all()))
     }
 
+    fn free_bytes(&self) -> io::Result<u64> {
+        let disk = about(&self.0, "measure", rustix::fs::statvfs(&self.0).map_err(Into::into))?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     fn lock(&self) -> io::Result<FolderLock> {
         let folder = about(&self.0, "open", fs::File::open(&self.0))?;
         about(&self.0, "lock", folder.try_lock().map_err(io::Error::from))?;

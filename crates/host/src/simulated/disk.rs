@@ -152,6 +152,11 @@ impl Folder for Place {
         })
     }
 
+    /// A simulated disk fills only by a fault.
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(1 << 40)
+    }
+
     fn lock(&self) -> io::Result<FolderLock> {
         match self.with(|directory| Ok(std::mem::replace(&mut directory.locked, true)))? {
             true => Err(ErrorKind::WouldBlock.into()),
