@@ -57,7 +57,7 @@ pub use feed::{Feed, FeedItem, Feeds};
 pub use ledger::Ledger;
 pub use proofs::Proofs;
 pub use queries::At;
-pub use records::Records;
+pub use records::{Records, Summaries, Summary};
 pub use survey::{LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, survey};
 pub use trader::{Placed, Released, Trader};
 pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts};

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
-use wire::{KEYS, Record, Refusal, decode};
+use wire::{KEYS, Record, Refusal, Restore, Stamp, decode};
 
 use crate::backoff::Backoff;
 use crate::lateness::{Stake, earlier_follower};
@@ -27,7 +27,10 @@ const QUIET_MAX: Duration = Duration::from_secs(8);
 pub struct Records {
     ledger: Ledger,
     after: u64,
+    source: Source,
     subscription: Option<Subscription>,
+    /// What that subscription has sent so far of a large record.
+    parts: Vec<u8>,
     /// Ends with the seat of a follower that is ahead of the one being read.
     rival: Option<AbortOnDropHandle<usize>>,
     /// Counts the replicas tried; the one being read is this, modulo their number.
@@ -43,16 +46,57 @@ pub struct Records {
     backoff: Backoff,
 }
 
+#[derive(Clone, Copy)]
+enum Source {
+    Records,
+    Summaries { restored: Option<Stamp> },
+}
+
+/// A reader of what a history needs. It goes further back than [`Records`], and notices a restore.
+pub struct Summaries(Records);
+
+pub enum Summary {
+    /// A record with its encoding. An old one lacks what no history needs.
+    Record(Box<Record>, Bytes),
+    /// The ledger has had a restore that the reader did not know of, and this lists them all.
+    /// Start a new reader from the last block that was kept.
+    Restored(Vec<Restore>),
+}
+
+impl Summaries {
+    /// Waits and fails as [`Records::next`] does.
+    pub async fn next(&mut self) -> Result<Summary> {
+        self.0.step().await
+    }
+
+    /// The number of the last block that was read.
+    pub fn position(&self) -> u64 {
+        self.0.after
+    }
+}
+
 impl Ledger {
     /// The records of all blocks numbered above `after`.
     pub fn records(&self, after: u64) -> Records {
+        self.reader(after, Source::Records)
+    }
+
+    /// The same for a history, which knows of the ledger's restores up to `last_restore`.
+    pub fn summaries(&self, after: u64, last_restore: Option<Restore>) -> Summaries {
+        let restored = last_restore.map(|restore| restore.stamp);
+        Summaries(self.reader(after, Source::Summaries { restored }))
+    }
+
+    fn reader(&self, after: u64, source: Source) -> Records {
         let turn = self.line().dialer().host.random.range(0..KEYS as u64) as usize;
         let (subscription, fruitless, is_last_resort, term, gone, backoff) = Default::default();
         let ledger = self.clone();
         Records {
             ledger,
             after,
+            source,
             subscription,
+            parts: vec![],
             rival: None,
             turn,
             fruitless,
@@ -73,9 +117,18 @@ impl Records {
 
     /// The same, with the record's encoding.
     pub async fn next_with_bytes(&mut self) -> Result<(Record, Bytes)> {
+        match self.step().await? {
+            Summary::Record(record, bytes) => Ok((*record, bytes)),
+            Summary::Restored(_) => Err(Error::Protocol { expected: "a record" }),
+        }
+    }
+
+    async fn step(&mut self) -> Result<Summary> {
         loop {
-            if let Some(Ok(seat)) =
-                self.rival.take_if(|it| it.is_finished()).and_then(|it| it.now_or_never())
+            if let Some(Ok(seat)) = self
+                .rival
+                .take_if(|it| it.is_finished() && self.parts.is_empty())
+                .and_then(|it| it.now_or_never())
             {
                 (self.subscription, self.turn) = (None, seat);
             }
@@ -85,7 +138,13 @@ impl Records {
             let rounds = self.fruitless / KEYS as u32;
             let quiet = QUIET_MIN.saturating_mul(1 << rounds.min(8)).min(QUIET_MAX);
             match timeout(quiet, self.read()).await.ok().flatten() {
-                Some(Response::Record(bytes)) => {
+                Some(Response::RecordPart(part)) => {
+                    self.parts.extend_from_slice(&part);
+                    continue;
+                }
+                Some(Response::Restores(restores)) => return Ok(Summary::Restored(restores)),
+                Some(Response::Record(last)) => {
+                    let bytes = self.joined(last);
                     let record: Record =
                         decode(&bytes).map_err(|_| Error::Protocol { expected: "a record" })?;
                     if record.effects.previous <= self.after && self.after < record.number {
@@ -96,7 +155,7 @@ impl Records {
                             self.is_last_resort = false;
                             self.survey();
                         }
-                        return Ok((record, bytes));
+                        return Ok(Summary::Record(record.into(), bytes));
                     }
                     self.gone.insert(self.seat(), record.effects.previous);
                 }
@@ -114,12 +173,27 @@ impl Records {
         self.after
     }
 
+    /// The whole of the record whose `last` part this is.
+    fn joined(&mut self, last: Bytes) -> Bytes {
+        if self.parts.is_empty() {
+            return last;
+        }
+        self.parts.extend_from_slice(&last);
+        std::mem::take(&mut self.parts).into()
+    }
+
     async fn read(&mut self) -> Option<Response> {
         if self.subscription.is_none() {
+            self.parts = vec![];
             self.rival = self.watch_for_rival();
             let endpoint = &self.ledger.endpoints()[self.seat()];
             let connection = self.ledger.line().dialer().open(endpoint).await.ok()?;
-            let request = Request::Records { after: self.after };
+            let request = match self.source {
+                Source::Records => Request::Records { after: self.after },
+                Source::Summaries { restored } => {
+                    Request::Summaries { after: self.after, restored }
+                }
+            };
             self.subscription = Some(connection.subscribe(0, &request, Overflow::Wait));
         }
         self.subscription.as_mut()?.next().await.map(|(_, response)| response)

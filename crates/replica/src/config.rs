@@ -48,12 +48,20 @@ pub struct Options {
     pub monitoring: bool,
     /// How much disk the newest records may take.
     pub records_bytes_max: u64,
+    /// How much the summaries of older ones may take, or else a tenth of the free disk.
+    pub summaries_bytes_max: Option<u64>,
     pub tuning: Tuning,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { bind: None, monitoring: true, records_bytes_max: 2 << 30, tuning: Tuning::default() }
+        Self {
+            bind: None,
+            monitoring: true,
+            records_bytes_max: 2 << 30,
+            summaries_bytes_max: None,
+            tuning: Tuning::default(),
+        }
     }
 }
 

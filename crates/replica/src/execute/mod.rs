@@ -15,7 +15,7 @@ use ledger::Gate;
 use link::{Link, Unsigned};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{OwnedSemaphorePermit, watch};
-use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo, Span, Stamp};
+use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo, Restore, Span, Stamp};
 
 pub use exports::Exporter;
 pub use machine::{Copier, Machine, StateCopy};
@@ -37,6 +37,7 @@ pub struct Head {
     pub links: Arc<[Link]>,
     /// The reporters and operators, whose commands go first.
     pub privileged: Arc<[Key]>,
+    pub restores: Vec<Restore>,
     /// Whether the rules want another block at once.
     pub has_work: bool,
 }

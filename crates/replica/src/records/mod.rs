@@ -6,8 +6,11 @@
 //! stop voting, or fill its disk with log, for the sake of records that its peers hold too.
 
 pub mod fuzzing;
+mod large;
+mod prune;
 mod segment;
 mod shelf;
+mod summaries;
 
 use std::io;
 use std::path::PathBuf;
@@ -21,10 +24,12 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
-use wire::Refusal;
+use wire::{Refusal, Stamp};
 
+use large::LargeRecords;
 pub use shelf::Bookmark;
 use shelf::{Contents, Shelf};
+use summaries::{Held, Summaries};
 
 use crate::execute::Executed;
 use crate::monitor::Metrics;
@@ -49,9 +54,26 @@ pub struct Archive {
     /// Held while writing, so only threads that may block take it.
     scribe: Mutex<Scribe>,
     contents: watch::Sender<Option<Arc<Contents>>>,
+    summaries: Mutex<Option<Held>>,
+    /// The stamp of the last block added.
+    newest: Mutex<Stamp>,
     writer: Worker<()>,
-    reader: Worker<()>,
+    reader: Worker<LargeRecords>,
+    /// Its state is `None` once the folder is closed.
+    summariser: Worker<Option<Summaries>>,
     metrics: Arc<Metrics>,
+}
+
+/// How far one reader of summaries has come, in them and in the records that follow them.
+pub struct SummaryBookmark {
+    summaries: Bookmark,
+    records: Bookmark,
+}
+
+impl SummaryBookmark {
+    pub fn new(after: u64) -> Self {
+        Self { summaries: Bookmark::new(after), records: Bookmark::new(after) }
+    }
 }
 
 struct Scribe {
@@ -76,9 +98,15 @@ impl Archive {
         sign: UnboundedSender<sign::News>,
     ) -> Self {
         let hasher = EffectsHasher::new(sign);
+        let (disk, path) = (host.disk.clone(), config.folder.join("records"));
+        let summaries = Summaries::new(
+            disk.clone(),
+            path.join("summaries"),
+            config.options.summaries_bytes_max,
+        );
         Self {
-            disk: host.disk.clone(),
-            path: config.folder.join("records"),
+            disk,
+            path,
             bytes_max: config.options.records_bytes_max,
             unwritten: Mutex::default(),
             added: Notify::new(),
@@ -92,19 +120,27 @@ impl Archive {
                 buffered: None,
             }),
             contents: watch::Sender::new(None),
+            summaries: Mutex::default(),
+            newest: Mutex::default(),
             writer: host.worker("record-write", ()),
-            reader: host.worker("record-read", ()),
+            reader: host.worker("record-read", LargeRecords::default()),
+            summariser: host.worker("record-prune", Some(summaries)),
             metrics,
         }
     }
 
     pub fn add(&self, block: Arc<Executed>) {
+        *self.newest.lock() = block.head.block.stamp;
         self.unwritten.lock().push(block);
         self.added.notify_one();
     }
 
-    /// Writes blocks as they are added.
+    /// Writes blocks as they are added, and makes room for them.
     pub async fn keep(self: Arc<Self>) {
+        futures::future::join(self.clone().write_added(), self.prune()).await;
+    }
+
+    async fn write_added(self: Arc<Self>) {
         loop {
             self.added.notified().await;
             let archive = self.clone();
@@ -150,11 +186,12 @@ impl Archive {
     /// The newest block whose record is in the folder, whether or not that has been opened.
     pub fn last_on_disk(&self) -> Pending<Option<u64>> {
         let (disk, path) = (self.disk.clone(), self.path.clone());
-        self.reader.run(move |()| shelf::last_in(&*disk.folder(&path).ok()?))
+        self.reader.run(move |_| shelf::last_in(&*disk.folder(&path).ok()?))
     }
 
     /// Waits until the folder will not be written again.
     pub async fn close(self: Arc<Self>) {
+        self.summariser.run(|summaries| *summaries = None).await;
         let archive = self.clone();
         self.writer
             .run(move |()| {
@@ -166,21 +203,51 @@ impl Archive {
 
     /// The next encoded records after `bookmark`, once there are some.
     pub async fn read(&self, bookmark: &mut Bookmark) -> Result<Vec<Bytes>, Refusal> {
-        let (mut contents, mut moved) = (self.contents.subscribe(), *bookmark);
+        let mut contents = self.contents.subscribe();
         let newer =
-            |held: &Option<Arc<Contents>>| held.as_ref().is_none_or(|it| it.last > moved.after);
+            |held: &Option<Arc<Contents>>| held.as_ref().is_none_or(|it| it.last > bookmark.after);
         let held = contents.wait_for(newer).await.ok().and_then(|held| held.clone());
         let held = held.ok_or_else(|| Refusal::unavailable("this replica has no records"))?;
+        self.read_from(held, bookmark).await
+    }
+
+    /// The same, with summaries in place of the records that are gone.
+    pub async fn read_summaries(
+        &self,
+        SummaryBookmark { summaries, records }: &mut SummaryBookmark,
+    ) -> Result<Vec<Bytes>, Refusal> {
+        let mut read = self.read(records).await;
+        if let Err(Refusal::RecordsGone { .. }) = read {
+            let unopened = || Refusal::unavailable("this replica has not opened its summaries");
+            let held = self.summaries.lock().clone().ok_or_else(unopened)?;
+            if held.contents.last > records.after {
+                summaries.after = records.after;
+                read = self.read_from(held.contents.clone(), summaries).await;
+                records.after = summaries.after;
+            }
+        }
+        read
+    }
+
+    async fn read_from(
+        &self,
+        held: Arc<Contents>,
+        bookmark: &mut Bookmark,
+    ) -> Result<Vec<Bytes>, Refusal> {
+        let mut moved = *bookmark;
+        let reading = self.reader.run(move |large| {
+            let records = held.read(&mut moved, READ_BYTES);
+            (records.map(|records| records.into_iter().map(|it| large.share(it)).collect()), moved)
+        });
         let records;
-        (records, *bookmark) =
-            self.reader.run(move |()| (held.read(&mut moved, READ_BYTES), moved)).await;
+        (records, *bookmark) = reading.await;
         records.map_err(|oldest| Refusal::RecordsGone { oldest })
     }
 
     fn open(&self, last: u64, tainted: &mut bool) -> io::Result<Shelf> {
         let mut shelf = Shelf::open(self.disk.folder(&self.path)?, self.bytes_max, last)?;
         if *tainted {
-            shelf.restart(last)?;
+            shelf.clear()?;
             *tainted = false;
         }
         Ok(shelf)

@@ -9,9 +9,12 @@ use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use host::File;
+use wire::{Record, decode, encode};
 
 /// Names the format and its version.
-pub const MAGIC: &[u8; 8] = b"TWRECS\0\x02";
+pub const MAGIC: &[u8; 8] = b"TWRECS\0\x03";
+/// Version 2 was laid out the same, and held only blocks of version 1 of the rules.
+const MAGIC_RELEASED: &[u8; 8] = b"TWRECS\0\x02";
 /// In version 1, a header was followed by the plain bytes.
 const MAGIC_PLAIN: &[u8; 8] = b"TWRECS\0\x01";
 const HEADER_BYTES: usize = 16;
@@ -23,6 +26,7 @@ const SUFFIX: &str = ".records";
 pub enum Format {
     Plain,
     Compressed,
+    Current,
 }
 
 impl Format {
@@ -31,10 +35,18 @@ impl Format {
         let mut magic = [0; MAGIC.len()];
         file.read_at(0, &mut magic).ok()?;
         match &magic {
-            MAGIC => Some(Self::Compressed),
+            MAGIC => Some(Self::Current),
+            MAGIC_RELEASED => Some(Self::Compressed),
             MAGIC_PLAIN => Some(Self::Plain),
             _ => None,
         }
+    }
+
+    /// The record in today's encoding, which a replica that has executed its block again holds too.
+    /// One that cannot be decoded is left for its reader to report.
+    fn upgrade(self, record: Bytes) -> Bytes {
+        let old = (self != Self::Current).then(|| decode::<Record>(&record).ok()).flatten();
+        old.map_or(record, |old| encode(&old).into())
     }
 
     fn unpack(self, stored: Bytes) -> Option<Bytes> {
@@ -106,7 +118,11 @@ pub fn read(
         let sum = rest.try_get_u32_le().ok()?;
         let bytes = format.unpack((length <= rest.len()).then(|| rest.split_to(length))?)?;
         end += (HEADER_BYTES + length) as u64;
-        (sum == checksum(number, &bytes)).then_some(Stored { number, bytes, end })
+        (sum == checksum(number, &bytes)).then(|| Stored {
+            number,
+            bytes: format.upgrade(bytes),
+            end,
+        })
     });
     Ok(std::iter::once(records.next().ok_or_else(damaged)?).chain(records))
 }

@@ -1,7 +1,7 @@
-//! The newest records, in a folder of files with a bound on their total size.
+//! Records in order, in a folder of files. Only the newest file is kept open.
 //!
-//! The shelf always holds an unbroken chain of blocks. Nothing here is needed to vote or to recover
-//! state, so whatever is missing or damaged is dropped, and readers are sent to another replica.
+//! Nothing here is needed to vote or to recover state. Where blocks are missing or damaged, the
+//! files before them stay, and a reader who reaches them is sent to another replica.
 
 use std::collections::VecDeque;
 use std::io;
@@ -22,72 +22,87 @@ pub struct Shelf {
     folder: Arc<dyn Folder>,
     bytes_max: u64,
     segments: VecDeque<Segment>,
+    /// The newest segment's file, if the next record can go in it.
+    appending: Option<Arc<dyn File>>,
     /// The newest block that is held, or that the next record will follow.
     last: u64,
-    /// Whether the newest file is of an earlier version, and so takes no more records.
-    outdated: bool,
     unsynced: u64,
 }
 
 /// The records that follow block `after`, in the first `size` bytes of a file.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub struct Segment {
     pub after: u64,
-    pub file: Arc<dyn File>,
     pub size: u64,
 }
 
 impl Shelf {
-    /// Keeps the records up to block `last`, where the replica's state now is, and drops the rest.
-    /// If the chain does not reach that block it starts again from there.
+    /// Keeps the records up to block `last`, which the next will follow, and drops the later ones.
+    /// `bytes_max` sets the size of each file.
     pub fn open(folder: Arc<dyn Folder>, bytes_max: u64, last: u64) -> io::Result<Self> {
         let mut segments = VecDeque::new();
         for after in folder.list()?.iter().filter_map(|name| segment::parse_name(name)) {
-            let file = folder.open(&segment::name(after))?;
-            segments.push_back(Segment { after, size: file.size()?, file });
+            segments
+                .push_back(Segment { after, size: folder.open(&segment::name(after))?.size()? });
         }
-        let mut shelf = Self { folder, bytes_max, segments, last, outdated: false, unsynced: 0 };
+        let mut shelf = Self { folder, bytes_max, segments, appending: None, last, unsynced: 0 };
         while let Some(ahead) = shelf.segments.pop_back_if(|segment| segment.after >= last) {
-            shelf.remove(&ahead)?;
+            shelf.remove(ahead)?;
         }
-        match shelf.segments.back_mut().and_then(|newest| Some((end_of(newest, last)?, newest))) {
-            Some((end, newest)) => {
-                newest.size = end;
-                newest.file.resize(end)?;
-                // A sync may have failed, in this process or an earlier one. That leaves bytes that
-                // can be read, but that no later sync stores unless they are written again.
-                let mut kept = vec![0; end as usize];
-                newest.file.read_at(0, &mut kept)?;
-                newest.file.write_at(0, &kept)?;
-                newest.file.sync()?;
-                shelf.outdated = Format::of(&*newest.file) != Some(Format::Compressed);
-            }
-            None => shelf.restart(last)?,
+        if let Some(newest) = shelf.segments.back_mut() {
+            let file = shelf.folder.open(&segment::name(newest.after))?;
+            let (number, end) = end_by(&*file, newest.size, last).unwrap_or((newest.after, 0));
+            newest.size = end;
+            file.resize(end)?;
+            // A sync may have failed, in this process or an earlier one. That leaves bytes that
+            // can be read, but that no later sync stores unless they are written again.
+            let mut kept = vec![0; end as usize];
+            file.read_at(0, &mut kept)?;
+            file.write_at(0, &kept)?;
+            file.sync()?;
+            let goes_on = number == last && Format::of(&*file) == Some(Format::Current);
+            shelf.appending = goes_on.then_some(file);
         }
         shelf.folder.sync()?;
         Ok(shelf)
     }
 
-    /// Drops everything. The next record follows block `last`.
-    pub fn restart(&mut self, last: u64) -> io::Result<()> {
-        self.last = last;
-        while let Some(oldest) = self.segments.pop_front() {
-            self.remove(&oldest)?;
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    pub fn set_bytes_max(&mut self, bytes_max: u64) {
+        self.bytes_max = bytes_max;
+    }
+
+    /// Drops the files that start before `block`.
+    pub fn drop_before(&mut self, block: u64) -> io::Result<()> {
+        while let Some(oldest) = self.segments.pop_front_if(|oldest| oldest.after < block) {
+            self.remove(oldest)?;
         }
+        self.appending.take_if(|_| self.segments.is_empty());
+        Ok(())
+    }
+
+    /// Drops everything, durably.
+    pub fn clear(&mut self) -> io::Result<()> {
+        self.drop_before(u64::MAX)?;
         self.folder.sync()
     }
 
     /// Adds `records`, made by [`segment::put`], which run from after block `previous` to `last`.
     pub fn append(&mut self, previous: u64, last: u64, records: &[u8]) -> io::Result<()> {
         if previous != self.last {
-            self.restart(previous)?;
+            *self = Self::open(self.folder.clone(), self.bytes_max, previous)?;
         }
         let size_max = SEGMENT_BYTES_MAX.min(self.bytes_max / SEGMENTS_MIN);
-        if self.outdated || self.segments.back().is_none_or(|newest| newest.size >= size_max) {
-            self.begin_segment()?;
-        }
-        let newest = self.segments.back_mut().expect("one was just begun");
-        newest.file.write_at(newest.size, records)?;
+        let has_room = self.segments.back().is_some_and(|newest| newest.size < size_max);
+        let file = match self.appending.clone().filter(|_| has_room) {
+            Some(file) => file,
+            None => self.begin_segment()?,
+        };
+        let newest = self.segments.back_mut().expect("its file is open");
+        file.write_at(newest.size, records)?;
         newest.size += records.len() as u64;
         self.last = last;
         self.unsynced += records.len() as u64;
@@ -99,29 +114,25 @@ impl Shelf {
 
     pub fn sync(&mut self) -> io::Result<()> {
         self.unsynced = 0;
-        self.segments.back().map_or(Ok(()), |newest| newest.file.sync())
+        self.appending.as_ref().map_or(Ok(()), |file| file.sync())
     }
 
-    /// The files as they are now. They stay readable after the shelf has dropped them.
+    /// The files as they are now.
     pub fn contents(&self) -> Contents {
-        Contents { segments: self.segments.iter().cloned().collect(), last: self.last }
+        let segments = self.segments.iter().copied().collect();
+        Contents { folder: self.folder.clone(), segments, last: self.last }
     }
 
-    fn begin_segment(&mut self) -> io::Result<()> {
+    fn begin_segment(&mut self) -> io::Result<Arc<dyn File>> {
         self.sync()?;
-        let mut bytes: u64 = self.segments.iter().map(|segment| segment.size).sum();
-        while let Some(oldest) = self.segments.pop_front_if(|_| bytes > self.bytes_max) {
-            bytes -= oldest.size;
-            self.remove(&oldest)?;
-        }
         let file = self.folder.create(&segment::name(self.last))?;
         file.write_at(0, MAGIC)?;
-        self.segments.push_back(Segment { after: self.last, file, size: START });
-        self.outdated = false;
-        self.folder.sync()
+        self.segments.push_back(Segment { after: self.last, size: START });
+        self.folder.sync()?;
+        Ok(self.appending.insert(file).clone())
     }
 
-    fn remove(&self, dropped: &Segment) -> io::Result<()> {
+    fn remove(&self, dropped: Segment) -> io::Result<()> {
         self.folder.remove(&segment::name(dropped.after))
     }
 }
@@ -131,21 +142,21 @@ pub fn last_in(folder: &dyn Folder) -> Option<u64> {
     let after = folder.list().ok()?.iter().filter_map(|name| segment::parse_name(name)).max()?;
     let newest = || {
         let file = folder.open(&segment::name(after)).ok()?;
-        let size = file.size().ok()?;
-        Some(segment::read(&*file, START, size, size).ok()?.last()?.number)
+        Some(end_by(&*file, file.size().ok()?, u64::MAX)?.0)
     };
     newest().or(Some(after))
 }
 
-/// Where block `number` ends in a segment, if that much of it is sound.
-fn end_of(segment: &Segment, number: u64) -> Option<u64> {
-    let mut records = segment::read(&*segment.file, START, segment.size, segment.size).ok()?;
-    records.find(|record| record.number == number).map(|record| record.end)
+/// The last sound record of a file that is not past block `last`: its number, and where it ends.
+fn end_by(file: &dyn File, size: u64, last: u64) -> Option<(u64, u64)> {
+    let records = segment::read(file, START, size, size).ok()?;
+    records.take_while(|record| record.number <= last).last().map(|it| (it.number, it.end))
 }
 
 /// What a shelf held at one moment.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Contents {
+    folder: Arc<dyn Folder>,
     pub segments: Vec<Segment>,
     pub last: u64,
 }
@@ -166,9 +177,29 @@ impl Bookmark {
 }
 
 impl Contents {
-    /// Every record after this block is held.
+    /// No record is held of this block, or of earlier ones.
     pub fn oldest(&self) -> u64 {
         self.segments.first().map_or(self.last, |segment| segment.after)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.size).sum()
+    }
+
+    /// Where the files would start, if the oldest went until the rest were within `bytes_max`.
+    /// The newest always stays.
+    pub fn start_within(&self, bytes_max: u64) -> u64 {
+        let mut bytes = 0;
+        let fitting = self.segments.iter().rev().take_while(|segment| {
+            bytes += segment.size;
+            bytes <= bytes_max
+        });
+        fitting.last().or(self.segments.last()).map_or(self.last, |first| first.after)
+    }
+
+    /// Where the second file starts, if the first must go to keep within `bytes_max`.
+    pub fn first_excess(&self, bytes_max: u64) -> Option<u64> {
+        self.segments.get(1).filter(|_| self.bytes() > bytes_max).map(|second| second.after)
     }
 
     /// Reads about `wanted` bytes onward from a `bookmark` that is behind `last`, and moves it. The
@@ -178,10 +209,14 @@ impl Contents {
         let segment = &self.segments[following.checked_sub(1).ok_or(self.oldest())?];
         let place = bookmark.place.filter(|(after, _)| *after == segment.after);
         let offset = place.map_or(START, |(_, offset)| offset);
-        let records =
-            segment::read(&*segment.file, offset, segment.size, wanted).map_err(|error| {
-                tracing::warn!(%error, file = segment::name(segment.after), "cannot read records");
-                self.segments.get(following).map_or(self.last, |next| next.after)
+        let (name, next) = (segment::name(segment.after), self.segments.get(following));
+        let records = (self.folder.open(&name))
+            .and_then(|file| segment::read(&*file, offset, segment.size, wanted))
+            .map_err(|error| {
+                if offset < segment.size && error.kind() != io::ErrorKind::NotFound {
+                    tracing::warn!(%error, file = name, "cannot read records");
+                }
+                next.map_or(self.last, |next| next.after)
             })?;
         let (mut unseen, mut taken) = (Vec::new(), 0);
         for record in records {
@@ -224,18 +259,36 @@ mod tests {
     }
 
     #[test]
-    fn version_1_is_read_and_continued_in_version_2() {
+    fn versions_1_and_2_are_read_and_continued_in_version_3() {
         let folder = folder();
-        let old = hex::decode(BLOCKS_1_TO_3_IN_VERSION_1).unwrap();
-        folder.replace(&segment::name(0), &old).unwrap();
-        append(&mut Shelf::open(folder.clone(), u64::MAX, 2).unwrap(), 3, b"third");
-        let new = folder.read(&segment::name(2)).unwrap().unwrap();
-        assert_eq!(hex::encode(new), BLOCK_3_IN_VERSION_2);
+        for (after, old) in [(0, BLOCKS_1_TO_3_IN_VERSION_1), (2, BLOCK_3_IN_VERSION_2)] {
+            folder.replace(&segment::name(after), &hex::decode(old).unwrap()).unwrap();
+            drop(Shelf::open(folder.clone(), u64::MAX, after.max(1) + 1).unwrap());
+        }
+        append(&mut Shelf::open(folder.clone(), u64::MAX, 3).unwrap(), 4, b"fourth");
+        assert!(folder.read(&segment::name(3)).unwrap().unwrap().starts_with(b"TWRECS\0\x03"));
 
-        let contents = Shelf::open(folder, u64::MAX, 3).unwrap().contents();
+        let contents = Shelf::open(folder, u64::MAX, 4).unwrap().contents();
         let mut bookmark = Bookmark::new(0);
         assert_eq!(contents.read(&mut bookmark, 100).unwrap(), ["first", "second"]);
         assert_eq!(contents.read(&mut bookmark, 100).unwrap(), ["third"]);
+        assert_eq!(contents.read(&mut bookmark, 100).unwrap(), ["fourth"]);
+
+        let mut written = MAGIC.to_vec();
+        segment::put(&mut written, 3, b"third");
+        assert_eq!(hex::encode(written)[16..], BLOCK_3_IN_VERSION_2[16..]);
+    }
+
+    #[test]
+    fn missing_blocks_cost_none_of_the_records_before_them() {
+        let folder = folder();
+        append(&mut Shelf::open(folder.clone(), u64::MAX, 0).unwrap(), 1, b"first");
+        let mut shelf = Shelf::open(folder, u64::MAX, 7).unwrap();
+        append(&mut shelf, 8, b"eighth");
+        let (contents, mut bookmark) = (shelf.contents(), Bookmark::new(0));
+        assert_eq!(contents.read(&mut bookmark, 100).unwrap(), ["first"]);
+        assert_eq!(contents.read(&mut bookmark, 100), Err(7));
+        assert_eq!(contents.read(&mut Bookmark::new(7), 100).unwrap(), ["eighth"]);
     }
 
     #[test]

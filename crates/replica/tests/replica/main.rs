@@ -12,6 +12,7 @@ mod operations;
 mod overload;
 mod records;
 mod snapshots;
+mod summaries;
 
 use std::time::Duration;
 

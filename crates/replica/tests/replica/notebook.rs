@@ -28,6 +28,11 @@ pub fn send_ordinary(count: u64) -> Action {
     Action::Release { lien: LienId { ledger: LedgerId(1), serial: 0 }, amount: Some(Amount(count)) }
 }
 
+/// Makes an event that a history keeps.
+pub fn breach() -> Action {
+    Action::Extend { lien: LienId { ledger: LedgerId(1), serial: 0 }, life: Span(1) }
+}
+
 pub fn counted(owner: Key, total: u64) -> Event {
     Event::Balance { owner, asset: AssetId(0), free: Amount(total) }
 }
@@ -70,6 +75,10 @@ impl Rules for Notebook {
             let (message, count) = match command.action {
                 Action::Transfer { to, amount, .. } => {
                     self.add(context, to, amount.0);
+                    continue;
+                }
+                Action::Extend { .. } => {
+                    context.events.push(Event::Breach { account: command.signer, figures: None });
                     continue;
                 }
                 Action::FundPool { asset, amount } => {

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use host::simulated::{DiskFault, Machine, World};
 use host::{Disk, Folder};
 use tidewater_replica::Options;
-use wire::stream::{Request, Response};
+use wire::stream::{RECORD_PART_BYTES_MAX, Request, Response};
 use wire::{Operation, Record, Refusal, ReplicaId, decode};
 
 use crate::group::{Group, Seat, next};
 use crate::held::Held;
-use crate::notebook::add;
+use crate::notebook::{add, send_urgent};
 use crate::overload::bulky;
 use crate::{HOME, alice, pass, until};
 
@@ -148,6 +148,22 @@ async fn a_reader_of_records_leaves_a_follower_that_lags() {
     };
     let lags = tokio::select! { lags = readers => lags, never = traffic => never };
     assert!(lags.iter().all(|blocks| *blocks < 50), "{lags:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_record_travels_in_parts() {
+    let group = Group::home().await;
+    let block = group.run(&alice(), send_urgent(120_000)).await.block;
+    let (record, bytes) = group.client.records(block - 1).next_with_bytes().await.unwrap();
+    assert_eq!((record.number, record.effects.sent.len()), (block, 120_000));
+
+    let mut stream = group.subscribe(1, Request::Records { after: block - 1 }).await;
+    let part = |n: usize| bytes.slice(n * RECORD_PART_BYTES_MAX..bytes.len().min((n + 1) << 20));
+    for expected in
+        [Response::RecordPart(part(0)), Response::RecordPart(part(1)), Response::Record(part(2))]
+    {
+        assert!(next(&mut stream).await == expected);
+    }
 }
 
 /// A machine's disk, with another mounted at `records/`.

@@ -49,6 +49,10 @@ pub struct Replica {
     /// How much disk the newest records may take, in MiB
     #[arg(long, value_name = "MIB", default_value_t = (replica::Options::default().records_bytes_max >> 20) as u32)]
     records_mib: u32,
+    /// How much disk the summaries of older records may take, which a history catches up from
+    /// [default: a tenth of the free disk]
+    #[arg(long, value_name = "MIB")]
+    summaries_mib: Option<u32>,
     #[command(flatten)]
     deployment: DeploymentFile,
     #[command(flatten)]
@@ -80,6 +84,7 @@ impl Replica {
         }
         let mut options = replica::Options { bind: self.bind, ..Default::default() };
         options.records_bytes_max = u64::from(self.records_mib) << 20;
+        options.summaries_bytes_max = self.summaries_mib.map(|mib| u64::from(mib) << 20);
         options.tuning.silence = self.silence.into();
         Ok(replica::Config {
             ledger,

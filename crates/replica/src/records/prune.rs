@@ -1,0 +1,66 @@
+//! Keeps the records within their bound, by turning the oldest file of them into summaries.
+
+use std::sync::Arc;
+
+use wire::{Span, Stamp};
+
+use super::Archive;
+use super::shelf::Contents;
+use super::summaries::{Held, oldest_stamp};
+
+impl Archive {
+    /// Runs for ever, on a thread of its own, so that new records never wait for it.
+    pub(super) async fn prune(self: Arc<Self>) {
+        let mut changes = self.contents.subscribe();
+        // The oldest record when the summaries were last seen to, and the oldest stamp of either.
+        let mut seen: Option<(u64, Option<Stamp>)> = None;
+        loop {
+            let records = changes.borrow_and_update().clone();
+            if let Some(records) = records.filter(|it| it.last > it.oldest()) {
+                let through = records.first_excess(self.bytes_max);
+                if through.is_some() || seen.is_none_or(|(oldest, _)| oldest != records.oldest()) {
+                    let through = through.unwrap_or(records.oldest());
+                    seen = Some((through, self.summarise(records.clone(), through).await));
+                    self.clone().drop_before(through).await;
+                }
+                self.report(&records, seen.and_then(|(_, stamp)| stamp));
+            }
+            _ = changes.changed().await;
+        }
+    }
+
+    /// Returns the stamp of the oldest block that a history can still read.
+    async fn summarise(&self, records: Arc<Contents>, through: u64) -> Option<Stamp> {
+        let added = self.summariser.run(move |summaries| {
+            let held = summaries.as_mut()?.add(&records, through);
+            let oldest = held.as_ref().ok().and_then(|held| oldest_stamp(&held.contents));
+            Some((held, oldest.or_else(|| oldest_stamp(&records))))
+        });
+        let (held, oldest) = added.await?;
+        match held {
+            Ok(held) => *self.summaries.lock() = Some(held),
+            Err(error) => {
+                self.metrics.record_failures.inc();
+                tracing::error!(%error, "cannot keep summaries; a history must ask another replica");
+            }
+        }
+        oldest
+    }
+
+    async fn drop_before(self: Arc<Self>, block: u64) {
+        let writer = self.writer.clone();
+        writer.run(move |()| drop(self.write(|shelf| shelf.drop_before(block)))).await;
+    }
+
+    /// Estimates how long an outage of a history the disk covers, at the traffic that it has seen.
+    fn report(&self, records: &Contents, oldest: Option<Stamp>) {
+        let size = |held: Held| (held.contents.bytes(), held.bytes_max);
+        let (bytes, bytes_max) = self.summaries.lock().clone().map_or((0, 0), size);
+        let age = oldest.map_or(Span(0), |oldest| self.newest.lock().since(oldest));
+        let room =
+            self.bytes_max.saturating_add(bytes_max) as f64 / (records.bytes() + bytes) as f64;
+        self.metrics.history_kept_seconds.set((age.0 as f64 / 1e6 * room.max(1.0)) as i64);
+        self.metrics.summary_bytes.set(bytes as i64);
+        self.metrics.summary_bytes_max.set(bytes_max as i64);
+    }
+}

@@ -1,0 +1,101 @@
+//! What is left of records once they pass their bound: the part that a history needs.
+//!
+//! Orders leave nothing in a summary, so no flood of them pushes a fill out. Summaries go only when
+//! they pass a bound of their own. No reader's word drops any, since anyone may claim to be a history.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use host::Disk;
+use wire::{Event, Record, Stamp, decode, encode};
+
+use super::READ_BYTES;
+use super::segment;
+use super::shelf::{Bookmark, Contents, Shelf, last_in};
+
+/// Unless they are given a bound, summaries take one part in this many of the disk that is free or
+/// theirs. That leaves most of it even where five replicas and a history share one.
+const DISK_ONE_IN: u64 = 10;
+
+/// The only writer of one replica's summaries. Its calls block.
+pub struct Summaries {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    bytes_max: Option<u64>,
+    /// `None` before the first use, and after a failure.
+    shelf: Option<Shelf>,
+}
+
+/// The summaries that are held, and their bound.
+#[derive(Clone)]
+pub struct Held {
+    pub contents: Arc<Contents>,
+    pub bytes_max: u64,
+}
+
+impl Summaries {
+    pub fn new(disk: Arc<dyn Disk>, path: PathBuf, bytes_max: Option<u64>) -> Self {
+        Self { disk, path, bytes_max, shelf: None }
+    }
+
+    /// Durably summarises the oldest of `records`, up to block `through`.
+    pub fn add(&mut self, records: &Contents, through: u64) -> io::Result<Held> {
+        let (folder, after) = (self.disk.folder(&self.path)?, records.oldest());
+        let mut shelf = match self.shelf.take().filter(|shelf| shelf.last() <= after) {
+            Some(shelf) => shelf,
+            None => Shelf::open(folder.clone(), 0, last_in(&*folder).unwrap_or(0).min(after))?,
+        };
+        let usable = folder.free_bytes()?.saturating_add(shelf.contents().bytes());
+        let bytes_max = self.bytes_max.unwrap_or(usable / DISK_ONE_IN);
+        shelf.set_bytes_max(bytes_max);
+        shelf.drop_before(shelf.contents().start_within(bytes_max))?;
+        if let Some((last, summaries)) = summarise(records, through) {
+            shelf.append(after, last, &summaries)?;
+            shelf.sync()?;
+        }
+        Ok(Held { contents: self.shelf.insert(shelf).contents().into(), bytes_max })
+    }
+}
+
+/// The stored summaries of the oldest file of `records`, if it ends by block `through`, and the
+/// last block that they cover. They stop short at any damage.
+fn summarise(records: &Contents, through: u64) -> Option<(u64, Vec<u8>)> {
+    let (mut bookmark, mut stored) = (Bookmark::new(records.oldest()), vec![]);
+    let batches = std::iter::from_fn(|| {
+        (bookmark.after < through).then(|| records.read(&mut bookmark, READ_BYTES).ok()).flatten()
+    });
+    let mut blocks = batches.flatten().map_while(|bytes| decode(&bytes).ok()).peekable();
+    let mut previous = records.oldest();
+    while let Some(record) = blocks.next() {
+        let summary = summary_of(record, previous);
+        let Record { block, effects, number, .. } = &summary;
+        // The last is kept even if it is empty, because it says how far the summaries reach.
+        if !effects.events.is_empty() || !block.proofs.is_empty() || blocks.peek().is_none() {
+            previous = *number;
+            segment::put(&mut stored, previous, &encode(&summary));
+        }
+    }
+    (!stored.is_empty()).then_some((previous, stored))
+}
+
+/// `record` without its commands, the proofs that brought no message, and the events that no
+/// history keeps. It names block `previous` as the one before it.
+fn summary_of(mut record: Record, previous: u64) -> Record {
+    let Record { block, effects, .. } = &mut record;
+    let proofs = std::mem::take(&mut block.proofs);
+    for (number, delivery) in (0..).zip(&mut effects.deliveries) {
+        block.proofs.extend(proofs.get(delivery.proof as usize).cloned());
+        delivery.proof = number;
+    }
+    (block.handovers, block.commands) = Default::default();
+    (effects.previous, effects.receipts, effects.sent) = (previous, vec![], vec![]);
+    effects.events.retain(Event::is_history);
+    record
+}
+
+/// The stamp of the oldest block in `contents`.
+pub fn oldest_stamp(contents: &Contents) -> Option<Stamp> {
+    let first = contents.read(&mut Bookmark::new(contents.oldest()), 1).ok()?.pop()?;
+    Some(decode::<Record>(&first).ok()?.block.stamp)
+}

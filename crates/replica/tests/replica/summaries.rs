@@ -1,0 +1,70 @@
+//! What a history can still read once the records have turned over.
+
+use client::{Error, Summary};
+use host::simulated::World;
+use tidewater_replica::Options;
+use wire::{Event, Refusal};
+
+use crate::group::{Group, Seat};
+use crate::notebook::{add, breach};
+use crate::{HOME, alice, pass};
+
+/// A ledger whose records hold about a hundred commands.
+async fn cramped(summaries_bytes_max: Option<u64>) -> Group {
+    let mut options =
+        Options { records_bytes_max: 32 << 10, summaries_bytes_max, ..Options::default() };
+    options.tuning.snapshot_after_bytes = 8 << 10;
+    Group::start(&World::new(2), HOME, options).await
+}
+
+async fn flood(group: &Group) {
+    for _ in 0..400 {
+        group.run(&alice(), add(alice().public(), 1)).await;
+    }
+    pass(50).await;
+}
+
+/// The blocks with a breach that a history finds, going on from block `after`.
+async fn breaches(group: &Group, after: u64) -> Result<Vec<u64>, Error> {
+    let last = group.client.overview().await.unwrap().at.number;
+    let (mut summaries, mut blocks) = (group.client.summaries(after, None), vec![]);
+    while summaries.position() < last {
+        let Summary::Record(record, _) = summaries.next().await? else { panic!("a restore") };
+        let events = record.effects.events.iter();
+        blocks
+            .extend(events.filter(|it| matches!(it, Event::Breach { .. })).map(|_| record.number));
+    }
+    Ok(blocks)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flood_of_orders_and_no_power_cut_costs_a_history_an_event() {
+    let (mut group, mut blocks) = (cramped(None).await, vec![]);
+    for _ in 0..3 {
+        blocks.push(group.run(&alice(), breach()).await.block);
+        flood(&group).await;
+        group.seats.iter_mut().for_each(Seat::power_off);
+        group.seats.iter_mut().for_each(Seat::start);
+    }
+    let gone = group.client.records(blocks[1]).next().await;
+    assert!(matches!(gone, Err(Error::Refused(Refusal::RecordsGone { .. }))));
+    assert_eq!(breaches(&group, 0).await.unwrap(), blocks);
+    assert_eq!(breaches(&group, blocks[0] + 3).await.unwrap(), blocks[1..]);
+    assert!(group.metric(0, "summary_bytes").await < 8_000.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn summaries_keep_to_their_own_bound_and_say_where_they_start() {
+    let (group, mut blocks) = (cramped(Some(16 << 10)).await, vec![]);
+    for _ in 0..600 {
+        blocks.push(group.run(&alice(), breach()).await.block);
+    }
+    pass(50).await;
+    let Err(Error::Refused(Refusal::RecordsGone { oldest })) = breaches(&group, 0).await else {
+        panic!("nothing was dropped");
+    };
+    blocks.retain(|block| *block > oldest);
+    assert_eq!(breaches(&group, oldest).await.unwrap(), blocks);
+    assert!((200..400).contains(&blocks.len()), "{}", blocks.len());
+    assert!(group.metric(0, "summary_bytes").await < 20_000.0);
+}
