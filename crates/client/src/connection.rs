@@ -62,7 +62,7 @@ impl Overflow {
     fn queue_max(self, request: &Request) -> usize {
         match (self, request) {
             (Overflow::End, _) => 1_024,
-            (Overflow::Wait, Request::Subscribe { .. }) => 8_192,
+            (Overflow::Wait, Request::Subscribe { .. } | Request::Resume { .. }) => 8_192,
             (Overflow::Wait, _) => 64,
         }
     }
@@ -201,8 +201,10 @@ impl Subscription {
     pub(crate) fn add(&mut self, tag: u64, request: &Request) {
         self.marked_from = u64::MAX;
         let Some(responses) = self.sender.upgrade() else { return };
-        let (id, is_feed) =
-            (self.connection.new_id(), matches!(request, Request::Subscribe { .. }));
+        let (id, is_feed) = (
+            self.connection.new_id(),
+            matches!(request, Request::Subscribe { .. } | Request::Resume { .. }),
+        );
         let subscriber = Subscriber { tag, responses, is_feed, overflow: self.overflow };
         self.connection.send(Outgoing::Subscribe(id, encode(request).into(), subscriber));
         self.ids.push(id);

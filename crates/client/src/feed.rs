@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tokio::task::coop::{consume_budget, unconstrained};
-use wire::stream::{FeedPosition, Request, Response};
+use wire::stream::{Request, Response, Resume};
 use wire::{BlockInfo, Event, Topic, View};
 
 use crate::resumable::Resumable;
@@ -40,7 +40,7 @@ pub struct Feeds {
 /// How far a reader has come in a topic.
 struct Place {
     topic: Topic,
-    position: Option<FeedPosition>,
+    position: Option<Resume>,
 }
 
 impl Ledger {
@@ -50,7 +50,7 @@ impl Ledger {
     }
 
     /// A feed that continues from `position` if it can, and otherwise starts with a snapshot.
-    pub fn resume_feed(&self, topic: Topic, position: Option<FeedPosition>) -> Feed {
+    pub fn resume_feed(&self, topic: Topic, position: Option<Resume>) -> Feed {
         Feed {
             source: Resumable::new(self.clone(), Overflow::End),
             place: Place { topic, position },
@@ -67,28 +67,28 @@ impl Ledger {
 impl Place {
     /// Asks for what follows, given that nothing is missing up to block `read_through`.
     fn request(&self, read_through: u64) -> Request {
-        let skip =
-            |last: FeedPosition| FeedPosition { block: last.block.max(read_through), ..last };
-        Request::Subscribe { topic: self.topic, resume: self.position.map(skip) }
+        let Self { topic, position } = *self;
+        let Some(last) = position else { return Request::Subscribe { topic, resume: None } };
+        Request::Resume { topic, from: Resume { block: last.block.max(read_through), ..last } }
     }
 
     /// Moves past `response`. After a gap there is no item, and the next must be a snapshot.
     fn advance(&mut self, response: Response) -> Result<Option<FeedItem>> {
-        let (sequence, block, item) = match response {
+        let (position, item) = match response {
             Response::Snapshot { sequence, at, view } => {
-                (sequence, at.number, FeedItem::Snapshot { sequence, at, view })
+                (Resume::after(sequence, at), FeedItem::Snapshot { sequence, at, view })
             }
             Response::Update { sequence, at, events } => {
                 if self.position.take().and_then(|it| it.sequence.checked_add(1)) != Some(sequence)
                 {
                     return Ok(None);
                 }
-                (sequence, at.number, FeedItem::Update { sequence, at, events })
+                (Resume::after(sequence, at), FeedItem::Update { sequence, at, events })
             }
             Response::Refused(refusal) => return Err(refusal.into()),
             _ => return Err(Error::Protocol { expected: "a snapshot or an update" }),
         };
-        self.position = Some(FeedPosition { sequence, block });
+        self.position = Some(position);
         Ok(Some(item))
     }
 }
@@ -106,7 +106,7 @@ impl Feed {
     }
 
     /// The last item that was read.
-    pub fn position(&self) -> Option<FeedPosition> {
+    pub fn position(&self) -> Option<Resume> {
         self.place.position
     }
 }

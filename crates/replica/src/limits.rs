@@ -55,9 +55,9 @@ pub const STREAMS_MAX: usize = 4_096;
 
 /// What a connection may have even then, so that no relay can shut another out.
 pub const STREAMS_ASSURED: usize = 1;
-/// Events that are kept for feeds that resume.
+/// Events that are kept in memory for feeds that resume. Older ones are read from the records.
 pub const REPLAY_EVENTS_MAX: usize = 1 << 18;
-/// How long they are kept.
+/// How far back a feed may resume, not counting any time for which its ledger stood still.
 pub const REPLAY_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Open connections to the metrics port. A new one displaces the oldest.

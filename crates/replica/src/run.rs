@@ -107,7 +107,13 @@ async fn start<R: Rules>(
     let services = Services {
         lead: lead::start(&node, rechecks, for_lead, tasks),
         finals: sign::start(&node, notes, for_sign, to_lead, tasks),
-        reads: serve::start_reads(&node, copier, (to_feeds.clone(), for_feeds), tasks),
+        reads: serve::start_reads(
+            &node,
+            copier,
+            archive.clone(),
+            (to_feeds.clone(), for_feeds),
+            tasks,
+        ),
         feeds: to_feeds,
         archive: archive.clone(),
         exports,

@@ -186,6 +186,7 @@ impl Scripted {
                 };
                 Response::View { at, view: View::Ledger(Box::new(view)) }
             }
+            Request::Resume { from, .. } => streams.insert(id, (true, from.sequence)).and(None)?,
             Request::Subscribe { resume, .. } => {
                 streams.insert(id, (true, resume.map_or(script.block, |it| it.sequence)));
                 resume.is_none().then(|| Response::Snapshot {

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use client::At;
 use tokio::time::Instant;
-use wire::stream::Response;
-use wire::{BlockInfo, Refusal, View, decode, encode};
+use wire::stream::{Response, Resume};
+use wire::{BlockInfo, Refusal, Stamp, View, decode, encode};
 
 use crate::limits::{SNAPSHOT_KEPT, UPDATE_BYTES_KEPT, UPDATES_KEPT};
 
@@ -16,6 +16,7 @@ const SEQUENCE: std::ops::Range<usize> = 1..9;
 /// A snapshot or an update, without the number that each subscriber gives it.
 pub struct Step {
     block: u64,
+    stamp: Stamp,
     is_snapshot: bool,
     arrived: Instant,
     encoded: Box<[u8]>,
@@ -26,6 +27,7 @@ impl Step {
     pub(super) fn new(at: BlockInfo, response: &Response) -> Arc<Self> {
         Arc::new(Self {
             block: at.number,
+            stamp: at.stamp,
             is_snapshot: matches!(response, Response::Snapshot { .. }),
             arrived: Instant::now(),
             encoded: encode(response).into(),
@@ -37,8 +39,13 @@ impl Step {
         Self::new(at, &Response::Snapshot { sequence: 0, at, view: value })
     }
 
-    pub fn block(&self) -> u64 {
-        self.block
+    /// Where a reader is after this step, which it numbered `sequence`.
+    pub(super) fn place(&self, sequence: u64) -> Resume {
+        Resume { sequence, block: self.block, stamp: Some(self.stamp) }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.encoded.len()
     }
 
     pub fn is_snapshot(&self) -> bool {
@@ -60,8 +67,8 @@ impl Step {
 
 #[derive(Default)]
 pub(super) struct Log {
-    /// Every update after this block is here. `None` until the feed has started.
-    floor: Option<u64>,
+    /// Every update after this place is here. `None` until the feed has started.
+    floor: Option<Resume>,
     snapshot: Option<Arc<Step>>,
     updates: VecDeque<Arc<Step>>,
     bytes: usize,
@@ -77,36 +84,40 @@ pub(super) enum Next {
 }
 
 impl Log {
-    pub fn covers(&self, block: u64) -> bool {
-        self.floor.is_some_and(|floor| floor <= block)
+    /// A place with a later block and an earlier stamp than the floor's was undone by a restore.
+    pub fn covers(&self, place: Resume) -> bool {
+        self.floor.is_some_and(|floor| {
+            floor.block <= place.block && !place.is_before(floor.stamp.unwrap_or_default())
+        })
     }
 
     pub fn is_empty(&self) -> bool {
         self.updates.is_empty() && self.snapshot.is_none()
     }
 
-    /// What follows for a reader that has seen everything up to block `after`, or nothing.
-    pub fn next(&self, after: Option<u64>) -> Result<Next, Refusal> {
+    /// What follows for a reader that has seen everything up to `after`, or nothing.
+    pub fn next(&self, after: Option<Resume>) -> Result<Next, Refusal> {
         if let Some(refusal) = &self.ended {
             return Err(Refusal::clone(refusal));
         }
         Ok(match after.filter(|after| self.covers(*after)) {
             _ if self.floor.is_none() => Next::Wait,
             Some(after) => {
-                let unseen = self.updates.partition_point(|update| update.block <= after);
+                let unseen = self.updates.partition_point(|update| update.block <= after.block);
                 self.updates.get(unseen).cloned().map_or(Next::Wait, Next::Step)
             }
             None => self.snapshot.clone().map_or(Next::Snapshot, Next::Step),
         })
     }
 
-    pub fn start_after(&mut self, block: u64) {
-        self.floor = Some(block);
+    pub fn start_after(&mut self, place: Resume) {
+        self.floor = Some(place);
     }
 
     /// Starts again from a snapshot, because what came before it is unknown or was lost.
     pub fn restart(&mut self, snapshot: Arc<Step>) {
-        *self = Self { floor: Some(snapshot.block), snapshot: Some(snapshot), ..Self::default() };
+        *self =
+            Self { floor: Some(snapshot.place(0)), snapshot: Some(snapshot), ..Self::default() };
     }
 
     pub fn push(&mut self, update: Arc<Step>) {
@@ -126,7 +137,7 @@ impl Log {
             self.bytes > UPDATE_BYTES_KEPT || now - oldest.arrived > UPDATES_KEPT
         }) {
             self.bytes -= oldest.encoded.len();
-            (self.floor, self.snapshot) = (Some(oldest.block), None);
+            (self.floor, self.snapshot) = (Some(oldest.place(0)), None);
         }
         self.snapshot.take_if(|snapshot| now - snapshot.arrived > SNAPSHOT_KEPT);
         false
@@ -159,7 +170,7 @@ mod tests {
     }
 
     fn next(log: &Log, after: Option<u64>) -> String {
-        match log.next(after).unwrap() {
+        match log.next(after.map(|block| Resume::after(0, at(block)))).unwrap() {
             Next::Step(step) if step.is_snapshot => format!("snapshot {}", step.block),
             Next::Step(step) => format!("update {}", step.block),
             Next::Wait => "wait".into(),
@@ -184,6 +195,16 @@ mod tests {
         too_old.trim(Instant::now() + 2 * UPDATES_KEPT);
         assert!(too_old.is_empty());
         assert_eq!([12, 15].map(|after| next(&too_old, Some(after))), ["ask", "wait"]);
+    }
+
+    #[tokio::test]
+    async fn a_reader_whose_block_a_restore_undid_gets_the_snapshot() {
+        let at = |number, stamp| BlockInfo { stamp: Stamp(stamp), ..at(number) };
+        let mut log = Log::default();
+        log.restart(Step::snapshot(At { at: at(8, 500), value: View::Margin(Margin::default()) }));
+        let next = |at| log.next(Some(Resume::after(0, at))).unwrap();
+        assert!(matches!(next(at(10, 100)), Next::Step(step) if step.is_snapshot));
+        assert!(matches!(next(at(10, 502)), Next::Wait));
     }
 
     #[tokio::test]

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::stream::{Stream, try_unfold};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::stream::{Consistency, FeedPosition};
+use wire::stream::{Consistency, Resume};
 use wire::{Key, Query, Refusal, Topic, View};
 
 use super::{Step, Subscriber, sequence_after};
@@ -23,7 +23,7 @@ const GAP_MAX: Duration = Duration::from_secs(1);
 struct Watcher {
     account: Key,
     events: Subscriber,
-    position: Option<FeedPosition>,
+    position: Option<Resume>,
     last: Option<View>,
 }
 
@@ -32,7 +32,7 @@ impl Upstream {
     pub fn margin(
         self: &Arc<Self>,
         account: Key,
-        resume: Option<FeedPosition>,
+        resume: Option<Resume>,
     ) -> Result<impl Stream<Item = Result<(u64, Arc<Step>), Refusal>> + use<>, Refusal> {
         let events = self.subscribe(Topic::Account { account }, None)?;
         let watcher = Watcher { account, events, position: resume, last: None };
@@ -49,7 +49,7 @@ impl Watcher {
             match self.look().await {
                 Ok(margin) if self.last.as_ref() != Some(&margin.value) => {
                     let sequence = sequence_after(self.position);
-                    self.position = Some(FeedPosition { sequence, block: margin.at.number });
+                    self.position = Some(Resume::after(sequence, margin.at));
                     self.last = Some(margin.value.clone());
                     return Ok((sequence, Step::snapshot(margin)));
                 }

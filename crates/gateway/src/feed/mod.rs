@@ -15,8 +15,8 @@ use futures::stream::{Stream, try_unfold};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::stream::{Consistency, FeedPosition, Response};
-use wire::{Refusal, Topic};
+use wire::stream::{Consistency, Response, Resume};
+use wire::{Query, Refusal, Topic};
 
 pub use log::Step;
 use log::{Log, Next};
@@ -52,7 +52,9 @@ pub struct Subscriber {
     shared: Arc<Held<Topic, Channel>>,
     /// Replays from a point older than the shared log, until the shared log can take over.
     catching_up: Option<Channel>,
-    position: Option<FeedPosition>,
+    position: Option<Resume>,
+    /// Whether `position` is still the client's own word, and may be of no block of the ledger's.
+    is_unchecked: bool,
     _counted: Counted,
 }
 
@@ -68,16 +70,15 @@ impl Upstream {
     pub fn subscribe(
         self: &Arc<Self>,
         topic: Topic,
-        resume: Option<FeedPosition>,
+        resume: Option<Resume>,
     ) -> Result<Subscriber, Refusal> {
-        let after = resume.map(|position| position.block);
         let mut own = true;
         let shared = self.topics.shared.get(topic, || {
             own = false;
-            self.open(topic, after)
+            self.open(topic, resume)
         })?;
-        let behind = own && after.is_some_and(|after| !shared.log.borrow().covers(after));
-        let catching_up = behind.then(|| self.open(topic, after)).transpose()?;
+        let behind = own && resume.is_some_and(|after| !shared.log.borrow().covers(after));
+        let catching_up = behind.then(|| self.open(topic, resume)).transpose()?;
         let _counted = Counted::new(&self.metrics.subscribers);
         Ok(Subscriber {
             upstream: self.clone(),
@@ -85,11 +86,12 @@ impl Upstream {
             shared,
             catching_up,
             position: resume,
+            is_unchecked: true,
             _counted,
         })
     }
 
-    fn open(self: &Arc<Self>, topic: Topic, after: Option<u64>) -> Result<Channel, Refusal> {
+    fn open(self: &Arc<Self>, topic: Topic, after: Option<Resume>) -> Result<Channel, Refusal> {
         let room = self.topics.room.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
         let (sender, log) = watch::channel(Log::default());
         let _filling =
@@ -97,14 +99,20 @@ impl Upstream {
         Ok(Channel { log, _filling, _room: (room, Counted::new(&self.metrics.topics)) })
     }
 
-    async fn fill(self: Arc<Self>, topic: Topic, mut after: Option<u64>, log: watch::Sender<Log>) {
+    async fn fill(
+        self: Arc<Self>,
+        topic: Topic,
+        mut after: Option<Resume>,
+        log: watch::Sender<Log>,
+    ) {
         if let Some(after) = &mut after {
-            // One client that names a block far ahead must not silence the topic for the rest.
-            *after = self.status().await.executed.number.min(*after);
+            // One client that names a place far ahead must not silence the topic for the rest.
+            let newest = self.status().await.executed;
+            (after.sequence, after.block) = (0, after.block.min(newest.number));
+            after.stamp = after.stamp.min(Some(newest.stamp));
             log.send_modify(|log| log.start_after(*after));
         }
-        let resume = after.map(|block| FeedPosition { sequence: 0, block });
-        let mut feed = self.topics.source.resume_feed(topic, resume);
+        let mut feed = self.topics.source.resume_feed(topic, after);
         loop {
             let wait = if log.borrow().is_empty() { Duration::MAX } else { TRIM_EVERY };
             match timeout(wait, feed.next()).await {
@@ -118,6 +126,19 @@ impl Upstream {
                 }
                 Ok(Err(error)) => return log.send_modify(|log| log.end(refusal_for(error))),
                 Err(_) => _ = log.send_if_modified(|log| log.trim(Instant::now())),
+            }
+        }
+    }
+
+    /// Whether the ledger has got as far as `block`. It may have been there before a restore.
+    async fn has_reached(&self, block: u64) -> bool {
+        if self.newest().is_some_and(|newest| newest.number >= block) {
+            return true;
+        }
+        loop {
+            match self.query(Query::Ledger, Consistency::Linearizable).await {
+                Ok(answer) => return answer.at.number >= block,
+                Err(_) => sleep(SNAPSHOT_KEPT).await,
             }
         }
     }
@@ -136,10 +157,11 @@ impl Subscriber {
     pub async fn next(&mut self) -> Result<(u64, Arc<Step>), Refusal> {
         let step = self.step().await?;
         let sequence = sequence_after(self.position);
+        self.is_unchecked = false;
         if step.is_snapshot() && self.position.is_some() {
             self.upstream.metrics.resnapshots.inc();
         }
-        self.position = Some(FeedPosition { sequence, block: step.block() });
+        self.position = Some(step.place(sequence));
         Ok((sequence, step))
     }
 
@@ -148,7 +170,11 @@ impl Subscriber {
     }
 
     async fn step(&mut self) -> Result<Arc<Step>, Refusal> {
-        let after = self.position.map(|position| position.block);
+        let mut after = self.position;
+        if let Some(claimed) = after.filter(|_| self.is_unchecked) {
+            self.is_unchecked = !self.upstream.has_reached(claimed.block).await;
+            after.take_if(|_| self.is_unchecked);
+        }
         if after.is_some_and(|after| self.shared.log.borrow().covers(after)) {
             self.catching_up = None;
         }
@@ -159,7 +185,7 @@ impl Subscriber {
                 Next::Step(step) => return Ok(step),
                 Next::Wait => _ = log.changed().await,
                 Next::Snapshot => match self.upstream.snapshot(self.topic).await {
-                    Ok(step) if log.borrow().covers(step.block()) => return Ok(step),
+                    Ok(step) if log.borrow().covers(step.place(0)) => return Ok(step),
                     Err(refusal) if !refusal.is_retryable() => return Err(refusal),
                     _ => sleep(SNAPSHOT_KEPT).await,
                 },
@@ -168,6 +194,6 @@ impl Subscriber {
     }
 }
 
-fn sequence_after(position: Option<FeedPosition>) -> u64 {
+fn sequence_after(position: Option<Resume>) -> u64 {
     position.map_or(0, |last| last.sequence.wrapping_add(1))
 }

@@ -3,27 +3,32 @@
 //! Every replica executes the same blocks, so a feed can resume on any of them. Recent blocks are
 //! kept for that, and to bridge the time between a snapshot and the start of its updates. A replica
 //! that stops executing ends its feeds, so that subscribers move on rather than trust the silence.
+//! A position that a restore from a backup has undone gets a snapshot.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
-use wire::stream::{FeedMark, FeedPosition, Response};
-use wire::{BlockInfo, Effects, Refusal, Span, Topic};
+use wire::stream::{FeedMark, Response, Resume};
+use wire::{Refusal, Stamp, Topic};
 
 use super::Reply;
+use super::catch_up::{self, CaughtUp};
 use super::reads::Reads;
+use super::recent::Recent;
 use super::subscribers::{FeedId, Subscriber, Subscribers, id_of};
-use crate::execute::Executed;
-use crate::limits::{
-    FEEDS_MAX, HEAVY_FEED_WEIGHT, LIGHT_FEEDS_MAX, REPLAY_EVENTS_MAX, REPLAY_TIME_MAX,
-};
+use crate::execute::{Executed, Head};
+use crate::limits::{FEEDS_MAX, HEAVY_FEED_WEIGHT, LIGHT_FEEDS_MAX};
 use crate::monitor::Stage;
 use crate::node::Node;
+use crate::records::Archive;
 
 /// Feeds end after this many ticks without a block, which together make half of `stale_after`.
 /// Counting ticks keeps a replica that was itself paused from ending them as it wakes.
@@ -33,11 +38,8 @@ const REPLAY_ONE_IN: u64 = 5;
 /// This many resumed feeds wait for no more to share their replay.
 const REPLAY_BATCH: usize = 4_096;
 /// A connection's feeds all resume from one block, batch by batch. For this many microseconds after
-/// a batch, this many times the usual events are kept, so that the last batch still finds it.
+/// a batch, more blocks are kept in memory, so that the last batch still finds that one.
 const REPLAY_HOLD: u64 = 250_000;
-const REPLAY_HOLD_FACTOR: usize = 4;
-/// So are they for blocks this young, or at a peak no feed could leave a follower that lags.
-const REPLAY_TIME_MIN: Span = Span::seconds(1);
 
 pub enum FeedNews {
     Block(Arc<Executed>),
@@ -57,7 +59,7 @@ pub enum FeedNews {
 pub struct Opening {
     pub reply: Reply,
     pub topic: Topic,
-    pub resume: Option<FeedPosition>,
+    pub resume: Option<Resume>,
     pub turn: OwnedSemaphorePermit,
 }
 
@@ -71,42 +73,58 @@ struct Feed {
 struct Feeds {
     node: Arc<Node>,
     reads: Reads,
-    /// Every feed, started or not.
+    archive: Arc<Archive>,
+    /// Every feed, started or not, and how many of them each topic has.
     open: BTreeMap<FeedId, Feed>,
+    per_topic: HashMap<Topic, usize>,
     /// Those that are not live yet, each with the last block of which it needs nothing.
     starting: BTreeMap<FeedId, u64>,
     live: Subscribers,
     resuming: Vec<Opening>,
+    /// Those that resume from past this replica's last block, until it has caught up with the leader.
+    confirming: JoinSet<(Vec<Opening>, Result<(), Refusal>)>,
+    /// Those that wait for a replay from the records, and the one such replay that may run.
+    behind: Vec<(Topic, Subscriber)>,
+    catching_up: JoinSet<CaughtUp>,
     next_replay_at: u64,
     held_until: u64,
-    /// Every block after `replayable_after`.
-    recent: VecDeque<(BlockInfo, Arc<Effects>)>,
-    recent_weight: usize,
-    replayable_after: u64,
+    recent: Recent,
     silent_ticks: u32,
 }
 
-pub async fn run(node: Arc<Node>, reads: Reads, mut news: UnboundedReceiver<FeedNews>) {
+pub async fn run(
+    node: Arc<Node>,
+    reads: Reads,
+    archive: Arc<Archive>,
+    mut news: UnboundedReceiver<FeedNews>,
+) {
     let silence = Duration::from(node.protocol().stale_after) / 2;
     let mut ticks = tokio::time::interval(silence / SILENT_TICKS_MAX);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut feeds = Feeds {
         node,
         reads,
+        archive,
         open: BTreeMap::new(),
+        per_topic: HashMap::default(),
         starting: BTreeMap::new(),
         live: Subscribers::default(),
         resuming: vec![],
+        confirming: JoinSet::new(),
+        behind: vec![],
+        catching_up: JoinSet::new(),
         next_replay_at: 0,
         held_until: 0,
-        recent: VecDeque::new(),
-        recent_weight: 0,
-        replayable_after: 0,
+        recent: Recent::default(),
         silent_ticks: 0,
     };
     loop {
         tokio::select! {
             Some(news) = news.recv() => feeds.learn(news),
+            Some(Ok((openings, passed))) = feeds.confirming.join_next() => {
+                feeds.confirmed(openings, passed);
+            }
+            Some(Ok(caught_up)) = feeds.catching_up.join_next() => feeds.caught_up(caught_up),
             _ = ticks.tick() => feeds.tick(),
         }
         if !feeds.resuming.is_empty() && (news.is_empty() || feeds.resuming.len() >= REPLAY_BATCH) {
@@ -121,8 +139,7 @@ impl Feeds {
             FeedNews::Block(block) => self.publish(&block),
             FeedNews::Restored(block) => {
                 self.end_all(&Refusal::unavailable("this replica has loaded another state"));
-                (self.recent, self.recent_weight) = Default::default();
-                self.replayable_after = block;
+                self.recent = Recent::starting_after(block);
             }
             FeedNews::Open(opening) => match self.register(&opening) {
                 Ok(()) if opening.resume.is_some() => self.resuming.push(opening),
@@ -156,20 +173,14 @@ impl Feeds {
         self.node.require_sound()
     }
 
-    /// The last block that was published or restored.
-    fn newest(&self) -> BlockInfo {
-        let restored = BlockInfo { number: self.replayable_after, ..BlockInfo::default() };
-        self.recent.back().map_or(restored, |(at, _)| *at)
-    }
-
     fn mark(&self, connection: u64) -> Result<Response, Refusal> {
         self.require_live()?;
-        let newest = self.newest();
+        let newest = self.recent.newest();
         let starting = self.starting.range(feeds_of(connection)).map(|(_, block)| *block);
         Ok(Response::Mark(FeedMark {
             sent_through: starting.fold(newest.number, u64::min),
             newest: newest.stamp,
-            replayable_after: self.replayable_after,
+            replayable_after: self.recent.in_memory_after,
         }))
     }
 
@@ -184,16 +195,7 @@ impl Feeds {
             self.node.metrics.time(Stage::Feed, block.head.executed_at, self.node.now());
         }
         let is_held = self.node.now() < self.held_until;
-        while let Some((oldest, effects)) = self.recent.pop_front_if(|(oldest, _)| {
-            let age = at.stamp.since(oldest.stamp);
-            let factor = if is_held || age < REPLAY_TIME_MIN { REPLAY_HOLD_FACTOR } else { 1 };
-            self.recent_weight > factor * REPLAY_EVENTS_MAX || age > Span::from(REPLAY_TIME_MAX)
-        }) {
-            self.recent_weight -= replay_weight(&effects);
-            self.replayable_after = oldest.number;
-        }
-        self.recent_weight += replay_weight(&block.effects);
-        self.recent.push_back((at, block.effects.clone()));
+        self.recent.push(at, block.effects.clone(), self.node.protocol(), is_held);
     }
 
     fn register(&mut self, Opening { reply, topic, resume, .. }: &Opening) -> Result<(), Refusal> {
@@ -201,13 +203,16 @@ impl Feeds {
         let is_new = !self.open.contains_key(&id_of(reply));
         Refusal::unless(is_new, "a subscription already has this call's id")?;
         let of_account = matches!(topic, Topic::Account { .. } | Topic::Collateral { .. });
-        let is_light = of_account && self.live.count(topic) < LIGHT_FEEDS_MAX;
+        let is_light =
+            of_account && self.per_topic.get(topic).is_none_or(|it| *it < LIGHT_FEEDS_MAX);
         let weight = if is_light { 1 } else { HEAVY_FEED_WEIGHT };
         if !reply.connection.feeds.take(weight) {
             return Err(Refusal::PastLimit { what: "feeds".into(), limit: FEEDS_MAX as u64 });
         }
+        *self.per_topic.entry(*topic).or_default() += 1;
         self.open.insert(id_of(reply), Feed { topic: *topic, reply: reply.clone(), weight });
-        self.starting.insert(id_of(reply), resume.map_or(self.newest().number, |it| it.block));
+        self.starting
+            .insert(id_of(reply), resume.map_or(self.recent.newest().number, |it| it.block));
         Ok(())
     }
 
@@ -227,47 +232,95 @@ impl Feeds {
         if began < self.next_replay_at {
             return;
         }
-        let mut subscribers = vec![];
-        for opening in std::mem::take(&mut self.resuming) {
-            match opening.resume.filter(|resume| resume.block >= self.replayable_after) {
-                Some(FeedPosition { sequence, block: seen }) => subscribers
-                    .push((opening.topic, Subscriber { reply: opening.reply, sequence, seen })),
-                None => self.ask_for_snapshot(opening),
+        let (last, _) = self.last_block_and_restore();
+        let (ahead, reached): (Vec<_>, _) = std::mem::take(&mut self.resuming)
+            .into_iter()
+            .partition(|opening| opening.resume.is_some_and(|resume| resume.block > last));
+        if !ahead.is_empty() {
+            let node = self.node.clone();
+            self.confirming.spawn(async move { (ahead, node.barrier().await) });
+        }
+        self.replay_or_restart(reached);
+        self.next_replay_at = began + (self.node.now() - began) * REPLAY_ONE_IN;
+    }
+
+    fn confirmed(&mut self, openings: Vec<Opening>, passed: Result<(), Refusal>) {
+        match passed {
+            Ok(()) => self.replay_or_restart(openings),
+            Err(why) => openings.iter().for_each(|it| self.end(id_of(&it.reply), Some(&why))),
+        }
+    }
+
+    /// A position past this replica's last block is by now known to be past the ledger's.
+    fn replay_or_restart(&mut self, openings: Vec<Opening>) {
+        let (last, restored) = self.last_block_and_restore();
+        let (replayable, mut subscribers) = (self.recent.replayable_after..=last, vec![]);
+        for opening in openings {
+            match opening.resume {
+                Some(from) if replayable.contains(&from.block) && !from.is_before(restored) => {
+                    let Resume { sequence, block: seen, .. } = from;
+                    subscribers
+                        .push((opening.topic, Subscriber { reply: opening.reply, sequence, seen }));
+                }
+                _ => self.ask_for_snapshot(opening),
             }
         }
         if !subscribers.is_empty() {
-            self.held_until = began + REPLAY_HOLD;
+            self.held_until = self.node.now() + REPLAY_HOLD;
         }
         self.join(subscribers);
-        self.next_replay_at = began + (self.node.now() - began) * REPLAY_ONE_IN;
+    }
+
+    fn last_block_and_restore(&self) -> (u64, Stamp) {
+        let of = |it: &Head| (it.block.number, it.restores.last().map_or(Stamp(0), |it| it.stamp));
+        self.node.head.borrow().as_ref().map(of).unwrap_or_default()
     }
 
     /// Sends subscribers the blocks that they have missed, and adds them to the live ones.
     fn join(&mut self, subscribers: Vec<(Topic, Subscriber)>) {
-        let (mut joining, mut topics, mut oldest) = (Subscribers::default(), vec![], u64::MAX);
+        let (mut joining, mut oldest) = (Subscribers::default(), u64::MAX);
         for (topic, subscriber) in subscribers {
             let id = id_of(&subscriber.reply);
             let is_open = self.open.get(&id).is_some_and(|feed| feed.topic == topic);
-            if !is_open || self.starting.remove(&id).is_none() {
+            if !is_open || !self.starting.contains_key(&id) {
                 continue;
             }
-            if subscriber.seen < self.replayable_after {
-                self.end(id, Some(&Refusal::unavailable("the snapshot took too long")));
-                continue;
+            if subscriber.seen < self.recent.replayable_after {
+                self.end(id, Some(&Refusal::unavailable("this feed took too long to start")));
+            } else if subscriber.seen < self.recent.in_memory_after {
+                self.behind.push((topic, subscriber));
+            } else {
+                self.starting.remove(&id);
+                oldest = oldest.min(subscriber.seen);
+                joining.add(topic, subscriber);
             }
-            oldest = oldest.min(subscriber.seen);
-            topics.push(topic);
-            joining.add(topic, subscriber);
         }
-        let missed = self.recent.partition_point(|(at, _)| at.number <= oldest);
-        self.recent.range(missed..).for_each(|(at, effects)| joining.send(*at, &effects.events));
-        for topic in topics {
-            joining.take(&topic).into_iter().for_each(|joined| self.live.add(topic, joined));
+        self.recent.after(oldest).for_each(|(at, effects)| joining.send(*at, &effects.events));
+        joining.into_list().into_iter().for_each(|(topic, joined)| self.live.add(topic, joined));
+        if !self.behind.is_empty() && self.catching_up.is_empty() {
+            let (host, archive) = (self.node.host.clone(), self.archive.clone());
+            let (behind, through) = (std::mem::take(&mut self.behind), self.recent.newest().number);
+            self.catching_up.spawn(catch_up::run(host, archive, behind, through));
         }
+    }
+
+    fn caught_up(&mut self, CaughtUp { mut subscribers, outcome }: CaughtUp) {
+        if let Err(error) = outcome {
+            tracing::warn!(%error, "feeds cannot resume from the records");
+            self.recent.forget_evicted();
+        }
+        subscribers.append(&mut self.behind);
+        self.join(subscribers);
     }
 
     fn end(&mut self, id: FeedId, refusal: Option<&Refusal>) {
         let Some(Feed { topic, reply, weight, .. }) = self.open.remove(&id) else { return };
+        if let Entry::Occupied(mut count) = self.per_topic.entry(topic) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
         self.starting.remove(&id);
         self.live.remove(&topic, id);
         reply.connection.feeds.give_back(weight);
@@ -275,7 +328,7 @@ impl Feeds {
     }
 
     fn end_all(&mut self, refusal: &Refusal) {
-        self.resuming.clear();
+        (self.resuming, self.confirming, self.behind, self.catching_up) = Default::default();
         while let Some(id) = self.open.keys().next().copied() {
             self.end(id, Some(refusal));
         }
@@ -284,8 +337,4 @@ impl Feeds {
 
 fn feeds_of(connection: u64) -> RangeInclusive<FeedId> {
     (connection, 0)..=(connection, u64::MAX)
-}
-
-fn replay_weight(effects: &Effects) -> usize {
-    1 + effects.events.len() + effects.receipts.len() + effects.sent.len()
 }

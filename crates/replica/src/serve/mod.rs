@@ -1,5 +1,6 @@
 //! Serves the binary stream of [`wire::stream`].
 
+mod catch_up;
 mod connection;
 mod deliveries;
 mod exports;
@@ -7,6 +8,7 @@ mod feeds;
 mod listener;
 mod outbox;
 mod reads;
+mod recent;
 mod session;
 mod streams;
 mod subscribers;

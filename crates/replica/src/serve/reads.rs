@@ -19,6 +19,7 @@ use crate::execute::{Copier, StateCopy};
 use crate::fair::{Fifo, Line, Turns};
 use crate::monitor::Stage;
 use crate::node::Node;
+use crate::records::Archive;
 
 /// Newcomers get their turn, on a newer copy, after this many reads or microseconds.
 const BATCH_READS_MAX: usize = 256;
@@ -67,6 +68,7 @@ impl Reads {
 pub fn start_reads(
     node: &Arc<Node>,
     copier: Copier,
+    archive: Arc<Archive>,
     (to_feeds, for_feeds): (UnboundedSender<FeedNews>, UnboundedReceiver<FeedNews>),
     tasks: &mut JoinSet<()>,
 ) -> Reads {
@@ -75,7 +77,7 @@ pub fn start_reads(
     let reads = Reads { linearizable, committed: committed.clone() };
     tasks.spawn(pass_barriers(node.clone(), for_barrier, committed, to_feeds.clone()));
     tasks.spawn(answer_in_turn(node.clone(), copier, for_desk, to_feeds));
-    tasks.spawn(feeds::run(node.clone(), reads.clone(), for_feeds));
+    tasks.spawn(feeds::run(node.clone(), reads.clone(), archive, for_feeds));
     reads
 }
 

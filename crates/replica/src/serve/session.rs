@@ -13,8 +13,8 @@ use host::tls::Identity;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
-use wire::Refusal;
-use wire::stream::{CALL_BYTES_MAX, Call, Request, Response};
+use wire::stream::{CALL_BYTES_MAX, Call, Request, Response, Resume};
+use wire::{Refusal, Topic};
 
 use super::connection::{Connection, Reply};
 use super::deliveries::Deliveries;
@@ -162,9 +162,9 @@ impl Session {
                 services.reads.query(reply, query, consistency, self.question(bytes).await);
             }
             Request::Subscribe { topic, resume } => {
-                let turn = self.question(bytes).await;
-                _ = services.feeds.send(FeedNews::Open(Opening { reply, topic, resume, turn }));
+                self.open_feed(reply, topic, resume.map(Resume::from)).await;
             }
+            Request::Resume { topic, from } => self.open_feed(reply, topic, Some(from)).await,
             Request::Mark => {
                 let turn = self.question(bytes).await;
                 _ = services.feeds.send(FeedNews::Mark(reply, turn));
@@ -181,6 +181,11 @@ impl Session {
             Request::Records { after } => {
                 self.stream(&reply, streams::records(services.clone(), reply.clone(), after));
             }
+            Request::Summaries { after, restored } => {
+                let summaries =
+                    streams::summaries(services.clone(), reply.clone(), after, restored);
+                self.stream(&reply, summaries);
+            }
             Request::Proofs { destination, lane, from } => {
                 let to = (destination, lane);
                 self.stream(&reply, streams::proofs(services.clone(), reply.clone(), to, from));
@@ -196,6 +201,11 @@ impl Session {
                 }
             },
         }
+    }
+
+    async fn open_feed(&self, reply: Reply, topic: Topic, resume: Option<Resume>) {
+        let turn = self.question(0).await;
+        _ = self.services.feeds.send(FeedNews::Open(Opening { reply, topic, resume, turn }));
     }
 
     /// Waits until this connection may have one more question outstanding.

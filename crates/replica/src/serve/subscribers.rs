@@ -34,19 +34,20 @@ struct Audience {
 }
 
 impl Subscribers {
-    pub fn count(&self, topic: &Topic) -> usize {
-        self.by_topic.get(topic).map_or(0, |audience| audience.subscribers.len())
-    }
-
     pub fn add(&mut self, topic: Topic, subscriber: Subscriber) {
         let subscribers = &mut self.by_topic.entry(topic).or_default().subscribers;
         subscribers.reserve_exact(1);
         subscribers.push(subscriber);
     }
 
-    /// Removes and returns everyone who follows `topic`.
-    pub fn take(&mut self, topic: &Topic) -> Vec<Subscriber> {
-        self.by_topic.remove(topic).map(|audience| audience.subscribers).unwrap_or_default()
+    /// Everyone, in the order of their connections and calls.
+    pub fn into_list(self) -> Vec<(Topic, Subscriber)> {
+        let of_topic = |(topic, audience): (Topic, Audience)| {
+            audience.subscribers.into_iter().map(move |subscriber| (topic, subscriber))
+        };
+        let mut list: Vec<_> = self.by_topic.into_iter().flat_map(of_topic).collect();
+        list.sort_unstable_by_key(|(_, subscriber)| id_of(&subscriber.reply));
+        list
     }
 
     pub fn remove(&mut self, topic: &Topic, id: FeedId) {

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use client::{FeedItem, Feeds, Overflow, Subscription};
+use tidewater_replica::limits::*;
 use tokio::time::Instant;
 use wire::stream::{FeedPosition, Request, Response};
 use wire::{Event, KEYS, Key, SecretKey, Topic, View};
 
 use crate::group::{Group, next};
-use crate::notebook::{add, counted, counter};
+use crate::notebook::{add, counted, counter, send_urgent};
 use crate::{alice, pass, until};
 
 async fn follow(group: &Group, seat: usize, resume: Option<FeedPosition>) -> Subscription {
@@ -66,6 +67,63 @@ async fn a_feed_that_resumes_too_late_gets_a_snapshot_with_the_next_number() {
     pass(11_000).await;
     let mut feed = follow(&group, 2, Some(FeedPosition { sequence: 41, block })).await;
     assert_eq!(snapshot(&mut feed).await, (42, counter(3)));
+}
+
+/// Adds 1 and then 2, lets `meanwhile` happen, and resumes a feed from between the two.
+async fn resumes_without_a_snapshot(meanwhile: impl AsyncFnOnce(&Group)) {
+    let (group, me) = (Group::home().await, alice().public());
+    let seen = group.run(&alice(), add(me, 1)).await.block;
+    let missed = group.run(&alice(), add(me, 2)).await.block;
+    meanwhile(&group).await;
+    let last = group.run(&alice(), add(me, 4)).await.block;
+    let mut feed =
+        follow(&group, group.leader().await, Some(FeedPosition { sequence: 5, block: seen })).await;
+    let live = group.run(&alice(), add(me, 8)).await.block;
+    for (sequence, block, total) in [(6, missed, 3), (7, last, 7), (8, live, 15)] {
+        let expected = (FeedPosition { sequence, block }, vec![counted(me, total)]);
+        assert_eq!(update(&mut feed).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_resumes_across_a_long_stop_of_its_ledger() {
+    resumes_without_a_snapshot(async |group| {
+        (0..KEYS).for_each(|seat| group.isolate(seat));
+        pass(30_000).await;
+        group.world.heal();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_resumes_across_more_events_than_memory_keeps() {
+    resumes_without_a_snapshot(async |group| {
+        group.run(&alice(), send_urgent(REPLAY_EVENTS_MAX as u64)).await;
+        pass(2_000).await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_from_past_the_ledgers_last_block_gets_a_snapshot() {
+    let (group, me) = (Group::home().await, alice().public());
+    let block = group.run(&alice(), add(me, 1)).await.block + 2_000;
+    let mut feed = follow(&group, 2, Some(FeedPosition { sequence: 41, block })).await;
+    assert_eq!(snapshot(&mut feed).await, (42, counter(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn feeds_of_one_account_count_as_heavy_even_if_they_are_asked_for_together() {
+    let group = Group::home().await;
+    let (connection, topic) = (group.connect(2).await, Topic::Account { account: Key::FUND });
+    let subscribe =
+        |_| connection.subscribe(0, &Request::Subscribe { topic, resume: None }, Overflow::End);
+    let (mut feeds, mut started): (Vec<_>, _) = ((0..4_000).map(subscribe).collect(), 0);
+    for feed in &mut feeds {
+        started += usize::from(matches!(next(feed).await, Response::Snapshot { .. }));
+    }
+    // A connection that is alone may hold four fifths of the limit.
+    assert_eq!(started, LIGHT_FEEDS_MAX + (FEEDS_MAX * 4 / 5).div_ceil(HEAVY_FEED_WEIGHT));
 }
 
 #[tokio::test(start_paused = true)]
