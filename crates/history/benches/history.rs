@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_history::{Closing, History, Kind, Paging, Writer};
+use tidewater_history::{History, Kind, Paging, Writer};
 use wire::*;
 
 #[path = "../tests/history/fixture.rs"]
@@ -46,7 +46,7 @@ fn main() {
             size / 1_000_000
         );
     }
-    time_reads(&writer.history(), number);
+    time_reads(&writer.history());
 }
 
 fn block(number: u64, random: &mut ChaCha8Rng) -> (LedgerId, Record) {
@@ -57,18 +57,17 @@ fn block(number: u64, random: &mut ChaCha8Rng) -> (LedgerId, Record) {
     fixture::block(number, fills.collect())
 }
 
-fn time_reads(history: &History, number: u64) {
-    let at = BlockInfo { number, ..BlockInfo::default() };
-    let closing = Closing { at, account: Account::default(), markets: vec!["BTC".into()] };
+fn time_reads(history: &History) {
     for (name, account) in [("an ordinary trader", trader(1)), ("the busiest trader", trader(0))] {
         let page =
             |kind| timed(|| drop(history.account(account, kind, Paging::default()).unwrap()));
         let (any, rare) = (page(None), page(Some(Kind::Seizure)));
-        let mut csv = Vec::new();
-        let statement = timed(|| history.statement(account, &closing, &mut csv).unwrap());
-        let lines = csv.iter().filter(|byte| **byte == b'\n').count();
+        let (mut pieces, mut lines) = (None, 0);
+        let start = timed(|| pieces = history.statement(account, None).ok());
+        let count = |piece: Vec<u8>| piece.iter().filter(|byte| **byte == b'\n').count();
+        let statement = timed(|| lines = pieces.unwrap().map(Result::unwrap).map(count).sum());
         println!(
-            "{name}: a page in {any:.1?}, of a rare kind in {rare:.1?}; {lines} statement lines in {statement:.1?}"
+            "{name}: a page in {any:.1?}, of a rare kind in {rare:.1?}; {lines} statement lines in {statement:.1?}, the first after {start:.1?}"
         );
     }
 }

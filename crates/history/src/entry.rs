@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use wire::*;
 
+use crate::Coverage;
+
 /// The most entries on one page.
-pub(crate) const PAGE_MAX: u32 = 1_000;
+const PAGE_MAX: u32 = 1_000;
 
 /// What an entry is about.
 // Kinds are stored by number, so a change to this list is a new format.
@@ -21,7 +23,7 @@ pub enum Kind {
     /// A change to a lien, or to the venue's claim on it.
     Lien,
     Breach,
-    /// Any other movement of cash, such as a debt that was written off.
+    /// Any other movement of cash, such as a write-down, and what a repair found.
     Cash,
 }
 
@@ -34,6 +36,9 @@ pub struct Entry {
     pub stamp: Stamp,
     pub kind: Kind,
     pub event: Event,
+    /// Whether its block was lost when the ledger was restored from a backup.
+    #[serde(default)]
+    pub undone: bool,
 }
 
 /// A lock, drop or seizure whose proof `ledger` accepted in `block`. Its `id` names the receipt.
@@ -44,6 +49,9 @@ pub struct Proven {
     pub block: u64,
     pub stamp: Stamp,
     pub message: Message,
+    /// Whether that block was lost when the ledger was restored from a backup.
+    #[serde(default)]
+    pub undone: bool,
 }
 
 /// Which page of a list to read.
@@ -66,28 +74,14 @@ pub struct Page<T> {
     pub coverage: Vec<Coverage>,
 }
 
-/// Which of a ledger's blocks the history holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Coverage {
-    pub ledger: LedgerId,
-    /// The last block stored.
-    pub through: u64,
-    pub gaps: Vec<Gap>,
-}
-
-/// Blocks that the replicas had discarded before this history could read them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Gap {
-    pub after: u64,
-    pub through: u64,
-}
-
 /// A list of entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Subject {
     Account(Key),
     Lien(LienId),
     Liquidations,
+    /// The operations that name a market or an asset.
+    Listings,
 }
 
 impl Paging {
@@ -104,18 +98,22 @@ impl Paging {
 
 /// Whose history an event belongs to, if anyone's.
 pub(crate) fn filing(event: &Event) -> Option<(Key, Kind)> {
-    Some(match *event {
-        Event::Fill { account, .. } => (account, Kind::Fill),
-        Event::Cash { account, reason, .. } => (account, kind_of(reason)),
-        Event::Breach { account, .. } => (account, Kind::Breach),
-        Event::Seizure { account, .. } | Event::SeizureSettled { account, .. } => {
-            (account, Kind::Seizure)
-        }
-        Event::Payout { account, .. } | Event::Paid { to: account, .. } => (account, Kind::Payout),
-        Event::Lien { lien: Lien { owner: account, .. }, .. }
-        | Event::ReleaseRefused { owner: account, .. }
-        | Event::Claim { account, .. } => (account, Kind::Lien),
-        _ => return None,
+    let kind = match *event {
+        _ if !event.is_history() => return None,
+        Event::Fill { .. } => Kind::Fill,
+        Event::Cash { reason, .. } => kind_of(reason),
+        Event::Breach { .. } | Event::Bankruptcy { .. } => Kind::Breach,
+        Event::Seizure { .. } | Event::SeizureSettled { .. } => Kind::Seizure,
+        Event::Payout { .. } | Event::PayoutResent { .. } | Event::Paid { .. } => Kind::Payout,
+        Event::Lien { .. }
+        | Event::ReleaseRefused { .. }
+        | Event::Claim { .. }
+        | Event::LockReturned { .. } => Kind::Lien,
+        _ => Kind::Cash,
+    };
+    event.topics().find_map(|topic| match topic {
+        Topic::Account { account } => Some((account, kind)),
+        _ => None,
     })
 }
 
@@ -131,8 +129,10 @@ fn kind_of(reason: CashReason) -> Kind {
 /// Whether the event is a breach, or a position being closed by force.
 pub(crate) fn is_liquidation(event: &Event) -> bool {
     match event {
-        Event::Breach { .. } => true,
-        Event::Fill { fill, .. } => fill.kind != FillKind::Order && !fill.maker,
+        Event::Breach { .. } | Event::Bankruptcy { .. } => true,
+        Event::Fill { fill, .. } => {
+            !matches!(fill.kind, FillKind::Order | FillKind::Delisting) && !fill.maker
+        }
         _ => false,
     }
 }

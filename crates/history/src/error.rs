@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-use wire::{DeploymentId, Refusal};
+use rusqlite::ErrorCode;
+use wire::{DeploymentId, Refusal, Usd};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("the history database failed: {0}")]
-    Database(#[from] rusqlite::Error),
+    Database(rusqlite::Error),
     #[error("the history could not be written: {0}")]
     Io(#[from] std::io::Error),
     #[error("another gateway is using {0}; give each its own data folder")]
@@ -16,10 +17,33 @@ pub enum Error {
     OtherDeployment(DeploymentId),
     #[error("this history has format {0}, which this version cannot read")]
     OtherFormat(u32),
-    #[error("the history holds a damaged entry: {0}")]
-    Damaged(#[from] Refusal),
+    #[error("the history is damaged: {0}; replace its folder with a backup, or with an empty one")]
+    Damaged(String),
+    #[error(
+        "the statement does not add up: at block {block} its lines come to {lines}, \
+         and the venue had {venue}"
+    )]
+    Unbalanced { block: u64, lines: Usd, venue: Usd },
     #[error("`before` is not the `next` of a page of this list")]
     UnknownPage,
     #[error("the history has reached block {through} and this needs block {needed}")]
     Behind { through: u64, needed: u64 },
+}
+
+impl From<Refusal> for Error {
+    fn from(cause: Refusal) -> Self {
+        Self::Damaged(cause.to_string())
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::Error::{IntegralValueOutOfRange, InvalidColumnType, QueryReturnedNoRows};
+        let is_damage = error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
+            || matches!(
+                error,
+                IntegralValueOutOfRange(..) | InvalidColumnType(..) | QueryReturnedNoRows
+            );
+        if is_damage { Self::Damaged(error.to_string()) } else { Self::Database(error) }
+    }
 }

@@ -9,50 +9,80 @@ use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension, params};
-use wire::{Refusal, decode, encode};
+use wire::{decode, encode};
 
 use crate::entry::Subject;
+use crate::row::{Links, Row};
+use crate::seal::{seal, unseal};
 use crate::{Error, Kind};
 
 /// Heads are saved after this many entries, which bounds their memory and the work of a restart.
 const UNSAVED_ENTRIES_MAX: u64 = 1 << 20;
+/// One entry in this many of a list is a milestone. A statement holds that many at a time.
+pub(crate) const MILESTONE_EVERY: u32 = 256;
 
-/// The id of a list's newest entry of each kind. Ids start at 1, so 0 stands for none.
+/// The newest end of one list.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Head([u64; Kind::Cash as usize + 1]);
+pub(crate) struct Head {
+    /// The id of the newest entry of each kind, or 0.
+    newest: [u64; Kind::Cash as usize + 1],
+    milestone: u64,
+    since_milestone: u32,
+}
+
+/// What the `heads` table holds.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Saved {
+    /// The last entry that it takes in.
+    through: u64,
+    /// How many heads it has that are not a lien's. A lost one would pass for an empty list.
+    counted: u64,
+}
 
 /// The heads that have moved since they were saved.
 #[derive(Default)]
 pub(crate) struct Heads {
     moved: HashMap<Subject, Head>,
-    saved_through: u64,
+    saved: Saved,
     /// The id of the last entry.
     pub last: u64,
 }
 
 impl Head {
     pub fn newest(&self, kind: Option<Kind>) -> u64 {
-        kind.map_or_else(|| self.0.into_iter().fold(0, u64::max), |kind| self.0[kind as usize])
+        let of_any_kind = || self.newest.into_iter().fold(0, u64::max);
+        kind.map_or_else(of_any_kind, |kind| self.newest[kind as usize])
     }
 
-    pub fn set(&mut self, kind: Kind, id: u64) {
-        self.0[kind as usize] = id;
+    /// Puts entry `id` at the front of the list, and returns what it must point at.
+    pub fn push(&mut self, kind: u8, id: u64) -> Result<Links, Error> {
+        let (previous, milestone) = (self.newest(None), self.milestone);
+        let of_kind = self.newest.get_mut(usize::from(kind));
+        let of_kind = of_kind.ok_or_else(|| Error::Damaged(format!("entry {id} is of no kind")))?;
+        let previous_of_kind = std::mem::replace(of_kind, id);
+        self.since_milestone += 1;
+        if self.since_milestone == MILESTONE_EVERY {
+            (self.milestone, self.since_milestone) = (id, 0);
+        }
+        Ok(Links { previous, previous_of_kind, milestone })
     }
 }
 
 impl Heads {
     pub fn recover(database: &Connection) -> Result<Self, Error> {
-        let saved_through =
-            database.query_row("SELECT heads_through FROM about", [], |row| row.get(0))?;
-        let mut heads = Self { moved: HashMap::new(), saved_through, last: saved_through };
-        let mut unsaved =
-            database.prepare("SELECT id, subject, kind FROM entries WHERE id > ? ORDER BY id")?;
-        for row in unsaved.query_map([saved_through], |row| row.try_into())? {
-            let (id, subject, kind): (u64, Vec<u8>, usize) = row?;
-            let subject = decode(&subject)?;
-            let mut head = heads.get(database, subject)?;
-            *head.0.get_mut(kind).ok_or_else(|| Refusal::out_of_range("kind"))? = id;
-            heads.advance([(subject, head)], id);
+        let sealed: Vec<u8> =
+            database.query_row("SELECT sealed_saved FROM about", [], |row| row.get(0))?;
+        let saved: Saved = unseal("the index's position", &(), &sealed)?;
+        if count_sound_heads(database)? != saved.counted {
+            return Err(Error::Damaged("a list's head is missing".into()));
+        }
+        let mut heads = Self { moved: HashMap::new(), saved, last: saved.through };
+        let mut unsaved = database.prepare("SELECT * FROM entries WHERE id > ? ORDER BY id")?;
+        for row in unsaved.query_and_then([saved.through], Row::read)? {
+            let Row { id, label, .. } = row?;
+            let mut head = heads.get(database, label.subject)?;
+            head.push(label.kind, id)?;
+            heads.advance([(label.subject, head)], id);
         }
         Ok(heads)
     }
@@ -61,10 +91,11 @@ impl Heads {
         if let Some(head) = self.moved.get(&subject) {
             return Ok(*head);
         }
-        let mut select = database.prepare_cached("SELECT head FROM heads WHERE subject = ?")?;
+        let mut select =
+            database.prepare_cached("SELECT sealed_head FROM heads WHERE subject = ?")?;
         let saved: Option<Vec<u8>> =
             select.query_row([encode(&subject)], |row| row.get(0)).optional()?;
-        Ok(saved.map(|bytes| decode(&bytes)).transpose()?.unwrap_or_default())
+        saved.map_or_else(|| Ok(Head::default()), |it| unseal("a list's head", &subject, &it))
     }
 
     /// Takes in committed entries up to `last`.
@@ -74,22 +105,38 @@ impl Heads {
     }
 
     pub fn are_due(&self) -> bool {
-        self.last - self.saved_through >= UNSAVED_ENTRIES_MAX
+        self.last - self.saved.through >= UNSAVED_ENTRIES_MAX
     }
 
     /// Saves the heads that moved, and returns what should take their place in memory.
     pub fn save(&self, database: &mut Connection) -> Result<Self, Error> {
         let batch = database.transaction()?;
         let mut rows: Vec<_> =
-            self.moved.iter().map(|(subject, head)| (encode(subject), head)).collect();
+            self.moved.iter().map(|(subject, head)| (encode(subject), subject, head)).collect();
         rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
-        for (subject, head) in rows {
-            batch
-                .prepare_cached("REPLACE INTO heads VALUES (?, ?)")?
-                .execute(params![subject, encode(head)])?;
+        let mut saved = Saved { through: self.last, ..self.saved };
+        for (key, subject, head) in rows {
+            let row = params![key, seal(subject, head)];
+            let update = "UPDATE heads SET sealed_head = ?2 WHERE subject = ?1";
+            if batch.prepare_cached(update)?.execute(row)? == 0 {
+                batch.prepare_cached("INSERT INTO heads VALUES (?, ?)")?.execute(row)?;
+                saved.counted += u64::from(!matches!(subject, Subject::Lien(_)));
+            }
         }
-        batch.execute("UPDATE about SET heads_through = ?", [self.last])?;
+        batch.execute("UPDATE about SET sealed_saved = ?", [seal(&(), &saved)])?;
         batch.commit()?;
-        Ok(Self { moved: HashMap::new(), saved_through: self.last, last: self.last })
+        Ok(Self { moved: HashMap::new(), saved, last: self.last })
     }
+}
+
+/// Leaves out the heads of liens, whose subjects start with 1. They are too many to read at a start.
+fn count_sound_heads(database: &Connection) -> Result<u64, Error> {
+    let mut select = database.prepare(
+        "SELECT * FROM heads WHERE subject < x'01'
+         UNION ALL SELECT * FROM heads WHERE subject >= x'02'",
+    )?;
+    select.query_map([], |row| row.try_into())?.try_fold(0, |count, row| {
+        let (subject, sealed): (Vec<u8>, Vec<u8>) = row?;
+        unseal::<Head>("a list's head", &decode::<Subject>(&subject)?, &sealed).map(|_| count + 1)
+    })
 }

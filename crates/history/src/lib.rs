@@ -3,19 +3,29 @@
 //!
 //! It is built only from committed [`wire::Record`]s, in a process that does not vote. A block's
 //! entries and the place to resume commit together, so a restart neither skips nor repeats one.
-//! Blocks that could not be had are kept as [`Gap`]s, and every answer names them.
+//! Every answer names the blocks that could not be had, and those that a restore undid. Everything
+//! stored has a checksum, so damage is an error and never a wrong figure.
 
 mod entry;
 mod error;
+mod filer;
 mod heads;
+mod line;
+mod names;
+mod progress;
 mod proof_file;
 mod reader;
+mod row;
+mod seal;
 mod statement;
+mod upgrade;
 mod writer;
 
-pub use entry::{Coverage, Entry, Gap, Kind, Page, Paging, Proven};
+pub use entry::{Entry, Kind, Page, Paging, Proven};
 pub use error::Error;
+pub use names::Names;
+pub use progress::{Blocks, Coverage};
 pub use proof_file::ProofFile;
 pub use reader::History;
-pub use statement::Closing;
+pub use statement::{Closing, Statement};
 pub use writer::Writer;

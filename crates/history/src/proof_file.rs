@@ -38,6 +38,42 @@ impl ProofFile {
         let keys = keys.unwrap_or((0, deployment.ledger(source)?.link_keys));
         self.excerpt.verify(deployment.id, source, keys, &self.handovers)?;
         let as_signed = Payload::of(&self.message) == self.excerpt.message;
-        Refusal::unless(as_signed, "the readable message is not the one that was signed")
+        Refusal::unless(as_signed, "the readable message is not the one that was signed")?;
+        self.require_right_signer(deployment)
+    }
+
+    /// The message's place in its lane. With the link, the lane and its epoch, it tells one message from
+    /// another, whichever checkpoint proves it.
+    pub fn position(&self) -> u64 {
+        self.excerpt.before.size
+    }
+
+    /// A ledger's signatures count only for what the other side of its link would take from it.
+    fn require_right_signer(&self, deployment: &Deployment) -> Result<(), Refusal> {
+        let (signer, receiver) = match self.message {
+            Message::Locked { lien, asset, .. } => {
+                // An asset that was listed after the founding is not in the deployment.
+                let home = deployment.assets.get(asset.index()).map(|asset| asset.ledger);
+                let cause = format_args!("asset {asset} is not of the ledger of lien {lien}");
+                Refusal::unless(home.is_none_or(|home| home == lien.ledger), cause)?;
+                (lien.ledger, LedgerId::VENUE)
+            }
+            Message::Drop { lien, .. } | Message::Seize { lien, .. } => {
+                (LedgerId::VENUE, lien.ledger)
+            }
+            _ => return Err(Refusal::invalid("a receipt is of a lock, a drop or a seizure")),
+        };
+        let Checkpoint { source, destination, .. } = *self.checkpoint();
+        let name = |ledger| deployment.ledger(ledger).map(|it| it.name.as_str());
+        let cause = format!(
+            "{} signed this for {}, and it counts only from {} to {}",
+            name(source)?,
+            name(destination)?,
+            name(signer)?,
+            name(receiver)?
+        );
+        Refusal::unless((source, destination) == (signer, receiver) && signer != receiver, cause)?;
+        let in_its_lane = self.excerpt.lane == self.message.lane();
+        Refusal::unless(in_its_lane, "the message is not in the lane that carries its kind")
     }
 }

@@ -5,32 +5,32 @@ use std::sync::Arc;
 
 use link::Excerpt;
 use parking_lot::{Mutex, RwLock};
-use rusqlite::{Connection, OpenFlags, OptionalExtension};
+use rusqlite::{Connection, OpenFlags};
 use wire::*;
 
-use crate::entry::{PAGE_MAX, Subject, filing};
-use crate::heads::Heads;
-use crate::{Coverage, Entry, Error, Gap, Kind, Page, Paging, Proven};
+use crate::entry::{Subject, filing};
+use crate::heads::{Heads, MILESTONE_EVERY};
+use crate::progress::Progress;
+use crate::row::{Label, Row};
+use crate::seal::unseal;
+use crate::{Coverage, Entry, Error, Kind, Names, Page, Paging, Proven};
 
-/// Reads one history. Cheap to clone. Its calls block, and each that runs at once has a connection.
+/// Reads one history. Cheap to clone. Each call that runs at once has a connection, and those that
+/// can fail block.
 #[derive(Clone)]
-pub struct History {
-    path: Arc<PathBuf>,
-    idle: Arc<Mutex<Vec<Connection>>>,
-    pub(crate) heads: Arc<RwLock<Heads>>,
+pub struct History(Arc<Shared>);
+
+struct Shared {
+    path: PathBuf,
+    founding_names: Names,
+    idle: Mutex<Vec<Connection>>,
+    index: RwLock<Index>,
 }
 
-/// An entry as it is stored.
-struct Row {
-    id: u64,
-    subject: Subject,
-    kind: u8,
-    previous: u64,
-    previous_of_kind: u64,
-    ledger: LedgerId,
-    block: u64,
-    stamp: Stamp,
-    body: Vec<u8>,
+/// What has been committed.
+pub(crate) struct Index {
+    pub heads: Heads,
+    pub ledgers: Vec<Progress>,
 }
 
 /// A subject's entries, or those of one kind.
@@ -40,14 +40,33 @@ struct List {
     kind: Option<Kind>,
 }
 
+/// A place in one subject's entries, read oldest first.
+pub(crate) struct Replay {
+    list: List,
+    /// The newest entry of each run that has not been read. The oldest run comes last.
+    ends: Vec<u64>,
+    read_through: u64,
+}
+
 impl History {
-    pub(crate) fn new(path: PathBuf, heads: Heads) -> Self {
-        Self { path: Arc::new(path), idle: Arc::default(), heads: Arc::new(heads.into()) }
+    pub(crate) fn new(
+        path: PathBuf,
+        deployment: &Deployment,
+        heads: Heads,
+        ledgers: Vec<Progress>,
+    ) -> Self {
+        let (founding_names, index) = (Names::at_founding(deployment), Index { heads, ledgers });
+        Self(Arc::new(Shared { path, founding_names, idle: Mutex::default(), index: index.into() }))
     }
 
-    /// Which blocks are stored, for each ledger in order.
-    pub fn coverage(&self) -> Result<Vec<Coverage>, Error> {
-        self.read(coverage)
+    /// Which of a ledger's blocks are stored.
+    pub fn coverage(&self, ledger: LedgerId) -> Coverage {
+        self.progress(ledger).coverage(ledger)
+    }
+
+    /// The last of a ledger's restores that this history has taken in.
+    pub fn last_restore(&self, ledger: LedgerId) -> Option<Restore> {
+        self.progress(ledger).restores.pop()
     }
 
     /// A trader's entries on every ledger, or only those of one kind.
@@ -57,160 +76,159 @@ impl History {
         kind: Option<Kind>,
         paging: Paging,
     ) -> Result<Page<Entry>, Error> {
-        self.page(List { subject: Subject::Account(account), kind }, paging, Row::entry)
+        self.page(List { subject: Subject::Account(account), kind }, paging, entry)
     }
 
     /// Every account's breaches and forced fills.
     pub fn liquidations(&self, paging: Paging) -> Result<Page<Entry>, Error> {
-        self.page(List { subject: Subject::Liquidations, kind: None }, paging, Row::entry)
+        self.page(List { subject: Subject::Liquidations, kind: None }, paging, entry)
     }
 
     /// A lien's proven locks, drops and seizures.
     pub fn receipts(&self, lien: LienId, paging: Paging) -> Result<Page<Proven>, Error> {
-        self.page(List { subject: Subject::Lien(lien), kind: None }, paging, Row::proven)
+        self.page(List { subject: Subject::Lien(lien), kind: None }, paging, proven)
     }
 
     /// Cuts one receipt's message out of the proof that carried it.
     pub fn excerpt(&self, receipt: u64) -> Result<Option<Excerpt>, Error> {
         self.read(|database| {
-            let Some(Row { subject: Subject::Lien(_), body, .. }) = Row::find(database, receipt)?
-            else {
+            let row = Row::find(database, receipt)?;
+            let Some(row) = row.filter(|row| matches!(row.label.subject, Subject::Lien(_))) else {
                 return Ok(None);
             };
-            let (id, position, _): (i64, _, Message) = decode(&body)?;
-            let kept: Vec<u8> =
-                database
-                    .query_row("SELECT body FROM proofs WHERE id = ?", [id], |row| row.get(0))?;
-            let (proof, Delivery { before, .. }) = decode(&kept)?;
+            let (id, position, _): (u64, _, Message) = decode(&row.body)?;
+            let select = "SELECT sealed_proof FROM proofs WHERE id = ?";
+            let sealed: Vec<u8> = database.query_row(select, [id], |row| row.get(0))?;
+            let (proof, Delivery { before, .. }) = unseal("a proof", &id, &sealed)?;
             let excerpt = Excerpt::cut(&proof, &before, position);
             Ok(Some(excerpt.ok_or_else(|| Refusal::invalid("a proof lacks its message"))?))
         })
     }
 
-    /// Visits all of a trader's entries, oldest first, holding one page at a time.
-    pub(crate) fn replay(
-        &self,
-        account: Key,
-        mut visit: impl FnMut(Entry) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let list = List { subject: Subject::Account(account), kind: None };
-        self.read(|database| {
-            let (mut starts, mut id) = (vec![], self.head(database, list)?);
-            while id != 0 {
-                starts.push(id);
-                id = list.walk(database, id, PAGE_MAX)?.1;
+    /// The markets and assets of the founding, and those whose listing has been stored since.
+    pub fn names(&self) -> Result<Names, Error> {
+        let (mut names, mut replay) =
+            (self.0.founding_names.clone(), self.replay(Subject::Listings)?);
+        while let Some(rows) = self.next_run(&mut replay)? {
+            for row in rows {
+                names.learn(&decode(&row.body)?);
             }
-            starts.into_iter().rev().try_for_each(|start| {
-                let (rows, _) = list.walk(database, start, PAGE_MAX)?;
-                rows.into_iter().rev().try_for_each(|row| visit(row.entry()?))
-            })
+        }
+        Ok(names)
+    }
+
+    /// Starts at the oldest of the entries that `subject` has now.
+    pub(crate) fn replay(&self, subject: Subject) -> Result<Replay, Error> {
+        let list = List { subject, kind: None };
+        self.read(|database| {
+            let (mut ends, mut id) = (vec![], self.head(database, list)?);
+            while id != 0 {
+                ends.push(id);
+                id = list.row(database, id)?.links.milestone;
+            }
+            Ok(Replay { list, ends, read_through: 0 })
         })
+    }
+
+    /// The entries up to the next milestone, oldest first.
+    pub(crate) fn next_run(&self, replay: &mut Replay) -> Result<Option<Vec<Row>>, Error> {
+        let Some(end) = replay.ends.pop() else { return Ok(None) };
+        let after = std::mem::replace(&mut replay.read_through, end);
+        let (mut rows, _) = self.read(|it| replay.list.walk(it, end, after, MILESTONE_EVERY))?;
+        rows.reverse();
+        Ok(Some(rows))
+    }
+
+    pub(crate) fn index(&self) -> &RwLock<Index> {
+        &self.0.index
+    }
+
+    pub(crate) fn progress(&self, ledger: LedgerId) -> Progress {
+        self.0.index.read().ledgers[ledger.index()].clone()
     }
 
     fn page<T>(
         &self,
         list: List,
         paging: Paging,
-        item: fn(Row) -> Result<T, Error>,
+        item: fn(Row, bool) -> Result<T, Error>,
     ) -> Result<Page<T>, Error> {
         self.read(|database| {
-            let coverage = coverage(database)?;
+            let ledgers = self.0.index.read().ledgers.clone();
             let start = match paging.before {
                 None => self.head(database, list)?,
                 Some(id) => Row::find(database, id)?
                     .and_then(|row| list.after(&row))
                     .ok_or(Error::UnknownPage)?,
             };
-            let (rows, rest) = list.walk(database, start, paging.size())?;
+            let (rows, rest) = list.walk(database, start, 0, paging.size())?;
             let next = rows.last().map(|row| row.id).filter(|_| rest != 0);
-            Ok(Page {
-                items: rows.into_iter().map(item).collect::<Result<_, _>>()?,
-                next,
-                coverage,
-            })
+            let items = rows.into_iter().map(|row| {
+                let undone = ledgers[row.label.ledger.index()].is_undone(&row);
+                item(row, undone)
+            });
+            let coverage = (0..).map(LedgerId).zip(&ledgers).map(|(id, it)| it.coverage(id));
+            Ok(Page { items: items.collect::<Result<_, _>>()?, next, coverage: coverage.collect() })
         })
     }
 
     fn head(&self, database: &Connection, list: List) -> Result<u64, Error> {
-        Ok(self.heads.read().get(database, list.subject)?.newest(list.kind))
+        Ok(self.0.index.read().heads.get(database, list.subject)?.newest(list.kind))
     }
 
     fn read<T>(&self, work: impl FnOnce(&Connection) -> Result<T, Error>) -> Result<T, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let idle = self.idle.lock().pop();
-        let database = idle.map_or_else(|| Connection::open_with_flags(&*self.path, flags), Ok)?;
+        let idle = self.0.idle.lock().pop();
+        let database = idle.map_or_else(|| Connection::open_with_flags(&self.0.path, flags), Ok)?;
         let result = work(&database);
-        self.idle.lock().push(database);
+        self.0.idle.lock().push(database);
         result
     }
 }
 
 impl List {
-    /// Up to `count` entries from `id` back, and the id that follows them.
+    /// Up to `count` entries from `id` back, all above `floor`, and the id that follows them.
     fn walk(
         self,
         database: &Connection,
         mut id: u64,
+        floor: u64,
         count: u32,
     ) -> Result<(Vec<Row>, u64), Error> {
         let snapshot = database.unchecked_transaction()?;
         let mut rows = vec![];
-        while id != 0 && rows.len() < count as usize {
-            let broken = || Refusal::invalid("a list of entries is broken");
-            let row = Row::find(&snapshot, id)?.ok_or_else(broken)?;
-            id = self.after(&row).filter(|after| *after < row.id).ok_or_else(broken)?;
+        while id > floor && rows.len() < count as usize {
+            let row = self.row(&snapshot, id)?;
+            id = self.after(&row).expect("it is in this list");
             rows.push(row);
         }
         Ok((rows, id))
     }
 
+    /// Entry `id`, which this list points at.
+    fn row(self, database: &Connection, id: u64) -> Result<Row, Error> {
+        let row = Row::find(database, id)?.filter(|row| row.id == id && self.after(row).is_some());
+        row.ok_or_else(|| Error::Damaged(format!("entry {id} is missing")))
+    }
+
     /// The id that follows `row`, if `row` is in this list.
-    fn after(self, row: &Row) -> Option<u64> {
+    fn after(self, Row { label, links, .. }: &Row) -> Option<u64> {
         match self.kind {
-            _ if row.subject != self.subject => None,
-            None => Some(row.previous),
-            Some(kind) => (row.kind == kind as u8).then_some(row.previous_of_kind),
+            _ if label.subject != self.subject => None,
+            None => Some(links.previous),
+            Some(kind) => (label.kind == kind as u8).then_some(links.previous_of_kind),
         }
     }
 }
 
-impl Row {
-    fn find(database: &Connection, id: u64) -> Result<Option<Self>, Error> {
-        let mut select = database.prepare_cached("SELECT * FROM entries WHERE id = ?")?;
-        let found = select.query_row([id.cast_signed()], |row| row.try_into()).optional()?;
-        let Some((id, subject, kind, previous, previous_of_kind, ledger, block, stamp, body)) =
-            found
-        else {
-            return Ok(None);
-        };
-        let (subject, ledger, stamp) =
-            (decode(Vec::as_slice(&subject))?, LedgerId(ledger), Stamp(stamp));
-        Ok(Some(Self { id, subject, kind, previous, previous_of_kind, ledger, block, stamp, body }))
-    }
-
-    fn entry(self) -> Result<Entry, Error> {
-        let Row { id, ledger, block, stamp, body, .. } = self;
-        let event = decode(&body)?;
-        let (_, kind) = filing(&event).ok_or_else(|| Refusal::invalid("it is nobody's event"))?;
-        Ok(Entry { id, ledger, block, stamp, kind, event })
-    }
-
-    fn proven(self) -> Result<Proven, Error> {
-        let Row { id, ledger, block, stamp, body, .. } = self;
-        let (_, _, message): (i64, u64, _) = decode(&body)?;
-        Ok(Proven { id, ledger, block, stamp, message })
-    }
+fn entry(Row { id, label, body, .. }: Row, undone: bool) -> Result<Entry, Error> {
+    let (Label { ledger, block, stamp, .. }, event) = (label, decode(&body)?);
+    let (_, kind) = filing(&event).ok_or_else(|| Refusal::invalid("it is nobody's event"))?;
+    Ok(Entry { id, ledger, block, stamp, kind, event, undone })
 }
 
-fn coverage(database: &Connection) -> Result<Vec<Coverage>, Error> {
-    let mut cursors = database.prepare_cached("SELECT ledger, through FROM cursors ORDER BY 1")?;
-    let mut gaps =
-        database.prepare_cached("SELECT after, through FROM gaps WHERE ledger = ? ORDER BY 1")?;
-    let ledgers = cursors.query_map([], |row| {
-        let (ledger, through) = row.try_into()?;
-        let gaps =
-            gaps.query_map([ledger], |row| Ok(Gap { after: row.get(0)?, through: row.get(1)? }))?;
-        Ok(Coverage { ledger: LedgerId(ledger), through, gaps: gaps.collect::<Result<_, _>>()? })
-    })?;
-    Ok(ledgers.collect::<Result<_, _>>()?)
+fn proven(Row { id, label, body, .. }: Row, undone: bool) -> Result<Proven, Error> {
+    let Label { ledger, block, stamp, .. } = label;
+    let (_, _, message): (u64, u64, _) = decode(&body)?;
+    Ok(Proven { id, ledger, block, stamp, message, undone })
 }

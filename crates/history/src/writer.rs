@@ -1,21 +1,22 @@
-//! Stores records. A batch is stored whole, with its cursors, or not at all.
+//! Stores records. A batch is stored whole, with each ledger's new position, or not at all.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 
-use rusqlite::{Connection, Transaction, params};
+use rusqlite::{Connection, params};
 use wire::*;
 
-use crate::entry::{Subject, filing, is_liquidation, lien_of};
-use crate::heads::{Head, Heads};
-use crate::{Error, History, Kind};
+use crate::filer::Filer;
+use crate::heads::{Heads, Saved};
+use crate::progress::Progress;
+use crate::seal::seal;
+use crate::{Error, History, upgrade};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// The write-ahead log is synced only when it is folded into the database. Losing its tail to a
-/// power cut loses the matching cursors too, so those blocks are simply read again.
+/// power cut loses the matching positions too, so those blocks are simply read again.
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 16384;";
 
@@ -27,7 +28,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Opens the history in `folder`, and makes it if there is none.
+    /// Opens the history in `folder`. It makes one if there is none, and upgrades an old one.
     pub fn open(folder: &Path, deployment: &Deployment) -> Result<Self, Error> {
         std::fs::create_dir_all(folder)?;
         let lock = File::create(folder.join("history.lock"))?;
@@ -36,19 +37,20 @@ impl Writer {
             TryLockError::Error(error) => Error::Io(error),
         })?;
         let path = folder.join("history.sqlite");
-        let mut database = Connection::open(&path)?;
-        database.execute_batch(SETTINGS)?;
+        let mut database = connect(&path)?;
         match database.pragma_query_value(None, "user_version", |row| row.get(0))? {
-            0 => create(database.transaction()?, deployment)?,
-            FORMAT => {}
+            0 => create(&mut database, deployment)?,
+            1 => {
+                require_deployment(&database, deployment)?;
+                upgrade::from_format_1(database, &path, deployment)?;
+                database = connect(&path)?;
+            }
+            FORMAT => require_deployment(&database, deployment)?,
             other => return Err(Error::OtherFormat(other)),
         }
-        let id =
-            DeploymentId(database.query_row("SELECT deployment FROM about", [], |row| row.get(0))?);
-        if id != deployment.id {
-            return Err(Error::OtherDeployment(id));
-        }
-        let history = History::new(path, Heads::recover(&database)?);
+        let ledgers = deployment.ledger_ids().map(|ledger| Progress::load(&database, ledger));
+        let ledgers = ledgers.collect::<Result<_, _>>()?;
+        let history = History::new(path, deployment, Heads::recover(&database)?, ledgers);
         Ok(Self { database, history, _lock: lock })
     }
 
@@ -61,133 +63,68 @@ impl Writer {
     /// any that are missing in between become a gap.
     pub fn store(&mut self, records: &[(LedgerId, Record)]) -> Result<(), Error> {
         let batch = self.database.transaction()?;
-        let heads = self.history.heads.read();
-        let mut filer =
-            Filer { batch: &batch, heads: &heads, moved: HashMap::new(), last: heads.last };
+        let index = self.history.index().read();
+        let (mut filer, mut advanced) = (Filer::new(&batch, &index.heads), BTreeMap::new());
         for (ledger, record) in records {
-            if advance(&batch, *ledger, record)? {
-                filer.events(*ledger, record)?;
-                filer.proofs(*ledger, record)?;
+            let progress =
+                advanced.entry(*ledger).or_insert_with(|| index.ledgers[ledger.index()].clone());
+            if progress.advance(record) {
+                filer.record(*ledger, record)?;
             }
         }
-        let Filer { moved, last, .. } = filer;
-        drop(heads);
-
-        // A reader that sees the new cursors must see the new heads.
-        let mut heads = self.history.heads.write();
+        advanced.iter().try_for_each(|(ledger, progress)| progress.save(&batch, *ledger))?;
+        let (moved, last) = filer.finish();
+        drop(index);
         batch.commit()?;
-        heads.advance(moved, last);
-        let due = heads.are_due();
-        drop(heads);
+
+        // Readers find entries only through the index, so they see the whole batch at once.
+        let mut index = self.history.index().write();
+        index.heads.advance(moved, last);
+        advanced.into_iter().for_each(|(ledger, it)| index.ledgers[ledger.index()] = it);
+        let due = index.heads.are_due();
+        drop(index);
         if due { self.save() } else { Ok(()) }
+    }
+
+    /// Takes in a ledger's list of its restores. Entries of the blocks that they lost are marked
+    /// as undone, and the ledger's position moves back to the last block that was kept.
+    pub fn rewind(&mut self, ledger: LedgerId, restores: &[Restore]) -> Result<(), Error> {
+        let mut progress = self.history.progress(ledger);
+        progress.rewind(restores, self.history.index().read().heads.last);
+        progress.save(&self.database, ledger)?;
+        self.history.index().write().ledgers[ledger.index()] = progress;
+        Ok(())
     }
 
     /// Writes out what is otherwise found again at the next start, which makes that start quicker.
     pub fn save(&mut self) -> Result<(), Error> {
-        let saved = self.history.heads.read().save(&mut self.database)?;
-        *self.history.heads.write() = saved;
+        let saved = self.history.index().read().heads.save(&mut self.database)?;
+        self.history.index().write().heads = saved;
         Ok(())
     }
 }
 
-fn create(batch: Transaction, deployment: &Deployment) -> Result<(), Error> {
+fn connect(path: &Path) -> Result<Connection, Error> {
+    let database = Connection::open(path)?;
+    database.execute_batch(SETTINGS)?;
+    Ok(database)
+}
+
+pub(crate) fn create(database: &mut Connection, deployment: &Deployment) -> Result<(), Error> {
+    let batch = database.transaction()?;
     batch.execute_batch(include_str!("schema.sql"))?;
-    batch.execute("INSERT INTO about VALUES (?, 0)", [deployment.id.0])?;
-    for ledger in deployment.ledger_ids() {
-        batch.execute("INSERT INTO cursors VALUES (?, 0)", [ledger.0])?;
-    }
+    batch.execute(
+        "INSERT INTO about VALUES (?, ?)",
+        params![deployment.id.0, seal(&(), &Saved::default())],
+    )?;
+    deployment.ledger_ids().try_for_each(|ledger| Progress::default().save(&batch, ledger))?;
     Ok(batch.commit()?)
 }
 
-/// Moves the ledger's cursor to `record`, unless it is there already.
-fn advance(batch: &Transaction, ledger: LedgerId, record: &Record) -> Result<bool, Error> {
-    let mut cursor = batch.prepare_cached("SELECT through FROM cursors WHERE ledger = ?")?;
-    let through: u64 = cursor.query_row([ledger.0], |row| row.get(0))?;
-    if record.number <= through {
-        return Ok(false);
-    }
-    if record.effects.previous > through {
-        let gap = params![ledger.0, through, record.effects.previous];
-        batch.execute("INSERT INTO gaps VALUES (?, ?, ?)", gap)?;
-    }
-    let mut update = batch.prepare_cached("UPDATE cursors SET through = ? WHERE ledger = ?")?;
-    update.execute(params![record.number, ledger.0])?;
-    Ok(true)
-}
-
-/// Files one batch. The heads that it moves are its own until it commits.
-struct Filer<'a> {
-    batch: &'a Connection,
-    heads: &'a Heads,
-    moved: HashMap<Subject, Head>,
-    last: u64,
-}
-
-impl Filer<'_> {
-    fn events(&mut self, ledger: LedgerId, record: &Record) -> Result<(), Error> {
-        for event in &record.effects.events {
-            let Some((account, kind)) = filing(event) else { continue };
-            let body = encode(event);
-            self.file(ledger, record, Subject::Account(account), kind, &body)?;
-            if is_liquidation(event) {
-                self.file(ledger, record, Subject::Liquidations, kind, &body)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Keeps each proof once, and files a pointer into it under every lien that it names.
-    fn proofs(&mut self, ledger: LedgerId, record: &Record) -> Result<(), Error> {
-        for delivery in &record.effects.deliveries {
-            let Some(proof) = record.block.proofs.get(delivery.proof as usize) else {
-                return Err(Refusal::invalid("a delivery names no proof of its block").into());
-            };
-            let applied = (proof.run.start..).zip(&proof.run.messages);
-            let receipts: Vec<_> = applied
-                .filter(|(position, _)| *position >= delivery.before.size)
-                .filter_map(|(position, payload)| Some((position, payload.message().ok()?)))
-                .filter_map(|(position, message)| Some((lien_of(&message)?, position, message)))
-                .collect();
-            if receipts.is_empty() {
-                continue;
-            }
-            let mut keep = self.batch.prepare_cached("INSERT INTO proofs (body) VALUES (?)")?;
-            let id = keep.insert([encode(&(proof, delivery))])?;
-            for (lien, position, message) in receipts {
-                let pointer = encode(&(id, position, message));
-                self.file(ledger, record, Subject::Lien(lien), Kind::Lien, &pointer)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn file(
-        &mut self,
-        ledger: LedgerId,
-        record: &Record,
-        subject: Subject,
-        kind: Kind,
-        body: &[u8],
-    ) -> Result<(), Error> {
-        let head = match self.moved.entry(subject) {
-            Entry::Occupied(head) => head.into_mut(),
-            Entry::Vacant(place) => place.insert(self.heads.get(self.batch, subject)?),
-        };
-        self.last += 1;
-        self.batch
-            .prepare_cached("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?
-            .execute(params![
-                self.last,
-                encode(&subject),
-                kind as u8,
-                head.newest(None),
-                head.newest(Some(kind)),
-                ledger.0,
-                record.number,
-                record.block.stamp.0,
-                body
-            ])?;
-        head.set(kind, self.last);
-        Ok(())
+fn require_deployment(database: &Connection, deployment: &Deployment) -> Result<(), Error> {
+    let id = database.query_row("SELECT deployment FROM about", [], |row| row.get(0))?;
+    match DeploymentId(id) {
+        id if id == deployment.id => Ok(()),
+        other => Err(Error::OtherDeployment(other)),
     }
 }

@@ -6,21 +6,12 @@ pub const ADA: Key = Key([1; 32]);
 pub const BOB: Key = Key([7; 32]);
 pub const FERROW: LedgerId = LedgerId(1);
 
-/// A venue and one collateral ledger. The history reads nothing else of it but its id.
+/// A venue with one market, and one collateral ledger with one asset.
 pub fn deployment(id: u8) -> Deployment {
-    let keys = KeySet([ADA; KEYS]);
-    let ledger =
-        LedgerInfo { name: "any".into(), operators: keys, link_keys: keys, replicas: vec![] };
-    Deployment {
-        id: DeploymentId([id; 16]),
-        drill: false,
-        protocol: Protocol::default(),
-        venue: VenueTerms::default(),
-        ledgers: vec![ledger; 2],
-        assets: vec![],
-        markets: vec![],
-        later: Default::default(),
-    }
+    let mut deployment = ledger::testing::deployment(1);
+    deployment.markets[0].name = "BTC".into();
+    deployment.assets[0].name = "FERRO".into();
+    Deployment { id: DeploymentId([id; 16]), ..deployment }
 }
 
 /// The venue's block `number`, stamped that many seconds after 1970.

@@ -46,10 +46,10 @@ fn a_restart_resumes_without_gaps_or_doubles() {
     drop(writer);
 
     let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
-    assert_eq!(writer.history().coverage().unwrap()[0].through, 3);
+    assert_eq!(writer.history().coverage(LedgerId::VENUE).through, 3);
     writer.store(&blocks[1..]).unwrap();
     assert_eq!(pages(&writer.history(), ADA, None, 10), [[4, 3, 2, 1]]);
-    assert_eq!(writer.history().coverage().unwrap()[0].gaps, []);
+    assert_eq!(writer.history().coverage(LedgerId::VENUE).gaps, []);
 }
 
 #[test]
@@ -71,9 +71,16 @@ fn missing_blocks_are_named_on_every_page() {
     let mut after_an_election = block(3, vec![]);
     after_an_election.1.effects.previous = 1;
     writer.store(&[block(1, vec![]), after_an_election, block(9, vec![])]).unwrap();
+    let gaps = vec![Blocks { after: 3, through: 8 }];
     let expected = [
-        Coverage { ledger: LedgerId::VENUE, through: 9, gaps: vec![Gap { after: 3, through: 8 }] },
-        Coverage { ledger: FERROW, through: 0, gaps: vec![] },
+        Coverage {
+            ledger: LedgerId::VENUE,
+            through: 9,
+            stamp: Stamp(9_000_000),
+            gaps,
+            undone: vec![],
+        },
+        Coverage { ledger: FERROW, through: 0, stamp: Stamp(0), gaps: vec![], undone: vec![] },
     ];
     assert_eq!(writer.history().liquidations(Paging::default()).unwrap().coverage, expected);
 }

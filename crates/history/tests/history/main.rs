@@ -1,8 +1,12 @@
 //! The history, fed with made-up records.
 
+mod damage;
 mod fixture;
 mod lists;
+mod receipts;
+mod restores;
 mod statements;
+mod upgrade;
 
 use tempfile::TempDir;
 use tidewater_history::Writer;

@@ -1,23 +1,30 @@
-use tidewater_history::*;
+use tidewater_history::{Closing, Error, Statement, Writer};
 use wire::*;
 
 use crate::fixture::*;
 use crate::open;
 
-const HEADER: &str = "time,block,kind,market,size,price,realised,fee,reference,change,total\n";
+const HEADER: &str = "time,block,kind,market,size,price,realised,fee,reference,change,total,\
+    asset,units,lien,reason,trade,client_id\n";
 
-fn statement(writer: &Writer, number: u64, account: Account) -> Result<String, Error> {
-    let at = BlockInfo { number, stamp: Stamp(number * 1_000_000), ..BlockInfo::default() };
-    let mut csv = Vec::new();
-    writer.history().statement(
-        ADA,
-        &Closing { at, account, markets: vec!["BTC".into()] },
-        &mut csv,
-    )?;
-    Ok(String::from_utf8(csv).unwrap().strip_prefix(HEADER).unwrap().to_owned())
+/// Its lines, without their empty cells at the end.
+pub fn text(statement: Result<Statement, Error>) -> Result<String, Error> {
+    let csv = String::from_utf8(statement?.collect::<Result<Vec<_>, _>>()?.concat()).unwrap();
+    let lines = csv.strip_prefix(HEADER).unwrap().lines();
+    Ok(lines.map(|line| format!("{}\n", line.trim_end_matches(','))).collect())
 }
 
-fn account(cash: &str, balance: &str, positions: Vec<Position>) -> Account {
+pub fn statement(writer: &Writer, number: u64, account: Account) -> Result<String, Error> {
+    statement_of(ADA, writer, number, account)
+}
+
+fn statement_of(key: Key, writer: &Writer, number: u64, account: Account) -> Result<String, Error> {
+    let at = BlockInfo { number, stamp: Stamp(number * 1_000_000), ..BlockInfo::default() };
+    let (history, Account { margin, positions, .. }) = (writer.history(), account);
+    text(history.statement(key, Some(Closing { at, margin, positions, names: history.names()? })))
+}
+
+pub fn account(cash: &str, balance: &str, positions: Vec<Position>) -> Account {
     let margin = Margin { cash: usd(cash), balance: usd(balance), ..Margin::default() };
     Account { margin, positions, ..Account::default() }
 }
@@ -83,4 +90,83 @@ fn a_statement_of_several_pages_is_whole_and_in_order() {
     let csv = statement(&writer, 1, account("2500", "2500", vec![])).unwrap();
     let totals = csv.lines().map(|line| line.rsplit(',').next().unwrap().parse::<u32>().unwrap());
     assert!(totals.eq((1..=2_500).chain([2_500, 2_500])));
+}
+
+#[test]
+fn a_long_statement_comes_in_small_pieces() {
+    let (_folder, mut writer) = open();
+    let fills = (1..=600).map(|cash| fill(ADA, "1", "0", &cash.to_string()));
+    writer.store(&[block(1, fills.collect())]).unwrap();
+    let lines =
+        |piece: Result<Vec<u8>, _>| str::from_utf8(&piece.unwrap()).unwrap().lines().count();
+    let pieces = writer.history().statement(ADA, None).unwrap();
+    assert_eq!(pieces.map(lines).collect::<Vec<_>>(), [257, 256, 88, 1]);
+}
+
+#[test]
+fn a_statement_that_does_not_add_up_is_an_error_unless_a_gap_explains_it() {
+    let (_folder, mut writer) = open();
+    let fills = [(5, "39"), (6, "38"), (7, "50")];
+    writer.store(&fills.map(|(at, cash)| block(at, vec![fill(ADA, "0", "1", cash)]))).unwrap();
+    let failure =
+        |number, cash, balance| match statement(&writer, number, account(cash, balance, vec![])) {
+            Err(Error::Unbalanced { block, lines, venue }) => format!("{block}: {lines}, {venue}"),
+            other => panic!("{other:?}"),
+        };
+    assert!(statement(&writer, 6, account("38", "38", vec![])).is_ok());
+    assert_eq!(failure(6, "30", "30"), "6: 38, 30");
+    assert_eq!(failure(6, "38", "31"), "6: 38, 31");
+    assert_eq!(failure(7, "50", "50"), "7: 38, 51");
+}
+
+#[test]
+fn the_funds_statement_shows_the_fees_that_it_received() {
+    let (_folder, mut writer) = open();
+    writer.store(&[block(1, vec![fill(ADA, "0", "3", "-3")])]).unwrap();
+    let csv = statement_of(Key::FUND, &writer, 1, account("3", "3", vec![])).unwrap();
+    assert_eq!(csv.lines().next(), Some("1970-01-01T00:00:01.000000Z,1,fees_received,,,,,,,3,3"));
+}
+
+#[test]
+fn a_seizure_shows_its_asset_units_price_and_fee_and_a_late_one_gives_them_back() {
+    let (_folder, mut writer) = open();
+    let (id, asset, lien) = (SeizureId(4), AssetId(0), LienId { ledger: FERROW, serial: 7 });
+    let (amount, value, reason) = (Amount::whole(20), usd("1950"), SeizureReason::Release);
+    let seizure = Seizure { id, lien, asset, amount, value, reason };
+    let assets = vec![AssetPrice { asset, price: Price::whole(100) }];
+    let figures = Some(Box::new(Figures { assets, ..Figures::default() }));
+    let (amount, value, cut) = (Amount::whole(3), usd("300"), Usd::ZERO);
+    let payout = Payout { id: PayoutId(2), to: ADA, asset, amount, value, cut };
+    let events = vec![
+        Event::Seizure { account: ADA, seizure, figures },
+        cash(ADA, CashReason::Seizure { seizure: id }, "1950", "1950"),
+        Event::Payout { account: ADA, payout },
+        cash(ADA, CashReason::Payout { payout: payout.id }, "-300", "1650"),
+        Event::SeizureSettled { account: ADA, seizure, executed: false },
+        cash(ADA, CashReason::LateSeizure { seizure: id }, "-1950", "-300"),
+    ];
+    writer.store(&[block(1, events)]).unwrap();
+    let expected = "\
+1970-01-01T00:00:01.000000Z,1,seizure,,,100,,50,4,1950,1950,FERRO,20,1-7,release
+1970-01-01T00:00:01.000000Z,1,payout,,,,,,2,-300,1650,FERRO,3
+1970-01-01T00:00:01.000000Z,1,late_seizure,,,100,,-50,4,-1950,-300,FERRO,20,1-7,release
+1970-01-01T00:00:01.000000Z,1,cash,,,,,,,,-300
+";
+    assert_eq!(text(writer.history().statement(ADA, None)).unwrap(), expected);
+}
+
+#[test]
+fn without_the_venue_a_statement_ends_with_the_cash_and_knows_later_listings() {
+    let (_folder, mut writer) = open();
+    let market = Market { id: MarketId(9), name: "DOGE".into(), ..deployment(1).markets.remove(0) };
+    let Event::Fill { account, fill } = fill(ADA, "0", "1", "-1") else { unreachable!() };
+    let (trade, client_id) = (Some(TradeId(31)), Some(ClientOrderId([5; 16])));
+    let fill = Event::Fill { account, fill: Fill { market: market.id, trade, client_id, ..fill } };
+    let listing = Event::Operated { operation: Box::new(Operation::SetMarket { market }) };
+    writer.store(&[block(1, vec![listing, fill]), block(2, vec![])]).unwrap();
+    let expected = "\
+1970-01-01T00:00:01.000000Z,1,fill,DOGE,2,100,0,1,9,-1,-1,,,,,31,05050505050505050505050505050505
+1970-01-01T00:00:02.000000Z,2,cash,,,,,,,,-1
+";
+    assert_eq!(text(writer.history().statement(ADA, None)).unwrap(), expected);
 }

@@ -53,11 +53,11 @@ fn possessions(account: &Value, collateral: &Value) -> Value {
     })
 }
 
-/// Without the time and block of the closing lines, which are those of the asking.
-fn entries(statement: &str) -> Vec<&str> {
+/// The release's columns, without the time and block of the closing lines, which are the asking's.
+fn entries(statement: &str) -> Vec<Vec<&str>> {
     let closing = statement.lines().position(|line| line.contains(",cash,")).unwrap();
-    let lines = statement.lines().enumerate();
-    lines.map(|(n, it)| if n < closing { it } else { it.splitn(3, ',').last().unwrap() }).collect()
+    let lines = statement.lines().map(|line| line.split(',').take(11)).enumerate();
+    lines.map(|(n, cells)| cells.skip(if n < closing { 0 } else { 2 }).collect()).collect()
 }
 
 /// Each replica has a snapshot, and a log tail with a liquidation, a payout and a release.
@@ -87,7 +87,9 @@ async fn a_folder_of_the_first_release_opens_whole_and_trades_on() {
     }
 
     let receipts = shell.json("proof list 1-3").await;
-    assert_eq!(receipts, said_json("receipts"));
+    let mut listed = said_json("receipts");
+    listed.as_array_mut().unwrap().iter_mut().for_each(|it| it["undone"] = json!(false));
+    assert_eq!(receipts, listed);
     let receipt = shell.text(&format!("proof export {}", receipts[0]["id"])).await;
     fs::write(shell.path().join("receipt"), receipt).unwrap();
     assert_eq!(shell.json("proof verify receipt").await["message"], receipts[0]["message"]);

@@ -5,11 +5,11 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use api::{Remote, RemoteError};
+use api::{Remote, RemoteError, RemoteStatement};
 use cluster::Site;
 use history::{Page, ProofFile, Proven};
 use serde_json::json;
-use wire::{Asset, KEYS, Key, KeySet, LienId, Message, Refusal};
+use wire::{Amount, Asset, KEYS, Key, KeySet, LienId, Message, Refusal};
 
 use super::KeyFile;
 use crate::failure::{Failure, Outcome};
@@ -21,7 +21,7 @@ const PROOF_BYTES_MAX: u64 = 8 << 20;
 
 /// Which gateway to ask.
 #[derive(clap::Args)]
-struct Api {
+pub struct Api {
     /// A gateway that keeps history [default: the local cluster's]
     #[arg(long, env = "TIDEWATER_API", value_name = "URL")]
     api: Option<String>,
@@ -96,7 +96,7 @@ struct Verify {
 }
 
 impl Api {
-    fn connect(&self) -> Outcome<Remote> {
+    pub fn connect(&self) -> Outcome<Remote> {
         let local = || {
             let site = Site::open(self.deployment.path.parent()?).ok()?;
             Some(format!("http://{}", site.gateway().ok()?.http))
@@ -111,17 +111,23 @@ impl Api {
 impl Statement {
     pub async fn run(self, output: Output) -> Outcome {
         let account = self.key.account_or_own(self.account)?;
-        let (mut csv, gaps) = self.api.connect()?.statement(account)?;
+        let RemoteStatement { mut csv, gaps, history_only } =
+            self.api.connect()?.statement(account)?;
+        if history_only {
+            eprintln!(
+                "warning: the venue did not answer, so this ends with the cash last recorded"
+            );
+        }
         warn_of(gaps, "what they changed is on the not_recorded lines");
         if output.json {
             let mut lines = csv::Reader::from_reader(csv);
             return lines.deserialize().try_for_each(|line| {
-                let line: BTreeMap<String, Option<String>> = line.map_err(io::Error::from)?;
+                let line: BTreeMap<String, Option<String>> = line.map_err(broke_off)?;
                 output.show(&line, "")
             });
         }
         match io::copy(&mut csv, &mut io::stdout()) {
-            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(broke_off(error)),
             _ => Ok(()),
         }
     }
@@ -153,10 +159,26 @@ impl Verify {
         file.verify(&deployment, self.epoch.zip(keys))?;
         let (checkpoint, what) = (file.checkpoint(), describe(&file.message, &deployment.assets));
         let (source, block) = (&deployment.ledger(checkpoint.source)?.name, checkpoint.block);
-        let data = json!({ "message": file.message, "source": source, "block": block });
+        let (destination, lane, position) =
+            (&deployment.ledger(checkpoint.destination)?.name, file.excerpt.lane, file.position());
+        let lane_epoch = checkpoint.lane_epoch;
+        let data = json!({
+            "message": file.message,
+            "source": source,
+            "destination": destination,
+            "lane": lane,
+            "lane_epoch": lane_epoch,
+            "position": position,
+            "block": block,
+        });
         output.show(
             &data,
-            format_args!("Proven: {what}.\nA quorum of {source} signed for it at block {block}."),
+            format_args!(
+                "Proven: {what}.\n\
+                 It is message {position} of lane {lane} from {source} to {destination}, in lane \
+                 epoch {lane_epoch}. Any receipt with the same place is a copy.\n\
+                 A quorum of {source} signed that it had been sent by block {block}."
+            ),
         )
     }
 }
@@ -172,6 +194,10 @@ fn list(remote: &Remote, lien: LienId) -> Outcome<Vec<Proven>> {
         };
         before = format!("?before={next}");
     }
+}
+
+fn broke_off(cause: impl std::fmt::Display) -> Failure {
+    Failure::new("incomplete", format!("the statement broke off ({cause}); see the gateway's log"))
 }
 
 fn warn_of(gaps: usize, effect: &str) {
@@ -196,6 +222,9 @@ fn read_proof(path: &Path) -> Outcome<ProofFile> {
 /// An asset that is not among `assets`, having been listed later, goes by its number.
 fn describe(message: &Message, assets: &[Asset]) -> String {
     match message {
+        Message::Locked { lien, owner, added: Amount::ZERO, expiry, .. } => {
+            format!("extension of lien {lien}, until height {expiry}, by {owner}")
+        }
         Message::Locked { lien, owner, asset, added, expiry } => {
             let name = assets.get(asset.index()).map(|it| it.name.clone());
             let asset = name.unwrap_or_else(|| format!("of asset {asset}"));

@@ -1,0 +1,86 @@
+//! An entry as it is stored. Every row is checked against its checksum as it is read.
+
+use rusqlite::{Connection, params};
+use wire::{LedgerId, Stamp, decode, encode};
+
+use crate::Error;
+use crate::entry::Subject;
+use crate::seal::checksum;
+
+/// Where an entry is filed, and when it happened.
+#[derive(Clone, Copy, borsh::BorshSerialize)]
+pub(crate) struct Label {
+    pub subject: Subject,
+    pub kind: u8,
+    pub ledger: LedgerId,
+    pub block: u64,
+    pub stamp: Stamp,
+}
+
+/// The ids of earlier entries of the same subject. Ids start at 1, so 0 stands for none.
+#[derive(Clone, Copy, borsh::BorshSerialize)]
+pub(crate) struct Links {
+    pub previous: u64,
+    pub previous_of_kind: u64,
+    /// The last milestone before this entry. Following these crosses a long list in few steps.
+    pub milestone: u64,
+}
+
+pub(crate) struct Row {
+    pub id: u64,
+    pub label: Label,
+    pub links: Links,
+    pub body: Vec<u8>,
+}
+
+impl Row {
+    pub fn insert(&self, database: &Connection) -> Result<(), Error> {
+        let Self { id, label, links, body } = self;
+        database
+            .prepare_cached("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
+            .execute(params![
+                id,
+                encode(&label.subject),
+                label.kind,
+                links.previous,
+                links.previous_of_kind,
+                links.milestone,
+                label.ledger.0,
+                label.block,
+                label.stamp.0,
+                body,
+                self.checksum()
+            ])?;
+        Ok(())
+    }
+
+    pub fn find(database: &Connection, id: u64) -> Result<Option<Self>, Error> {
+        let mut select = database.prepare_cached("SELECT * FROM entries WHERE id = ?")?;
+        select.query([id.cast_signed()])?.next()?.map(Self::read).transpose()
+    }
+
+    /// Reads a whole row of the `entries` table.
+    pub fn read(columns: &rusqlite::Row) -> Result<Self, Error> {
+        let label = Label {
+            subject: decode(&columns.get::<_, Vec<u8>>(1)?)?,
+            kind: columns.get(2)?,
+            ledger: LedgerId(columns.get(6)?),
+            block: columns.get(7)?,
+            stamp: Stamp(columns.get(8)?),
+        };
+        let links = Links {
+            previous: columns.get(3)?,
+            previous_of_kind: columns.get(4)?,
+            milestone: columns.get(5)?,
+        };
+        let row = Self { id: columns.get(0)?, label, links, body: columns.get(9)? };
+        if row.checksum() != columns.get::<_, u32>(10)? {
+            return Err(Error::Damaged(format!("entry {} fails its checksum", row.id)));
+        }
+        Ok(row)
+    }
+
+    fn checksum(&self) -> u32 {
+        checksum(&(self.id, self.label, self.links), &self.body)
+    }
+}

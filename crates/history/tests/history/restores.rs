@@ -1,0 +1,67 @@
+use tidewater_history::*;
+use wire::*;
+
+use crate::fixture::*;
+use crate::open;
+use crate::statements::text;
+
+/// Block `number` with a fill that left `cash`, stamped `seconds` after 1970.
+fn filled(number: u64, seconds: u64, cash: &str) -> (LedgerId, Record) {
+    let (ledger, mut record) = block(number, vec![fill(ADA, "0", "1", cash)]);
+    record.block.stamp = Stamp(seconds * 1_000_000);
+    (ledger, record)
+}
+
+fn restore(kept: u64, seconds: u64) -> Restore {
+    Restore { kept, stamp: Stamp(seconds * 1_000_000) }
+}
+
+/// The block of each of Ada's entries, oldest first, and whether it was undone.
+fn entries(writer: &Writer) -> Vec<(u64, bool)> {
+    let page = writer.history().account(ADA, None, Paging::default()).unwrap();
+    page.items.iter().rev().map(|entry| (entry.block, entry.undone)).collect()
+}
+
+#[test]
+fn a_restore_marks_what_it_undid_and_its_block_numbers_are_stored_again() {
+    let (folder, mut writer) = open();
+    writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2"), filled(5, 5, "-9")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)]).unwrap();
+    drop(writer);
+    let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    writer.store(&[filled(2, 50, "-2")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)]).unwrap();
+
+    assert_eq!(entries(&writer), [(1, false), (2, true), (5, true), (2, false)]);
+    let Coverage { through, gaps, undone, .. } = writer.history().coverage(LedgerId::VENUE);
+    assert_eq!((through, gaps, undone), (2, vec![], vec![Blocks { after: 1, through: 5 }]));
+    let expected = "\
+1970-01-01T00:00:01.000000Z,1,fill,BTC,2,100,0,1,9,-1,-1
+1970-01-01T00:00:02.000000Z,2,undone_fill,BTC,2,100,,,9,,-1
+1970-01-01T00:00:05.000000Z,5,undone_fill,BTC,2,100,,,9,,-1
+1970-01-01T00:00:50.000000Z,2,fill,BTC,2,100,0,1,9,-1,-2
+1970-01-01T00:00:50.000000Z,2,cash,,,,,,,,-2
+";
+    assert_eq!(text(writer.history().statement(ADA, None)).unwrap(), expected);
+}
+
+#[test]
+fn a_later_backup_of_the_first_chain_undoes_all_that_followed_the_first_restore() {
+    let (_folder, mut writer) = open();
+    writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)]).unwrap();
+    writer.store(&[filled(2, 50, "-2")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(2, 90)]).unwrap();
+    writer.store(&[filled(2, 2, "-2")]).unwrap();
+    assert_eq!(entries(&writer), [(1, false), (2, true), (2, true), (2, false)]);
+}
+
+#[test]
+fn a_statement_waits_for_a_restore_that_the_history_has_not_seen() {
+    let (_folder, mut writer) = open();
+    writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
+    let at = BlockInfo { number: 2, stamp: restore(1, 50).stamp, ..BlockInfo::default() };
+    let (margin, positions, names) = Default::default();
+    let statement = writer.history().statement(ADA, Some(Closing { at, margin, positions, names }));
+    assert!(matches!(statement, Err(Error::Behind { .. })));
+}
