@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::extract::State;
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{Request, State};
 use axum::response::Response as HttpResponse;
 use futures::{FutureExt, SinkExt, StreamExt};
 use gateway::limits::{IDLE_TIME_MAX, JUNK_COST, SUBSCRIPTION_COST};
@@ -16,19 +14,16 @@ use tokio::time::{Instant, interval_at};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use wire::stream::{FeedPosition, Response};
+use wire::stream::{Response, Resume};
 use wire::{BlockInfo, Event, Key, LedgerId, MarketId, Refusal, Topic, View};
 
 use crate::json::parse;
 use crate::problem::{Problem, malformed};
+use crate::websocket::{self, Error, Message, WebSocket};
 
 const PING_EVERY: Duration = Duration::from_secs(20);
-/// The largest message that a client may send, and the buffer that each socket reads into.
-const MESSAGE_BYTES_MAX: usize = 4_096;
-const READ_BYTES: usize = 512;
 /// How many messages that are ready together leave before the socket is read again.
 const BURST_MAX: usize = 256;
-const WRITE_BYTES: usize = 16 << 10;
 
 /// What a client sends. It chooses each subscription's `id`.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -40,7 +35,7 @@ pub enum FeedRequest {
         #[serde(default)]
         ledger: LedgerId,
         topic: FeedTopic,
-        resume: Option<FeedPosition>,
+        resume: Option<Resume>,
     },
     Unsubscribe {
         id: u64,
@@ -68,12 +63,14 @@ pub enum FeedMessage {
     Error { id: Option<u64>, error: Refusal },
 }
 
+type Numbered = (u64, Arc<Step>);
+
 struct Socket {
     gateway: Gateway,
     socket: WebSocket,
     allowance: Allowance,
-    subscriptions: Subscriptions<(u64, Arc<Step>)>,
-    _seat: Seat,
+    subscriptions: Subscriptions<Numbered>,
+    seat: Seat,
 }
 
 pub fn routes() -> OpenApiRouter<Gateway> {
@@ -86,51 +83,72 @@ pub fn routes() -> OpenApiRouter<Gateway> {
 #[utoipa::path(get, path = "/v1/feeds", responses((status = SWITCHING_PROTOCOLS, description = "The socket is open")))]
 async fn feeds(
     State(gateway): State<Gateway>,
-    Extension(_seat): Extension<Seat>,
-    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+    Extension(seat): Extension<Seat>,
+    request: Request,
 ) -> Result<HttpResponse, Problem> {
-    let upgrade = upgrade
-        .map_err(|why| Problem::malformed(format_args!("open this as a WebSocket ({why})")))?;
-    let upgrade = (upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX))
-        .read_buffer_size(READ_BYTES)
-        .write_buffer_size(WRITE_BYTES);
-    Ok(upgrade.on_upgrade(async |socket| {
+    let (response, opening) = websocket::accept(request)?;
+    tokio::spawn(seat.clone().serve(async move {
+        let Ok(socket) = opening.await else { return };
         let (allowance, subscriptions) = Default::default();
-        let mut socket = Socket { gateway, socket, allowance, subscriptions, _seat };
+        let mut socket = Socket { gateway, socket, allowance, subscriptions, seat };
         if let Err(error) = socket.run().await {
             tracing::debug!(%error, "a WebSocket ended");
         }
-    }))
+    }));
+    Ok(response)
 }
 
 impl Socket {
-    async fn run(&mut self) -> Result<(), axum::Error> {
+    async fn run(&mut self) -> Result<(), Error> {
         let mut heard = Instant::now();
         let mut pings = interval_at(heard + PING_EVERY, PING_EVERY);
         loop {
             tokio::select! {
-                message = async { self.allowance.restored().await; self.socket.recv().await } => {
+                message = async { self.allowance.restored().await; self.socket.next().await } => {
                     let Some(message) = message else { return Ok(()) };
                     heard = Instant::now();
                     self.receive(message).await?;
                 }
-                Some(first) = self.subscriptions.next() => {
-                    let ready = std::iter::from_fn(|| self.subscriptions.next().now_or_never().flatten());
-                    for (id, item) in [first].into_iter().chain(ready).take(BURST_MAX) {
-                        let message = item.map_or_else(|why| error(Some(id), why), |(sequence, step)| numbered(id, sequence, &step));
-                        self.socket.feed(message).await?;
-                    }
-                    self.socket.flush().await?;
-                }
+                Some(first) = self.subscriptions.next() => self.publish_ready(first).await?,
                 _ = pings.tick() => match heard.elapsed() < IDLE_TIME_MAX {
                     true => self.socket.send(Message::Ping(Default::default())).await?,
-                    false => return self.socket.close().await,
+                    false => return self.socket.close(None).await,
                 },
             }
         }
     }
 
-    async fn receive(&mut self, message: Result<Message, axum::Error>) -> Result<(), axum::Error> {
+    /// Gathers the steps that are ready into few writes.
+    async fn publish_ready(
+        &mut self,
+        first: (u64, Result<Numbered, Refusal>),
+    ) -> Result<(), Error> {
+        self.publish(first).await?;
+        for _ in 1..BURST_MAX {
+            let Some(Some(next)) = self.subscriptions.next().now_or_never() else { break };
+            self.publish(next).await?;
+        }
+        self.socket.flush().await
+    }
+
+    /// A step is turned into JSON once, and each reader's own two fields go in front.
+    async fn publish(&mut self, (id, item): (u64, Result<Numbered, Refusal>)) -> Result<(), Error> {
+        let admitted = item.and_then(|(sequence, step)| {
+            Ok((self.seat.room_for(step.text(render).len())?, sequence, step))
+        });
+        match admitted {
+            Ok((_room, sequence, step)) => {
+                let own = format!(r#"{{"id":{id},"sequence":{sequence},"#);
+                websocket::feed_text(&mut self.socket, own, &step.text(render)[1..]).await
+            }
+            Err(refusal) => {
+                self.subscriptions.remove(id);
+                self.socket.feed(error(Some(id), refusal)).await
+            }
+        }
+    }
+
+    async fn receive(&mut self, message: Result<Message, Error>) -> Result<(), Error> {
         self.allowance.charge(SUBSCRIPTION_COST);
         let request = match message {
             Ok(Message::Text(text)) => parse(text.as_bytes()),
@@ -138,7 +156,7 @@ impl Socket {
             Ok(_) => return Ok(()),
             Err(broken) => {
                 self.socket.send(error(None, malformed(&broken))).await?;
-                return Err(broken);
+                return websocket::close_for(&mut self.socket, &broken).await.and(Err(broken));
             }
         };
         let (id, done) = match request {
@@ -162,7 +180,7 @@ impl Socket {
         id: u64,
         ledger: LedgerId,
         topic: FeedTopic,
-        resume: Option<FeedPosition>,
+        resume: Option<Resume>,
     ) -> Result<(), Refusal> {
         self.subscriptions.remove(id);
         let upstream = self.gateway.upstream(ledger)?;
@@ -181,14 +199,12 @@ impl Socket {
     }
 }
 
-/// A step is turned into JSON once, and each reader's own two fields go in front.
-fn numbered(id: u64, sequence: u64, step: &Step) -> Message {
-    let shared = step.text(|response| match response {
+fn render(step: Response) -> String {
+    match step {
         Response::Snapshot { at, view, .. } => json(&FeedMessage::Snapshot { at, view }),
         Response::Update { at, events, .. } => json(&FeedMessage::Update { at, events }),
         _ => unreachable!("a step is a snapshot or an update"),
-    });
-    Message::text(format!(r#"{{"id":{id},"sequence":{sequence},{}"#, &shared[1..]))
+    }
 }
 
 fn error(id: Option<u64>, error: Refusal) -> Message {

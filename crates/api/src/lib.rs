@@ -4,9 +4,11 @@
 //! on the binary stream, and everything is answered through a [`Gateway`]. The OpenAPI document is
 //! made from the same declarations that route requests, so no route can be missing from it.
 
+mod archive;
 mod commands;
 mod extract;
 mod feeds;
+mod guards;
 mod json;
 mod lists;
 mod openapi;
@@ -16,35 +18,50 @@ mod problem;
 mod queries;
 mod remote;
 mod server;
+mod statement;
+mod websocket;
+
+use std::sync::Arc;
 
 use axum::Router;
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::get;
 use gateway::Gateway;
 use history::History;
 use utoipa_axum::router::OpenApiRouter;
 
 pub use feeds::FeedRequest;
+pub use guards::Sites;
 pub use json::parse;
-pub use remote::{Remote, RemoteError};
+pub use remote::{Remote, RemoteError, RemoteStatement};
 pub use server::{Tls, serve};
 
+use crate::archive::Archive;
+use crate::guards::Parameters;
 use crate::problem::{Fault, Problem};
 
 /// Every route. Without a `history`, those that need one say so.
-pub fn router(gateway: Gateway, history: Option<History>) -> Router {
+pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Router {
+    let of_history = lists::routes().merge(statement::routes());
     let (routes, declared) = OpenApiRouter::new()
-        .merge(commands::routes())
         .merge(queries::routes())
         .merge(pages::routes())
+        .merge(of_history.with_state(Archive::new(gateway.clone(), history)))
+        // A command's receipt is never refused for want of room, so commands come after this.
+        .layer(from_fn(guards::bound_large_answers))
+        .merge(commands::routes())
         .merge(feeds::routes())
         .merge(operations::routes())
-        .merge(lists::routes().with_state(lists::Archive::new(gateway.clone(), history)))
         .split_for_parts();
-    let document = axum::Json(openapi::complete(declared));
+    let document = openapi::complete(declared);
+    let parameters = Arc::new(Parameters::of(&document));
     routes
-        .route("/openapi.json", get(async || document))
+        .route_layer(from_fn_with_state(parameters, guards::refuse_unknown_parameters))
+        .route("/openapi.json", get(async || axum::Json(document)))
         .with_state(gateway)
         .merge(dashboard::router())
         .fallback(async || Problem::from(Fault::NoSuchRoute))
         .method_not_allowed_fallback(async || Problem::from(Fault::WrongMethod))
+        .layer(from_fn_with_state(Arc::new(sites), guards::refuse_other_sites))
+        .layer(map_response(guards::forbid_caching))
 }

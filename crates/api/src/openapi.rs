@@ -16,10 +16,12 @@ use crate::problem::Problem;
 )]
 struct Document;
 
-const FAILURES: [(&str, &str); 4] = [
+const FAILURES: [(&str, &str); 6] = [
     ("400", "The request is wrong"),
+    ("403", "The Host or Origin is not this gateway's"),
     ("404", "There is no such thing"),
     ("429", "Overloaded: wait, and resend"),
+    ("500", "The history is damaged"),
     ("503", "No answer in time: wait, and resend"),
 ];
 const BODY_FAILURES: [(&str, &str); 2] =
@@ -29,6 +31,11 @@ pub fn complete(declared: utoipa::openapi::OpenApi) -> Value {
     let mut document = json!(Document::openapi().merge_from(declared));
     let paths = document["paths"].as_object_mut().into_iter().flat_map(|paths| paths.values_mut());
     for operation in paths.filter_map(Value::as_object_mut).flat_map(|path| path.values_mut()) {
+        let summary = operation["summary"].clone();
+        let responses = operation["responses"].as_object_mut().into_iter().flatten();
+        for response in responses.filter_map(|(_, response)| response.as_object_mut()) {
+            response.entry("description").or_insert_with(|| summary.clone());
+        }
         let of_body = BODY_FAILURES.iter().filter(|_| operation.get("requestBody").is_some());
         for (status, description) in FAILURES.iter().chain(of_body).collect::<Vec<_>>() {
             let content =

@@ -1,13 +1,13 @@
 //! What operators and load balancers ask.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use client::Survey;
-use gateway::Gateway;
+use gateway::{Gateway, HistoryState, HistoryStatus};
+use serde::Serialize;
+use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -23,12 +23,22 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(metrics))
 }
 
-/// Every replica, and each link's lag and backlog
+#[derive(Serialize, ToSchema)]
+struct Status {
+    #[serde(flatten)]
+    survey: Survey,
+    /// This gateway's history of each ledger, if it keeps one. While any is stuck, `healthy` is false.
+    history: Option<Vec<HistoryStatus>>,
+}
+
+/// Every replica, each link's lag and backlog, and this gateway's history
 ///
 /// Whatever could not be reached has an `error`, and no figures.
-#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Survey)))]
-async fn status(State(gateway): State<Gateway>) -> Json<Arc<Survey>> {
-    Json(gateway.survey().await)
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+async fn status(State(gateway): State<Gateway>) -> Json<Status> {
+    let (mut survey, history) = (Survey::clone(&*gateway.survey().await), gateway.history_status());
+    survey.healthy &= history.iter().flatten().all(|it| it.state != HistoryState::Stuck);
+    Json(Status { survey, history })
 }
 
 /// Whether this process is serving

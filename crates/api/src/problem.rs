@@ -24,7 +24,7 @@ pub struct Problem {
 #[serde(untagged)]
 enum Cause {
     Refusal(Refusal),
-    Fault { code: Fault, message: &'static str },
+    Fault { code: Fault, message: String },
 }
 
 /// What is wrong with a request that no ledger was asked about.
@@ -37,6 +37,8 @@ pub enum Fault {
     TooSlow,
     UnknownReceipt,
     HistoryOff,
+    HistoryDamaged,
+    OtherSite,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -119,13 +121,18 @@ impl Fault {
                 StatusCode::NOT_FOUND,
                 "this gateway keeps no history; ask one that runs with --history",
             ),
+            Fault::HistoryDamaged => (StatusCode::INTERNAL_SERVER_ERROR, "ask another gateway"),
+            Fault::OtherSite => (
+                StatusCode::FORBIDDEN,
+                "the Host or Origin is not this gateway's; if it should be, give it --allow-host",
+            ),
         }
     }
 }
 
 impl From<Fault> for Problem {
     fn from(code: Fault) -> Self {
-        let error = Box::new(Cause::Fault { code, message: code.explained().1 });
+        let error = Box::new(Cause::Fault { code, message: code.explained().1.into() });
         let retry = if matches!(code, Fault::TooSlow) { Retry::Resend } else { Retry::No };
         Self { error, retry, block: None, stamp: None }
     }
@@ -149,6 +156,12 @@ impl From<history::Error> for Problem {
         match error {
             history::Error::UnknownPage => Refusal::invalid(error),
             history::Error::Behind { .. } => Refusal::unavailable(error),
+            history::Error::Damaged(_) | history::Error::Unbalanced { .. } => {
+                tracing::error!(%error, "the history is wrong");
+                let code = Fault::HistoryDamaged;
+                let message = format!("{error}. Meanwhile, {}", code.explained().1);
+                return Self { error: Box::new(Cause::Fault { code, message }), ..code.into() };
+            }
             _ => {
                 tracing::error!(%error, "the history could not be read");
                 Refusal::unavailable("the history could not be read")

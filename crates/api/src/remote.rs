@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gateway::HistoryStatus;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use ureq::http::Response;
@@ -12,11 +13,11 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::{Agent, Body};
 use wire::Key;
 
-use crate::lists::GAPS_HEADER;
+use crate::statement::{GAPS_HEADER, HISTORY_ONLY_HEADER};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
-/// A statement is written whole before any of it is sent.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(300);
+/// A gateway waits for a ledger, for its history and for a turn, each for at most 10 s.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(40);
 
 /// One gateway, at a URL such as `https://gateway.example.com`.
 pub struct Remote {
@@ -32,6 +33,21 @@ pub enum RemoteError {
     Unreachable { url: String, cause: String },
     #[error("{0}")]
     BadOption(String),
+}
+
+/// A statement as it arrives.
+pub struct RemoteStatement {
+    /// Reading it fails if the gateway breaks off.
+    pub csv: Box<dyn Read>,
+    /// How many runs of the venue's blocks the history lacks.
+    pub gaps: usize,
+    /// Whether the venue was silent, so that it ends with the cash at the last block stored.
+    pub history_only: bool,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    history: Option<Vec<HistoryStatus>>,
 }
 
 #[derive(Deserialize)]
@@ -74,13 +90,20 @@ impl Remote {
         self.parse(self.get(route)?)
     }
 
-    /// An account's statement, and how many gaps the history has.
-    pub fn statement(&self, account: Key) -> Result<(impl Read + use<>, usize), RemoteError> {
+    /// How the gateway's history of each ledger is doing, if it keeps one.
+    pub fn history(&self) -> Result<Option<Vec<HistoryStatus>>, RemoteError> {
+        self.json("/v1/status").map(|Status { history }| history)
+    }
+
+    pub fn statement(&self, account: Key) -> Result<RemoteStatement, RemoteError> {
         let response = self.get(&format!("/v1/accounts/{account}/statement"))?;
-        let gaps =
-            response.headers().get(GAPS_HEADER).and_then(|gaps| gaps.to_str().ok()?.parse().ok());
-        let gaps = gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?;
-        Ok((response.into_body().into_reader(), gaps))
+        let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+        let gaps = header(GAPS_HEADER).and_then(|gaps| gaps.parse().ok());
+        Ok(RemoteStatement {
+            gaps: gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?,
+            history_only: header(HISTORY_ONLY_HEADER) == Some("true"),
+            csv: Box::new(response.into_body().into_reader()),
+        })
     }
 
     fn get(&self, route: &str) -> Result<Response<Body>, RemoteError> {

@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use host::{Listener, Stream};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::sync::CancellationToken;
+use wire::Refusal;
 
 use crate::Gateway;
+use crate::unsent::{Room, Unsent};
 
 /// The pause after failing to accept, which is usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -16,6 +19,20 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Seat {
     _taken: Arc<OwnedSemaphorePermit>,
+    unsent: Unsent,
+    cut_off: CancellationToken,
+}
+
+impl Seat {
+    /// Room for an answer of `bytes` to wait for this connection's reader.
+    pub fn room_for(&self, bytes: usize) -> Result<Option<Room>, Refusal> {
+        self.unsent.reserve(bytes, &self.cut_off)
+    }
+
+    /// Runs `serving`, unless the connection is first cut off to make room for others' answers.
+    pub async fn serve<T>(self, serving: impl Future<Output = T>) -> Option<T> {
+        self.cut_off.run_until_cancelled(serving).await
+    }
 }
 
 impl Gateway {
@@ -32,11 +49,14 @@ impl Gateway {
             match listener.accept().await {
                 Ok((stream, from)) => {
                     let taken = self.0.seats.clone().acquire_owned().await;
-                    let seat =
-                        Seat { _taken: Arc::new(taken.expect("the seats are never closed")) };
-                    let serving = Box::pin(serve(stream, seat));
+                    let seat = Seat {
+                        _taken: Arc::new(taken.expect("the seats are never closed")),
+                        unsent: self.0.unsent.clone(),
+                        cut_off: CancellationToken::new(),
+                    };
+                    let serving = seat.clone().serve(Box::pin(serve(stream, seat)));
                     tokio::spawn(async move {
-                        if let Err(error) = serving.await {
+                        if let Some(Err(error)) = serving.await {
                             tracing::debug!(%error, from, "a connection ended");
                         }
                     });

@@ -16,6 +16,7 @@ mod proofs;
 mod sharing;
 pub mod stream;
 mod subscriptions;
+mod unsent;
 mod upstream;
 
 use std::sync::Arc;
@@ -23,11 +24,13 @@ use std::sync::Arc;
 use client::{Client, Survey, Whereabouts};
 use futures::future::try_join_all;
 use host::Host;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wire::{Deployment, Key, LedgerId, Refusal};
 
 pub use accept::Seat;
 pub use allowance::Allowance;
+pub use archive::{HistoryState, HistoryStatus};
 pub use feed::{Step, Subscriber};
 pub use metrics::Metrics;
 pub use subscriptions::Subscriptions;
@@ -35,6 +38,7 @@ pub use upstream::Upstream;
 
 use crate::limits::*;
 use crate::sharing::Recent;
+use crate::unsent::Unsent;
 
 /// What all of a gateway's connections share. Cheap to clone.
 #[derive(Clone)]
@@ -46,6 +50,10 @@ struct Inner {
     upstreams: Vec<Arc<Upstream>>,
     surveys: Recent<(), Arc<Survey>>,
     seats: Arc<Semaphore>,
+    unsent: Unsent,
+    /// Turns to ask every ledger about one trader. They are no one ledger's, which may be down.
+    whereabouts: Semaphore,
+    history: Mutex<Option<Vec<HistoryStatus>>>,
     metrics: Arc<Metrics>,
 }
 
@@ -64,7 +72,19 @@ impl Gateway {
             .collect();
         let (surveys, seats) =
             (Recent::new(SURVEY_KEPT), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
-        Self(Arc::new(Inner { host, followers, upstreams, surveys, seats, metrics }))
+        let (unsent, history) = Default::default();
+        let whereabouts = Semaphore::new(QUERIES_MAX);
+        Self(Arc::new(Inner {
+            host,
+            followers,
+            upstreams,
+            surveys,
+            seats,
+            unsent,
+            whereabouts,
+            history,
+            metrics,
+        }))
     }
 
     pub fn deployment(&self) -> &Deployment {
@@ -95,8 +115,13 @@ impl Gateway {
 
     /// One trader's collateral, on every ledger that answers.
     pub async fn whereabouts(&self, account: Key) -> Result<Whereabouts, Refusal> {
-        let _turn = self.venue().turn().await?;
+        let _turn = upstream::turn(&self.0.whereabouts).await?;
         Ok(client::whereabouts(&self.0.followers, account, SURVEY_TIME).await)
+    }
+
+    /// How its history of each ledger is doing, if it keeps one.
+    pub fn history_status(&self) -> Option<Vec<HistoryStatus>> {
+        self.0.history.lock().clone()
     }
 
     pub fn metrics(&self) -> &Metrics {

@@ -19,7 +19,11 @@ pub struct Metrics {
     pub(crate) executed: ByLedger,
     pub(crate) history_through: ByLedger,
     pub(crate) history_gaps: ByLedger,
+    pub(crate) history_behind: ByLedger,
+    pub(crate) history_stuck: ByLedger,
     pub(crate) history_failures: Counter,
+    /// Reads of the history that met damage, or a statement that does not add up.
+    pub history_damaged: Counter,
     /// Commands, proofs and messages that were refused without reaching a ledger's log.
     pub junk: Counter,
     registry: Registry,
@@ -50,6 +54,14 @@ impl Default for Metrics {
             executed: add(to, "executed_block", "The follower's newest block", Family::default()),
             history_through: add(to, "history_block", "The last block stored", Family::default()),
             history_gaps: add(to, "history_gaps", "Runs of blocks not stored", Family::default()),
+            history_behind: add(to, "history_behind_seconds", "Its lag", Family::default()),
+            history_stuck: add(to, "history_stuck", "1 while it is stuck", Family::default()),
+            history_damaged: add(
+                to,
+                "history_damaged",
+                "Reads that met damage",
+                Counter::default(),
+            ),
             history_failures: add(to, "history_failures", "Failed writes", Counter::default()),
             junk: add(to, "junk", "Bad signatures, proofs and messages", Counter::default()),
             registry,

@@ -88,7 +88,7 @@ impl Upstream {
     /// set aside, it keeps its place.
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>, Refusal> {
         let start = Instant::now();
-        let _turn = self.turn().await?;
+        let _turn = turn(&self.queries).await?;
         let replica = match consistency {
             Consistency::Linearizable => &self.follower,
             Consistency::Committed => &self.survivor,
@@ -99,14 +99,6 @@ impl Upstream {
             Response::View { at, view } => Ok(At { at, value: view }),
             other => Err(refusal_in(other)),
         }
-    }
-
-    pub(crate) async fn turn(&self) -> Result<SemaphorePermit<'_>, Refusal> {
-        timeout(PATIENCE, self.queries.acquire())
-            .await
-            .ok()
-            .and_then(Result::ok)
-            .ok_or(Refusal::Overloaded)
     }
 
     pub(crate) async fn ready(&self) -> Result<(), Refusal> {
@@ -124,6 +116,11 @@ impl Upstream {
     /// What the follower last said of itself. Waits until it has said something.
     pub(crate) async fn status(&self) -> ReplicaStatus {
         self.pulse().await.status
+    }
+
+    /// The follower's newest block, if it has been heard from.
+    pub(crate) fn newest(&self) -> Option<BlockInfo> {
+        self.pulse.borrow().as_ref().map(|pulse| pulse.status.executed)
     }
 
     /// Leave to open a connection to this ledger for one relay.
@@ -163,6 +160,11 @@ async fn listen(follower: Ledger, pulses: watch::Sender<Option<Pulse>>, executed
         }
         sleep(PULSE).await;
     }
+}
+
+/// Waits for one of `turns`, for as long as a call may.
+pub(crate) async fn turn(turns: &Semaphore) -> Result<SemaphorePermit<'_>, Refusal> {
+    timeout(PATIENCE, turns.acquire()).await.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)
 }
 
 /// The refusal that `response` is, or one for not being what was asked for.

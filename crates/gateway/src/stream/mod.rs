@@ -28,11 +28,11 @@ async fn converse(
     gateway: Gateway,
     stream: Stream,
     identity: Option<Identity>,
-    _seat: Seat,
+    seat: Seat,
 ) -> io::Result<()> {
     let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity)));
     let (upstream, dialect, reader, writer) = greeting.await??;
-    Session::new(gateway.0.host.clone(), upstream, dialect, reader, writer).run().await
+    Session::new(gateway.0.host.clone(), upstream, dialect, reader, writer, seat).run().await
 }
 
 async fn greet(

@@ -14,13 +14,14 @@ use host::Host;
 use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
-use wire::stream::{Call, Dialect, Request, Response};
-use wire::{ProofFault, Refusal, Signed, Verified, decode, encode};
+use wire::stream::{Call, Dialect, Request, Response, Resume};
+use wire::{ProofFault, Refusal, Signed, Topic, Verified, decode, encode};
 
 use super::streams::{Item, Streams};
 use crate::limits::*;
 use crate::proofs::Courier;
-use crate::{Allowance, Upstream};
+use crate::unsent::Room;
+use crate::{Allowance, Seat, Upstream};
 
 /// The most signatures that are checked together, and the most such batches at once.
 const BATCH_MAX: usize = 128;
@@ -55,6 +56,9 @@ pub(super) struct Session {
     dialect: Dialect,
     reader: FrameReader,
     writer: FrameWriter,
+    seat: Seat,
+    /// Held for the large answers in `writer`.
+    rooms: Vec<Room>,
     allowance: Allowance,
     load: Load,
     /// A connection's signatures are checked apart from all others', so its bad ones cost only it.
@@ -72,6 +76,7 @@ impl Session {
         dialect: Dialect,
         reader: FrameReader,
         writer: FrameWriter,
+        seat: Seat,
     ) -> Self {
         let (allowance, load, checking, calls, streams, courier) = Default::default();
         let stream_seats = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
@@ -81,6 +86,8 @@ impl Session {
             dialect,
             reader,
             writer,
+            seat,
+            rooms: vec![],
             allowance,
             load,
             checking,
@@ -101,6 +108,7 @@ impl Session {
             tokio::select! {
                 flushed = self.writer.flush(), if unflushed => {
                     flushed?;
+                    self.rooms.clear();
                     (active, unflushed) = (Instant::now(), false);
                 }
                 frame = async { self.allowance.restored().await; self.reader.next().await }, if may_read => {
@@ -188,9 +196,9 @@ impl Session {
                 self.call(id, Share::Courier, async { cursor.await.map(Response::Cursor) });
             }
             Request::Subscribe { topic, resume } => {
-                self.allowance.charge(SUBSCRIPTION_COST);
-                self.streams.add_feed(id, upstream.subscribe(topic, resume)?)?;
+                self.open_feed(id, topic, resume.map(Resume::from))?;
             }
+            Request::Resume { topic, from } => self.open_feed(id, topic, Some(from))?,
             Request::Proofs { destination, lane, from } => {
                 self.allowance.charge(JUNK_COST);
                 let seat = self.stream_seat()?;
@@ -205,11 +213,17 @@ impl Session {
             Request::Mark
             | Request::Announce(_)
             | Request::Notices { .. }
-            | Request::Export { .. } => {
+            | Request::Export { .. }
+            | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));
             }
         }
         Ok(())
+    }
+
+    fn open_feed(&mut self, id: u64, topic: Topic, resume: Option<Resume>) -> Result<(), Refusal> {
+        self.allowance.charge(SUBSCRIPTION_COST);
+        self.streams.add_feed(id, self.upstream.subscribe(topic, resume)?)
     }
 
     fn submit(&mut self, checked: Checked) {
@@ -256,6 +270,9 @@ impl Session {
                 Share::Courier => self.load.courier_busy = false,
             }
             match answer {
+                Ok(view @ Response::View { .. }) => {
+                    self.write_if_room(id, Item::Encoded(encode(&view)))
+                }
                 Ok(response) => self.write(id, &Item::Encoded(encode(&response))),
                 Err(refusal) => self.refuse(id, refusal),
             }
@@ -267,6 +284,7 @@ impl Session {
         let mut next = Some(first);
         while let Some((id, item)) = next {
             match item {
+                Ok(step @ Item::Step(..)) => self.write_if_room(id, step),
                 Ok(item) => self.write(id, &item),
                 Err(refusal) => self.refuse(id, refusal),
             }
@@ -280,6 +298,20 @@ impl Session {
             self.allowance.charge(JUNK_COST);
         }
         self.write(id, &Item::Encoded(encode(&Response::Refused(refusal))));
+    }
+
+    /// For views and feeds, which can be of any size.
+    fn write_if_room(&mut self, id: u64, item: Item) {
+        match self.seat.room_for(item.bytes()) {
+            Ok(room) => {
+                self.rooms.extend(room);
+                self.write(id, &item);
+            }
+            Err(refusal) => {
+                self.streams.remove(id);
+                self.refuse(id, refusal);
+            }
+        }
     }
 
     fn write(&mut self, id: u64, item: &Item) {

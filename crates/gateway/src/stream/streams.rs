@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use client::Records;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
@@ -21,6 +22,13 @@ pub(super) enum Item {
 pub(super) type Streams = Subscriptions<Item>;
 
 impl Item {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Item::Encoded(response) => response.len(),
+            Item::Step(_, step) => step.bytes(),
+        }
+    }
+
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
             Item::Encoded(response) => out.extend_from_slice(response),
@@ -56,9 +64,13 @@ impl Subscriptions<Item> {
         records: Records,
         seats: [OwnedSemaphorePermit; 2],
     ) -> Result<(), Refusal> {
-        let records = stream::try_unfold((records, seats), async |(mut records, seats)| {
-            let (_, bytes) = records.next_with_bytes().await.map_err(refusal_for)?;
-            Ok(Some((Item::Encoded(encode(&Response::Record(bytes))), (records, seats))))
+        let start = (records, Bytes::new(), seats);
+        let records = stream::try_unfold(start, async |(mut records, mut rest, seats)| {
+            if rest.is_empty() {
+                (_, rest) = records.next_with_bytes().await.map_err(refusal_for)?;
+            }
+            let response = Response::next_part(&mut rest);
+            Ok(Some((Item::Encoded(encode(&response)), (records, rest, seats))))
         });
         self.add(id, records.boxed())
     }

@@ -31,6 +31,9 @@ pub struct Gateway {
     /// That certificate's private key, as PEM
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// A name that a proxy passes on as Host, or a site whose pages may call this gateway
+    #[arg(long, value_name = "NAME", requires = "http")]
+    allow_host: Vec<String>,
     /// The folder for its identity.key and its history
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -56,8 +59,9 @@ impl Gateway {
         if let Some(address) = &self.http {
             let listener = host.net.listen(address).await?;
             tracing::info!(address = listener.address(), tls = tls.is_some(), "serving HTTP");
-            let router =
-                api::router(gateway.clone(), writer.as_ref().map(history::Writer::history));
+            let sites = api::Sites { has_certificate: tls.is_some(), allowed: self.allow_host };
+            let history = writer.as_ref().map(history::Writer::history);
+            let router = api::router(gateway.clone(), history, sites);
             tokio::spawn(api::serve(gateway.clone(), router, listener, tls));
         }
         match writer {

@@ -53,6 +53,42 @@ async fn a_statement_adds_up_across_a_crash_of_the_gateway() {
 }
 
 #[tokio::test]
+async fn with_the_venue_down_a_statement_ends_at_the_cash() {
+    let (rig, _) = open().await;
+    let (alice, _) = lose(&rig).await;
+    let mut lines = statement(&rig, alice.key()).await;
+    assert_eq!(lines.pop().unwrap(), "balance,,-40.882");
+    rig.cluster.kill_all(rig.leader_first(LedgerId::VENUE).await);
+    assert_eq!(statement(&rig, alice.key()).await, lines);
+}
+
+#[tokio::test]
+async fn a_history_that_cannot_store_says_why_and_a_damaged_one_gives_no_statement() {
+    let (rig, mut web) = open().await;
+    let (alice, _) = lose(&rig).await;
+    statement(&rig, alice.key()).await;
+    let database =
+        rusqlite::Connection::open(rig.site().data(GATEWAY).join("history.sqlite")).unwrap();
+    database.execute("UPDATE entries SET stamp = stamp + 1 WHERE kind = 0", []).unwrap();
+    rig.shell.fails(&format!("statement {}", alice.key()), 1, "history_damaged").await;
+    assert_eq!(web.metric("history_damaged_total").await, 1.0);
+
+    let full =
+        "CREATE TRIGGER no_room BEFORE INSERT ON ledgers BEGIN SELECT RAISE(FAIL, 'full'); END";
+    database.execute_batch(full).unwrap();
+    let state = async || web.peek("/v1/status").await["history"][0]["state"].clone();
+    becomes(json!("stuck"), state).await;
+    assert_eq!(web.metric("history_stuck{ledger=\"tidewater\"}").await, 1.0);
+    let status = web.get("/v1/status").await;
+    assert_eq!(status["healthy"], false);
+    assert_eq!(status["history"][0]["error"], "the history database failed: full");
+    database.execute_batch("DROP TRIGGER no_room").unwrap();
+    becomes(json!("current"), async || web.peek("/v1/status").await["history"][0]["state"].clone())
+        .await;
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_lock_a_seizure_and_a_drop_are_each_proven_offline() {
     let (rig, _) = open().await;
     let (alice, lien) = lose(&rig).await;
@@ -76,7 +112,10 @@ async fn a_lock_a_seizure_and_a_drop_are_each_proven_offline() {
     for (name, field, amount) in
         [("locked", "added", "1000"), ("seize", "amount", "40.882"), ("drop", "amount", "959.118")]
     {
-        assert_eq!(shell.json(&verify(name)).await["message"][field], amount);
+        let proven = shell.json(&verify(name)).await;
+        assert_eq!(proven["message"][field], amount);
+        assert_eq!(proven["lane"], u8::from(name == "drop"));
+        assert!(proven["position"].is_u64());
     }
     let honest: Value =
         serde_json::from_slice(&std::fs::read(shell.path().join("drop")).unwrap()).unwrap();

@@ -1,6 +1,7 @@
 //! A gateway in front of a real cluster.
 
 mod feeds;
+mod guards;
 mod history;
 mod http;
 mod lies;

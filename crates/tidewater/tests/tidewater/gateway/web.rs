@@ -4,9 +4,9 @@ use client::{Client, Options};
 use cluster::Process;
 use futures::{SinkExt, StreamExt};
 use http_body_util::{BodyExt, Full};
-use hyper::Request;
-use hyper::body::Bytes;
+use hyper::body::{Bytes, Incoming};
 use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use serde_json::Value;
 use tokio::net::TcpStream;
@@ -60,13 +60,17 @@ impl Web {
         route: &str,
         body: impl Into<Bytes>,
     ) -> (u16, Bytes) {
+        let request = Request::builder().method(method).uri(route).header("host", &self.address);
+        let response = self.ask(request.body(Full::new(body.into())).unwrap()).await;
+        (response.status().as_u16(), response.collect().await.unwrap().to_bytes())
+    }
+
+    /// The answer to `request`, with its body still to be read.
+    pub async fn ask(&mut self, request: Request<Full<Bytes>>) -> Response<Incoming> {
         if self.sender.ready().await.is_err() {
             *self = Self::open(&self.address).await;
         }
-        let request = Request::builder().method(method).uri(route).header("host", &self.address);
-        let response = self.sender.send_request(request.body(Full::new(body.into())).unwrap());
-        let response = response.await.unwrap();
-        (response.status().as_u16(), response.collect().await.unwrap().to_bytes())
+        self.sender.send_request(request).await.unwrap()
     }
 
     pub async fn json(&mut self, method: &str, route: &str, body: impl ToString) -> (u16, Value) {

@@ -1,0 +1,151 @@
+//! Keeps a history up to date, by following every ledger's records.
+//!
+//! Records wait in a bounded queue while a batch is written. If the disk is too slow or full, the
+//! history falls behind and says so; it never holds up a ledger.
+
+mod health;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Ledger, Summary};
+use history::{History, Writer};
+use host::Worker;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use wire::{LedgerId, Record, Refusal, Restore};
+
+pub use health::{HistoryState, HistoryStatus};
+
+use crate::Gateway;
+
+/// Records that have been read and not yet stored.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+/// How long records gather between two writes.
+const GATHER: Duration = Duration::from_millis(25);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+type Queued = ((LedgerId, Record), OwnedSemaphorePermit);
+/// What has gone wrong with each ledger's blocks since some were last stored.
+type Troubles = Arc<Mutex<BTreeMap<LedgerId, String>>>;
+
+#[derive(Clone)]
+struct Keeper {
+    gateway: Gateway,
+    history: History,
+    writer: Worker<Writer>,
+    queue: mpsc::UnboundedSender<Queued>,
+    room: Arc<Semaphore>,
+    troubles: Troubles,
+}
+
+/// Stores every block until `shutdown`, and then those already read.
+pub async fn keep(
+    gateway: Gateway,
+    writer: Writer,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), history::Error> {
+    let (queue, mut queued) = mpsc::unbounded_channel();
+    let keeper = Keeper {
+        history: writer.history(),
+        writer: gateway.0.host.worker("history", writer),
+        gateway: gateway.clone(),
+        queue,
+        room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
+        troubles: Troubles::default(),
+    };
+    let mut tasks = JoinSet::new();
+    for ledger in gateway.0.followers.ledgers() {
+        tasks.spawn(keeper.clone().follow(ledger.clone()));
+    }
+    tasks.spawn(health::report(gateway, keeper.history.clone(), keeper.troubles.clone()));
+    let mut shutdown = std::pin::pin!(shutdown);
+    let mut batch: Vec<Queued> = vec![];
+    loop {
+        let pause = if batch.is_empty() { GATHER } else { RETRY_PAUSE };
+        let stopping = tokio::select! {
+            () = sleep(pause) => false,
+            () = &mut shutdown => true,
+        };
+        batch.extend(std::iter::from_fn(|| queued.try_recv().ok()));
+        let stored = keeper.store(&mut batch).await;
+        if stopping {
+            stored?;
+            return keeper.writer.run(Writer::save).await;
+        }
+        if let Err(error) = stored {
+            keeper.gateway.0.metrics.history_failures.inc();
+            tracing::error!(%error, "the history is falling behind");
+        }
+    }
+}
+
+impl Keeper {
+    /// Empties `batch` into the history, or leaves it to be tried again.
+    async fn store(&self, batch: &mut Vec<Queued>) -> Result<(), history::Error> {
+        let (records, room): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        let (stored, records) = self.writer.run(|writer| (writer.store(&records), records)).await;
+        let mut troubles = self.troubles.lock();
+        match &stored {
+            Ok(()) => records.iter().for_each(|(ledger, _)| drop(troubles.remove(ledger))),
+            Err(error) => {
+                troubles.extend(records.iter().map(|(ledger, _)| (*ledger, error.to_string())));
+                batch.extend(records.into_iter().zip(room));
+            }
+        }
+        stored
+    }
+
+    async fn follow(self, ledger: Ledger) {
+        let (id, name) = (ledger.id(), ledger.name());
+        let mut after = self.history.coverage(id).through;
+        loop {
+            let mut summaries = ledger.summaries(after, self.history.last_restore(id));
+            let ended = loop {
+                match summaries.next().await {
+                    Ok(Summary::Record(record, bytes)) => {
+                        _ = self.queue.send(((id, *record), self.room_for(bytes.len()).await));
+                    }
+                    Ok(Summary::Restored(restores)) => break Ok(restores),
+                    Err(error) => break Err(error),
+                }
+            };
+            after = summaries.position();
+            match ended {
+                Ok(restores) => {
+                    after = self.rewind(id, restores).await;
+                    tracing::warn!(ledger = name, after, "the ledger was restored from a backup");
+                }
+                Err(client::Error::Refused(Refusal::RecordsGone { oldest })) => {
+                    let why = "the history has a gap: no replica has these blocks";
+                    tracing::error!(ledger = name, after, oldest, "{why}");
+                    after = oldest.max(after);
+                }
+                Err(error) => self.pause_for(id, error).await,
+            }
+        }
+    }
+
+    /// Marks what `restores` undid, once the queue is empty, and returns the block to go on from.
+    async fn rewind(&self, ledger: LedgerId, restores: Vec<Restore>) -> u64 {
+        drop(self.room_for(QUEUED_BYTES_MAX).await);
+        if let Err(error) = self.writer.run(move |writer| writer.rewind(ledger, &restores)).await {
+            self.pause_for(ledger, error).await;
+        }
+        self.history.coverage(ledger).through
+    }
+
+    async fn room_for(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let taken = self.room.clone().acquire_many_owned(bytes.min(QUEUED_BYTES_MAX) as u32);
+        taken.await.expect("the room is never closed")
+    }
+
+    async fn pause_for(&self, ledger: LedgerId, error: impl std::error::Error) {
+        tracing::error!(%ledger, %error, "the history cannot follow a ledger");
+        self.troubles.lock().insert(ledger, error.to_string());
+        sleep(RETRY_PAUSE).await;
+    }
+}
