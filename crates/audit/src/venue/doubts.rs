@@ -110,7 +110,8 @@ impl Venue {
         let minute = now.0 / Span::seconds(60).0;
         let recent = doubts.recent.entry(priced).or_insert(Recent { minute, ranges: [None; 2] });
         *recent = recent.at(minute);
-        let confirmed = doubts.confirmed.remove(&priced).is_some();
+        let confirmed =
+            doubts.confirmed.get(&priced).is_some_and(|it| is_within(new, *it, SUSPECT_FACTOR));
         let suspect = doubts.declared.get(&priced).filter(|(doubt, _)| *doubt != Doubt::Old);
         let held = suspect.is_some_and(|(_, since)| now.since(*since) >= HOLD);
         // Prices were accepted during the pause, with no event to say when.
@@ -127,13 +128,16 @@ impl Venue {
             "{} went from {old} to {new}, which was suspect",
             Named(priced)
         );
+        if !is_usual {
+            doubts.confirmed.remove(&priced);
+        }
         if confirmed || held || unseen {
             recent.ranges = [None; 2];
         }
         if !unseen {
             recent.add(new);
         }
-        !(confirmed || held || unseen)
+        !(held || unseen)
     }
 
     pub(super) fn has_price_in_doubt(&self, book: &Book) -> bool {
