@@ -224,6 +224,11 @@ impl Desk {
         self.run('o', Action::Operate { operation: Box::new(operation) })
     }
 
+    /// A proposal that is drawn up from the present listings.
+    pub fn propose(&self, operation: Operation) -> Action {
+        operation.into_action(Some(&View::Listings(self.listings())))
+    }
+
     /// Runs a block. If it finds prices suspect, the operators confirm them and another is run.
     pub fn confirm_prices(&mut self) {
         self.tick();

@@ -139,19 +139,6 @@ fn crowd(asset: AssetId) -> Desk {
 }
 
 #[test]
-fn no_order_fills_in_a_market_until_its_last_bankrupt_account_is_closed() {
-    let mut desk = crowd(USD);
-    desk.marks[0] = n("50");
-    desk.place('B', limit(Buy, "1", "50")).unwrap();
-    assert_eq!(desk.risk().breaches, 1_000, "all are found in the block that moves the price");
-    assert_eq!(desk.place('C', market_order(Sell, "1")), Err(Refusal::MarketBusy));
-    desk.cross_in(SOL, 'B', 'C', "1");
-    assert!(desk.finish_work() > 1);
-    assert_eq!((desk.margin('B').cash, desk.risk().fund_value), (n("100000"), n("0")));
-    assert_eq!(desk.place('C', market_order(Sell, "1")).unwrap().1, n("1"));
-}
-
-#[test]
 fn a_thousand_accounts_may_wait_for_the_book_and_no_more() {
     for (locked, breaches, positions) in [("1000", 1_000, 1_003), ("100", 1_001, 1_002)] {
         let mut desk = crowd(USD);

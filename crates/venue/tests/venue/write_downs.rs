@@ -1,0 +1,137 @@
+//! Who bears a deficit, and how it is given back.
+
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+impl Desk {
+    /// `E` has won 195,000, and the pool holds the loser's 200,000 `ALT`.
+    fn with_a_pool_of_alt(mut self) -> Self {
+        self.join(&[('E', USD, "500000"), ('D', ALT, "500000")]);
+        self.hand_over('D', 'E', "19500");
+        self.collect_from('D');
+        self
+    }
+
+    fn cash_and_written_down(&self, name: char) -> (Usd, Usd) {
+        (self.margin(name).cash, self.account(name).written_down)
+    }
+}
+
+#[test]
+fn a_deficit_falls_on_earlier_gains_and_a_later_winner_is_paid_in_full() {
+    let mut desk = Desk::usual().with_a_pool_of_alt();
+    desk.price(ALT, "0.6");
+    assert!(desk.events.contains(&Event::WriteDown { loss: n("75000"), gains: n("195000") }));
+    assert_eq!(desk.cash_and_written_down('E'), (n("120000"), n("75000")));
+    assert_eq!((desk.risk().deficit, desk.risk().pause), (n("0"), None));
+
+    desk.join(&[('W', USD, "1000000"), ('L', USD, "1000000")]);
+    desk.hand_over('L', 'W', "10000");
+    desk.collect_from('L');
+    assert_eq!(desk.payout('W', USD, "100000", "0").unwrap().amount, n("100000"));
+}
+
+#[test]
+fn a_newcomer_gets_back_what_settlement_seized_in_a_dip() {
+    let desk = Desk::usual_with(1, |it| it.venue.settlement_interval = seconds(3));
+    let mut desk = desk.with_a_pool_of_alt();
+    desk.price(ALT, "0.6");
+    desk.join(&[('N', USD, "20000"), ('M', USD, "100000")]);
+    desk.cross('N', 'M', "1000");
+    desk.mark("92");
+    desk.wait(seconds(3));
+    desk.confirm('N', true);
+    desk.mark("100");
+    desk.cross('M', 'N', "1000");
+    let cash = desk.margin('N').cash;
+    let payout = desk.payout('N', USD, &cash.to_string(), "0").unwrap();
+    assert_eq!(payout.amount + desk.claimed('N'), n("19999.999"), "all but its funding");
+}
+
+#[test]
+fn settlement_repays_a_passing_dip_and_only_then_may_operators_draw() {
+    let mut desk = Desk::usual().with_a_pool_of_alt();
+    desk.price(ALT, "0.6");
+    desk.price(ALT, "1");
+    let to = SecretKey::from_phrase("treasury").public();
+    let draw = Operation::DrawFund { asset: ALT, value: n("5000"), to };
+    let refusal = Refusal::invalid("the fund must first repay the $75000 that it wrote down");
+    assert_eq!(desk.operate(draw.clone()), Err(refusal));
+    desk.wait(Span::hours(1));
+    assert_eq!(desk.cash_and_written_down('E'), (n("195000"), n("0")));
+    desk.operate(draw).unwrap();
+}
+
+#[test]
+fn repayment_takes_only_what_the_fund_could_spare_at_worst() {
+    let mut desk = Desk::usual().with_a_pool_of_alt();
+    desk.price(ALT, "0.6");
+    desk.price(ALT, "0.7");
+    let (mut stale, mut suspect) = (desk.clone(), desk.clone());
+    stale.set_link(ALT, false);
+    suspect.report_price(ALT, "0.01");
+    for (desk, owed) in [(&mut desk, "55000"), (&mut stale, "75000"), (&mut suspect, "75000")] {
+        desk.wait(Span::hours(1));
+        assert_eq!(desk.risk().written_down, n(owed));
+    }
+}
+
+#[test]
+fn collateral_seized_before_the_deficit_counts_as_a_gain() {
+    let mut desk = Desk::usual().with_a_pool_of_alt();
+    desk.join(&[('X', USD, "20000"), ('M', USD, "1000000")]);
+    desk.cross('X', 'M', "1000");
+    desk.mark("92");
+    desk.wait(Span::hours(1));
+    desk.mark("100");
+    desk.price(ALT, "0.6");
+    // `M` has a gain too, of an hour's funding.
+    assert_eq!(desk.account('X').written_down, n("2955.648282"));
+}
+
+#[test]
+fn a_small_deficit_or_a_second_within_a_minute_is_left_to_the_cut() {
+    let mut desk = Desk::usual().with_a_pool_of_alt();
+    desk.price(ALT, "0.966");
+    assert_eq!((desk.risk().deficit, desk.risk().written_down), (n("1800"), n("0")));
+    desk.price(ALT, "0.965");
+    assert_eq!((desk.risk().deficit, desk.risk().written_down), (n("0"), n("2000")));
+    desk.price(ALT, "0.9");
+    desk.wait(seconds(58));
+    assert_eq!((desk.risk().deficit, desk.risk().written_down), (n("13000"), n("2000")));
+    desk.wait(seconds(2));
+    assert_eq!((desk.risk().deficit, desk.risk().written_down), (n("0"), n("15000")));
+}
+
+#[test]
+fn nothing_is_written_down_in_the_grace_after_an_outage() {
+    let mut desk = Desk::usual().with_a_pool_of_alt();
+    desk.set_link(USD2, false);
+    desk.prices[ALT.index()] = n("0.6");
+    desk.block_after(minutes(1), vec![]);
+    desk.wait(seconds(10));
+    assert_eq!((desk.risk().fund_value, desk.risk().written_down), (n("-75000"), n("0")));
+    desk.set_link(USD2, true);
+    desk.tick();
+    assert_eq!(desk.risk().written_down, n("75000"));
+}
+
+#[test]
+fn a_write_down_and_a_repayment_of_a_crowd_span_blocks() {
+    let mut desk = Desk::usual().with_a_pool_of_alt().with_crowd(10_500, "200");
+    desk.mark("101");
+    desk.price(ALT, "0.6");
+    assert_eq!(desk.payout('E', ALT, "1", "1"), Err(Refusal::Paused { pause: Pause::WriteDown }));
+    desk.finish_work();
+    // Gains are 300,000 in all, so each gives a quarter.
+    let last = char::from_u32(0x10000 + 10_499).unwrap();
+    assert_eq!(['E', last].map(|it| desk.account(it).written_down), ["48750", "2.5"].map(n));
+    assert_eq!((desk.risk().written_down, desk.risk().fund_value), (n("75000"), n("0")));
+
+    desk.price(ALT, "0.7875");
+    desk.wait(Span::hours(1));
+    assert!(desk.risk().pause.is_none() && desk.finish_work() > 1);
+    assert_eq!(['E', last].map(|it| desk.account(it).written_down), ["24375", "1.25"].map(n));
+}
