@@ -7,13 +7,13 @@ use link::{Link, Received, Unsigned};
 use wire::{
     Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key, KeySet,
     LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued,
-    Receipt, Refusal, ReplicaInfo, Sent, Verified, Version, View, latest_keys,
+    Receipt, Refusal, ReplicaInfo, Sent, Span, Verified, Version, View, latest_keys,
 };
 
 use crate::checked::CheckedBlock;
 use crate::gate::Gate;
 use crate::receipts::{Found, Receipts, Seen};
-use crate::rules::{Context, Peer, Rules};
+use crate::rules::{Context, Peer, Rules, Work};
 
 /// The version of the state's encoding, which is its first two bytes.
 const STATE_FORMAT: u16 = 2;
@@ -33,6 +33,7 @@ pub struct Ledger<R> {
     protocol: Protocol,
     replicas: Vec<ReplicaInfo>,
     last: BlockInfo,
+    clock_offset: Span,
     links: Vec<Link>,
     receipts: Receipts,
     rules: R,
@@ -53,6 +54,7 @@ pub struct Executed {
     pub effects: Effects,
     /// At most one for each link. Key handovers are in each link's outbox instead.
     pub checkpoints: Vec<Unsigned>,
+    pub work: Work,
 }
 
 /// Where a command's receipt will come from.
@@ -83,6 +85,7 @@ impl<R: Rules> Ledger<R> {
             protocol: deployment.protocol,
             replicas: info.replicas.clone(),
             last: BlockInfo::default(),
+            clock_offset: Span(0),
             links: deployment
                 .peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
@@ -122,7 +125,17 @@ impl<R: Rules> Ledger<R> {
         let (gate, protocol, replicas, last, links, receipts) =
             BorshDeserialize::deserialize_reader(reader)?;
         let rules = R::load_v1(reader)?;
-        Ok(Self { version: Version::V1, gate, protocol, replicas, last, links, receipts, rules })
+        Ok(Self {
+            version: Version::V1,
+            gate,
+            protocol,
+            replicas,
+            last,
+            clock_offset: Span(0),
+            links,
+            receipts,
+            rules,
+        })
     }
 
     /// The version of the last block's rules.
@@ -145,6 +158,11 @@ impl<R: Rules> Ledger<R> {
     /// The last block executed.
     pub fn last(&self) -> &BlockInfo {
         &self.last
+    }
+
+    /// See [`wire::Block::clock_offset`].
+    pub fn clock_offset(&self) -> Span {
+        self.clock_offset
     }
 
     /// One link for each peer, in order of ledger.
@@ -170,7 +188,7 @@ impl<R: Rules> Ledger<R> {
         let mut effects = Effects { previous: self.last.number, ..Effects::default() };
         let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
-        (self.last, self.version) = (now, block.version);
+        (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 
         let inbox = self.receive(block, &mut effects);
         effects.events.reserve(inbox.len());
@@ -187,7 +205,9 @@ impl<R: Rules> Ledger<R> {
             .collect();
 
         let (events, allowance) = (effects.events, block.allowance);
-        let mut context = Context { events, allowance, restored, ..self.context() };
+        let commands = new.iter().map(|it| it.action.steps() as u32).sum();
+        let work = Work { commands, messages: inbox.len() as u32, ..Work::default() };
+        let mut context = Context { events, allowance, work, restored, ..self.context() };
         if self.gate.ledger == LedgerId::VENUE {
             let moved =
                 context.peers.iter().zip(bounds_before).filter(|(it, was)| it.bound != *was);
@@ -207,7 +227,7 @@ impl<R: Rules> Ledger<R> {
             .iter_mut()
             .filter_map(|link| link.finish_block(&now, block.version))
             .collect();
-        Executed { effects, checkpoints }
+        Executed { effects, checkpoints, work: context.work }
     }
 
     /// Answers from the state after the last block.
@@ -218,6 +238,7 @@ impl<R: Rules> Ledger<R> {
                 replicas: self.replicas.clone(),
                 operators: self.gate.operators,
                 links: self.link_views(),
+                protocol: self.protocol,
                 restores: vec![],
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),

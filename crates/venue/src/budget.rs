@@ -6,6 +6,7 @@
 //! divided here, so that no task can starve another and what one leaves goes to the next.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Work;
 
 use crate::Venue;
 
@@ -24,6 +25,7 @@ pub(crate) enum Task {
     Delisting,
     Repayment,
     Collection,
+    Calls,
     Triggers,
 }
 
@@ -41,6 +43,7 @@ const WEIGHTS: &[(Task, u64)] = &[
     (Task::Delisting, 1),
     (Task::Repayment, 1),
     (Task::Collection, 1),
+    (Task::Calls, 1),
     (Task::Triggers, 2),
 ];
 
@@ -51,6 +54,9 @@ const BEHIND_FACTOR: u64 = 16;
 /// closed, so an ordinary move in prices must be dealt with in its own block, whatever the leader allows.
 const BANKRUPTCY_STEPS: u32 = 4_096;
 
+/// Looking at this many accounts takes about as long as one fill.
+pub(crate) const VISITS_PER_STEP: usize = 16;
+
 /// The block's allowance for background work.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Allowance {
@@ -58,11 +64,19 @@ pub(crate) struct Allowance {
     behind: u32,
     #[borsh(skip)]
     budget: Budget,
+    /// The steps that bankruptcies took without drawing on `budget`.
+    #[borsh(skip)]
+    beyond: u32,
 }
 
 impl Allowance {
     pub fn begin_block(&mut self, steps: u32) {
         self.budget = Budget::new(steps);
+    }
+
+    /// Adds the block's steps to `work`.
+    pub fn end_block(&mut self, work: &mut Work) {
+        work.background = self.budget.spent + std::mem::take(&mut self.beyond);
     }
 
     /// What `task` may spend, leaving the tasks after it their shares. It is never zero.
@@ -95,6 +109,7 @@ impl Venue {
         let extra = if task == Task::Bankruptcies { BANKRUPTCY_STEPS } else { 0 };
         let mut budget = Budget::new(share.steps.saturating_add(extra));
         work(self, &mut budget);
+        self.allowance.beyond += budget.spent.min(extra);
         self.allowance.charge(task, &Budget { spent: budget.spent.saturating_sub(extra), ..share });
     }
 }
@@ -126,6 +141,11 @@ impl Budget {
 
     pub fn spend(&mut self, steps: usize) {
         self.spent = self.spent.saturating_add(steps.try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Charges a round of all accounts for judging the one at `place`.
+    pub fn spend_on_visit(&mut self, place: u32) {
+        self.spend(usize::from(place.is_multiple_of(VISITS_PER_STEP as u32)));
     }
 
     /// Spends one step, if there is one.

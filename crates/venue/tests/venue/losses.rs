@@ -105,7 +105,7 @@ fn a_counterparty_gives_up_no_more_than_the_move_gave_it() {
     desk.confirm_prices();
     assert_eq!(desk.position('A'), n("0"));
     assert_eq!((desk.margin('A').cash, desk.margin('C').cash), (n("-8990.25"), n("0")));
-    assert_eq!(desk.risk().fund_value, n("9.75"));
+    assert_eq!(desk.risk().fund_value, n("10"));
 }
 
 #[test]
@@ -125,15 +125,19 @@ fn a_hedged_counterparty_that_pays_last_is_closed_where_it_runs_out_in_turn() {
 
 /// A thousand traders are each long 10 at 100 against `B`, with 100 locked.
 fn crowd(asset: AssetId) -> Desk {
+    crowd_of(1_000, asset)
+}
+
+fn crowd_of(traders: usize, asset: AssetId) -> Desk {
     let mut desk = Desk::new();
     desk.shadow = None;
-    let crowd = ('\u{1000}'..).take(1_000).map(key);
+    let crowd = ('\u{1000}'..).take(traders).map(key);
     for trader in crowd.clone() {
         desk.queue_lock(trader, asset, n("100"), DAY);
     }
     desk.lock('B', USD, "10000000");
     desk.lock('C', USD, "10000000");
-    desk.place('B', limit(Sell, "10000", "100")).unwrap();
+    desk.place('B', limit(Sell, &(10 * traders).to_string(), "100")).unwrap();
     desk.block_after(PACE, crowd.map(|trader| (trader, place(market_order(Buy, "10")))).collect());
     desk
 }
@@ -157,15 +161,16 @@ fn a_thousand_accounts_may_wait_for_the_book_and_no_more() {
 #[test]
 fn hourly_settlement_seizes_every_debt_over_several_blocks() {
     let mut desk = crowd(USD);
+    desk.allowance = 256;
     desk.mark("99");
     desk.wait(minutes(59));
     assert_eq!(desk.risk().seizures, 0);
     desk.wait(minutes(1));
     assert!(desk.finish_work() > 1);
-    // Each owes 10, and an eighth of 0.01% of 990 in funding, rounded down to 0.01 by the lot.
+    // Each owes 10, and an eighth of 0.01% of 990 in funding.
     assert_eq!(
         (desk.risk().seizures, desk.risk().assets[0].seizures_in_flight),
-        (1_000, n("10010"))
+        (1_000, n("10012.377"))
     );
 }
 
@@ -231,10 +236,11 @@ fn a_payout_must_leave_a_tenth_of_notional() {
 #[test]
 fn a_crowd_in_breach_is_found_over_several_blocks_and_can_add_no_risk_meanwhile() {
     let mut desk = crowd(USD);
-    desk.marks[0] = n("92.75");
+    (desk.marks[0], desk.allowance) = (n("92.75"), 1);
     let last = key(char::from_u32(0x1000 + 999).unwrap());
     assert_eq!(code(placed(desk.run_as(last, place(limit(Buy, "1", "90"))))), "margin_short");
-    assert_eq!(desk.risk().breaches, 512);
-    desk.block_after(Span::millis(1), vec![]);
+    assert_eq!(desk.risk().breaches, 577);
+    desk.allowance = Block::ALLOWANCE_USUAL;
+    desk.finish_work();
     assert_eq!(desk.risk().breaches, 1_000);
 }

@@ -1,17 +1,22 @@
 //! The venue, driven block by block through its public interface.
 
 mod abuse;
+mod caps;
 mod desk;
 mod examples;
 mod faults;
 mod funding;
 mod histories;
+mod lapses;
 mod liens;
 mod losses;
 mod matcher;
 mod operators;
 mod orders;
+mod outages;
+mod payouts;
 mod prices;
+mod releases;
 mod shadow;
 mod sweeps;
 mod usual;

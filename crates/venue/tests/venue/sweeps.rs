@@ -13,7 +13,7 @@ const CROWD: usize = 3_000;
 
 #[test]
 fn a_bankrupt_account_closes_where_its_solvency_ran_out() {
-    let mut desk = Desk::usual().with_thin_long();
+    let mut desk = usual().with_thin_long();
     desk.mark("60");
     let anchors = vec![Anchor { market: BTC, price: n("85") }];
     let figures = Figures {
@@ -24,15 +24,21 @@ fn a_bankrupt_account_closes_where_its_solvency_ran_out() {
         assets: vec![AssetPrice { asset: USD, price: n("1") }],
     };
     let (account, figures) = (key('X'), Some(Box::new(figures)));
-    let told = [Event::Breach { account, figures }, Event::Bankruptcy { account, shortfall: n("2500"), anchors }];
+    let told = [
+        Event::Breach { account, figures },
+        Event::Bankruptcy { account, shortfall: n("2500"), anchors },
+    ];
     assert_eq!(desk.events[1..3], told);
     assert_eq!(desk.trades(), [(Deleverage, n("100"), n("85"))]);
-    assert_eq!((desk.solvency('X'), desk.risk().fund_value, desk.risk().pause), (n("0"), n("0"), None));
+    assert_eq!(
+        (desk.solvency('X'), desk.risk().fund_value, desk.risk().pause),
+        (n("0"), n("0"), None)
+    );
 }
 
 #[test]
 fn accounts_close_in_the_order_that_they_run_out() {
-    let mut desk = Desk::usual();
+    let mut desk = usual();
     desk.join(&[('A', USD, "3000"), ('B', USD, "1200"), ('C', USD, "2000"), ('S', USD, "100000")]);
     "ABC".chars().for_each(|long| desk.cross(long, 'S', "100"));
     desk.mark("60");
@@ -41,21 +47,22 @@ fn accounts_close_in_the_order_that_they_run_out() {
 
 #[test]
 fn a_ring_that_rolls_its_longs_at_the_top_takes_less_than_the_funds_cap() {
-    let mut desk = Desk::usual();
+    let mut desk = usual();
     desk.fund_pool(USD, "1000000");
     desk.join(&[('F', USD, "1650000"), ('S', USD, "6600000"), ('L', USD, "1854000")]);
     desk.cross('F', 'S', "150000");
     desk.mark("120");
     desk.cross('L', 'F', "150000");
     desk.mark("100");
-    let trades = [(Takeover, n("929.022"), n("107.64")), (Deleverage, n("149070.978"), n("107.64"))];
+    let trades =
+        [(Takeover, n("929.022"), n("107.64")), (Deleverage, n("149070.978"), n("107.64"))];
     assert_eq!(desk.trades(), trades);
     assert_eq!(desk.risk().fund_value, n::<Usd>("1000000") - n("7097.72808"));
 }
 
 #[test]
 fn a_tiny_price_leaves_no_debt() {
-    let mut desk = Desk::usual_with(1, |it| (it.markets[0].tick, it.markets[0].lot) = (Price(1), n("1")));
+    let mut desk = usual_with(1, |it| (it.markets[0].tick, it.markets[0].lot) = (Price(1), n("1")));
     desk.mark("0.0002");
     desk.join(&[('X', USD, "2060"), ('S', USD, "100000")]);
     desk.cross('X', 'S', "100000000");
@@ -65,7 +72,7 @@ fn a_tiny_price_leaves_no_debt() {
 
 #[test]
 fn an_unhedged_holder_pays_before_a_hedger() {
-    let mut desk = Desk::usual();
+    let mut desk = usual();
     desk.join(&[('X', USD, "1500"), ('H', USD, "2500"), ('U', USD, "1500"), ('R', USD, "1000000")]);
     desk.cross('X', 'H', "100");
     desk.cross('R', 'U', "100");
@@ -76,7 +83,7 @@ fn an_unhedged_holder_pays_before_a_hedger() {
 
 #[test]
 fn an_unhedged_holder_is_found_behind_many_hedgers() {
-    let mut desk = Desk::usual();
+    let mut desk = usual();
     desk.join(&[('X', USD, "1500"), ('R', USD, "1000000")]);
     for hedger in ('a'..).take(40) {
         desk.lock(hedger, USD, "250");
@@ -86,48 +93,51 @@ fn an_unhedged_holder_is_found_behind_many_hedgers() {
     desk.lock('U', USD, "1500");
     desk.cross('X', 'U', "100");
     desk.report_marks(&["60", "60"]);
-    assert_eq!((desk.trades(), desk.position('U')), (vec![(Deleverage, n("100"), n("85"))], n("0")));
+    assert_eq!(
+        (desk.trades(), desk.position('U')),
+        (vec![(Deleverage, n("100"), n("85"))], n("0"))
+    );
 }
 
 #[test]
 fn a_hedge_with_one_leg_held_loses_the_other() {
-    let mut desk = Desk::usual();
+    let mut desk = usual();
     desk.join(&[('H', USD, "2500"), ('S', USD, "10000"), ('R', USD, "1000000")]);
     desk.cross('H', 'S', "100");
     desk.cross_in(SOL, 'R', 'H', "100");
     desk.report_marks(&["55", "45"]);
     assert_eq!(desk.trades(), [(Deleverage, n("100"), n("75"))]);
-    desk.wait(seconds(62));
+    desk.wait(Span::seconds(62));
     assert_eq!(['H', 'S'].map(|it| desk.solvency(it)), ["5500", "12500"].map(n));
 }
 
 #[test]
 fn only_a_fall_in_collateral_leaves_a_payer_in_debt() {
-    let mut desk = Desk::usual();
-    desk.join(&[('H', ALT, "10000"), ('R', USD, "1000000"), ('X', USD, "1200")]);
-    (0..7).for_each(|_| desk.hand_over('H', 'R', "100"));
+    let mut desk = usual();
+    desk.join(&[('H', FERRO, "10000"), ('R', USD, "1000000"), ('X', USD, "1200")]);
+    (0..7).for_each(|_| hand_over(&mut desk, 'H', 'R', 1_000));
     desk.cross('X', 'H', "100");
-    desk.prices[ALT.index()] = n("0.55");
+    desk.prices[FERRO.index()] = n("0.55");
     desk.mark("60");
     assert_eq!(['H', 'X'].map(|it| desk.solvency(it)), ["-437.5", "0"].map(n));
 }
 
 #[test]
 fn a_debtor_without_positions_holds_nothing_up() {
-    let mut desk = Desk::usual();
+    let mut desk = usual();
     desk.fund_pool(USD, "10000");
-    desk.join(&[('X', ALT, "10000"), ('S', USD, "100000")]);
+    desk.join(&[('X', FERRO, "10000"), ('S', USD, "100000")]);
     desk.cross('X', 'S', "200");
     desk.mark("65");
     desk.cross('S', 'X', "200");
-    desk.price(ALT, "0.55");
+    desk.price(FERRO, "0.55");
     desk.mark("66");
     assert_eq!((desk.solvency('X'), desk.risk().pause), (n("-1637.5"), None));
     assert!(!desk.venue.has_work());
 }
 
 fn slide_in_24_markets(total_cap: Option<&str>) -> Desk {
-    let mut desk = Desk::usual_with(24, |_| {});
+    let mut desk = usual_with(24, |_| {});
     desk.fund_pool(USD, "100000");
     total_cap.map(|total| desk.operate(Operation::SetFundCap { total: n(total) }).unwrap());
     desk.lock('S', USD, "1000000");
@@ -159,23 +169,23 @@ fn takeovers_in_all_markets_together_risk_half_of_the_fund() {
 
 #[test]
 fn what_the_fund_still_holds_counts_against_the_next_hours_caps() {
-    let mut desk = Desk::usual().with_thin_long();
-    desk.fund_pool(USD, "44000");
-    desk.mark("88");
-    assert_eq!(desk.trades()[0], (Takeover, n("50"), n("88")));
+    let mut desk = usual().with_thin_long();
+    desk.fund_pool(USD, "43000");
+    desk.mark("86");
+    assert_eq!(desk.trades()[0], (Takeover, n("50"), n("86")));
     desk.wait(Span::hours(1));
     desk.lock('Y', USD, "1000");
     desk.cross('Y', 'S', "100");
-    desk.mark("78");
-    assert_eq!(desk.trades(), [(Deleverage, n("100"), n("78"))]);
+    desk.mark("77");
+    assert_eq!(desk.trades(), [(Deleverage, n("100"), n("77"))]);
 }
 
 #[test]
 fn a_sweep_that_spans_blocks_pauses_fills_releases_and_payouts_but_not_cancels() {
-    let mut desk = Desk::usual().with_crowd(CROWD * 3, "150");
+    let mut desk = usual().with_crowd(CROWD * 3, "150");
     desk.fund_pool(USD, "1000");
     desk.join(&[('W', USD, "10000"), ('L', USD, "10000")]);
-    desk.hand_over('L', 'W', "100");
+    hand_over(&mut desk, 'L', 'W', 1_000);
     let quote = |side, price| NewOrder { market: SOL, ..limit(side, "1", price) };
     desk.place('L', quote(Sell, "100")).unwrap();
     let (order, ..) = desk.place('W', quote(Buy, "90")).unwrap();
@@ -191,7 +201,9 @@ fn a_sweep_that_spans_blocks_pauses_fills_releases_and_payouts_but_not_cancels()
     let codes = |desk: &mut Desk| {
         let outcomes = desk.block_after(PACE, actions.clone().map(|it| (key('W'), it)).to_vec());
         let traded = |it: &Outcome| matches!(it, Ok(Done::Traded { .. }));
-        Vec::from_iter(outcomes.into_iter().map(|it| if traded(&it) { code(placed(it)) } else { code(it) }))
+        Vec::from_iter(
+            outcomes.into_iter().map(|it| if traded(&it) { code(placed(it)) } else { code(it) }),
+        )
     };
     assert_eq!(codes(&mut desk), ["market_busy", "market_busy", "market_busy", "ok"]);
     assert!(desk.events.contains(&Event::Paused { pause: Some(Pause::Sweep) }));
@@ -200,12 +212,13 @@ fn a_sweep_that_spans_blocks_pauses_fills_releases_and_payouts_but_not_cancels()
 
     desk.finish_work();
     assert_eq!(codes(&mut desk), ["ok", "ok", "ok", "unknown_order"]);
-    assert_eq!(desk.solvency('R'), n("11349970.60000"));
+    // `R` gains 15 on each contract, but 40 on the 1.176 that the fund took over.
+    assert_eq!(desk.margin('R').balance, n("1350029.4"));
 }
 
 #[test]
 fn marks_stand_still_until_a_sweep_ends() {
-    let mut desk = Desk::usual().with_crowd(CROWD, "150");
+    let mut desk = usual().with_crowd(CROWD, "150");
     desk.mark("60");
     let mut paused = 0;
     while desk.risk().pause.is_some() {
@@ -220,7 +233,7 @@ fn marks_stand_still_until_a_sweep_ends() {
 
 #[test]
 fn a_halt_in_the_middle_of_a_sweep_does_not_stop_it() {
-    let mut desk = Desk::usual().with_crowd(CROWD, "150");
+    let mut desk = usual().with_crowd(CROWD, "150");
     desk.mark("60");
     desk.set_status(BTC, MarketStatus::Halted);
     assert!(desk.risk().positions > 0);
@@ -230,7 +243,7 @@ fn a_halt_in_the_middle_of_a_sweep_does_not_stop_it() {
 
 #[test]
 fn a_top_up_that_arrives_during_a_sweep_saves_its_owner() {
-    let mut desk = Desk::usual().with_crowd(CROWD, "120").with_thin_long();
+    let mut desk = usual().with_crowd(CROWD, "120").with_thin_long();
     desk.mark("60");
     desk.lock('X', USD, "5000");
     desk.finish_work();
@@ -239,7 +252,7 @@ fn a_top_up_that_arrives_during_a_sweep_saves_its_owner() {
 
 #[test]
 fn only_a_jump_in_what_very_many_hold_is_searched_across_blocks() {
-    let mut desk = Desk::usual().with_crowd(70_000, "140");
+    let mut desk = usual().with_crowd(90_000, "140");
     desk.join(&[('X', USD, "1500"), ('S', USD, "100000")]);
     desk.cross_in(SOL, 'X', 'S', "100");
     desk.report_marks(&["96", "60"]);
@@ -254,18 +267,19 @@ fn only_a_jump_in_what_very_many_hold_is_searched_across_blocks() {
     restarted.venue = decode(&encode(&desk.venue)).unwrap();
     for desk in [&mut desk, &mut restarted] {
         desk.block_after(Span::millis(1), vec![]);
-        assert_eq!(desk.trades(), [(Deleverage, n("100"), n("107"))]);
+        assert_eq!(desk.trades(), [(Deleverage, n("10"), n("107")); 10]);
     }
     assert!(encode(&desk.venue) == encode(&restarted.venue));
 }
 
 #[test]
 fn a_restored_venue_moves_no_mark_and_no_money_while_it_is_held() {
-    let mut desk = Desk::usual().with_thin_long();
+    let mut desk = usual().with_thin_long();
     desk.held = true;
     desk.mark("60");
     assert_eq!(desk.events, [Event::Paused { pause: Some(Pause::Restored) }]);
-    let (lien, refusal) = (desk.account('S').claims[0].lien, Refusal::Paused { pause: Pause::Restored });
+    let (lien, refusal) =
+        (desk.account('S').claims[0].lien, Refusal::Paused { pause: Pause::Restored });
     assert_eq!(desk.release('S', lien, Some("1")), Err(refusal));
     assert!(!desk.venue.has_work());
     desk.held = false;
@@ -275,13 +289,14 @@ fn a_restored_venue_moves_no_mark_and_no_money_while_it_is_held() {
 
 #[test]
 fn liquidations_are_free_for_an_hour_after_stricter_terms() {
-    let mut desk = Desk::usual();
+    let mut desk = usual();
     desk.join(&[('X', USD, "10500"), ('M', USD, "1000000")]);
     desk.cross('X', 'M', "1000");
     desk.mark("99");
     desk.place('M', limit(Buy, "1000", "99")).unwrap();
     let Deployment { markets, assets, .. } = desk.deployment.clone();
-    let market = Market { initial_margin: n("0.2"), maintenance_margin: n("0.1"), ..markets[0].clone() };
+    let market =
+        Market { initial_margin: n("0.2"), maintenance_margin: n("0.1"), ..markets[0].clone() };
     let asset = Asset { haircut: Rate::ONE, ..assets[0].clone() };
     for stricter in [Operation::SetMarket { market }, Operation::SetAsset { asset }] {
         let mut desk = desk.clone();
@@ -290,7 +305,7 @@ fn liquidations_are_free_for_an_hour_after_stricter_terms() {
         assert_eq!((desk.position('X'), desk.risk().fund_balance), (n("0"), n("0")));
     }
 
-    let asset = Asset { haircut: n("0.21"), ..assets[ALT.index()].clone() };
+    let asset = Asset { haircut: n("0.21"), ..assets[FERRO.index()].clone() };
     desk.operate(Operation::SetAsset { asset }).unwrap();
     desk.place('M', limit(Buy, "1000", "94")).unwrap();
     desk.instruct('M', Instruction::CancelAll { market: None }).unwrap();

@@ -1,50 +1,70 @@
-//! A desk on the usual terms, and the steps that stories about losses share.
-//!
-//! Markets need 10% initial and 5% maintenance margin, start at 100 and charge no fees. `USD` has a
-//! 2% haircut. `ALT` costs 1, and has a 20% haircut and a 2.5% conversion fee. The fund is empty.
+//! A desk on the default terms: 10% initial and 5% maintenance margin, though still without fees.
 
+use wire::Side::{Buy, Sell};
 use wire::*;
 
 use crate::desk::*;
 
+/// Both cost 1, and have a 20% haircut and a 2.5% conversion fee.
+pub const FERRO: AssetId = ALT;
+pub const QUILL: AssetId = USD2;
+
+pub fn usual() -> Desk {
+    usual_with(2, |_| {})
+}
+
+pub fn usual_with(markets: u16, change: impl FnOnce(&mut Deployment)) -> Desk {
+    Desk::with(|deployment| {
+        let market = |id| Market {
+            taker_fee: Rate::ZERO,
+            maker_fee: Rate::ZERO,
+            ..Market::standard(MarketId(id), &format!("M{id}"))
+        };
+        deployment.markets = (0..markets).map(market).collect();
+        for asset in [FERRO, QUILL] {
+            let asset = &mut deployment.assets[asset.index()];
+            (asset.haircut, asset.conversion_fee) = (n("0.2"), n("0.025"));
+        }
+        change(deployment);
+    })
+}
+
+/// `buyer` takes `size` from `seller` at `price`.
+pub fn cross_at(desk: &mut Desk, buyer: char, seller: char, size: &str, price: &str) {
+    desk.place(seller, limit(Sell, size, price)).unwrap();
+    assert_eq!(desk.place(buyer, limit(Buy, size, price)).unwrap().1, n(size));
+}
+
+/// `loser` buys at 105 and sells at 95, which hands `winner` this much cash.
+pub fn hand_over(desk: &mut Desk, loser: char, winner: char, dollars: i64) {
+    let size = Size(dollars * 100_000).to_string();
+    cross_at(desk, loser, winner, &size, "105");
+    cross_at(desk, winner, loser, &size, "95");
+}
+
+/// Has the venue seize what an account owes and drop the rest of its first claim.
+pub fn settle_up(desk: &mut Desk, name: char) {
+    let lien = desk.account(name).claims[0].lien;
+    desk.release(name, lien, None).unwrap();
+    desk.confirm(name, true);
+}
+
+pub fn risk_of(desk: &Desk, asset: AssetId) -> AssetRisk {
+    desk.risk().assets.swap_remove(asset.index())
+}
+
+/// Every seizure that the venue has sent.
+pub fn seized(desk: &Desk) -> Vec<(LienId, Amount)> {
+    let seizure = |message: &Message| match *message {
+        Message::Seize { lien, amount, .. } => Some((lien, amount)),
+        _ => None,
+    };
+    desk.sent.iter().filter_map(seizure).collect()
+}
+
 impl Desk {
-    pub fn usual() -> Self {
-        Self::usual_with(2, |_| {})
-    }
-
-    pub fn usual_with(markets: u16, change: impl FnOnce(&mut Deployment)) -> Self {
-        Self::with(|it| {
-            let market = |id| Market {
-                taker_fee: Rate::ZERO,
-                maker_fee: Rate::ZERO,
-                ..Market::standard(MarketId(id), &format!("M{id}"))
-            };
-            it.markets = (0..markets).map(market).collect();
-            it.assets[ALT.index()].haircut = n("0.2");
-            change(it);
-        })
-    }
-
     pub fn join(&mut self, traders: &[(char, AssetId, &str)]) {
         traders.iter().for_each(|(name, asset, amount)| _ = self.lock(*name, *asset, amount));
-    }
-
-    pub fn cross_at(&mut self, market: MarketId, [buyer, seller]: [char; 2], size: &str, at: &str) {
-        let order = |side| NewOrder::new(market, side, n(size), OrderKind::Limit { price: n(at) });
-        self.place(seller, order(Side::Sell)).unwrap();
-        assert_eq!(self.place(buyer, order(Side::Buy)).unwrap().1, n(size));
-    }
-
-    /// `loser` hands `winner` ten dollars for each of `size` contracts, and neither keeps a position.
-    pub fn hand_over(&mut self, loser: char, winner: char, size: &str) {
-        self.cross_at(BTC, [winner, loser], size, "95");
-        self.cross_at(BTC, [loser, winner], size, "105");
-    }
-
-    /// Seizes what a trader owes, by way of a release, and confirms it.
-    pub fn collect_from(&mut self, name: char) {
-        self.release(name, self.account(name).claims[0].lien, Some("1")).unwrap();
-        self.confirm(name, true);
     }
 
     /// `X` has 1,500 and is long 100 against the rich `S`, so it runs out at 85.
@@ -60,8 +80,8 @@ impl Desk {
         let crowd = ('\u{10000}'..).take(count).map(key);
         crowd.clone().for_each(|it| _ = self.queue_lock(it, USD, n(amount), DAY));
         self.lock('R', USD, "10000000");
-        self.place('R', limit(Side::Sell, &(10 * count).to_string(), "100")).unwrap();
-        self.block_after(PACE, crowd.map(|it| (it, place(market_order(Side::Buy, "10")))).collect());
+        self.place('R', limit(Sell, &(10 * count).to_string(), "100")).unwrap();
+        self.block_after(PACE, crowd.map(|it| (it, place(market_order(Buy, "10")))).collect());
         self
     }
 
@@ -100,8 +120,4 @@ impl Desk {
 
 pub fn suspect(reported: &str) -> Option<Doubt> {
     Some(Doubt::Suspect { reported: n(reported) })
-}
-
-pub fn seconds(seconds: u64) -> Span {
-    Span::seconds(seconds)
 }
