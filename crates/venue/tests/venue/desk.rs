@@ -72,6 +72,8 @@ pub struct Desk {
     pub allowance: u32,
     /// Whether blocks say that they are the first after a restore from a backup.
     pub restored: bool,
+    /// Whether they say that its links are yet to be repaired after that.
+    pub held: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
     pub stalled: Span,
     pub peers: Vec<Peer>,
@@ -118,6 +120,7 @@ impl Desk {
             backlogged: false,
             allowance: 1_024,
             restored: false,
+            held: false,
             stalled: Span(0),
             peers: deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
             marks: vec![n("100"); deployment.markets.len()],
@@ -146,6 +149,7 @@ impl Desk {
             block,
             allowance: self.allowance,
             restored: self.restored,
+            held: self.held,
             peers: self.peers.clone(),
             ..Context::default()
         }
@@ -231,6 +235,11 @@ impl Desk {
 
     pub fn operate(&mut self, operation: Operation) -> Outcome {
         self.run('o', Action::Operate { operation: Box::new(operation) })
+    }
+
+    /// A proposal that is drawn up from the present listings.
+    pub fn propose(&self, operation: Operation) -> Action {
+        operation.into_action(Some(&View::Listings(self.listings())), &[])
     }
 
     /// Runs a block. If it finds prices suspect, the operators confirm them and another is run.

@@ -10,14 +10,22 @@ pub const FERRO: AssetId = ALT;
 pub const QUILL: AssetId = USD2;
 
 pub fn usual() -> Desk {
+    usual_with(2, |_| {})
+}
+
+pub fn usual_with(markets: u16, change: impl FnOnce(&mut Deployment)) -> Desk {
     Desk::with(|deployment| {
-        for market in &mut deployment.markets {
-            (market.initial_margin, market.maintenance_margin) = (n("0.1"), n("0.05"));
-        }
+        let market = |id| Market {
+            taker_fee: Rate::ZERO,
+            maker_fee: Rate::ZERO,
+            ..Market::standard(MarketId(id), &format!("M{id}"))
+        };
+        deployment.markets = (0..markets).map(market).collect();
         for asset in [FERRO, QUILL] {
             let asset = &mut deployment.assets[asset.index()];
             (asset.haircut, asset.conversion_fee) = (n("0.2"), n("0.025"));
         }
+        change(deployment);
     })
 }
 
@@ -52,4 +60,64 @@ pub fn seized(desk: &Desk) -> Vec<(LienId, Amount)> {
         _ => None,
     };
     desk.sent.iter().filter_map(seizure).collect()
+}
+
+impl Desk {
+    pub fn join(&mut self, traders: &[(char, AssetId, &str)]) {
+        traders.iter().for_each(|(name, asset, amount)| _ = self.lock(*name, *asset, amount));
+    }
+
+    /// `X` has 1,500 and is long 100 against the rich `S`, so it runs out at 85.
+    pub fn with_thin_long(mut self) -> Self {
+        self.join(&[('X', USD, "1500"), ('S', USD, "100000")]);
+        self.cross('X', 'S', "100");
+        self
+    }
+
+    /// Each of `count` traders locks `amount`, and is long 10 against the rich `R`.
+    pub fn with_crowd(mut self, count: usize, amount: &str) -> Self {
+        self.shadow = None;
+        let crowd = ('\u{10000}'..).take(count).map(key);
+        crowd.clone().for_each(|it| _ = self.queue_lock(it, USD, n(amount), DAY));
+        self.lock('R', USD, "10000000");
+        self.place('R', limit(Sell, &(10 * count).to_string(), "100")).unwrap();
+        self.block_after(PACE, crowd.map(|it| (it, place(market_order(Buy, "10")))).collect());
+        self
+    }
+
+    /// Runs one block at these marks, and confirms nothing.
+    pub fn report_marks(&mut self, marks: &[&str]) {
+        self.marks.iter_mut().zip(marks).for_each(|(mark, text)| *mark = n(text));
+        self.tick();
+    }
+
+    pub fn report_price(&mut self, asset: AssetId, price: &str) {
+        self.prices[asset.index()] = n(price);
+        self.tick();
+    }
+
+    pub fn set_status(&mut self, market: MarketId, status: MarketStatus) {
+        self.operate(Operation::SetMarketStatus { market, status }).unwrap();
+    }
+
+    /// What a trader would have left if all its claims were seized.
+    pub fn solvency(&self, name: char) -> Usd {
+        let (account, assets) = (self.account(name), self.listings().assets);
+        let fetch = |claim: &Claim| {
+            let ListedAsset { asset, price, .. } = &assets[claim.asset.index()];
+            let kept = MICRO - asset.conversion_fee.wide();
+            Usd(claim.amount.wide() * price.unwrap().wide() * kept / (MICRO * MICRO))
+        };
+        account.margin.balance + account.claims.iter().map(fetch).sum()
+    }
+
+    /// The mark of `BTC`, and any doubt about it.
+    pub fn btc(&self) -> (Price, Option<Doubt>) {
+        let listed = &self.listings().markets[BTC.index()];
+        (listed.mark.unwrap(), listed.doubt)
+    }
+}
+
+pub fn suspect(reported: &str) -> Option<Doubt> {
+    Some(Doubt::Suspect { reported: n(reported) })
 }
