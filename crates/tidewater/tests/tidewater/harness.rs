@@ -266,14 +266,14 @@ impl LiveAudit {
         let sink = observations.clone();
         let report = tokio::spawn(async move {
             let mut auditor = Auditor::new(client.deployment());
-            let received = auditor.received();
+            let starts = auditor.starts();
             let check = async {
                 while let Some(observation) = queue.recv().await {
                     auditor.observe(observation);
                 }
             };
             let (host, stop) = (Host::real(), async { _ = stopped.await });
-            tokio::join!(audit::follow(&host, &client, &received, sink, stop), check).0.unwrap();
+            tokio::join!(audit::follow(&host, &client, &starts, sink, stop), check).0.unwrap();
             auditor.finish()
         });
         Self { observations, stop, report }
