@@ -146,9 +146,9 @@ impl Finder {
     pub fn keeping_up(&self, role: Role, lag_max: Span) -> Vec<usize> {
         let mut statuses = self.known.statuses.lock().clone();
         let roster = self.roster().borrow();
-        let is_believed = |seat| match role {
-            Role::Candidate => roster.is_credible(seat),
-            _ => roster.is_confirmed(seat),
+        // A follower answers linearizable reads, so its own word is never enough.
+        let is_believed = |seat| {
+            roster.is_credible(seat) && (role == Role::Candidate || roster.reports().count() > 1)
         };
         (0..KEYS).filter(|seat| !is_believed(*seat)).for_each(|seat| statuses[seat] = None);
         let newest =

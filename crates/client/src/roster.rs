@@ -68,7 +68,7 @@ impl Roster {
         rumoured
     }
 
-    fn reports(&self) -> impl Iterator<Item = &[ReplicaInfo]> {
+    pub fn reports(&self) -> impl Iterator<Item = &[ReplicaInfo]> {
         self.reports.iter().flatten().map(Vec::as_slice)
     }
 }

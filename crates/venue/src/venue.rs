@@ -3,19 +3,23 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Rules};
 use wire::{
-    Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Query,
-    Refusal, Span, Stamp, Usd, VenueTerms, View,
+    Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
+    Query, Refusal, Span, Stamp, Usd, VenueTerms, View,
 };
 
 use crate::account::{AccountId, Accounts};
 use crate::budget::{Allowance, Task};
+use crate::collateral::calls::Calls;
 use crate::collateral::claims::Claims;
-use crate::collateral::stages::Sweeps;
+use crate::collateral::release::Release;
+use crate::collateral::stages::Ageing;
 use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
 use crate::loss::review::Trouble;
+use crate::loss::sweep::Sweep;
 use crate::loss::watch::Watch;
+use crate::loss::write_down::WriteDowns;
 use crate::oracle::Feed;
 use crate::settlement::Settlement;
 use crate::trading::orders::Orders;
@@ -33,12 +37,16 @@ pub struct Venue {
     pub(crate) prices_moved: Stamp,
     pub(crate) accounts: Accounts,
     pub(crate) claims: Claims,
-    pub(crate) sweeps: Sweeps,
+    pub(crate) ageing: Ageing,
     pub(crate) orders: Orders,
     pub(crate) timers: Timers,
     pub(crate) trouble: Trouble,
+    pub(crate) sweep: Sweep,
+    pub(crate) write_downs: WriteDowns,
+    pub(crate) pause: Option<Pause>,
     pub(crate) fund: Fund,
     pub(crate) settlement: Settlement,
+    pub(crate) calls: Calls,
     pub(crate) counts: Counts,
     pub(crate) allowance: Allowance,
     #[borsh(skip)]
@@ -71,12 +79,16 @@ impl Rules for Venue {
             prices_moved: Stamp(0),
             accounts: Accounts::with_fund(),
             claims: Claims::default(),
-            sweeps: Sweeps::new(collateral_ledgers),
+            ageing: Ageing::new(collateral_ledgers),
             orders: Orders::default(),
             timers: Timers::default(),
             trouble: Trouble::default(),
+            sweep: Sweep::default(),
+            write_downs: WriteDowns::default(),
+            pause: None,
             fund: Fund::default(),
             settlement: Settlement::default(),
+            calls: Calls::default(),
             counts: Counts::default(),
             allowance: Allowance::default(),
             watch: Watch::default(),
@@ -90,8 +102,9 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
-        let (epoch, was_in_grace) = (self.listings.epoch, self.links.in_grace());
+        let before = (self.listings.epoch, self.links.in_grace(), self.pause);
         let elapsed = self.advance(context);
+        self.resume(context);
 
         // Prices first, wherever the reports stand in the block.
         let reported: Vec<_> = (commands.iter())
@@ -99,9 +112,16 @@ impl Rules for Venue {
             .map(|command| self.act(context, &command.signer, &command.action))
             .collect();
         self.update_prices(context);
+        self.set_default_caps(context);
+        self.refill_outflows(context, elapsed);
         self.settle(context);
-        let changed = self.listings.epoch != epoch || self.links.in_grace() != was_in_grace;
+        self.accrue_funding(
+            context,
+            if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
+        );
+        let changed = before != (self.listings.epoch, self.links.in_grace(), self.pause);
         let rechecked = self.recheck(changed);
+        self.run_task(Task::Breaches, Self::continue_round);
         self.survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.
@@ -109,7 +129,7 @@ impl Rules for Venue {
             self.warm_messages(batch);
             batch.iter().for_each(|(source, message)| self.receive(context, *source, message));
         }
-        self.run_task(Task::Stages, |venue, budget| venue.sweep_stages(context, budget));
+        self.run_task(Task::Stages, |venue, budget| venue.age_claims(context, budget));
         self.run_task(Task::Revisits, Self::revisit_watched);
         self.review_touched(context);
         self.reckon();
@@ -117,16 +137,17 @@ impl Rules for Venue {
         // Then losses, before any order can fill.
         self.run_task(Task::Switches, Self::fire_switches);
         self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
-        self.work_off_trouble(context);
-        if rechecked {
-            self.run_task(Task::Unwinding, |venue, budget| venue.unwind_fund(context, budget));
-        }
-        self.run_task(Task::Collection, |venue, budget| {
-            venue.collect_debts(context, elapsed, budget)
+        self.run_task(Task::Bankruptcies, |venue, budget| {
+            venue.sweep_bankrupt(context, budget);
+            venue.reckon();
+            venue.write_down(context, budget);
         });
-        self.reckon();
-        self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
+        self.pause_if_unfinished(context);
+        if self.pause.is_none() {
+            self.work_while_running(context, rechecked);
+        }
 
+        self.run_home_releases(context, inbox);
         let (mut outcomes, mut reported) =
             (Vec::with_capacity(commands.len()), reported.into_iter());
         for batch in commands.chunks(WARM_BATCH) {
@@ -140,7 +161,9 @@ impl Rules for Venue {
             }));
         }
         self.review_touched(context);
+        self.close_empty_accounts();
         self.reckon();
+        self.allowance.end_block(&mut context.work);
         outcomes
     }
 
@@ -149,7 +172,7 @@ impl Rules for Venue {
     }
 
     fn holders(&self) -> Vec<wire::Key> {
-        (0..self.accounts.len()).map(|id| self.accounts[AccountId(id)].key).collect()
+        self.accounts.keys().collect()
     }
 
     fn drop_indexes(&mut self) {
@@ -158,11 +181,21 @@ impl Rules for Venue {
     }
 
     fn has_work(&self) -> bool {
-        self.has_trouble()
-            || self.sweeps.is_behind()
+        let money_waits = match self.pause {
+            Some(Pause::Restored) => false,
+            Some(Pause::Sweep | Pause::WriteDown) => true,
+            None => {
+                self.has_trouble()
+                    || self.next_trigger().is_some()
+                    || self.market_to_empty().is_some()
+                    || self.write_downs.is_repaying()
+                    || self.settlement.is_collecting()
+                    || self.calls.is_running()
+            }
+        };
+        money_waits
+            || self.ageing.is_behind()
             || self.timers.is_behind(self.now)
-            || self.next_trigger().is_some()
-            || self.settlement.is_collecting()
             || self.fund.survey.is_blind()
     }
 }
@@ -173,23 +206,46 @@ fn is_report(command: &Command) -> bool {
 
 impl Venue {
     /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
-    fn advance(&mut self, context: &Context) -> Span {
+    fn advance(&mut self, context: &mut Context) -> Span {
         if self.now == Stamp(0) {
             self.now = context.block.stamp;
             self.settlement = Settlement::starting(self.now);
         }
         let elapsed = context.block.stamp.since(self.now);
         self.now = context.block.stamp;
-        self.allowance.begin_block(1_024);
+        self.allowance.begin_block(context.allowance);
         if context.restored {
             self.skip_lost_ids();
         }
-        self.links.advance(&context.peers, elapsed);
+        self.links.advance(context, elapsed);
         if self.links.is_jump(elapsed) {
             self.listings.feeds().for_each(Feed::forget);
+        }
+        if self.was_stopped(context, elapsed) {
             self.settlement.skip(elapsed);
         }
         elapsed
+    }
+
+    /// Whether nobody could trade in the time since the last block, which then costs no funding.
+    fn was_stopped(&self, context: &Context, elapsed: Span) -> bool {
+        context.held || self.links.is_jump(elapsed)
+    }
+
+    /// The background work that a pause holds up.
+    fn work_while_running(&mut self, context: &mut Context, rechecked: bool) {
+        self.work_off_trouble(context);
+        if rechecked {
+            self.run_task(Task::Unwinding, |venue, budget| venue.unwind_fund(context, budget));
+        }
+        self.run_task(Task::Delisting, |venue, budget| {
+            venue.empty_delisted_markets(context, budget)
+        });
+        self.run_task(Task::Repayment, |venue, budget| venue.repay(context, budget));
+        self.run_task(Task::Collection, |venue, budget| venue.collect_debts(context, budget));
+        self.run_task(Task::Calls, |venue, budget| venue.continue_calls(context, budget));
+        self.reckon();
+        self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
     }
 
     /// Other ledgers and traders may know ids that a backup does not, and the result of a forgotten
@@ -208,9 +264,11 @@ impl Venue {
                 let results = instructions.iter().map(|it| self.instruct(context, id, it));
                 Ok(Done::Traded { results: results.collect() })
             }
-            Action::Release { lien, amount } => {
-                let amount = self.release(context, signer, *lien, *amount)?;
-                Ok(Done::Dropped { lien: *lien, amount })
+            &Action::Release { lien, amount } => {
+                self.release(context, signer, Release { lien, amount, seize_max: None })
+            }
+            &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => {
+                self.release(context, signer, Release { lien, amount, seize_max })
             }
             Action::Payout { asset, value, cut_max } => {
                 self.pay_out(context, signer, *asset, *value, *cut_max)
@@ -229,7 +287,6 @@ impl Venue {
             | Action::Lock { .. }
             | Action::TopUp { .. }
             | Action::Extend { .. }
-            | Action::ReleaseWithLimits { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

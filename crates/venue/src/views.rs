@@ -79,9 +79,10 @@ impl Venue {
                 .map(|(_, seizure)| seizure)
                 .collect(),
             orders: orders.map(Order::view).collect(),
+            fired: vec![],
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
-            written_down: Usd::ZERO,
+            written_down: self.write_downs.owed_to(id),
         }
     }
 
@@ -89,29 +90,29 @@ impl Venue {
         let market = |it: &MarketState| ListedMarket {
             market: it.terms.clone(),
             mark: it.feed.known_price(),
-            fresh: it.feed.fresh,
+            fresh: !it.feed.in_doubt(),
             open_interest: it.open_interest,
             funding_rate: it.funding.rate(),
-            status: wire::MarketStatus::Open,
-            doubt: (!it.feed.fresh).then_some(wire::Doubt::Old),
+            status: it.status,
+            doubt: it.feed.doubt(),
         };
         let asset = |it: &AssetState| ListedAsset {
             asset: it.terms.clone(),
             price: it.feed.known_price(),
-            fresh: it.feed.fresh,
-            doubt: (!it.feed.fresh).then_some(wire::Doubt::Old),
+            fresh: !it.feed.in_doubt(),
+            doubt: it.feed.doubt(),
         };
         wire::Listings {
             markets: self.listings.markets.iter().map(market).collect(),
             assets: self.listings.assets.iter().map(asset).collect(),
             terms: self.terms.clone(),
-            fund_total_cap: wire::Rate::ONE,
+            fund_total_cap: self.fund.total_cap,
         }
     }
 
     fn risk_view(&self) -> Risk {
         Risk {
-            accounts: u64::from(self.accounts.len() - 1),
+            accounts: self.accounts.traders(),
             positions: self.counts.positions,
             open_orders: self.orders.len() as u64,
             in_breach: self.trouble.in_breach,
@@ -121,8 +122,8 @@ impl Venue {
             fund_balance: self.fund_balance(),
             fund_value: self.fund.reckoning.value,
             deficit: self.fund.reckoning.deficit(),
-            pause: None,
-            written_down: Usd::ZERO,
+            pause: self.pause(),
+            written_down: self.write_downs.total(),
             assets: self.listings.assets.iter().map(|asset| self.asset_risk(asset)).collect(),
         }
     }
@@ -141,6 +142,11 @@ impl Venue {
             pool: asset.pool,
             seizures_in_flight: asset.in_flight,
             expiries: HORIZONS.map(expiring).to_vec(),
+            supply_cap: asset.supply.cap.unwrap_or_default(),
+            room: asset.room(),
+            deposits_waiting: asset.supply.deposits_waiting,
+            outflow_limit: asset.outflow.size,
+            outflow_available: asset.outflow.tokens,
         }
     }
 
@@ -151,9 +157,12 @@ impl Venue {
         key: &Key,
         action: &wire::Action,
     ) -> Result<Preview, Refusal> {
-        use wire::Action::{Payout, Release, Trade};
+        use wire::Action::{Payout, Release, ReleaseWithLimits, Trade};
         Refusal::unless(
-            matches!(action, Trade { .. } | Release { .. } | Payout { .. }) && *key != Key::FUND,
+            matches!(
+                action,
+                Trade { .. } | Release { .. } | ReleaseWithLimits { .. } | Payout { .. }
+            ) && *key != Key::FUND,
             "only a trader's orders, releases and payouts can be previewed",
         )?;
         action.check_size()?;

@@ -35,7 +35,7 @@ fn a_saved_record_reads_back_as_it_was_observed() {
 #[test]
 fn the_format_is_pinned() {
     let bytes = small();
-    assert_eq!(bytes[..20], *b"tidewater audit\n\x01\0\0\0");
+    assert_eq!(bytes[..20], *b"tidewater audit\n\x02\0\0\0");
     let tail: String = bytes[bytes.len() - 32..].iter().map(|byte| format!("{byte:02x}")).collect();
     assert_eq!(tail, "100000000126dd9200010002000000000000000100000003000000001cdf4421");
 }
@@ -55,9 +55,9 @@ fn every_flipped_byte_and_every_cut_is_an_error() {
 #[test]
 fn another_version_and_trailing_bytes_are_named() {
     let mut newer = small();
-    newer[16] = 2;
+    newer[16] = 3;
     let message = load(&newer).unwrap_err().to_string();
-    assert_eq!(message, "its format is version 2, and this program reads version 1");
+    assert_eq!(message, "its format is version 3, and this program reads versions 1 to 2");
     assert_eq!(load(&[small(), small()].concat()).unwrap_err().code(), "record_damaged");
 }
 

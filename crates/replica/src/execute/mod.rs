@@ -15,7 +15,7 @@ use ledger::Gate;
 use link::{Link, Unsigned};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{OwnedSemaphorePermit, watch};
-use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo, Span, Stamp};
+use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo, Restore, Span, Stamp};
 
 pub use exports::Exporter;
 pub use machine::{Copier, Machine, StateCopy};
@@ -37,6 +37,7 @@ pub struct Head {
     pub links: Arc<[Link]>,
     /// The reporters and operators, whose commands go first.
     pub privileged: Arc<[Key]>,
+    pub restores: Vec<Restore>,
     /// Whether the rules want another block at once.
     pub has_work: bool,
 }
@@ -63,6 +64,7 @@ pub struct Executed {
     pub effects: Arc<Effects>,
     pub checkpoints: Vec<Unsigned>,
     pub operations: Vec<Operation>,
+    pub work: ledger::Work,
     /// How many microseconds it took to execute here.
     pub took: u64,
     /// Execution waits when too many blocks have not been dropped by everyone they were sent to.

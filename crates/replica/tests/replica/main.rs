@@ -2,6 +2,7 @@
 
 mod clock;
 mod commands;
+mod cutting;
 mod feeds;
 mod group;
 mod held;
@@ -11,6 +12,7 @@ mod operations;
 mod overload;
 mod records;
 mod snapshots;
+mod summaries;
 
 use std::time::Duration;
 

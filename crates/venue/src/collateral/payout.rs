@@ -48,6 +48,11 @@ impl Venue {
         to: Key,
     ) -> Result<Payout, Refusal> {
         Refusal::unless(!to.is_weak(), "nobody, or everybody, can sign for that key")?;
+        let owed = self.write_downs.total();
+        Refusal::unless(
+            owed == Usd::ZERO,
+            format_args!("the fund must first repay the ${owed} that it wrote down"),
+        )?;
         self.check_payable(context, asset, value)?;
         let available = self.fund.reckoning.drawable();
         if value > available {
@@ -68,16 +73,15 @@ impl Venue {
         if value <= Usd::ZERO {
             return Err(Refusal::out_of_range("value"));
         }
-        let priced = listed.feed.fresh;
+        self.require_running()?;
+        listed.feed.require_usable(&listed.terms.name)?;
         self.reckon();
-        if !priced || !self.fund.reckoning.is_priced() {
-            return Err(Refusal::PricesStale);
-        }
+        self.require_priced_fund()?;
         if !self.links.bound(ledger).fresh {
             return Err(Refusal::LinkStale { ledger });
         }
         check_backlog(context, ledger)?;
-        if self.expired_unswept() > self.fund.reckoning.drawable() {
+        if self.awaiting_write_off() > self.fund.reckoning.drawable() {
             return Err(Refusal::Backlogged);
         }
         // Nobody is cut by a deficit that is only the worst case.
@@ -92,28 +96,31 @@ impl Venue {
         let standing = self.current_standing(id);
         let account = &self.accounts[id];
         let (cash, engaged) = (standing.exposure.net_cash(account.cash), account.is_engaged());
-        if engaged && !standing.is_priced() {
-            return Err(Refusal::PricesStale);
-        }
         let available = self.backing(&account.holdings, cash, engaged).cash.max(Usd::ZERO);
         if value > available {
-            return Err(Refusal::CashShort { needed: value, available });
+            let waits = value <= available + standing.exposure.at_risk;
+            let doubt = self.doubt_in(account).filter(|_| waits);
+            return Err(doubt.unwrap_or(Refusal::CashShort { needed: value, available }));
         }
         let after = self.backing(&account.holdings, cash - value, engaged);
-        after.cover(self.withdrawal_margin(id, &standing.exposure)).map(drop)
+        self.cover(account, &after, self.withdrawal_margin(id, &standing.exposure)).map(drop)
     }
 
     /// As much of `asset` as `value` buys. If the pool is short, debts are called in early.
     fn plan_payout(&mut self, to: Key, asset: AssetId, value: Usd) -> Result<Payout, Refusal> {
-        let listed = &self.listings[asset];
+        let listed = &mut self.listings[asset];
         let amount = amount_floor(value, listed.feed.price);
         let mut available = listed.pool;
         if Bug::PayoutFromUnconfirmedSeizure.planted() {
             available += listed.in_flight;
         }
+        let may_leave = listed.outflow.allows(amount.min(listed.pool));
         if amount > available || available == Amount::ZERO {
-            self.settlement.collect_early(asset, amount.max(Amount(1)));
+            self.calls.call_in(asset, amount.max(Amount(1)));
             return Err(Refusal::PoolShort { available });
+        }
+        if !may_leave {
+            return Err(Refusal::OutflowLimit { asset, available: listed.outflow.tokens });
         }
         Refusal::unless(
             amount > Amount::ZERO,
@@ -131,10 +138,12 @@ impl Venue {
     ) -> Done {
         let Payout { id, to, asset, amount, value, cut } = payout;
         let listed = &mut self.listings[asset];
-        listed.pool -= match Bug::PayoutFromUnconfirmedSeizure.planted() {
+        let pooled = match Bug::PayoutFromUnconfirmedSeizure.planted() {
             true => amount.min(listed.pool),
             false => amount,
         };
+        listed.pool -= pooled;
+        listed.outflow.tokens -= pooled;
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
         self.counts.last_payout += 1;
         self.fund.booked -= value;

@@ -68,8 +68,12 @@ pub struct Desk {
     /// Whether each ledger's echoes are arriving.
     pub fresh: Vec<bool>,
     pub backlogged: bool,
+    /// The steps of background work that each block may do.
+    pub allowance: u32,
     /// Whether blocks say that they are the first after a restore from a backup.
     pub restored: bool,
+    /// Whether they say that its links are yet to be repaired after that.
+    pub held: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
     pub stalled: Span,
     pub peers: Vec<Peer>,
@@ -114,7 +118,9 @@ impl Desk {
             now: START,
             fresh: vec![true; 4],
             backlogged: false,
+            allowance: 1_024,
             restored: false,
+            held: false,
             stalled: Span(0),
             peers: deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
             marks: vec![n("100"); deployment.markets.len()],
@@ -139,7 +145,14 @@ impl Desk {
 
     fn context(&self) -> Context {
         let block = BlockInfo { stamp: self.now, ..BlockInfo::default() };
-        Context { block, restored: self.restored, peers: self.peers.clone(), ..Context::default() }
+        Context {
+            block,
+            allowance: self.allowance,
+            restored: self.restored,
+            held: self.held,
+            peers: self.peers.clone(),
+            ..Context::default()
+        }
     }
 
     pub fn report(&self) -> Action {
@@ -224,14 +237,36 @@ impl Desk {
         self.run('o', Action::Operate { operation: Box::new(operation) })
     }
 
+    /// A proposal that is drawn up from the present listings.
+    pub fn propose(&self, operation: Operation) -> Action {
+        operation.into_action(Some(&View::Listings(self.listings())), &[])
+    }
+
+    /// Runs a block. If it finds prices suspect, the operators confirm them and another is run.
+    pub fn confirm_prices(&mut self) {
+        self.tick();
+        let confirmation = |event: &Event| match *event {
+            Event::Doubt { of, doubt: Some(Doubt::Suspect { reported: price }) } => {
+                let operation = Box::new(Operation::ConfirmPrice { of, price });
+                Some((key('o'), Action::Operate { operation }))
+            }
+            _ => None,
+        };
+        let confirmations = Vec::from_iter(self.events.iter().filter_map(confirmation));
+        if !confirmations.is_empty() {
+            assert!(self.block_after(PACE, confirmations).iter().all(Result::is_ok));
+            self.tick();
+        }
+    }
+
     pub fn mark(&mut self, price: &str) {
         self.marks[BTC.index()] = n(price);
-        self.tick();
+        self.confirm_prices();
     }
 
     pub fn price(&mut self, asset: AssetId, price: &str) {
         self.prices[asset.index()] = n(price);
-        self.tick();
+        self.confirm_prices();
     }
 
     pub fn set_link(&mut self, asset: AssetId, fresh: bool) {
@@ -262,6 +297,10 @@ impl Desk {
         let (owner, asset, expiry) = (key(name), AssetId(lien.ledger.0 - 1), self.height_in(life));
         self.inbox
             .push((lien.ledger, Message::Locked { lien, owner, asset, added: n(amount), expiry }));
+    }
+
+    pub fn set_cap(&mut self, asset: AssetId, cap: &str) {
+        self.operate(Operation::SetSupplyCap { asset, cap: n(cap) }).unwrap();
     }
 
     pub fn fund_pool(&mut self, asset: AssetId, amount: &str) {
@@ -306,7 +345,7 @@ impl Desk {
         amount: Option<&str>,
     ) -> Result<Amount, Refusal> {
         match self.run(name, Action::Release { lien, amount: amount.map(n) })? {
-            Done::Dropped { amount, .. } => Ok(amount),
+            Done::Released { amount, .. } => Ok(amount),
             other => panic!("{other:?}"),
         }
     }

@@ -15,6 +15,7 @@ fn dydx_account(first: &str, second: &str) -> Desk {
         (it.markets[1].initial_margin, it.markets[1].maintenance_margin) = (n("0.2"), n("0.1"));
     });
     desk.marks = vec![n(first), n(second)];
+    desk.confirm_prices();
     desk.lock('A', USD, "1000");
     desk.lock('B', USD, "1000000");
     desk
@@ -58,7 +59,8 @@ fn d_an_hour_of_funding_at_a_premium_of_one_percent() {
     desk.mark("10000");
     let mut desk = desk.with_long(USD, "50000", "10", DAY);
     desk.place('B', limit(Buy, "1", "10100")).unwrap();
-    desk.wait(Span::hours(1));
+    // The set-up took 0.8 s, and for 0.2 s of that the price was suspect.
+    desk.wait(Span::millis(3_599_400));
     assert_eq!(desk.account('A').positions[0].funding, n("-118.75"));
     assert_eq!(desk.account('B').positions[0].funding, n("118.75"));
     assert_eq!(desk.listings().markets[0].funding_rate, n("0"), "the samples start again");
@@ -122,6 +124,7 @@ fn h_a_seizure_takes_the_earliest_lien_and_rounds_up() {
 #[test]
 fn i_a_late_seizure_reverses_exactly_its_cash() {
     let mut desk = seized_in_eth();
+    desk.fund_pool(USD, "1000");
     desk.price(ETH, "1500");
     desk.confirm('A', false);
     assert_eq!(desk.margin('A').cash, n("-1000"));
@@ -169,14 +172,10 @@ fn k_winners_share_a_fall_in_the_pool() {
     desk.confirm('A', true);
     assert_eq!((desk.margin('C').cash, desk.risk().assets[2].pool), (n("4875"), n("10000")));
     desk.price(ALT, "0.7");
-    assert_eq!((desk.risk().fund_value, desk.risk().deficit), (n("-2750"), n("2750")));
-    assert_eq!(
-        desk.payout('C', ALT, "4875", "0"),
-        Err(Refusal::CutTooLarge { cut: n("0.282052") })
-    );
+    assert!(desk.events.contains(&Event::WriteDown { loss: n("2750"), gains: n("9750") }));
     for winner in ['C', 'D'] {
-        let payout = desk.payout(winner, ALT, "4875", "0.3").unwrap();
-        assert_eq!((payout.amount, payout.value, payout.cut), (n("5000"), n("3500"), n("1375")));
+        assert_eq!(desk.account(winner).written_down, n("1375"));
+        assert_eq!(desk.payout(winner, ALT, "3500", "0").unwrap().amount, n("5000"));
     }
     assert_eq!((desk.risk().assets[2].pool, desk.risk().fund_value), (n("0"), n("0")));
 }
@@ -211,7 +210,9 @@ fn m_a_debtor_cannot_swap_in_a_lien_that_is_about_to_expire() {
     assert_eq!(code(ledger.run(&owner, brief)), "life_too_short");
 
     desk.wait(minutes(20));
-    assert_eq!((desk.account('A').seizures[0].amount, desk.dropped(lien)), (n("5000"), n("1000")));
+    assert_eq!((desk.account('A').seizures[0].amount, desk.dropped(lien)), (n("5000"), n("0")));
+    desk.confirm('A', true);
+    assert_eq!(desk.dropped(lien), n("1000"));
 }
 
 #[test]
@@ -231,7 +232,10 @@ fn n_winners_share_a_bad_debt_whatever_else_is_going_on() {
                 .push((ledger_of(USD), Message::SeizureResult { seizure: seizure.id, executed }));
         }
         for winner in ['C', 'D'] {
-            assert_eq!(desk.payout(winner, USD, "5000", "1").unwrap().amount, n("3000"));
+            // The paper gain of 100,000 bears its share of the 4,000 too.
+            let left = if paper { "4818.181818" } else { "3000" };
+            desk.tick();
+            assert_eq!(desk.margin(winner).cash, n(left));
         }
     }
 }
@@ -265,13 +269,14 @@ fn p_a_position_cannot_live_on_a_seizure_that_may_never_land() {
     desk.set_link(USD2, false);
     desk.mark("90");
     desk.wait(minutes(1));
-    assert_eq!(desk.account('A').seizures[0].amount, n("5000"));
+    assert_eq!(desk.account('A').seizures[0].amount, n("5000.009454"), "with a minute's funding");
     desk.mark("100");
     desk.wait(minutes(48));
     while desk.peers[3].bound.upper < Some(expiry) {
         desk.tick();
     }
-    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("0"), n("5000")));
+    // It has paid the lapse fee of 500, and 48 minutes of funding.
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("0"), n("4499.499983")));
 }
 
 #[test]
