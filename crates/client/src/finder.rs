@@ -214,6 +214,10 @@ impl Known {
                 let opened = self.dialer.open(at).await;
                 self.troubles.lock()[seat] = opened.as_ref().err().map(ToString::to_string);
                 connection = opened.ok();
+                if connection.is_none() {
+                    self.roster().send_if_modified(|roster| roster.forget_report(seat));
+                }
+                roster_due = Instant::now();
                 self.connections.lock()[seat].clone_from(&connection);
             }
             if let Some(connection) = &connection {

@@ -32,6 +32,11 @@ impl Roster {
         true
     }
 
+    /// A replica that is gone cannot say that its list is out of date.
+    pub fn forget_report(&mut self, seat: usize) -> bool {
+        self.reports[seat].take().is_some()
+    }
+
     /// Tells whether any of `holders` was news. As among replicas, a seat never goes back.
     pub fn seat(&mut self, holders: &[Holder]) -> bool {
         let mut is_news = false;
