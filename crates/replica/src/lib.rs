@@ -32,3 +32,6 @@ pub use error::Error;
 #[doc(hidden)]
 pub use records::fuzzing;
 pub use run::{found, run};
+
+// Replicas that execute blocks by different rules must refuse each other's greetings.
+const _: () = assert!(consensus::VERSION >= wire::Version::CURRENT.number() as u32);

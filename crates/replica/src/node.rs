@@ -35,6 +35,7 @@ impl Node {
         self.host.clock.boot_micros()
     }
 
+    /// The file's, which is the ledger's too: a replica stops at any state that says otherwise.
     pub fn protocol(&self) -> &Protocol {
         &self.config.deployment.protocol
     }
@@ -93,8 +94,11 @@ impl Node {
 
     /// The ledger's clock, or else what a new leader would start it from.
     pub fn likely_stamp(&self) -> Stamp {
-        let wall = || Stamp(self.host.clock.wall_micros()).max(self.describe().executed.stamp);
-        self.ledger_clock().unwrap_or_else(wall)
+        self.ledger_clock().unwrap_or_else(|| {
+            let wall = Stamp(self.host.clock.wall_micros());
+            let resumed = |head: &Head| head.block.stamp.max(wall.after(head.clock_offset));
+            self.head.borrow().as_ref().map_or(wall, resumed)
+        })
     }
 
     pub fn describe(&self) -> ReplicaStatus {

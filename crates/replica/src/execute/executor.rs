@@ -10,8 +10,9 @@ use host::{Clock, Host};
 use ledger::{CheckedBlock, Ledger, Rules};
 use planted::Bug;
 use tokio::sync::OwnedSemaphorePermit;
-use wire::{DeploymentId, Event, Key, LedgerId, Query, View};
+use wire::{Deployment, Event, Key, LedgerId, Query, View};
 
+use super::agreement::require_agreement;
 use super::exports::Awaited;
 use super::strain::Strain;
 use super::{Executed, Head, Outputs};
@@ -31,7 +32,7 @@ pub struct Committed {
 
 pub struct Executor<R> {
     clock: Arc<dyn Clock>,
-    name: (DeploymentId, LedgerId),
+    file: (Arc<Deployment>, LedgerId),
     state: Option<State<R>>,
     outputs: Outputs,
     hasher: StateHasher,
@@ -51,7 +52,7 @@ impl<R: Rules> Executor<R> {
     pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
         Self {
             clock: host.clock.clone(),
-            name: (config.deployment.id, config.ledger),
+            file: (config.deployment.clone(), config.ledger),
             state: None,
             hasher: StateHasher::new(host, outputs.sign.clone()),
             strain: Strain::new(outputs.strained.clone(), host.clock.boot_micros()),
@@ -66,9 +67,7 @@ impl<R: Rules> Executor<R> {
     }
 
     pub fn restore(&mut self, position: Position, ledger: Ledger<R>) -> io::Result<()> {
-        if (ledger.gate().deployment, ledger.gate().ledger) != self.name {
-            return Err(io::Error::other("the data folder belongs to another ledger"));
-        }
+        require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let outputs = &self.outputs;
         outputs.archive.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
         _ = outputs.feeds.send(FeedNews::Restored(ledger.last().number));
@@ -163,7 +162,9 @@ impl<R: Rules> State<R> {
             position,
             block: *self.ledger.last(),
             executed_at,
+            clock_offset: self.ledger.clock_offset(),
             gate: *self.ledger.gate(),
+            protocol: *self.ledger.protocol(),
             links: self.ledger.links().into(),
             privileged: self.privileged.clone(),
             restores: vec![],

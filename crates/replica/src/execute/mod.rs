@@ -1,5 +1,6 @@
 //! From a committed entry to what it did.
 
+mod agreement;
 mod executor;
 mod exports;
 mod machine;
@@ -15,7 +16,7 @@ use ledger::Gate;
 use link::{Link, Unsigned};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{OwnedSemaphorePermit, watch};
-use wire::{BlockInfo, Effects, Key, Operation, ReplicaInfo, Restore, Span, Stamp};
+use wire::{BlockInfo, Effects, Key, Operation, Protocol, ReplicaInfo, Restore, Span, Stamp};
 
 pub use exports::Exporter;
 pub use machine::{Copier, Machine, StateCopy};
@@ -31,9 +32,12 @@ pub struct Head {
     /// The last entry executed, which may have had no block.
     pub position: Position,
     pub block: BlockInfo,
-    /// When that block was executed here, on the boot-time clock.
+    /// See [`wire::Block::clock_offset`].
+    pub clock_offset: Span,
+    /// When that block was executed here, on the boot-time clock, or 0 if it came in a snapshot.
     pub executed_at: u64,
     pub gate: Gate,
+    pub protocol: Protocol,
     pub links: Arc<[Link]>,
     /// The reporters and operators, whose commands go first.
     pub privileged: Arc<[Key]>,
@@ -46,6 +50,11 @@ impl Head {
     /// How long before `now` its block was executed here.
     pub fn age(&self, now: u64) -> Span {
         Span(now.saturating_sub(self.executed_at))
+    }
+
+    /// The least that the ledger's clock can read at `now`, whatever the wall clocks say.
+    pub fn earliest_stamp(&self, now: u64) -> Stamp {
+        self.block.stamp.after(if self.executed_at == 0 { Span(0) } else { self.age(now) })
     }
 
     /// The ledger's clock at `now`, if its block is of `term` and was executed within `stale_after`.

@@ -1,6 +1,7 @@
 //! The leader's work: admitting commands and proofs, cutting blocks, and sending receipts.
 
 mod allowance;
+mod clock;
 mod drain;
 mod inboxes;
 mod intake;
@@ -20,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Stamp};
 
+use clock::LedgerClock;
 pub use laggards::REPORT_EVERY;
 use pacing::Pacing;
 use term::Term;
@@ -49,6 +51,7 @@ pub enum News {
         term: u64,
         from: Seat,
         wall: Stamp,
+        asked_at: u64,
     },
     /// A follower has executed the block with this stamp.
     Reached {
@@ -153,7 +156,9 @@ async fn lead(
     };
     let Some(head) = head else { return };
     let clocks = wall_clocks(node, number, &mut inputs.news).await;
-    let pacing = Pacing::new(node.protocol().pace, head.block, clocks, node.now());
+    let last = (head.earliest_stamp(node.now()), head.clock_offset);
+    let clock = LedgerClock::new(&head.protocol, last, clocks, node.now());
+    let pacing = Pacing::new(head.protocol.pace, head.block.height, clock);
     tracing::info!(term = number, after = head.block.number, "leading");
     slot.insert(Term::new(node.clone(), rechecks.clone(), number, head, pacing)).run(inputs).await;
 }
@@ -165,12 +170,12 @@ async fn wall_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News
     let own = at_boot(Stamp(node.host.clock.wall_micros()));
     let mut clocks = BTreeMap::from([(node.config.replica.0, own)]);
     while clocks.len() < QUORUM {
-        Note::AskClock { term: number }.broadcast(node);
+        Note::AskClock { term: number, asked_at: node.now() }.broadcast(node);
         let mut deadline = Instant::now() + ASK_CLOCKS_AGAIN;
         while clocks.len() < KEYS
             && let Ok(Some(news)) = timeout_at(deadline, news.recv()).await
         {
-            if let News::Clock { term, from, wall } = news
+            if let News::Clock { term, from, wall, .. } = news
                 && term == number
                 && clocks.insert(from, at_boot(wall)).is_none()
                 && clocks.len() == QUORUM

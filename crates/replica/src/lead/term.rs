@@ -13,7 +13,9 @@ use ledger::CheckedBlock;
 use link::CheckedProof;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Block, Certificate, Height, LedgerId, Operation, Refusal, Span, Verified, Version};
+use wire::{
+    Block, Certificate, Height, LedgerId, Operation, Refusal, Span, Stamp, Verified, Version,
+};
 
 use super::allowance::Allowance;
 use super::inboxes::Inboxes;
@@ -27,6 +29,7 @@ use crate::limits::BLOCK_COMMAND_STEPS_MAX;
 use crate::monitor::Stage;
 use crate::node::Node;
 use crate::serve::Reply;
+use crate::sign::Note;
 
 /// Bounds on what awaits its commit.
 const UNCOMMITTED_BLOCKS_MAX: usize = 256;
@@ -199,11 +202,14 @@ impl Term {
         }
         let steps = ready.iter().map(|it| it.command.command().action.steps()).sum();
         let (commands, replies) = ready.into_iter().map(|it| (Ok(it.command), it.reply)).unzip();
+        if self.pacing.raise_due().is_some_and(|due| due <= now) {
+            self.read_wall_clocks(now);
+        }
         let (stamp, height) = self.pacing.next(now);
         let handovers = std::mem::take(&mut self.handovers);
         let proofs = self.inboxes.take(self.blocks_cut, now);
         let (version, allowance) = (Version::CURRENT, self.allowance.grant(now));
-        let clock_offset = Span(0);
+        let clock_offset = self.pacing.clock.offset();
         let block = CheckedBlock {
             version,
             stamp,
@@ -228,6 +234,12 @@ impl Term {
         self.spacing.cut(now);
         self.rechecks.expect_own(bytes.clone(), block);
         self.node.consensus.propose(self.number, bytes)
+    }
+
+    fn read_wall_clocks(&mut self, asked_at: u64) {
+        let wall = Stamp(self.node.host.clock.wall_micros());
+        self.pacing.clock.hear(self.node.config.replica.0, wall, asked_at, self.node.now());
+        Note::AskClock { term: self.number, asked_at }.broadcast(&self.node);
     }
 
     fn answer_relay(&mut self, call: RelayCall) {
@@ -263,6 +275,9 @@ impl Term {
             News::Clogged if self.node.now() >= self.stay_until => {
                 self.stay_until = self.node.now() + TENURE_MIN;
                 self.hand_over(None, "this replica cannot keep up");
+            }
+            News::Clock { term, from, wall, asked_at } if term == self.number => {
+                self.pacing.clock.hear(from, wall, asked_at, self.node.now())
             }
             News::Reached { from, stamp } => {
                 self.laggards.hear(from, stamp, self.pacing.stamp(self.node.now()))

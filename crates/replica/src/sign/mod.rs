@@ -36,13 +36,16 @@ pub enum News {
 pub enum Note {
     Signed(Vec<Signing>),
     Fingerprint(Fingerprint),
-    /// From the new leader of `term`.
+    /// From the leader of `term`, at its start and then every `pace`.
     AskClock {
         term: u64,
+        /// On its boot-time clock. The answer repeats it.
+        asked_at: u64,
     },
     Clock {
         term: u64,
         wall: Stamp,
+        asked_at: u64,
     },
     /// To the leader: the stamp of the newest block that the sender has executed.
     Reached(Stamp),
@@ -121,12 +124,13 @@ impl Signer {
                 signings.into_iter().for_each(|it| self.notary.count(ReplicaId(from), it));
             }
             Ok(Note::Fingerprint(theirs)) => self.compare(ReplicaId(from), theirs),
-            Ok(Note::AskClock { term }) => {
-                let answer = Note::Clock { term, wall: Stamp(self.node.host.clock.wall_micros()) };
+            Ok(Note::AskClock { term, asked_at }) => {
+                let answer =
+                    Note::Clock { term, wall: Stamp(self.node.host.clock.wall_micros()), asked_at };
                 self.node.consensus.send(from, wire::encode(&answer).into());
             }
-            Ok(Note::Clock { term, wall }) => {
-                _ = self.lead.send(lead::News::Clock { term, from, wall });
+            Ok(Note::Clock { term, wall, asked_at }) => {
+                _ = self.lead.send(lead::News::Clock { term, from, wall, asked_at });
             }
             Ok(Note::Reached(stamp)) => _ = self.lead.send(lead::News::Reached { from, stamp }),
             Err(error) => tracing::debug!(from, %error, "ignoring a note"),

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use host::{Clock, Host};
+use tidewater_replica::Error;
 use wire::stream::{Consistency, Request, Response};
 use wire::{KEYS, Query, Record, Span, Stamp};
 
@@ -107,4 +108,67 @@ async fn a_read_never_passes_off_the_time_before_a_stop_or_a_sleep_as_now() {
     slept.store(Span::hours(1).0, Relaxed);
     let (woke, stamps) = (started.after(Span::hours(1)), stamps_read(&group).await);
     assert!(stamps.iter().all(|stamp| *stamp >= woke), "{stamps:?} before {woke:?}");
+}
+
+/// How far the ledger's clock is ahead of the true time, to the nearest second.
+async fn seconds_ahead(group: &Group) -> u64 {
+    let stamp = group.client.overview().await.unwrap().at.stamp;
+    (stamp.0 + 500_000 - group.host.clock.wall_micros()) / 1_000_000
+}
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_once_ran_ahead_hide_no_later_outage() {
+    let mut group = Group::home().await;
+    group.seats.iter().for_each(|seat| seat.machine.set_wall_error(3_600_000_000));
+    let leader = group.leader().await;
+    group.seats[leader].kill();
+    group.leader().await;
+    pass(500).await;
+    group.seats.iter().for_each(|seat| seat.machine.set_wall_error(0));
+    pass(500).await;
+    for _outage in 0..3 {
+        group.seats.iter_mut().for_each(Seat::power_off);
+        pass(40_000).await;
+        group.seats.iter_mut().for_each(Seat::start);
+        assert_eq!(seconds_ahead(&group).await, 3_600);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_were_behind_for_a_while_leave_no_trace() {
+    let mut group = Group::home().await;
+    for error in [-3_600_000_000, 0] {
+        group.seats.iter().for_each(|seat| seat.machine.set_wall_error(error));
+        pass(500).await;
+        group.seats.iter_mut().for_each(Seat::kill);
+        pass(40_000).await;
+        group.seats.iter_mut().for_each(Seat::start);
+        assert_eq!(seconds_ahead(&group).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_that_only_the_wall_clocks_show_is_counted_within_the_term() {
+    let group = Group::home().await;
+    let term = group.serving(0).await.term;
+    group.seats.iter().for_each(|seat| seat.machine.set_wall_error(600_000_000));
+    pass(500).await;
+    assert_eq!((seconds_ahead(&group).await, group.serving(0).await.term), (600, term));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_file_has_another_pace_stops_whatever_its_disk_holds() {
+    let mut group = Group::home().await;
+    let seat = &mut group.seats[2];
+    Arc::make_mut(&mut seat.config.deployment).protocol.pace = Span::millis(10);
+    for disk in [seat.machine.disk_image(), Default::default()] {
+        seat.kill();
+        seat.machine.restore_disk(&disk);
+        seat.start();
+        let (task, _stop) = seat.running.take().unwrap();
+        let ended = tokio::time::timeout(std::time::Duration::from_secs(10), task).await;
+        let Ok(Ok(Err(Error::Stopped { reason }))) = ended else { panic!("{ended:?}") };
+        let why = "pace is 10ms in the deployment file, but the ledger was founded with 100ms";
+        assert!(reason.contains(why), "{reason}");
+    }
 }
