@@ -50,6 +50,8 @@ pub struct Options {
     pub records_bytes_max: u64,
     /// How much the summaries of older ones may take, or else a tenth of the free disk.
     pub summaries_bytes_max: Option<u64>,
+    /// How many client connections it holds. See [`connections_within`](crate::limits::connections_within).
+    pub connections_max: usize,
     pub tuning: Tuning,
 }
 
@@ -60,6 +62,7 @@ impl Default for Options {
             monitoring: true,
             records_bytes_max: 2 << 30,
             summaries_bytes_max: None,
+            connections_max: crate::limits::CONNECTIONS_MAX,
             tuning: Tuning::default(),
         }
     }

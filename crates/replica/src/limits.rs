@@ -4,6 +4,10 @@ use std::time::Duration;
 
 /// Open client connections. At the limit, the longest silent one makes way for a new one.
 pub const CONNECTIONS_MAX: usize = 4_096;
+/// Open files that clients can never take: the log's segments, snapshots, records, peers and monitors.
+pub const FILES_RESERVED: u64 = 768;
+/// Enough connections for gateways, relays and operators.
+pub const CONNECTIONS_MIN: u64 = 128;
 /// How long a new connection may take over TLS and `Hello`.
 pub const GREETING_TIME_MAX: Duration = Duration::from_secs(5);
 /// How long a connection without subscriptions may stay silent.
@@ -64,3 +68,9 @@ pub const REPLAY_TIME_MAX: Duration = Duration::from_secs(10);
 pub const MONITORS_MAX: usize = 64;
 /// How long one of them may last.
 pub const MONITOR_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// How many client connections fit in a limit of `files`, unless that is too low to run with.
+pub fn connections_within(files: u64) -> Option<usize> {
+    let spare = files.checked_sub(FILES_RESERVED).filter(|spare| *spare >= CONNECTIONS_MIN)?;
+    Some(spare.min(CONNECTIONS_MAX as u64) as usize)
+}

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use crate::output::Output;
+use crate::output::{Output, print_aside};
 
 pub type Outcome<T = ()> = Result<T, Failure>;
 
@@ -45,8 +45,8 @@ impl Failure {
     pub fn report(self, output: Output) -> ExitCode {
         let Self { code, message, status } = self;
         match output.json {
-            true => eprintln!("{}", serde_json::json!({ "code": code, "message": message })),
-            false => eprintln!("error [{code}]: {}", message.trim_end()),
+            true => print_aside(serde_json::json!({ "code": code, "message": message })),
+            false => print_aside(format_args!("error [{code}]: {}", message.trim_end())),
         }
         status.into()
     }

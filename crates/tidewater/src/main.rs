@@ -1,5 +1,6 @@
 //! The one binary. Each subcommand is a file in `commands`.
 
+mod arithmetic;
 mod commands;
 mod failure;
 mod output;
@@ -54,7 +55,7 @@ fn main() -> ExitCode {
 fn run(command: Command, output: Output) -> Outcome {
     cluster::die_with_supervisor()?;
     service::allow_many_connections()?;
-    service::start_logging(output);
+    let _flushes_logs = service::start_logging(output, command.is_server());
     let runtime = match command.threads() {
         1 => tokio::runtime::Builder::new_current_thread().enable_all().build()?,
         threads => tokio::runtime::Builder::new_multi_thread()
@@ -62,5 +63,10 @@ fn run(command: Command, output: Output) -> Outcome {
             .enable_all()
             .build()?,
     };
-    runtime.block_on(command.run(output))
+    runtime.block_on(async {
+        if command.is_server() {
+            service::ignore_hangups()?;
+        }
+        command.run(output).await
+    })
 }

@@ -32,6 +32,11 @@ pub fn print(text: impl Display) -> Outcome {
     }
 }
 
+/// Prints a line to standard error. If that fails there is nowhere left to say so.
+pub fn print_aside(text: impl Display) {
+    _ = writeln!(std::io::stderr(), "{text}");
+}
+
 /// Aligned columns under `headings`.
 pub fn table<const N: usize>(
     headings: [&str; N],

@@ -17,6 +17,8 @@ use crate::limits::*;
 
 /// The rest after a failure to accept, as when file descriptors have run out.
 const ACCEPT_REST: Duration = Duration::from_millis(10);
+/// Evicted connections that still hold their sockets. Accepting waits for them beyond this.
+const CLOSING_MAX: usize = 32;
 
 pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
     let node = &services.node;
@@ -31,9 +33,9 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
             Some(ended) = sessions.join_next() => {
                 open.remove(&ended.expect("a session does not panic"));
             }
-            accepted = listener.accept() => match accepted {
+            accepted = listener.accept(), if sessions.len() < open.len() + CLOSING_MAX => match accepted {
                 Ok((stream, _)) => {
-                    if open.len() >= CONNECTIONS_MAX {
+                    if open.len() >= node.config.options.connections_max {
                         evict(&mut open);
                     }
                     id += 1;

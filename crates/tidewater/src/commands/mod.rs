@@ -93,6 +93,11 @@ commands! {
 }
 
 impl Command {
+    /// Whether it serves until it is stopped, with nobody at its terminal.
+    pub fn is_server(&self) -> bool {
+        matches!(self, Self::Replica(_) | Self::Relay(_) | Self::Gateway(_) | Self::Oracle(_))
+    }
+
     /// How many threads its async runtime gets.
     pub fn threads(&self) -> usize {
         match self {

@@ -7,9 +7,12 @@ use std::sync::Arc;
 use cluster::keys;
 use host::Host;
 use operations::proposal::Proposal;
+use replica::limits::{CONNECTIONS_MIN, FILES_RESERVED, connections_within};
+use rustix::process::{Resource, getrlimit};
 use wire::{KEYS, LedgerId, ReplicaId, Span};
 
-use crate::failure::Outcome;
+use crate::arithmetic::require_overflow_checks;
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::rehearsal::DrillLine;
 use crate::service::stop_requested;
@@ -41,7 +44,7 @@ pub struct Replica {
     #[arg(long, value_name = "FILE", env = "TIDEWATER_PROPOSAL", conflicts_with = "found")]
     proposal: Option<PathBuf>,
     /// Listen on this interface, where the listed addresses are not the machine's own
-    #[arg(long, value_name = "IP")]
+    #[arg(long, value_name = "IP", env = "TIDEWATER_BIND")]
     bind: Option<IpAddr>,
     /// How long a leader may be silent before it is replaced; keep it above the round trip
     #[arg(long, value_name = "DURATION", default_value_t = replica::Options::default().tuning.silence.into())]
@@ -61,6 +64,7 @@ pub struct Replica {
 
 impl Replica {
     pub async fn run(self, _: Output) -> Outcome {
+        require_overflow_checks()?;
         let config = self.config()?;
         let hooks = self.drill.hooks(&config.deployment).await?;
         let host = hooks.map_or_else(Host::real, |hooks| hooks.decorate(Host::real()));
@@ -85,6 +89,7 @@ impl Replica {
         let mut options = replica::Options { bind: self.bind, ..Default::default() };
         options.records_bytes_max = u64::from(self.records_mib) << 20;
         options.summaries_bytes_max = self.summaries_mib.map(|mib| u64::from(mib) << 20);
+        options.connections_max = connections_max()?;
         options.tuning.silence = self.silence.into();
         Ok(replica::Config {
             ledger,
@@ -96,6 +101,19 @@ impl Replica {
             options,
         })
     }
+}
+
+/// Leaves the disk its share of this process's open files.
+fn connections_max() -> Outcome<usize> {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    connections_within(files).ok_or_else(|| {
+        let needed = FILES_RESERVED + CONNECTIONS_MIN;
+        let why = format!(
+            "a replica needs {needed} open files and may have only {files}; \
+             raise the limit with `ulimit -n` or LimitNOFILE"
+        );
+        Failure::bad_input("too_few_files", why)
+    })
 }
 
 async fn serve<R: ledger::Rules>(host: Host, config: replica::Config, found: bool) -> Outcome {

@@ -11,6 +11,7 @@ mod overnight;
 mod planted;
 mod promises;
 mod relays;
+mod services;
 mod shell;
 mod up;
 mod upgrade;
