@@ -165,15 +165,13 @@ impl Venue {
                 }
             },
         };
-        let honoured = asked.is_none_or(|order| self.allows(&order, fill));
-        require!(
-            out,
-            honoured && owner == account,
-            WrongMatch,
-            "{account} filled {} at {} for {asked:?}",
-            fill.size,
-            fill.price
-        );
+        require!(out, owner == account, WrongMatch, "{account} filled an order of {owner}");
+        if let Some(NewOrder { side, size, kind, .. }) = asked.filter(|it| !self.allows(it, fill)) {
+            out.violate(
+                Check::WrongMatch,
+                format_args!("{account} filled {} at {} for an order to {side:?} {size} as {kind:?}", fill.size, fill.price),
+            );
+        }
     }
 
     /// Whether an incoming order allows a fill.

@@ -4,7 +4,7 @@ use tidewater_audit::{Check, Moment, Observation, Reading, Violation};
 use wire::*;
 
 use crate::story::story;
-use crate::tape::Tape;
+use crate::tape::{Tape, change};
 use crate::world::*;
 
 /// The first violation of `check` once `doctor` has changed the story.
@@ -15,16 +15,6 @@ fn caught(check: Check, doctor: impl FnOnce(&mut Tape)) -> Violation {
     let report = tape.audit();
     let found = report.violations.iter().find(|violation| violation.check == check);
     found.unwrap_or_else(|| panic!("no {check:?} in:\n{report}")).clone()
-}
-
-/// Changes the first of a ledger's events that matches a pattern.
-macro_rules! change {
-    ($tape:expr, $ledger:expr, $pattern:pat $(if $guard:expr)? => $change:expr) => {
-        $tape.events($ledger).find_map(|event| match event {
-            $pattern $(if $guard)? => { $change; Some(()) }
-            _ => None,
-        }).expect("such an event")
-    };
 }
 
 fn first_lock(tape: &mut Tape) -> &mut Record {

@@ -90,3 +90,29 @@ fn a_seizure_is_traced_to_the_price_that_first_called_for_it() {
         assert_eq!(causes.iter().map(|cause| cause.block).collect::<Vec<_>>(), [block]);
     }
 }
+
+/// A replica that was upgraded writes the records that it replays in the current layout.
+#[test]
+fn a_block_of_version_1_may_come_in_both_layouts() {
+    let file = &include_bytes!("../fixtures/0.1.0.audit")[..];
+    let (deployment, mut reader) = tidewater_audit::saved::Reader::open(file).unwrap();
+    let mut observations = vec![];
+    while let Some(observation) = reader.read().unwrap() {
+        if let Observation::Record { ledger, at, encoded } = &observation {
+            observations.push(Observation::record(*ledger, *at, &decode(encoded).unwrap()));
+        }
+        observations.push(observation);
+    }
+    let report = audit(&deployment, observations);
+    assert_eq!((report.violations, report.coverage.blocks_compared), (vec![], 75));
+}
+
+#[test]
+fn an_audit_that_lacks_a_proven_block_says_so() {
+    let mut tape = story();
+    tape.records.retain(|(ledger, _, record)| *ledger != FIRST || record.number < 20);
+    tape.told.clear();
+    let report = tape.audit();
+    assert_eq!((&report.violations, report.is_whole()), (&vec![], false));
+    assert!(report.to_string().contains("NOT checked: they need block 20 of ledger1."), "{report}");
+}

@@ -1,6 +1,7 @@
 //! The audit against the real ledgers: honest histories are clean, and each doctored one is caught.
 
 mod doctored;
+mod extremes;
 mod honest;
 mod proposals;
 mod random;
@@ -8,3 +9,4 @@ mod saved;
 mod story;
 mod tape;
 mod world;
+mod wrong_venues;

@@ -109,3 +109,19 @@ fn a_state_is_refused_if_it_is_damaged_or_for_another_deployment() {
     assert_eq!(refusal(&small(), &tape.deployment), "not_a_state");
     assert_eq!(refusal(&state[..state.len() - 1], &tape.deployment), "record_cut_short");
 }
+
+/// Both were saved by version 0.1.0 from one cluster: the state while an order was half filled,
+/// and the record once the rest had filled and its buyer had been liquidated.
+#[test]
+fn a_record_and_a_state_of_the_last_release_open() {
+    let (deployment, observations) = load(include_bytes!("../fixtures/0.1.0.audit")).unwrap();
+    let whole = crate::tape::audit(&deployment, observations.clone());
+    assert_eq!((whole.violations, whole.coverage.fills, whole.coverage.views), (vec![], 8, 12));
+
+    let state = include_bytes!("../fixtures/0.1.0.state");
+    let mut auditor = saved::resume(&state[..], &deployment).unwrap();
+    observations.into_iter().for_each(|it| _ = auditor.observe(it));
+    let rest = auditor.finish();
+    assert!(rest.is_whole());
+    assert_eq!((rest.violations, rest.coverage.fills, rest.coverage.views), (vec![], 6, 12));
+}

@@ -70,3 +70,14 @@ pub fn audit(
     }
     auditor.finish()
 }
+
+/// Changes the first of a ledger's events that matches a pattern.
+macro_rules! change {
+    ($tape:expr, $ledger:expr, $pattern:pat $(if $guard:expr)? => $change:expr) => {
+        $tape.events($ledger).find_map(|event| match event {
+            $pattern $(if $guard)? => { $change; Some(()) }
+            _ => None,
+        }).expect("such an event")
+    };
+}
+pub(crate) use change;
