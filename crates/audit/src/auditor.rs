@@ -165,7 +165,7 @@ impl Auditor {
     /// linearizably after the last acknowledgement: one that names a later block is lost.
     pub fn finish(mut self) -> Report {
         let awaited: Vec<_> =
-            self.deployment.ledger_ids().filter_map(|id| self.awaited_by(id)).collect();
+            self.deployment.ledger_ids().filter_map(|id| self.awaited_by(id)).filter(|(source, _)| self.ledgers[source.index()].queue.is_empty()).collect();
         let out = &mut self.findings;
         out.report.awaited =
             awaited.iter().map(|(ledger, block)| out.place(*ledger, *block)).collect();

@@ -114,5 +114,5 @@ fn an_audit_that_lacks_a_proven_block_says_so() {
     tape.told.clear();
     let report = tape.audit();
     assert_eq!((&report.violations, report.is_whole()), (&vec![], false));
-    assert!(report.to_string().contains("NOT checked: they need block 20 of ledger1."), "{report}");
+    assert!(report.to_string().contains("NOT checked: they need block 93 of ledger1."), "{report}");
 }

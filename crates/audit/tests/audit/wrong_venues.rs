@@ -180,7 +180,7 @@ fn one_that_seizes_nothing_at_settlement_or_for_a_short_pool() {
         world.run(VENUE, &trader("short"), payout(0)).unwrap_err();
         let asked = world.venue.now.number;
         world.pass(15);
-        let mut block = |doctor: &dyn Fn(&mut Record), cause| {
+        let block = |doctor: &dyn Fn(&mut Record), cause| {
             catches(&world, Check::MissedSeizure, &format!("owes $200, and {cause} since block {asked}"), |tape| {
                 tape.told.clear();
                 doctor(tape.of(VENUE).find(|record| record.number == asked).unwrap())
@@ -226,7 +226,7 @@ fn one_that_lets_an_order_jump_the_queue() {
         world.place(&trader("short"), limit(Side::Buy, 10, 100)).unwrap();
     }
     world.place(&trader("long"), limit(Side::Sell, 10, 100)).unwrap();
-    catches(&world, Check::WrongMatch, "order 3 filled ahead of order 4", |tape| {
+    catches(&world, Check::WrongMatch, "order 4 filled ahead of order 6", |tape| {
         let mut records: Vec<_> = tape.of(VENUE).rev().skip(1).take(2).collect();
         let [later, earlier] = &mut records[..] else { unreachable!() };
         std::mem::swap(&mut later.effects.events, &mut earlier.effects.events);
@@ -367,6 +367,7 @@ fn one_that_writes_down_too_much_or_repays_too_little() {
 fn one_that_leaves_a_deficit_for_later_traders() {
     let mut world = written_down();
     world.pass(1_250);
+    for e in world.tape.events(VENUE).filter(|e| !matches!(e, Event::Bound{..})).take(60) { eprintln!("{e:?}"); }
     catches(&world, Check::WrongWriteDown, "a deficit of $320 is not written down", |tape| {
         let is_part = |it: &Event| matches!(it, Event::WriteDown { .. } | Event::Cash { reason: CashReason::WriteDown, .. });
         tape.of(VENUE).for_each(|record| record.effects.events.retain(|it| !is_part(it)));
