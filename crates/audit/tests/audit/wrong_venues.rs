@@ -342,6 +342,7 @@ fn written_down() -> World {
     world.pass(2);
     world.trade(&trader("long"), &trader("short"), 100);
     let mut world = fall_to(world, 92);
+    world.trade(&trader("short"), &trader("long"), 100);
     world.coin_price = Price::whole(6);
     world.pass(3);
     world
@@ -367,7 +368,6 @@ fn one_that_writes_down_too_much_or_repays_too_little() {
 fn one_that_leaves_a_deficit_for_later_traders() {
     let mut world = written_down();
     world.pass(1_250);
-    for e in world.tape.events(VENUE).filter(|e| !matches!(e, Event::Bound{..})).take(60) { eprintln!("{e:?}"); }
     catches(&world, Check::WrongWriteDown, "a deficit of $320 is not written down", |tape| {
         let is_part = |it: &Event| matches!(it, Event::WriteDown { .. } | Event::Cash { reason: CashReason::WriteDown, .. });
         tape.of(VENUE).for_each(|record| record.effects.events.retain(|it| !is_part(it)));
