@@ -1,28 +1,32 @@
-//! Backups, and the guard on restoring one.
+//! Taking a backup, and restoring one.
 //!
 //! A backup is a copy of one replica's snapshot and log, taken while it runs or after it has
-//! stopped, and proved by executing it. Restored, it is just an old disk: if the ledger is alive, or
-//! any replica holds more, the rejoin rule brings it up to date. It rewinds the ledger only when no
-//! replica has anything later, and the guard refuses that if other ledgers have acted on the loss.
+//! stopped, and proved by executing it. A restore marks the copy by skipping terms, so the ledger
+//! that starts from it knows that it may have lost blocks, and signs nothing until it is repaired.
 
-use std::fs::{self, File};
+use std::ffi::OsStr;
+use std::fs::{self, File, Permissions};
 use std::io::{self, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
-use client::Client;
 use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules, TERMS_SKIPPED_BY_RESTORE};
-use link::{Link, Tree};
+use serde::Serialize;
 use tempfile::TempDir;
-use wire::{Block, BlockInfo, DeploymentId, LedgerId, LinkView, decode};
+use wire::{Block, BlockInfo, DeploymentId, Key, LedgerId, Query, Role, View, decode};
 
 use crate::{Error, Result, files};
 
 /// A running replica may retire a file in the middle of a copy, which then looks damaged.
 const ATTEMPTS: u32 = 3;
-/// How long each peer has to say what it has accepted.
-const PEER_WAIT: Duration = Duration::from_secs(5);
+/// How long each replica has to say whether it leads.
+const STATUS_WAIT: Duration = Duration::from_secs(2);
+/// Begins the name of the folder in which a copy is made.
+const STAGING: &str = ".copy-";
+/// Without this file a folder holds no ledger, so a restore moves it into place last.
+const SNAPSHOT: &str = "snapshot";
 
 /// A copy of a data folder under a temporary name, and the state that it leads to.
 struct Copy<R> {
@@ -37,91 +41,99 @@ pub async fn take<R: Rules>(
     backup: &Path,
 ) -> Result<BlockInfo> {
     files::require_absent(backup)?;
-    let mut copy = Copy::<R>::make(of, data, backup).await;
+    let beside = files::parent(backup);
+    let mut copy = Copy::<R>::make(of, data, beside).await;
     for _ in 1..ATTEMPTS {
         if matches!(copy, Err(Error::BadBackup { .. })) {
-            copy = Copy::make(of, data, backup).await;
+            copy = Copy::make(of, data, beside).await;
         }
     }
-    copy?.publish(backup)
+    let Copy { folder, state } = copy?;
+    fs::rename(folder.path(), backup)
+        .and_then(|()| File::open(beside)?.sync_all())
+        .map_err(cluster::Error::io("write", backup))?;
+    drop(folder.keep());
+    Ok(*state.last())
 }
 
-/// What a restore did.
+/// What a restore puts in force.
+#[derive(Serialize)]
 pub struct Restored {
     pub last: BlockInfo,
-    /// What other ledgers have accepted or delivered that the backup lacks.
-    pub rewinds: Vec<String>,
+    /// Any of these that was replaced after the backup has its power back.
+    pub authorities: Vec<Authority>,
 }
 
-/// Copies `backup` to `data`, which must be new or empty. Unless `rewind` is set, every peer must
-/// confirm that the backup holds all that has passed over their link.
+/// A key that has power over a ledger.
+#[derive(Serialize)]
+pub struct Authority {
+    pub role: String,
+    pub key: Key,
+}
+
+/// Copies `backup` into `data`, which must be new or empty. It may be a mount point or a link.
 pub async fn restore<R: Rules>(
-    client: &Client,
-    ledger: LedgerId,
+    ledger: &client::Ledger,
+    deployment: DeploymentId,
     backup: &Path,
     data: &Path,
-    rewind: bool,
 ) -> Result<Restored> {
-    if fs::read_dir(data).is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(Error::Exists(data.to_owned()));
-    }
-    let copy = Copy::<R>::make((client.deployment().id, ledger), backup, data).await?;
-    let mut rewinds = vec![];
-    for link in copy.state.links() {
-        let peer = client.ledger(link.peer())?;
-        let answer =
-            tokio::time::timeout(PEER_WAIT, peer.overview()).await.ok().and_then(Result::ok);
-        let links = answer.map(|overview| overview.value.links).unwrap_or_default();
-        match links.iter().find(|view| view.peer == ledger) {
-            Some(view) => rewinds.extend(losses(link, view, peer.name())),
-            None => rewinds.push(format!("{} did not say what it has accepted", peer.name())),
-        }
-    }
-    if !rewind && !rewinds.is_empty() {
-        return Err(Error::WouldRewind(rewinds));
-    }
-    let host = Host::real();
-    let skipped = consensus::skip_terms(&host, copy.folder.path(), TERMS_SKIPPED_BY_RESTORE).await;
-    drop(host.disk.remove_witness_folder(copy.folder.path()));
-    skipped?;
-    Ok(Restored { last: copy.publish(data)?, rewinds })
+    let (host, is_new) = (Host::real(), !data.exists());
+    require_empty(data)?;
+    host.disk.folder(data).map_err(cluster::Error::io("create", data))?;
+    let restored = async {
+        let copy = Copy::<R>::make((deployment, ledger.id()), backup, data).await?;
+        require_stopped(ledger).await?;
+        let staged = copy.folder.path();
+        let skipped = consensus::skip_terms(&host, staged, TERMS_SKIPPED_BY_RESTORE).await;
+        drop(host.disk.remove_witness_folder(staged));
+        skipped?;
+        move_files(staged, data).map_err(cluster::Error::io("write", data))?;
+        Ok(Restored { last: *copy.state.last(), authorities: authorities(&copy.state) })
+    };
+    restored.await.inspect_err(|_| drop(is_new.then(|| fs::remove_dir(data))))
 }
 
-/// What `peer`, whose end of the link is `theirs`, knows to have happened that `ours` does not.
-fn losses(ours: &Link, theirs: &LinkView, peer: &str) -> Vec<String> {
-    let mut losses = vec![];
-    for (number, applied) in (0..).zip(&theirs.inbound) {
-        let head = Tree::try_from(applied.clone()).map(|tree| tree.head());
-        if let (Some(lane), Ok(head)) = (ours.outbox().lane(number), head)
-            && lane.contradicts(&head)
-        {
-            losses.push(format!(
-                "{peer} has accepted {} messages on lane {number}, and the backup has sent {}",
-                head.size,
-                lane.size()
-            ));
-        }
+/// Allows for what a new file system holds, and for the leftovers of a restore that was killed.
+fn require_empty(data: &Path) -> Result<()> {
+    let is_ignored =
+        |name: &OsStr| name == "lost+found" || name.to_string_lossy().starts_with(STAGING);
+    let mut entries = fs::read_dir(data).into_iter().flatten().flatten();
+    match entries.all(|entry| is_ignored(&entry.file_name())) {
+        true => Ok(()),
+        false => Err(Error::Exists(data.to_owned())),
     }
-    for (number, lane) in (0..).zip(&theirs.outbound) {
-        let applied = ours.inbox().cursor(number).map_or(0, |cursor| cursor.applied);
-        if applied < lane.acknowledged {
-            losses.push(format!(
-                "{peer} has delivered {} messages on lane {number}, and the backup has applied {applied}",
-                lane.acknowledged
-            ));
-        }
+}
+
+/// A restored replica that joined a running ledger would make all of it count as restored.
+async fn require_stopped(ledger: &client::Ledger) -> Result<()> {
+    let statuses = ledger.statuses(STATUS_WAIT).await;
+    match statuses.iter().flatten().any(|status| status.role == Role::Leader) {
+        true => Err(Error::StillRunning(ledger.name().to_owned())),
+        false => Ok(()),
     }
-    if theirs.peer_epoch > ours.view(&BlockInfo::default()).own_epoch {
-        losses.push(format!("{peer} has retired the link keys that the backup signs with"));
+}
+
+fn authorities<R: Rules>(state: &Ledger<R>) -> Vec<Authority> {
+    let mut keys = Vec::from_iter(state.gate().operators.0.map(|key| ("operator".to_owned(), key)));
+    if let Ok(View::Supply(supplies)) = state.query(&Query::Supply) {
+        let assets = supplies.into_iter().map(|supply| supply.asset);
+        keys.extend(assets.map(|asset| (format!("issuer of {}", asset.name), asset.issuer)));
     }
-    losses
+    if let Ok(View::Listings(listings)) = state.query(&Query::Listings) {
+        keys.extend(listings.terms.reporters.iter().map(|key| ("price reporter".to_owned(), *key)));
+    }
+    let seats = state.replicas().iter().enumerate();
+    keys.extend(seats.map(|(seat, replica)| (format!("replica {seat}"), replica.identity)));
+    keys.into_iter().map(|(role, key)| Authority { role, key }).collect()
 }
 
 impl<R: Rules> Copy<R> {
-    async fn make(of: (DeploymentId, LedgerId), source: &Path, destination: &Path) -> Result<Self> {
-        let folder =
-            tempfile::Builder::new().prefix(".copy-").tempdir_in(files::parent(destination));
-        let folder = folder.map_err(cluster::Error::io("create", destination))?;
+    /// Copies `source` into a new folder in `parent`.
+    async fn make(of: (DeploymentId, LedgerId), source: &Path, parent: &Path) -> Result<Self> {
+        let private = Permissions::from_mode(0o700);
+        let folder = tempfile::Builder::new().prefix(STAGING).permissions(private).tempdir_in(parent);
+        let folder = folder.map_err(cluster::Error::io("write in", parent))?;
         copy_files(source, folder.path()).map_err(cluster::Error::io("copy", source))?;
 
         let host = Host::real();
@@ -143,14 +155,15 @@ impl<R: Rules> Copy<R> {
         }
         Ok(Self { folder, state })
     }
+}
 
-    fn publish(self, path: &Path) -> Result<BlockInfo> {
-        fs::rename(self.folder.path(), path)
-            .and_then(|()| File::open(files::parent(path))?.sync_all())
-            .map_err(cluster::Error::io("write", path))?;
-        drop(self.folder.keep());
-        Ok(*self.state.last())
-    }
+fn move_files(source: &Path, destination: &Path) -> io::Result<()> {
+    let mut entries = fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()?;
+    entries.sort_by_key(|entry| entry.file_name() == SNAPSHOT);
+    entries.iter().try_for_each(|entry| {
+        fs::rename(entry.path(), destination.join(entry.file_name()))?;
+        File::open(destination)?.sync_all()
+    })
 }
 
 /// Copies in order of name, which puts the log before the snapshot. So the snapshot is at least as

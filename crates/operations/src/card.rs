@@ -17,15 +17,7 @@ pub struct Card {
 impl Card {
     /// Makes a new replica's keys in `folder`. It listens on `port` and the two after it.
     pub fn for_new_replica(folder: &keys::Folder, host: &str, port: u16) -> Result<Self> {
-        Refusal::unless((1..=u16::MAX - 2).contains(&port), "the port must be from 1 to 65533")?;
-        let is_bracketed = host.starts_with('[') && host.ends_with(']');
-        let is_plain = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
-        Refusal::unless(
-            is_bracketed || (1..=255).contains(&host.len()) && host.chars().all(is_plain),
-            format_args!("{host:?} is not a host name, an IPv4 address or an [IPv6] address"),
-        )?;
-        let [peer_address, client_address, metrics_address] =
-            [0, 1, 2].map(|offset| format!("{host}:{}", port + offset));
+        let [peer_address, client_address, metrics_address] = addresses(host, port)?;
         let identity = keys::create(&folder.identity_path())?.public();
         let replica =
             ReplicaInfo { identity, peer_address, client_address, metrics_address, generation: 0 };
@@ -80,4 +72,16 @@ impl Card {
         keys.check()?;
         Ok(keys)
     }
+}
+
+/// The peer, client and metrics addresses of a replica that listens on `port` and the two after it.
+pub(crate) fn addresses(host: &str, port: u16) -> Result<[String; 3]> {
+    Refusal::unless((1..=u16::MAX - 2).contains(&port), "the port must be from 1 to 65533")?;
+    let is_bracketed = host.starts_with('[') && host.ends_with(']');
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+    Refusal::unless(
+        is_bracketed || (1..=255).contains(&host.len()) && host.chars().all(is_plain),
+        format_args!("{host:?} is not a host name, an IPv4 address or an [IPv6] address"),
+    )?;
+    Ok([0, 1, 2].map(|offset| format!("{host}:{}", port + offset)))
 }

@@ -31,8 +31,10 @@ pub enum Error {
     Unrepairable(String),
     #[error("{}: {cause}", path.display())]
     BadBackup { path: PathBuf, cause: String },
-    #[error("nothing was restored: {}. Use a later backup or, if there is none, pass --rewind and repair the links afterwards", .0.join("; "))]
-    WouldRewind(Vec<String>),
+    #[error(
+        "nothing was restored, because {0} is running. A replica that lost its disk needs only an empty folder. To rehearse, use the file that `tidewater operator plan-rehearsal` writes"
+    )]
+    StillRunning(String),
 }
 
 impl Error {
@@ -48,7 +50,7 @@ impl Error {
             Self::Altered(_) | Self::Uninvited(_) => "deployment_altered",
             Self::Unrepairable(_) => "unrepairable",
             Self::BadBackup { .. } => "bad_backup",
-            Self::WouldRewind(_) => "would_rewind",
+            Self::StillRunning(_) => "still_running",
         }
     }
 

@@ -10,6 +10,7 @@ mod error;
 pub mod files;
 pub mod founding;
 pub mod proposal;
+pub mod rehearsal;
 pub mod repair;
 
 pub use card::Card;

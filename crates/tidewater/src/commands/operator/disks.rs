@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use collateral::Collateral;
 use host::Host;
 use operations::backup::{self, Restored};
+use operations::{files, rehearsal};
 use serde_json::json;
 use venue::Venue;
 use wire::LedgerId;
 
 use super::OwnLedger;
 use crate::failure::{Failure, Outcome};
-use crate::output::Output;
+use crate::output::{Output, table};
 
 /// On a replica's machine: copy its ledger, running or stopped, and prove the copy by executing it
 #[derive(clap::Args)]
@@ -29,7 +30,7 @@ pub struct Backup {
     out: PathBuf,
 }
 
-/// Fill a data folder from a backup, unless that would rewind what other ledgers have accepted
+/// Fill a data folder from a backup. The ledger then signs nothing until its links are repaired
 #[derive(clap::Args)]
 #[command(after_help = "\
 This is for a ledger that has lost all five disks. A lost replica needs only an empty folder.
@@ -44,9 +45,22 @@ pub struct Restore {
     /// The replica's data folder, which must be new or empty
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Restore even though other ledgers know of later events, or cannot be asked
-    #[arg(long)]
-    rewind: bool,
+}
+
+/// Write a deployment file for rehearsing a restore on spare machines, cut off from the real ones
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater operator plan-rehearsal --ledger saltmarsh --out rehearsal.toml spare-{0..4}:7000")]
+pub struct PlanRehearsal {
+    #[command(flatten)]
+    ledger: OwnLedger,
+    /// Where each of the five replicas will listen: on this port and the two after it
+    #[arg(value_name = "HOST:PORT", required = true)]
+    spares: Vec<String>,
+    /// Where to write the file
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
 }
 
 /// On a waiting replica's machine: let it go on without its absent peers. This can lose writes
@@ -82,22 +96,35 @@ impl Backup {
 
 impl Restore {
     pub async fn run(self, output: Output) -> Outcome {
-        let Self { backup, data, rewind, .. } = &self;
+        let Self { backup, data, .. } = &self;
         let (client, ledger) = self.ledger.open()?;
-        let Restored { last, rewinds } = match ledger.id() {
-            id @ LedgerId::VENUE => {
-                backup::restore::<Venue>(&client, id, backup, data, *rewind).await?
-            }
-            id => backup::restore::<Collateral>(&client, id, backup, data, *rewind).await?,
+        let (deployment, name) = (client.deployment().id, ledger.name());
+        let Restored { last, authorities } = match ledger.id() {
+            LedgerId::VENUE => backup::restore::<Venue>(&ledger, deployment, backup, data).await?,
+            _ => backup::restore::<Collateral>(&ledger, deployment, backup, data).await?,
         };
-        let losses: String = rewinds.iter().map(|loss| format!("\nRewound: {loss}.")).collect();
+        let keys = authorities.iter().map(|it| [it.role.clone(), it.key.to_string()]);
         let text = format!(
-            "{} holds {} up to block {}.{losses}",
+            "{} holds {name} up to block {}, with these keys in force:\n\n{}\n\n\
+             Once the five replicas run, replace again any key that was replaced after the backup. \
+             Then repair each link: {name} signs nothing until then.",
             data.display(),
-            ledger.name(),
-            last.number
+            last.number,
+            table(["ROLE", "KEY"], keys)
         );
-        output.show(&json!({ "ledger": ledger.name(), "last": last, "rewinds": rewinds }), text)
+        output.show(&json!({ "ledger": name, "last": last, "authorities": authorities }), text)
+    }
+}
+
+impl PlanRehearsal {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (client, ledger) = self.ledger.open()?;
+        let replicas = ledger.overview().await?.value.replicas;
+        let spare = rehearsal::deployment(client.deployment(), ledger.id(), replicas, &self.spares)?;
+        files::create(&self.out, &spare.to_toml())?;
+        let path = self.out.display().to_string();
+        let text = format!("Use {path}, and no other deployment file, on the spare machines.");
+        output.show(&json!({ "ledger": ledger.name(), "file": path }), text)
     }
 }
 
@@ -108,7 +135,7 @@ impl Override {
             return Err(Failure::new("not_running", why));
         }
         let text = "It will go on as soon as any two other replicas answer. Empty the folders of the \
-                    absent ones before they start again.";
+                    absent ones before they start again, and repair each of the ledger's links.";
         output.show(&json!({ "overridden": true }), text)
     }
 }

@@ -43,6 +43,7 @@ enum Task {
     PlanRepair(links::PlanRepair),
     Backup(disks::Backup),
     Restore(disks::Restore),
+    PlanRehearsal(disks::PlanRehearsal),
     Override(disks::Override),
 }
 
@@ -60,6 +61,7 @@ impl Operator {
             Task::PlanRepair(task) => task.run(output).await,
             Task::Backup(task) => task.run(output).await,
             Task::Restore(task) => task.run(output).await,
+            Task::PlanRehearsal(task) => task.run(output).await,
             Task::Override(task) => task.run(output),
         }
     }

@@ -1,0 +1,48 @@
+//! The deployment file for rehearsing a restore. It holds no address of the real deployment, so
+//! nothing that runs from it can reach a real replica.
+
+use wire::{Deployment, KEYS, LedgerId, Refusal, ReplicaInfo};
+
+use crate::card::addresses;
+use crate::{Error, Result};
+
+/// `real`, with the `replicas` of `ledger` at the `spares`, and every other ledger nowhere.
+///
+/// `replicas` must be the present ones: a backup that named a later holder of a seat would
+/// overrule the file, and send the copy to that holder's real address.
+pub fn deployment(
+    real: &Deployment,
+    ledger: LedgerId,
+    replicas: Vec<ReplicaInfo>,
+    spares: &[String],
+) -> Result<Deployment> {
+    Refusal::unless(spares.len() == KEYS, "name five spare addresses, one for each replica")?;
+    let mut copy = real.clone();
+    copy.ledgers[ledger.index()].replicas = replicas;
+    let all = copy.ledgers.iter().flat_map(|info| &info.replicas);
+    let mut taken: Vec<_> = all
+        .flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address])
+        .cloned()
+        .collect();
+    for (index, info) in copy.ledgers.iter_mut().enumerate() {
+        for (seat, replica) in info.replicas.iter_mut().enumerate() {
+            let moved = match index == ledger.index() {
+                true => parse(&spares[seat])?,
+                false => addresses(&format!("ledger-{index}-{seat}.invalid"), 1)?,
+            };
+            if let Some(address) = moved.iter().find(|address| taken.contains(address)) {
+                return Err(Error::invalid(format!("another replica has the address {address}")));
+            }
+            taken.extend(moved.clone());
+            [replica.peer_address, replica.client_address, replica.metrics_address] = moved;
+        }
+    }
+    copy.check()?;
+    Ok(copy)
+}
+
+fn parse(spare: &str) -> Result<[String; 3]> {
+    let parts = spare.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let (host, port) = parts.ok_or_else(|| Error::invalid(format!("{spare:?} is not host:port")))?;
+    addresses(host, port)
+}
