@@ -7,7 +7,7 @@ use host::Host;
 use operations::backup::{self, Restored};
 use operations::{files, rehearsal};
 use serde_json::json;
-use venue::Venue;
+use venue::Versioned;
 use wire::LedgerId;
 
 use super::OwnLedger;
@@ -85,7 +85,7 @@ impl Backup {
         let (client, ledger) = self.ledger.open()?;
         let of = (client.deployment().id, ledger.id());
         let last = match ledger.id() {
-            LedgerId::VENUE => backup::take::<Venue>(of, &self.data, &self.out).await?,
+            LedgerId::VENUE => backup::take::<Versioned>(of, &self.data, &self.out).await?,
             _ => backup::take::<Collateral>(of, &self.data, &self.out).await?,
         };
         let text =
@@ -100,7 +100,7 @@ impl Restore {
         let (client, ledger) = self.ledger.open()?;
         let (deployment, name) = (client.deployment().id, ledger.name());
         let Restored { last, authorities } = match ledger.id() {
-            LedgerId::VENUE => backup::restore::<Venue>(&ledger, deployment, backup, data).await?,
+            LedgerId::VENUE => backup::restore::<Versioned>(&ledger, deployment, backup, data).await?,
             _ => backup::restore::<Collateral>(&ledger, deployment, backup, data).await?,
         };
         let keys = authorities.iter().map(|it| [it.role.clone(), it.key.to_string()]);
