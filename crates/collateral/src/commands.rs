@@ -29,6 +29,10 @@ impl Collateral {
                 if self.funds.supply(asset)?.asset.issuer != signer {
                     return Err(Refusal::NotAllowed);
                 }
+                // A restore may have put a replaced issuer back in force.
+                if context.held {
+                    return Err(Refusal::AwaitingRepair);
+                }
                 self.funds.mint(context, asset, grants)?;
             }
             Action::Transfer { asset, to, amount } => {
@@ -180,5 +184,6 @@ impl Collateral {
 }
 
 fn require_room(context: &Context) -> Result<(), Refusal> {
+    context.require_open(LedgerId::VENUE)?;
     if context.peers.iter().any(|peer| peer.backlogged) { Err(Refusal::Backlogged) } else { Ok(()) }
 }

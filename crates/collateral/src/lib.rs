@@ -9,6 +9,7 @@ mod commands;
 mod funds;
 mod liens;
 mod messages;
+mod statement;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Rules};
@@ -19,6 +20,7 @@ use wire::{
 
 use crate::funds::Funds;
 use crate::liens::Liens;
+use crate::statement::Totals;
 
 /// The most live liens that one owner may have on one ledger.
 pub const LIENS_PER_OWNER_MAX: usize = 50_000;
@@ -30,13 +32,19 @@ pub struct Collateral {
     protocol: Protocol,
     funds: Funds,
     liens: Liens,
+    totals: Totals,
 }
 
 impl Rules for Collateral {
     fn found(deployment: &Deployment, id: LedgerId) -> Self {
         let mut funds = Funds::default();
         deployment.assets.iter().filter(|it| it.ledger == id).for_each(|asset| funds.list(asset));
-        Self { id, protocol: deployment.protocol, funds, liens: Liens::default() }
+        Self { id, protocol: deployment.protocol, funds, liens: Liens::default(), totals: Totals::default() }
+    }
+
+    fn load_v1(reader: &mut impl std::io::Read) -> std::io::Result<Self> {
+        let (id, protocol, funds, liens) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { id, protocol, funds, liens, totals: Totals::upgraded() })
     }
 
     fn execute(
@@ -51,6 +59,9 @@ impl Rules for Collateral {
         while let Some(lien) = self.liens.first_expired(context.block.height) {
             self.take_from(context, lien, lien.remaining, LienChange::Expired);
         }
+        if !context.repairs.is_empty() {
+ self.send_statement(context);
+}
         inbox.iter().for_each(|(_, message)| self.receive(context, message));
         commands.iter().map(|command| self.run(context, command)).collect()
     }
@@ -66,6 +77,7 @@ impl Rules for Collateral {
                 liens: self.liens.owned_by(owner).collect(),
             })),
             Query::Supply => Ok(View::Supply(self.funds.supplies().cloned().collect())),
+            Query::Totals { after, .. } => Ok(View::Totals(self.totals.by_owner.page(*after))),
             _ => Err(Refusal::WrongLedger),
         }
     }
@@ -82,7 +94,10 @@ impl Collateral {
     ) {
         lien.remaining -= amount;
         match why {
-            LienChange::Seized => lien.seized += amount,
+            LienChange::Seized => {
+lien.seized += amount;
+self.totals.count_seizure(context, &lien, amount);
+}
             LienChange::Released => lien.dropped += amount,
             _ => {}
         }

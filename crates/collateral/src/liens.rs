@@ -40,6 +40,10 @@ impl Liens {
         self.counts.keys().copied()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Lien> {
+        self.by_serial.values()
+    }
+
     pub fn count_owned_by(&self, owner: &Key) -> usize {
         self.counts.get(owner).copied().unwrap_or(0)
     }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Action, Command, DEADLINE_MAX, DeploymentId, Key, KeySet, LedgerId, OPERATOR_DEADLINE_MAX,
+    Action, Command, DEADLINE_MAX, DeploymentId, Key, KeySet, LedgerId, Operation, OPERATOR_DEADLINE_MAX,
     QUORUM, Refusal, Signed, Stamp,
 };
 
@@ -64,6 +64,18 @@ impl Gate {
     /// Requires three different operators among the signers of an operator command.
     pub fn check_quorum(&self, signed: &Signed) -> Result<(), Refusal> {
         require_quorum(&self.operators, signed)
+    }
+
+    /// Requires the signature of each key that a command would make an operator, so that a ledger
+    /// is never handed to keys that nobody holds.
+    pub fn check_new_operators(&self, signed: &Signed) -> Result<(), Refusal> {
+        let Some(Operation::SetOperators { operators }) = signed.command.action.operation() else {
+            return Ok(());
+        };
+        operators.0.iter().filter(|key| !self.operators.0.contains(key)).try_for_each(|key| {
+            let cause = format_args!("the new operator {key} must sign the proposal too");
+            Refusal::unless(signed.signers().any(|(by, _)| by == *key), cause)
+        })
     }
 
     /// Whether the command had its quorum before the operators changed, and so may have a receipt.

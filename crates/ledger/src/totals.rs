@@ -42,8 +42,8 @@ impl TotalsByOwner {
     }
 
     /// At most [`PAGE_MAX`] of those that follow `last`.
-    pub fn page(&self, last: Option<(Key, AssetId)>) -> Vec<Totals> {
-        self.after(last).take(PAGE_MAX).collect()
+    pub fn page(&self, last: Option<Totals>) -> Vec<Totals> {
+        self.after(last.map(|it| (it.owner, it.asset))).take(PAGE_MAX).collect()
     }
 
     /// These totals and `other`'s, wherever they differ, in order of owner and asset.

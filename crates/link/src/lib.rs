@@ -4,6 +4,7 @@
 //! a [`LightClient`] that takes the peer's messages exactly once, in order, and only under three
 //! of the peer's signatures. Everything here is replicated state, and cheap to clone.
 
+mod ages;
 mod bound;
 mod certificate;
 mod excerpt;
@@ -12,7 +13,10 @@ mod light_client;
 mod link;
 mod merkle;
 mod outbox;
+mod repair;
+mod replies;
 mod succession;
+mod v1;
 
 pub use certificate::{CheckedProof, attest, certify};
 pub use excerpt::Excerpt;

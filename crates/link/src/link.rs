@@ -1,12 +1,12 @@
-//! One ledger's end of a link: receiving, checkpointing, freezing and repair.
+//! One ledger's end of a link: receiving and checkpointing.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Frontier, KeySet, LaneRewind, LaneView,
-    LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Refusal, Rewind,
-    Stamp, Version, lanes_from,
+    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Freeze, FreezeCause, Frontier, Height, KeySet,
+    LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Stamp, URGENT_LANE,
+    Version, lanes_from,
 };
 
 use crate::bound::HeightBound;
@@ -15,25 +15,22 @@ use crate::lane::Lane;
 use crate::light_client::LightClient;
 use crate::merkle::Tree;
 use crate::outbox::{Outbox, Unsigned};
-
-/// A repair may not name an epoch or a position so high that counting on from it could overflow.
-const REPAIR_EPOCH_MAX: u32 = u32::MAX / 2;
-const REPAIR_POSITION_MAX: u64 = u64::MAX / 2;
+use crate::repair::Recovery;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Link {
-    protocol: Protocol,
-    outbox: Outbox,
-    inbox: LightClient,
-    bound: HeightBound,
-    /// The evidence, if the peer has signed for something that this ledger never sent.
-    frozen: Option<Arc<Certificate>>,
+    pub(crate) protocol: Protocol,
+    pub(crate) outbox: Outbox,
+    pub(crate) inbox: LightClient,
+    pub(crate) bound: HeightBound,
+    pub(crate) frozen: Option<Arc<Freeze>>,
     /// The stamp of the last checkpoint, and what else would have to change to call for another.
-    last_checkpoint: Option<(Stamp, Occasion)>,
+    pub(crate) last_checkpoint: Option<(Stamp, Occasion)>,
+    pub(crate) recovery: Recovery,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Occasion {
+pub(crate) struct Occasion {
     sent: u64,
     epoch: u32,
     term: u64,
@@ -45,21 +42,21 @@ struct Occasion {
 pub enum Received<'a> {
     /// These messages, of which there may be none, now follow `before` in their lane.
     Messages { before: Frontier, messages: &'a [Payload] },
-    /// It contradicted this ledger's own lanes, and the link is now frozen.
-    Contradiction,
+    /// The link is now frozen.
+    Froze(FreezeCause),
 }
 
 impl Link {
     /// `own`'s end of its link with `peer`, at founding.
     pub fn new(deployment: &Deployment, own: LedgerId, peer: LedgerId) -> Self {
-        Self {
-            protocol: deployment.protocol,
-            outbox: Outbox::new(deployment.ledgers[own.index()].link_keys, lanes_from(own)),
-            inbox: LightClient::new(deployment, peer, own),
-            bound: HeightBound::default(),
-            frozen: None,
-            last_checkpoint: None,
-        }
+        let lanes = vec![Lane::default(); lanes_from(own)];
+        let outbox = Outbox::new(deployment.ledgers[own.index()].link_keys, lanes);
+        Self::of(deployment.protocol, outbox, LightClient::new(deployment, peer, own))
+    }
+
+    pub(crate) fn of(protocol: Protocol, outbox: Outbox, inbox: LightClient) -> Self {
+        let (bound, recovery) = Default::default();
+        Self { protocol, outbox, inbox, bound, frozen: None, last_checkpoint: None, recovery }
     }
 
     pub fn peer(&self) -> LedgerId {
@@ -80,6 +77,9 @@ impl Link {
     pub fn wants(&self, proposed: &LightClient, proof: &Proof) -> Result<bool, ProofFault> {
         self.require_thawed()?;
         require_version(proof, Version::CURRENT)?;
+        if proposed.alarm(&proof.certificate.checkpoint).is_some() {
+            return Ok(true);
+        }
         proposed.check_shape(proof)?;
         let (checkpoint, run) = (&proof.certificate.checkpoint, &proof.run);
         let reaches = run.end() == checkpoint.lanes[usize::from(run.lane)].size;
@@ -87,10 +87,24 @@ impl Link {
             return Err(ProofFault::ShortRun);
         }
         match proposed.is_news(proof) {
-            Ok(true) => Ok(true),
+            Ok(true) if self.has_room_to_reply(proposed, proof) => Ok(true),
             _ if self.outbox.is_contradicted_by(checkpoint) => Ok(true),
+            Ok(true) => Err(ProofFault::Backlogged),
             verdict => verdict,
         }
+    }
+
+    /// Whether fewer than `backlog_max` replies would be unacknowledged before the proof's urgent
+    /// messages, if it has any. Its own acknowledgements count, so a newer checkpoint makes room.
+    fn has_room_to_reply(&self, proposed: &LightClient, proof: &Proof) -> bool {
+        if self.peer() != LedgerId::VENUE || proof.run.lane != URGENT_LANE {
+            return true;
+        }
+        let urgent = usize::from(URGENT_LANE);
+        let taken = proposed.lanes[urgent].size();
+        let unanswered = taken.saturating_sub(self.inbox.lanes[urgent].size());
+        let waiting = self.outbox.replies.past(proof.certificate.checkpoint.cursors[urgent].size);
+        proof.run.end() <= taken || waiting as u64 + unanswered < self.protocol.backlog_max
     }
 
     /// Checks a proof in full and advances `proposed`. What it returns belongs in the next block,
@@ -103,12 +117,16 @@ impl Link {
         if !self.wants(proposed, checked.proof())? {
             return Ok(None);
         }
+        if let Some((_, keys)) = proposed.alarm(&checked.proof().certificate.checkpoint) {
+            return checked.require_quorum(keys).map(|()| Some(checked.without_messages()));
+        }
         // Before the run is hashed, so that a forgery costs no more, and cannot pass for evidence.
         checked.require_quorum(proposed.keys())?;
         let new = proposed.unapplied(checked.proof()).map(<[_]>::len);
         let checked = checked.cut_to(new.unwrap_or(0)).hashed();
         let checkpoint = &checked.proof().certificate.checkpoint;
-        match new.and_then(|_| proposed.accept(proposed.authenticate(&checked)?).map(drop)) {
+        let accepted = new.and_then(|_| proposed.accept(proposed.authenticate(&checked)?, Version::CURRENT));
+        match accepted.map(drop) {
             Ok(()) => Ok(Some(checked)),
             Err(_) if self.outbox.is_contradicted_by(checkpoint) => {
                 Ok(Some(checked.without_messages()))
@@ -126,15 +144,20 @@ impl Link {
     ) -> Result<Received<'a>, ProofFault> {
         self.require_thawed()?;
         require_version(checked.proof(), version)?;
-        let authentic = self.inbox.authenticate(checked)?;
         let Proof { certificate, run } = checked.proof();
         let checkpoint = &certificate.checkpoint;
+        if let Some((cause, keys)) = self.inbox.alarm(checkpoint) {
+            checked.require_quorum(keys)?;
+            self.freeze(cause, Some(certificate.clone()));
+            return Ok(Received::Froze(cause));
+        }
+        let authentic = self.inbox.authenticate(checked)?;
         if self.outbox.is_contradicted_by(checkpoint) {
-            self.frozen = Some(Arc::new(certificate.clone()));
-            return Ok(Received::Contradiction);
+            self.freeze(FreezeCause::Contradiction, Some(certificate.clone()));
+            return Ok(Received::Froze(FreezeCause::Contradiction));
         }
         let before = self.inbox.lanes[usize::from(run.lane)].frontier().clone();
-        let accepted = self.inbox.accept(authentic)?;
+        let accepted = self.inbox.accept(authentic, version)?;
         self.outbox.prune_to(checkpoint);
         self.bound.see(checkpoint);
         if accepted.is_newest {
@@ -148,14 +171,32 @@ impl Link {
         self.outbox.push(lane, message)
     }
 
+    /// Like [`send`](Self::send) on the urgent lane, for an answer to one of the peer's messages.
+    pub fn reply(&mut self, message: Payload) -> u64 {
+        let position = self.outbox.push(URGENT_LANE, message);
+        self.outbox.replies.push(position);
+        position
+    }
+
     /// What is known of the peer's height at the block `now`.
     pub fn bound(&self, now: &BlockInfo) -> Bound {
         let bound = self.bound.at(now, &self.protocol);
-        Bound { fresh: bound.fresh && self.frozen.is_none(), ..bound }
+        Bound { fresh: bound.fresh && self.is_open_in(now.number), ..bound }
+    }
+
+    /// The greatest height in any of the peer's final checkpoints.
+    pub fn seen(&self) -> Height {
+        self.bound.seen
     }
 
     /// Ends the block `now`, and returns its checkpoint if it gets one.
     pub fn finish_block(&mut self, now: &BlockInfo, version: Version) -> Option<Unsigned> {
+        if version > Version::V1 {
+            self.outbox.update_ages(now.stamp, self.protocol.pace);
+        }
+        if self.is_silent() {
+            return None;
+        }
         // A handover is made in the middle of its block, but like any checkpoint describes the end.
         for waiting in 0..self.outbox.unsigned_handovers.len() {
             if self.outbox.unsigned_handovers[waiting].checkpoint.block == now.number {
@@ -182,6 +223,9 @@ impl Link {
         let handover = self.checkpoint(now, version, Some(keys));
         self.outbox.unsigned_handovers.push(handover);
         self.outbox.epoch += 1;
+        if version > Version::V1 {
+            self.outbox.retire_keys_for(&keys);
+        }
         self.outbox.keys = keys;
     }
 
@@ -190,63 +234,21 @@ impl Link {
         self.outbox.keep_handover(certificate);
     }
 
-    /// Gives both directions new keys and restarts them from the points that both sides agree on.
-    pub fn repair(&mut self, repair: &Rewind) -> Result<(), Refusal> {
-        repair.own_keys.check()?;
-        repair.peer_keys.check()?;
-        let used = self.outbox.epoch.max(self.inbox.epoch);
-        Refusal::unless(
-            used < repair.epoch && repair.epoch <= REPAIR_EPOCH_MAX,
-            format_args!("the epoch must be above {used}"),
-        )?;
-        Refusal::unless(
-            repair.own_keys != self.outbox.keys && repair.peer_keys != self.inbox.keys,
-            "both directions need new keys",
-        )?;
-        Refusal::unless(
-            repair.inbound.len() == self.inbox.lanes.len()
-                && repair.outbound.len() == self.outbox.lanes.len(),
-            "the repair must name every lane once",
-        )?;
-        let inbound = (self.inbox.lanes.iter().zip(&repair.inbound))
-            .map(|(tree, to)| to.as_ref().map_or_else(|| Ok(tree.clone()), agreed_tree))
-            .collect::<Result<_, _>>()?;
-        let outbound = self.outbox.lanes.iter().zip(&repair.outbound);
-        self.outbox.lanes = outbound
-            .map(|(lane, to)| to.as_ref().map_or_else(|| Ok(lane.clone()), |to| rewind(lane, to)))
-            .collect::<Result<_, _>>()?;
-        (self.outbox.epoch, self.outbox.keys) = (repair.epoch, repair.own_keys);
-        (self.inbox.epoch, self.inbox.keys) = (repair.epoch, repair.peer_keys);
-        (self.inbox.lanes, self.inbox.newest) = (inbound, None);
-        self.outbox.unsigned_handovers.clear();
-        self.bound.forget_proven();
-        self.frozen = None;
-        Ok(())
-    }
-
     pub fn view(&self, now: &BlockInfo) -> LinkView {
         let at_venue = self.inbox.destination == LedgerId::VENUE;
-        let lane_view = |lane: &Lane| LaneView {
-            sent: lane.size(),
-            acknowledged: lane.pruned(),
-            oldest_age: None,
-        };
         LinkView {
             peer: self.peer(),
             own_epoch: self.outbox.epoch,
             own_keys: self.outbox.keys,
             peer_epoch: self.inbox.epoch,
             peer_keys: self.inbox.keys,
-            outbound: self.outbox.lanes.iter().map(lane_view).collect(),
+            outbound: self.outbox.lane_views(now.stamp),
             inbound: self.inbox.lanes.iter().map(|tree| tree.frontier().clone()).collect(),
-            lag: self.bound.lag(now).filter(|_| at_venue),
+            lag: self.bound.lag(now),
             bound: at_venue.then(|| self.bound(now)),
-            frozen: self.frozen.as_deref().cloned().map(|it| wire::Freeze {
-                cause: wire::FreezeCause::Contradiction,
-                evidence: Some(it),
-            }),
-            restating: false,
-            lane_epoch: 0,
+            frozen: self.frozen.as_deref().cloned(),
+            restating: self.is_restating(),
+            lane_epoch: self.recovery.lane_epoch,
         }
     }
 
@@ -269,8 +271,8 @@ impl Link {
             lanes: self.outbox.heads(),
             cursors: self.inbox.lanes.iter().map(Tree::head).collect(),
             echo: self.inbox.echo(),
-            lane_epoch: 0,
-            frozen: false,
+            lane_epoch: self.recovery.lane_epoch,
+            frozen: version > Version::V1 && self.frozen.is_some(),
         };
         Unsigned { checkpoint, keys: self.outbox.keys }
     }
@@ -283,22 +285,3 @@ fn require_version(proof: &Proof, version: Version) -> Result<(), ProofFault> {
     if is_usable { Ok(()) } else { Err(ProofFault::OldVersion) }
 }
 
-fn agreed_tree(agreed: &Frontier) -> Result<Tree, Refusal> {
-    let tree = Tree::try_from(agreed.clone()).ok().filter(|it| it.size() <= REPAIR_POSITION_MAX);
-    tree.ok_or_else(|| Refusal::invalid("an agreed point's roots do not fit its size"))
-}
-
-/// `lane` with its pruned messages put back from the agreed point on, if that point is its own.
-fn rewind(lane: &Lane, repair: &LaneRewind) -> Result<Lane, Refusal> {
-    let agreed = agreed_tree(&repair.agreed)?;
-    let own = lane.tree_at(agreed.size());
-    let rewound = match own {
-        Some(_) => lane.clone(),
-        None => Lane::resume(agreed.clone(), repair.pruned.iter().chain(lane.messages()).cloned()),
-    };
-    Refusal::unless(
-        rewound.head() == lane.head() && own.is_none_or(|own| own == agreed),
-        "the agreed point and the pruned messages do not lead to what this ledger sent",
-    )?;
-    Ok(rewound)
-}
