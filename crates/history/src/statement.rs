@@ -107,6 +107,9 @@ impl<'a, W: Write> Statement<'a, W> {
             CashReason::PoolFunded { .. } => ("pool_funded", None),
             CashReason::BadDebt => ("bad_debt", None),
             CashReason::Restated { .. } => ("restated", None),
+            CashReason::WriteDown => ("write_down", None),
+            CashReason::Repayment => ("repayment", None),
+            CashReason::Rounding => ("rounding", None),
         };
         Line { kind, reference, ..Line::default() }
     }

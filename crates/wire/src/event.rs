@@ -56,9 +56,16 @@ pub enum Event {
     },
     /// Venue: one account's side of a trade.
     Fill { account: Key, fill: Fill },
-    /// Venue: each lot that is long now owes `per_lot` more, and each short lot is owed it.
-    /// `rate` is for eight hours.
-    Funding { market: MarketId, rate: Rate, per_lot: Usd },
+    /// Venue: each contract that is long now owes `per_contract` more, and each short is owed it.
+    /// `rate` is for eight hours, and is paid for the time that the market was `open`. `per_lot` is
+    /// rounded toward zero, and is all that version 1 of the rules paid or recorded.
+    Funding {
+        market: MarketId,
+        rate: Rate,
+        per_lot: Usd,
+        per_contract: Option<FinePrice>,
+        open: Option<Span>,
+    },
     /// Venue: cash moved, other than by a fill, and is now `cash`.
     Cash { account: Key, reason: CashReason, change: Usd, cash: Usd },
     /// Venue: the account was found below maintenance margin.
@@ -69,6 +76,39 @@ pub enum Event {
     SeizureSettled { account: Key, seizure: Seizure, executed: bool },
     /// Venue: a payout was issued from `account`. Its `Cash` events follow.
     Payout { account: Key, payout: Payout },
+    /// Venue: `amount` of a lock or top-up was dropped at once. `claim` is what was kept.
+    LockReturned { account: Key, claim: Claim, amount: Amount, cause: ReturnCause },
+    /// Venue: it now counts at most `cap` units of an asset.
+    SupplyCap { asset: AssetId, cap: Amount },
+    /// Venue: an hour began, over which the pool's outflow bucket refills by `size`.
+    OutflowLimit { asset: AssetId, size: Amount },
+    /// Venue: the grace after an outage began or ended for the link to `ledger`.
+    Grace { ledger: LedgerId, running: bool },
+    /// Venue: settlement's round of all debtors began or finished.
+    Settlement { finished: bool },
+    /// Venue: a price is now in doubt for this reason, or no longer is.
+    Doubt { of: Priced, doubt: Option<Doubt> },
+    /// Venue: it is now paused for this reason, or no longer is.
+    Paused { pause: Option<Pause> },
+    /// Venue: the account would owe `shortfall` beyond its claims at the marks, so its positions
+    /// close at `anchors`. Their trades follow.
+    Bankruptcy { account: Key, shortfall: Usd, anchors: Vec<Anchor> },
+    /// Venue: the fund's `loss` is shared by the positive balances, which sum to `gains`. Its
+    /// `Cash` events follow.
+    WriteDown { loss: Usd, gains: Usd },
+    /// Venue: the fund repays `value` of the `owed` that was written down. Its `Cash` events follow.
+    Repayment { value: Usd, owed: Usd },
+}
+
+/// Why the venue did not keep all of a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReturnCause {
+    SupplyCap,
+    UnlistedAsset,
+    TooManyClaims,
+    TooSmall,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,6 +195,8 @@ pub enum FillKind {
     Takeover,
     /// The taker was closed against a profitable position.
     Deleverage,
+    /// Both sides closed at the final price of a delisted market.
+    Delisting,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,12 +224,18 @@ pub enum CashReason {
         asset: AssetId,
         amount: Amount,
     },
-    /// What the fund pays a bankrupt account when a counterparty cannot bear its bankruptcy price.
+    /// What the fund paid a bankrupt account under version 1 of the rules.
     BadDebt,
     /// A difference that a repair found in `asset`.
     Restated {
         asset: AssetId,
     },
+    /// A positive balance's share of the fund's loss.
+    WriteDown,
+    /// The fund gives back what a write-down took.
+    Repayment,
+    /// The fractions of micro-dollars that funding payments left over, which go to the fund.
+    Rounding,
 }
 
 /// Something to subscribe to.
@@ -244,6 +292,8 @@ impl Event {
             | Claim { account, .. }
             | Cash { account, .. }
             | Breach { account, .. }
+            | LockReturned { account, .. }
+            | Bankruptcy { account, .. }
             | Seizure { account, .. }
             | SeizureSettled { account, .. }
             | Payout { account, .. } => {
@@ -254,7 +304,13 @@ impl Event {
             }
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
-            Prices { .. } | Funding { .. } => [Some(Topic::Prices), None],
+            WriteDown { .. } | Repayment { .. } => [None, None],
+            Prices { .. } | Funding { .. } | Doubt { .. } | Paused { .. } => {
+                [Some(Topic::Prices), None]
+            }
+            SupplyCap { .. } | OutflowLimit { .. } | Grace { .. } | Settlement { .. } => {
+                [None, None]
+            }
             Frozen { .. } | Restated { .. } | Bound { .. } => [Some(Topic::Links), None],
             Pool { .. } | Operated { .. } | Restored { .. } => [None, None],
         };

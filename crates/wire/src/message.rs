@@ -33,6 +33,15 @@ pub enum Message {
     Payout { payout: PayoutId, to: Key, asset: AssetId, amount: Amount },
     /// From the venue: a release that was asked for on the collateral ledger is refused.
     ReleaseRefused { lien: LienId, owner: Key, refusal: Refusal },
+    /// To the venue: a release, to be refused if the sender's height may be past `deadline`, or if
+    /// the account owes more than `seize_max`.
+    ReleaseRequested {
+        lien: LienId,
+        owner: Key,
+        amount: Option<Amount>,
+        deadline: Height,
+        seize_max: Option<Usd>,
+    },
     /// To the venue, in a statement: a live lien.
     StatedLien { lien: LienId, owner: Key, asset: AssetId, remaining: Amount, expiry: Height },
     /// To the venue, in a statement: one owner's totals in one asset.

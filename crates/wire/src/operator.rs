@@ -29,6 +29,20 @@ pub enum Operation {
     SuspendLink { peer: LedgerId },
     /// Restart a link with new keys and empty lanes. The peer's operators must do the same.
     RepairLink { repair: Box<Repair> },
+    /// At the venue: count at most `cap` units of an asset.
+    SetSupplyCap { asset: AssetId, cap: Amount },
+    /// At the venue: end the grace that follows an outage.
+    EndGrace,
+    /// On a collateral ledger: set the smallest holding of an asset that it must keep.
+    SetMinimumBalance { asset: AssetId, amount: Amount },
+    /// At the venue: accept a suspect price, if it is reported within a factor of 2 of `price`.
+    ConfirmPrice { of: Priced, price: Price },
+    /// At the venue: halt a market, make it reduce-only, or open it again.
+    SetMarketStatus { market: MarketId, status: MarketStatus },
+    /// At the venue: close every position in a market at `price`, and end its trading for good.
+    Delist { market: MarketId, price: Price },
+    /// At the venue: the share of its value that the fund may put at risk in all markets together.
+    SetFundCap { total: Rate },
 }
 
 /// One ledger's half of a repair under version 1.
