@@ -48,7 +48,7 @@ impl Proofs for Runs {
             let proof = CheckedProof::unchecked(decode(bytes).ok()?);
             match receiver.receive(&proof, &BlockInfo::default(), Version::CURRENT).ok()? {
                 Received::Messages { messages, .. } => Some(messages.len() as u64),
-                Received::Contradiction => None,
+                Received::Froze(_) => None,
             }
         };
         encoded.iter().map_while(receive).sum()

@@ -50,8 +50,6 @@ impl Ledger {
         totals(peer: LedgerId, after: Option<Totals>): Totals -> Totals(Vec<Totals>);
         /// Venue: `ledger`'s last statement, and a page of its differences after the first `skip`.
         statement(ledger: LedgerId, skip: u64): Statement -> Statement(StatementPage);
-        /// Either ledger: the subtree roots of the first `size` messages of a lane to `peer`.
-        sent_frontier(peer: LedgerId, lane: u8, size: u64): SentFrontier -> Frontier(Frontier);
         /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.
         unacknowledged(peer: LedgerId, owner: Key): Unacknowledged -> Unacknowledged(Vec<Queued>);
         /// Collateral ledger: one owner's balances and live liens.

@@ -39,7 +39,13 @@ impl Rules for Collateral {
     fn found(deployment: &Deployment, id: LedgerId) -> Self {
         let mut funds = Funds::default();
         deployment.assets.iter().filter(|it| it.ledger == id).for_each(|asset| funds.list(asset));
-        Self { id, protocol: deployment.protocol, funds, liens: Liens::default(), totals: Totals::default() }
+        Self {
+            id,
+            protocol: deployment.protocol,
+            funds,
+            liens: Liens::default(),
+            totals: Totals::default(),
+        }
     }
 
     fn load_v1(reader: &mut impl std::io::Read) -> std::io::Result<Self> {
@@ -60,8 +66,8 @@ impl Rules for Collateral {
             self.take_from(context, lien, lien.remaining, LienChange::Expired);
         }
         if !context.repairs.is_empty() {
- self.send_statement(context);
-}
+            self.send_statement(context);
+        }
         inbox.iter().for_each(|(_, message)| self.receive(context, message));
         commands.iter().map(|command| self.run(context, command)).collect()
     }
@@ -95,9 +101,9 @@ impl Collateral {
         lien.remaining -= amount;
         match why {
             LienChange::Seized => {
-lien.seized += amount;
-self.totals.count_seizure(context, &lien, amount);
-}
+                lien.seized += amount;
+                self.totals.count_seizure(context, &lien, amount);
+            }
             LienChange::Released => lien.dropped += amount,
             _ => {}
         }

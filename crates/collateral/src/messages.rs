@@ -30,7 +30,9 @@ impl Collateral {
             Message::ReleaseRefused { lien, owner, ref refusal } => {
                 context.emit(Event::ReleaseRefused { owner, lien, refusal: refusal.clone() });
             }
-            Message::CountPayouts if context.version > Version::V1 => self.totals.skips_payouts = false,
+            Message::CountPayouts if context.version > Version::V1 => {
+                self.totals.skips_payouts = false
+            }
             _ => {}
         }
     }

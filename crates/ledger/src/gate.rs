@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Action, Command, DEADLINE_MAX, DeploymentId, Key, KeySet, LedgerId, Operation, OPERATOR_DEADLINE_MAX,
-    QUORUM, Refusal, Signed, Stamp,
+    Action, Command, DEADLINE_MAX, DeploymentId, Key, KeySet, LedgerId, OPERATOR_DEADLINE_MAX,
+    Operation, QUORUM, Refusal, Signed, Stamp,
 };
 
 /// Who a ledger is, and who operates it.

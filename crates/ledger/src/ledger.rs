@@ -272,7 +272,12 @@ impl<R: Rules> Ledger<R> {
     }
 
     /// Applies a block's handovers and proofs, and returns the messages that they newly prove.
-    fn receive(&mut self, block: &CheckedBlock, context: &mut Context, deliveries: &mut Vec<Delivery>) -> Vec<(LedgerId, Message)> {
+    fn receive(
+        &mut self,
+        block: &CheckedBlock,
+        context: &mut Context,
+        deliveries: &mut Vec<Delivery>,
+    ) -> Vec<(LedgerId, Message)> {
         for handover in &block.handovers {
             self.links.iter_mut().for_each(|link| link.keep_handover(handover));
         }
@@ -322,21 +327,29 @@ impl<R: Rules> Ledger<R> {
         let command = command.command();
         let Some(operation) = command.action.operation() else { return Ok(Verdict::New) };
         if self.version > Version::V1
-            && let Err(refusal) = Gate::check_basis(command).and(self.require_drawn_since_restore(command))
+            && let Err(refusal) =
+                Gate::check_basis(command).and(self.require_drawn_since_restore(command))
         {
             return Ok(Verdict::Operated(Err(refusal)));
         }
         let first_event = context.events.len();
-        let Some(result) = self.operate(context, operation, command) else { return Ok(Verdict::New) };
+        let Some(result) = self.operate(context, operation, command) else {
+            return Ok(Verdict::New);
+        };
         if result.is_ok() {
             let operation = Box::new(operation.clone());
-context.events.insert(first_event, Event::Operated { operation });
+            context.events.insert(first_event, Event::Operated { operation });
         }
         Ok(Verdict::Operated(result.map(|()| Done::Accepted)))
     }
 
     /// Runs an operation on the frame itself, or returns `None` for one that is for the rules.
-    fn operate(&mut self, context: &mut Context, operation: &Operation, command: &Command) -> Option<Result<(), Refusal>> {
+    fn operate(
+        &mut self,
+        context: &mut Context,
+        operation: &Operation,
+        command: &Command,
+    ) -> Option<Result<(), Refusal>> {
         let seat = |replica: &wire::ReplicaId| {
             Refusal::unless(replica.index() < wire::KEYS, "replicas are numbered from 0 to 4")
         };

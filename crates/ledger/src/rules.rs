@@ -4,7 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Command, Deployment, Event, FreezeCause, Height, LedgerId, Message, Outcome, Query, Refusal, Repair, Version, View,
+    BlockInfo, Bound, Command, Deployment, Event, FreezeCause, Height, LedgerId, Message, Outcome,
+    Query, Refusal, Repair, Version, View,
 };
 
 use crate::recovery::survives_repair;

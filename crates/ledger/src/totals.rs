@@ -50,7 +50,7 @@ impl TotalsByOwner {
     pub fn differences(&self, other: &Self) -> Vec<(Totals, Totals)> {
         let keys = self.counts.keys().chain(other.counts.keys());
         let mut keys: Vec<_> =
-            keys.filter(|key| self.counts.get(key) != other.counts.get(key)).collect();
+            keys.filter(|&key| self.counts.get(key) != other.counts.get(key)).collect();
         keys.sort();
         keys.dedup();
         let pair = |&(owner, asset)| (self.get(owner, asset), other.get(owner, asset));

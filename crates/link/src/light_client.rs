@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Certificate, Checkpoint, Cursor, Deployment, DeploymentId, Echo, FreezeCause, KeySet, LedgerId, Payload,
-    Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, Version, lanes_from,
+    Certificate, Checkpoint, Cursor, Deployment, DeploymentId, Echo, FreezeCause, KeySet, LedgerId,
+    Payload, Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, Version, lanes_from,
 };
 
 use crate::certificate::CheckedProof;
@@ -150,7 +150,11 @@ impl LightClient {
         Ok(run.messages.get(applied as usize..).unwrap_or_default())
     }
 
-    pub(crate) fn accept<'a>(&mut self, proof: Authentic<'a>, version: Version) -> Result<Accepted<'a>, ProofFault> {
+    pub(crate) fn accept<'a>(
+        &mut self,
+        proof: Authentic<'a>,
+        version: Version,
+    ) -> Result<Accepted<'a>, ProofFault> {
         let Proof { certificate: Certificate { checkpoint, .. }, run } = proof.0.proof();
         let messages = self.unapplied(proof.0.proof())?;
         let mut heads = self.lanes.iter().zip(&checkpoint.lanes);

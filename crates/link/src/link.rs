@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Freeze, FreezeCause, Frontier, Height, KeySet,
-    LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Stamp, URGENT_LANE,
-    Version, lanes_from,
+    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Freeze, FreezeCause, Frontier, Height,
+    KeySet, LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Stamp,
+    URGENT_LANE, Version, lanes_from,
 };
 
 use crate::bound::HeightBound;
@@ -125,7 +125,8 @@ impl Link {
         let new = proposed.unapplied(checked.proof()).map(<[_]>::len);
         let checked = checked.cut_to(new.unwrap_or(0)).hashed();
         let checkpoint = &checked.proof().certificate.checkpoint;
-        let accepted = new.and_then(|_| proposed.accept(proposed.authenticate(&checked)?, Version::CURRENT));
+        let accepted =
+            new.and_then(|_| proposed.accept(proposed.authenticate(&checked)?, Version::CURRENT));
         match accepted.map(drop) {
             Ok(()) => Ok(Some(checked)),
             Err(_) if self.outbox.is_contradicted_by(checkpoint) => {
@@ -284,4 +285,3 @@ fn require_version(proof: &Proof, version: Version) -> Result<(), ProofFault> {
     let is_usable = checkpoint.version >= version || checkpoint.next_keys.is_some();
     if is_usable { Ok(()) } else { Err(ProofFault::OldVersion) }
 }
-

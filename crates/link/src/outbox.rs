@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Certificate, Checkpoint, Cursor, Key, KeySet, LaneView, Payload, Proof, Refusal, Span, Stamp, TreeHead, URGENT_LANE};
+use wire::{
+    Certificate, Checkpoint, Cursor, Key, KeySet, LaneView, Payload, Proof, Refusal, Span, Stamp,
+    TreeHead, URGENT_LANE,
+};
 
 use crate::ages::Ages;
 use crate::certificate::require_quorum;

@@ -132,7 +132,8 @@ impl<R: Rules> Copy<R> {
     /// Copies `source` into a new folder in `parent`.
     async fn make(of: (DeploymentId, LedgerId), source: &Path, parent: &Path) -> Result<Self> {
         let private = Permissions::from_mode(0o700);
-        let folder = tempfile::Builder::new().prefix(STAGING).permissions(private).tempdir_in(parent);
+        let folder =
+            tempfile::Builder::new().prefix(STAGING).permissions(private).tempdir_in(parent);
         let folder = folder.map_err(cluster::Error::io("write in", parent))?;
         copy_files(source, folder.path()).map_err(cluster::Error::io("copy", source))?;
 

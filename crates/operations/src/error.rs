@@ -27,8 +27,6 @@ pub enum Error {
         "the deployment has a ledger, {0}, that is in none of these charters; check it against every party's, and if none names that ledger, do not found it"
     )]
     Uninvited(String),
-    #[error("no repair can be drawn up: {0}")]
-    Unrepairable(String),
     #[error("{}: {cause}", path.display())]
     BadBackup { path: PathBuf, cause: String },
     #[error(
@@ -48,7 +46,6 @@ impl Error {
             Self::Exists(_) => "file_exists",
             Self::NotOperator { .. } => "not_operator",
             Self::Altered(_) | Self::Uninvited(_) => "deployment_altered",
-            Self::Unrepairable(_) => "unrepairable",
             Self::BadBackup { .. } => "bad_backup",
             Self::StillRunning(_) => "still_running",
         }

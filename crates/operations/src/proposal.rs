@@ -78,7 +78,7 @@ impl Proposal {
     fn add(&mut self, cosignature: Cosignature) -> Result<()> {
         let signers = self.signers();
         if !signers.contains(&cosignature.key) {
-            Refusal::unless_within("signatures", signers.len() + 1, KEYS)?;
+            Refusal::unless_within("signatures", signers.len() + 1, 2 * KEYS)?;
             self.0.cosignatures.push(cosignature);
         }
         Ok(())

@@ -43,6 +43,7 @@ pub fn deployment(
 
 fn parse(spare: &str) -> Result<[String; 3]> {
     let parts = spare.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    let (host, port) = parts.ok_or_else(|| Error::invalid(format!("{spare:?} is not host:port")))?;
+    let (host, port) =
+        parts.ok_or_else(|| Error::invalid(format!("{spare:?} is not host:port")))?;
     addresses(host, port)
 }

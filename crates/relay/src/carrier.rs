@@ -12,6 +12,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use wire::stream::{Request, Response};
 use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
 
+use crate::freeze;
 use crate::merge::merged;
 use crate::recent::{Recent, implied, weight};
 use crate::window::Window;
@@ -48,6 +49,8 @@ enum Setback {
     Moved,
     /// The proofs in hand are of no use.
     Useless,
+    /// The source has frozen the link, and this is its proof.
+    Frozen(Box<Proof>),
 }
 
 impl Carrier {
@@ -71,7 +74,15 @@ impl Carrier {
                     connection.close();
                 }
                 tracing::debug!(route = ?self.route, ?setback, "resuming from the cursor");
-                kept = matches!(setback, Setback::Moved).then_some(supply);
+                match setback {
+                    Setback::Moved => kept = Some(supply),
+                    Setback::Useless => {}
+                    Setback::Frozen(proof) => {
+                        drop(supply);
+                        freeze::carry(&self.source, &self.destination, *proof).await;
+                        sleep(CURSOR_POLL).await;
+                    }
+                }
             }
             if !self.pause.is_zero() {
                 sleep(self.pause).await;
@@ -122,6 +133,9 @@ impl Carrier {
             let (weight, request) = tokio::select! {
                 proof = supply.next(), if has_room => {
                     let Some(proof) = proof else { return Setback::Useless };
+                    if proof.certificate.checkpoint.frozen {
+                        return Setback::Frozen(Box::new(proof));
+                    }
                     expected = implied(expected, &proof);
                     let Some(proof) = without_applied(proof, known) else { continue };
                     (weight(&proof), Request::Deliver(proof))

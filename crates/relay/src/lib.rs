@@ -5,6 +5,7 @@
 //! both ledgers, so a seizure never waits behind a queue of releases.
 
 mod carrier;
+mod freeze;
 mod merge;
 mod precedence;
 mod recent;

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Venue;
+use crate::collateral::statement::Repairs;
 
 impl Venue {
     pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
@@ -15,6 +16,7 @@ impl Venue {
             accounts: same(&old.accounts),
             claims: same(&old.claims),
             sweeps: same(&old.sweeps),
+            repairs: Repairs::upgraded(old.links.bounds.len()),
             orders: same(&old.orders),
             timers: same(&old.timers),
             trouble: same(&old.trouble),

@@ -11,6 +11,7 @@ use crate::account::{AccountId, Accounts};
 use crate::budget::{Allowance, Task};
 use crate::collateral::claims::Claims;
 use crate::collateral::stages::Sweeps;
+use crate::collateral::statement::Repairs;
 use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
@@ -34,6 +35,7 @@ pub struct Venue {
     pub(crate) accounts: Accounts,
     pub(crate) claims: Claims,
     pub(crate) sweeps: Sweeps,
+    pub(crate) repairs: Repairs,
     pub(crate) orders: Orders,
     pub(crate) timers: Timers,
     pub(crate) trouble: Trouble,
@@ -72,6 +74,7 @@ impl Rules for Venue {
             accounts: Accounts::with_fund(),
             claims: Claims::default(),
             sweeps: Sweeps::new(collateral_ledgers),
+            repairs: Repairs::new(collateral_ledgers),
             orders: Orders::default(),
             timers: Timers::default(),
             trouble: Trouble::default(),
@@ -184,6 +187,7 @@ impl Venue {
         if context.restored {
             self.skip_lost_ids();
         }
+        self.repairs.begin(context);
         self.links.advance(&context.peers, elapsed);
         if self.links.is_jump(elapsed) {
             self.listings.feeds().for_each(Feed::forget);

@@ -38,6 +38,10 @@ impl Venue {
             Query::Preview { account, action } => {
                 View::Preview(Box::new(self.preview(context, account, action)?))
             }
+            Query::Totals { peer, after } => View::Totals(self.repairs.totals(*peer, *after)?),
+            Query::Statement { ledger, skip } => {
+                View::Statement(self.repairs.last_statement(*ledger, *skip)?)
+            }
             _ => return Err(Refusal::WrongLedger),
         })
     }

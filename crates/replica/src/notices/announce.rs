@@ -36,7 +36,8 @@ pub async fn announce(node: Arc<Node>, mut replicas: watch::Receiver<Vec<Replica
 
 async fn notice_for(node: &Node, peer: LedgerId, replicas: Vec<ReplicaInfo>) -> Option<Notice> {
     let links = node.head.borrow().as_ref()?.links.clone();
-    let handovers = links.iter().find(|link| link.peer() == peer)?.outbox().handovers().to_vec();
+    let link = links.iter().find(|link| link.peer() == peer && !link.is_silent())?;
+    let handovers = link.outbox().handovers().to_vec();
     let (config, replica) = (&node.config, node.config.replica);
     let founding = config.deployment.ledgers[config.ledger.index()].link_keys;
     let keys = handovers.last().map_or(Some(founding), |it| it.checkpoint.next_keys)?;

@@ -14,6 +14,9 @@ use crate::{ACCOUNT_CLAIMS_MAX, Venue};
 
 impl Venue {
     pub(crate) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
+        if self.collect_statement(context, source, message) {
+            return;
+        }
         match *message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == source => {
                 self.lock(context, lien, owner, asset, added, expiry);

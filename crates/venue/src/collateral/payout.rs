@@ -73,10 +73,10 @@ impl Venue {
         if !priced || !self.fund.reckoning.is_priced() {
             return Err(Refusal::PricesStale);
         }
+        check_backlog(context, ledger)?;
         if !self.links.bound(ledger).fresh {
             return Err(Refusal::LinkStale { ledger });
         }
-        check_backlog(context, ledger)?;
         if self.expired_unswept() > self.fund.reckoning.drawable() {
             return Err(Refusal::Backlogged);
         }
@@ -136,6 +136,7 @@ impl Venue {
             false => amount,
         };
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
+        self.repairs.count_payout(listed.terms.ledger, to, asset, amount);
         self.counts.last_payout += 1;
         self.fund.booked -= value;
         context.emit(Event::Payout { account: self.accounts[from].key, payout });

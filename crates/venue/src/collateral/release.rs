@@ -115,6 +115,7 @@ impl Venue {
 }
 
 pub(super) fn check_backlog(context: &Context, ledger: LedgerId) -> Result<(), Refusal> {
+    context.require_open(ledger)?;
     let backlogged = context.peer(ledger).is_some_and(|peer| peer.backlogged);
     if backlogged { Err(Refusal::Backlogged) } else { Ok(()) }
 }

@@ -98,6 +98,12 @@ Example:
         #[arg(value_parser = super::seat())]
         seat: u8,
     },
+    /// Freeze the link with another ledger, until both parties repair it
+    #[command(after_help = "Example:\n  tidewater operator propose … suspend-link tidewater")]
+    SuspendLink {
+        /// The ledger at the other end
+        peer: String,
+    },
     /// Run this ledger's half of a link's repair
     #[command(
         after_help = "Example:\n  tidewater operator propose … repair-link repair/saltmarsh.json"
@@ -172,11 +178,20 @@ impl Change {
                 files::read_toml::<Card>(&card)?.replacing(&view, ReplicaId(seat))?
             }
             Self::HandOver { seat } => Operation::HandOver { to: ReplicaId(seat) },
+            Self::SuspendLink { peer: name } => {
+                let peer = ledger_named(client.deployment(), &name)?;
+                let is_linked = view.links.iter().any(|link| link.peer == peer);
+                require(Refusal::unless(
+                    is_linked,
+                    format_args!("{} has no link with {name}", ledger.name()),
+                ))?;
+                Operation::SuspendLink { peer }
+            }
             Self::RepairLink { plan } => {
-                let repair: Box<Rewind> = files::read_json(&plan)?;
+                let repair: Box<Repair> = files::read_json(&plan)?;
                 let is_ours = view.links.iter().any(|link| link.peer == repair.peer);
                 require(Refusal::unless(is_ours, "that is the other ledger's half of the repair"))?;
-                Operation::RewindLink { rewind: repair }
+                Operation::RepairLink { repair }
             }
         })
     }

@@ -100,7 +100,9 @@ impl Restore {
         let (client, ledger) = self.ledger.open()?;
         let (deployment, name) = (client.deployment().id, ledger.name());
         let Restored { last, authorities } = match ledger.id() {
-            LedgerId::VENUE => backup::restore::<Versioned>(&ledger, deployment, backup, data).await?,
+            LedgerId::VENUE => {
+                backup::restore::<Versioned>(&ledger, deployment, backup, data).await?
+            }
             _ => backup::restore::<Collateral>(&ledger, deployment, backup, data).await?,
         };
         let keys = authorities.iter().map(|it| [it.role.clone(), it.key.to_string()]);
@@ -120,7 +122,8 @@ impl PlanRehearsal {
     pub async fn run(self, output: Output) -> Outcome {
         let (client, ledger) = self.ledger.open()?;
         let replicas = ledger.overview().await?.value.replicas;
-        let spare = rehearsal::deployment(client.deployment(), ledger.id(), replicas, &self.spares)?;
+        let spare =
+            rehearsal::deployment(client.deployment(), ledger.id(), replicas, &self.spares)?;
         files::create(&self.out, &spare.to_toml())?;
         let path = self.out.display().to_string();
         let text = format!("Use {path}, and no other deployment file, on the spare machines.");

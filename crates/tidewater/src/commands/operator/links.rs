@@ -1,126 +1,204 @@
-//! Looking into a frozen link, and planning its repair.
+//! Looking into a frozen link, planning its repair, and reading what that found.
 
 use std::fs;
 use std::path::PathBuf;
 
+use client::Client;
 use operations::files;
-use operations::repair::{self, End, LaneReport};
+use operations::repair::{self, End};
 use serde_json::json;
-use wire::Certificate;
+use wire::{Certificate, Difference, FreezeCause, Key, Statement, StatementPage, Subject, Usd};
 
 use super::read_cards;
 use crate::failure::Outcome;
-use crate::output::{Output, table, word};
-use crate::target::DeploymentFile;
+use crate::output::{Output, table};
+use crate::target::{DeploymentFile, ledger_named};
 
-/// Show what froze a link, and compare each lane's two ends
+/// Which link a task is for.
 #[derive(clap::Args)]
-#[command(after_help = "\
-With --json it prints the signed checkpoint itself, which anyone can check against the peer's keys.
-
-Example:
-  tidewater operator evidence saltmarsh")]
-pub struct Evidence {
+struct Link {
     /// The collateral ledger whose link with the venue it is
     ledger: String,
     #[command(flatten)]
     deployment: DeploymentFile,
 }
 
+/// Show why a link is frozen, and how much cash its repair would move
+#[derive(clap::Args)]
+#[command(after_help = "\
+With --json it prints any signed checkpoint that froze it, which anyone can check against the peer's keys.
+
+Example:
+  tidewater operator evidence saltmarsh")]
+pub struct Evidence {
+    #[command(flatten)]
+    link: Link,
+}
+
 /// Work out both halves of a link's repair. It changes nothing, and either party can repeat it
 #[derive(clap::Args)]
-#[command(
-    after_help = "Example:\n  tidewater operator plan-repair saltmarsh *-new.card --out repair"
-)]
+#[command(after_help = "\
+Example:
+  tidewater operator plan-repair saltmarsh *-new.card --cash-max 5000 --out repair")]
 pub struct PlanRepair {
     #[command(flatten)]
-    link: Evidence,
+    link: Link,
     /// A card from `new-link-key` for each of the ten replicas
     #[arg(required = true)]
     cards: Vec<PathBuf>,
+    /// The most dollars of cash that the ledger's statement may move at the venue
+    #[arg(long, value_name = "DOLLARS", default_value = "0")]
+    cash_max: Usd,
     /// A folder for the two halves, each named after its ledger
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 }
 
-impl Evidence {
+/// List what a link's last repair found lost, with each account and amount
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater operator differences saltmarsh")]
+pub struct Differences {
+    #[command(flatten)]
+    link: Link,
+}
+
+impl Link {
     async fn ends(&self) -> Outcome<[End; 2]> {
         let (client, home) = super::open(&self.deployment, &self.ledger)?;
         Ok(End::both(client.venue(), &home).await?)
     }
+}
 
+impl Evidence {
     pub async fn run(self, output: Output) -> Outcome {
-        let [venue, home] = &self.ends().await?;
-        let (mut paragraphs, mut frozen, mut lanes) = (vec![], vec![], vec![]);
-        for (end, peer) in [(venue, &home.ledger), (home, &venue.ledger)] {
-            lanes.extend(repair::compare(&end.ledger, peer).await?);
-            let Some(wire::Freeze { evidence: Some(certificate), .. }) = &end.link.frozen else {
-                continue;
-            };
-            let (by, keys) = (end.ledger.name(), end.link.peer_keys);
-            paragraphs.push(describe(certificate, by, peer.name()));
-            frozen.push(json!({ "by": by, "certificate": certificate, "peer_keys": keys }));
+        let ends = self.link.ends().await?;
+        let [venue, home] = &ends;
+        let (mut lines, mut frozen) = (vec![], vec![]);
+        for (end, peer) in [(venue, home), (home, venue)] {
+            let (by, peer_keys) = (end.ledger.name(), end.link.peer_keys);
+            lines.push(describe(end, peer));
+            frozen.extend(end.link.frozen.iter().map(|freeze| {
+                let (cause, certificate) = (freeze.cause, &freeze.evidence);
+                json!({ "by": by, "cause": cause, "certificate": certificate, "peer_keys": peer_keys })
+            }));
         }
-        paragraphs.extend(frozen.is_empty().then(|| "The link is not frozen.".to_owned()));
-        let headings = ["FROM", "TO", "LANE", "SENT", "ACKNOWLEDGED", "APPLIED", "VERDICT"];
-        paragraphs.push(table(headings, lanes.iter().map(cells)));
-        output.show(&json!({ "frozen": frozen, "lanes": lanes }), paragraphs.join("\n\n"))
+        let at_stake = repair::cash_at_stake(&ends).await?;
+        lines.push(format!("At present prices, a repair would move at most ${at_stake} of cash."));
+        output.show(&json!({ "frozen": frozen, "cash_at_stake": at_stake }), lines.join("\n"))
     }
 }
 
-fn describe(
-    Certificate { checkpoint, attestations }: &Certificate,
-    by: &str,
-    peer: &str,
-) -> String {
-    let signers: Vec<_> = attestations.iter().map(|it| it.replica.to_string()).collect();
-    let cursors = checkpoint.cursors.iter().enumerate();
-    let cursors: String = cursors
-        .map(|(lane, head)| {
-            format!("\n  lane {lane}: {} messages, with the root {}", head.size, head.root)
-        })
-        .collect();
-    format!(
-        "{by} froze the link. Replicas {} of {peer} signed, at block {}, that they had applied{cursors}\n\
-         which is not what {by} sent. Either {by} was restored from a backup, or three keys of one \
-         side were stolen.",
-        signers.join(", "),
-        checkpoint.block,
-    )
+fn describe(end: &End, peer: &End) -> String {
+    let (name, peer_name) = (end.ledger.name(), peer.ledger.name());
+    let Some(freeze) = &end.link.frozen else {
+        return if end.link.lane_epoch > peer.link.lane_epoch {
+            format!("{name} has run its half of a repair, and {peer_name} has not.")
+        } else if end.link.restating {
+            format!(
+                "{name} has run its half of a repair, and waits for a relay to bring the statement."
+            )
+        } else {
+            format!("{name} has not frozen its end.")
+        };
+    };
+    let why = match (freeze.cause, &freeze.evidence) {
+        (FreezeCause::Contradiction, Some(evidence)) => contradiction(evidence, name, peer_name),
+        (FreezeCause::Contradiction, None) => format!("{peer_name} contradicted it"),
+        (FreezeCause::Peer, _) => format!("{peer_name} froze it first"),
+        (FreezeCause::Suspended, _) => "its operators suspended it".to_owned(),
+        (FreezeCause::Restored, _) => "it was restored or overridden".to_owned(),
+        (FreezeCause::PastLimit, _) => {
+            format!(
+                "the statement of {peer_name} would have moved more cash than the repair allowed"
+            )
+        }
+    };
+    format!("{name} froze the link, because {why}.")
 }
 
-fn cells(report: &LaneReport) -> [String; 7] {
-    let LaneReport { from, to, lane, sent, acknowledged, applied, verdict } = report;
-    let [sent, acknowledged, applied] = [sent, acknowledged, applied].map(u64::to_string);
-    [from.clone(), to.clone(), lane.to_string(), sent, acknowledged, applied, word(verdict)]
+fn contradiction(evidence: &Certificate, name: &str, peer: &str) -> String {
+    let signers = Vec::from_iter(evidence.attestations.iter().map(|it| it.replica.to_string()));
+    let signed = match evidence.checkpoint.next_keys {
+        Some(_) => format!("a handover that conflicts with what {name} has"),
+        None => format!("that they had applied messages which {name} never sent"),
+    };
+    format!(
+        "replicas {} of {peer} signed, at block {}, {signed}. Three link keys of one side may have \
+         been stolen",
+        signers.join(", "),
+        evidence.checkpoint.block
+    )
 }
 
 impl PlanRepair {
     pub async fn run(self, output: Output) -> Outcome {
         files::require_absent(&self.out)?;
         let (cards, ends) = (read_cards(&self.cards)?, self.link.ends().await?);
-        let halves = repair::plan(&ends, &cards).await?;
+        let halves = repair::plan(&ends, &cards, self.cash_max)?;
+        let (at_stake, limit) = (repair::cash_at_stake(&ends).await?, self.cash_max);
         fs::create_dir_all(&self.out).map_err(cluster::Error::io("create", &self.out))?;
-        let (mut effects, mut paths, mut steps) = (vec![], vec![], vec![]);
+        let mut text =
+            format!("It would move at most ${at_stake} of cash, and may move ${limit}.\n");
+        if at_stake > limit {
+            text += "Past that limit the link freezes again, and needs ten more keys. To raise it, \
+                     plan again with --cash-max.\n";
+        }
+        text += "\nEach party now signs and submits its half:";
+        let mut paths = vec![];
         for (end, half) in ends.iter().zip(halves) {
             let name = end.ledger.name();
             let path = self.out.join(format!("{name}.json"));
-            files::create(&path, &files::to_json(&half.repair))?;
-            steps.push(format!(
-                "  tidewater operator propose --ledger {name} … repair-link {}",
-                path.display()
-            ));
-            paths.push(path.display().to_string());
-            effects.extend(half.effects);
+            files::create(&path, &files::to_json(&half))?;
+            let path = path.display().to_string();
+            text += &format!("\n  tidewater operator propose --ledger {name} … repair-link {path}");
+            paths.push(path);
         }
-        let summary = match effects.is_empty() {
-            true => "Every lane is sound, so the repair only changes the keys".to_owned(),
-            false => effects.join(".\n"),
-        };
-        let text = format!(
-            "{summary}.\n\nEach party now signs and submits its half:\n{}",
-            steps.join("\n")
-        );
-        output.show(&json!({ "effects": effects, "files": paths }), text)
+        output.show(&json!({ "cash_at_stake": at_stake, "cash_max": limit, "files": paths }), text)
     }
+}
+
+impl Differences {
+    pub async fn run(self, output: Output) -> Outcome {
+        let client = self.link.deployment.connect()?;
+        let ledger = ledger_named(client.deployment(), &self.link.ledger)?;
+        let page = repair::last_statement(client.venue(), ledger).await?;
+        let StatementPage { statement: Some(statement), differences } = &page else {
+            return output.show(&page, "No repair of this link has ended.");
+        };
+        let mut text = summarise(statement);
+        if !differences.is_empty() {
+            text += &format!("\n\n{}", tabulate(&client, differences).await?);
+        }
+        output.show(&page, text)
+    }
+}
+
+fn summarise(statement: &Statement) -> String {
+    let Statement { cash_moved, cash_max, .. } = statement;
+    match (statement.applied, statement.agreed) {
+        (false, _) => format!(
+            "The statement was not applied: it would move ${cash_moved}, and the limit was \
+             ${cash_max}. If these differences are true, repair the link again with a higher limit."
+        ),
+        (true, true) => "The statement agreed with the venue's books. Nothing was lost.".to_owned(),
+        (true, false) => format!("The statement was applied, and moved ${cash_moved} of cash."),
+    }
+}
+
+async fn tabulate(client: &Client, differences: &[Difference]) -> Outcome<String> {
+    let assets = client.venue().listings().await?.value.assets;
+    let cells = |it: &Difference| {
+        let account = if it.account == Key::FUND { "fund".into() } else { it.account.to_string() };
+        let asset = assets.get(it.asset.index()).map(|listed| listed.asset.name.clone());
+        let subject = match it.subject {
+            Subject::Claim { lien } => format!("claim on {lien}"),
+            Subject::Seized => "total seized".to_owned(),
+            Subject::Paid => "total paid".to_owned(),
+            Subject::Pool => "pool".to_owned(),
+        };
+        let [booked, stated] = [it.booked, it.stated].map(|amount| amount.to_string());
+        [account, asset.unwrap_or_default(), subject, booked, stated, it.cash.to_string()]
+    };
+    let headings = ["ACCOUNT", "ASSET", "WHAT", "BOOKED", "STATED", "CASH"];
+    Ok(table(headings, differences.iter().map(cells)))
 }

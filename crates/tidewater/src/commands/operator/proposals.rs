@@ -7,7 +7,7 @@ use cluster::keys;
 use operations::files;
 use operations::proposal::Proposal;
 use serde_json::json;
-use wire::{Deployment, QUORUM, Refusal, Span};
+use wire::{Deployment, Operation, QUORUM, Refusal, Span};
 
 use super::OwnLedger;
 use super::changes::Change;
@@ -131,13 +131,18 @@ fn show(proposal: &Proposal, path: &Path, deployment: &Deployment, output: Outpu
     if std::fmt::write(&mut until, format_args!("{deadline}")).is_err() {
         until = "beyond the year 9999".to_owned();
     }
-    let next = match QUORUM.saturating_sub(signers.len()) {
+    let mut next = match QUORUM.saturating_sub(signers.len()) {
         0 => format!("Run it with `tidewater operator submit {}`.", path.display()),
         1 => "It needs one more signature.".to_owned(),
         more => format!("It needs {more} more signatures."),
     };
     let names: String = signers.iter().map(|key| format!("  {key}\n")).collect();
     let operation = proposal.operation();
+    if let Operation::SetOperators { operators } = operation
+        && operators.0.iter().any(|key| !signers.contains(key))
+    {
+        next = "It needs three of the present operators, and every new one, to sign.".to_owned();
+    }
     let text = format!(
         "For {ledger}, until {until}:\n{}Signed by:\n{names}{next}",
         files::to_json(operation)

@@ -1,0 +1,125 @@
+//! What freezes a link, and what may happen while it is frozen.
+
+use ledger::testing::{key, key_set};
+use wire::FreezeCause::{Contradiction, Peer, Suspended};
+use wire::*;
+
+use crate::world::*;
+
+/// Whoever has three of the collateral ledger's link keys proves a lock that it never made.
+fn forge_a_lock(world: &mut World, thief: &mut World) -> LienId {
+    thief.home.now.number += 1_000;
+    let lien = thief.lock(ANN, 9_000, DAY).unwrap();
+    world.block(thief.home.proofs_for(&world.venue, 0), vec![]);
+    assert_eq!(world.claimed(ANN), salt(14_000));
+    lien
+}
+
+fn rotate(world: &mut World, name: &str) {
+    world.home.key_ring.extend((0..KEYS).map(|seat| key(name, HOME, seat)));
+    world.home.operate(Operation::RotateKeys { keys: key_set(name, HOME) }).unwrap();
+    world.home.commit(vec![], vec![]);
+}
+
+#[test]
+fn a_forged_lock_freezes_both_ends_backs_no_risk_and_is_gone_after_the_repair() {
+    let mut world = World::new();
+    let mut thief = world.clone();
+    let lien = forge_a_lock(&mut world, &mut thief);
+    world.relay();
+    assert_eq!(world.freezes(), [Some(Peer), Some(Contradiction)]);
+
+    // The thief goes on echoing the venue's checkpoints.
+    thief.home.wait(Span::seconds(1));
+    thief.home.commit(vec![], vec![]);
+    world.block(thief.home.proofs_for(&world.venue, 0), vec![]);
+    assert_eq!(code(world.order(ANN, Side::Buy, 1, 99)), "link_stale");
+
+    world.repair(0);
+    world.assert_sound();
+    let lost = difference(public(ANN), Subject::Claim { lien }, [9_000, 0], 0);
+    assert_eq!(world.statement().1, [lost]);
+    assert_eq!(world.account(ANN).margin.credit, usd(4_900));
+}
+
+#[test]
+fn keys_that_a_forged_handover_retired_can_still_freeze_the_link() {
+    let mut world = World::new();
+    let mut thief = world.clone();
+    rotate(&mut thief, "thief");
+    forge_a_lock(&mut world, &mut thief);
+    world.relay();
+    assert_eq!(world.freezes(), [Some(Peer), Some(Contradiction)]);
+    world.repair(0);
+    world.assert_sound();
+}
+
+#[test]
+fn a_true_handover_that_conflicts_with_a_forged_one_freezes_the_link() {
+    let mut world = World::new();
+    let mut thief = world.clone();
+    rotate(&mut thief, "thief");
+    forge_a_lock(&mut world, &mut thief);
+    rotate(&mut world, "second");
+    world.relay();
+    assert_eq!(world.freezes(), [None, Some(Contradiction)]);
+
+    let certificate = world.home.link(VENUE).outbox().handovers()[0].clone();
+    let run = Run { lane: 0, start: 0, messages: vec![], boundary: vec![] };
+    world.block(vec![Proof { certificate, run }], vec![]);
+    assert_eq!(world.freezes(), [Some(Contradiction); 2]);
+}
+
+#[test]
+fn a_freeze_from_before_a_repair_does_nothing_after_it() {
+    let mut world = World::new();
+    world.suspend_at_home();
+    world.pass(Span::seconds(1));
+    let freeze = world.home.proofs_for(&world.venue, 0);
+    world.repair(0);
+    world.block(freeze, vec![]);
+    world.assert_sound();
+}
+
+#[test]
+fn a_suspension_frees_nothing_and_refuses_all_but_top_ups_and_extensions() {
+    let mut world = World::new();
+    world.ann_loses();
+    world.suspend_at_home();
+    world.relay();
+    assert_eq!(world.freezes(), [Some(Peer), Some(Suspended)]);
+    assert_eq!([world.locked(ANN), world.claimed(ANN)], [salt(5_000); 2]);
+
+    let ask = Action::Release { lien: BOBS, amount: None };
+    let refused = [
+        code(world.lock(ANN, 10, DAY)),
+        code(world.deposit(10)),
+        code(world.at_home(BOB, ask)),
+        code(world.release(BOB, BOBS, 10)),
+        code(world.payout(BOB, 10)),
+    ];
+    assert_eq!(refused, ["link_frozen"; 5]);
+    world.top_up(ANN, ANNS, 700).unwrap();
+    world.at_home(BOB, Action::Extend { lien: BOBS, life: Span::hours(48) }).unwrap();
+    assert_eq!(world.home.link(VENUE).outbox().backlog(), 0);
+
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!(world.claimed(ANN), salt(5_700));
+    assert!(world.statement().0.agreed);
+}
+
+#[test]
+fn a_seizure_on_a_suspended_link_is_held_and_runs_once_after_the_repair() {
+    let mut world = World::new();
+    world.ann_loses();
+    world.operate_venue(Operation::SuspendLink { peer: HOME }).unwrap();
+    world.seize();
+    world.relay();
+    assert_eq!(world.freezes(), [Some(Suspended), Some(Peer)]);
+    assert_eq!([world.locked(ANN), world.claimed(ANN)], [5_000, 4_600].map(salt));
+
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!((world.locked(ANN), world.cash(ANN)), (salt(4_600), usd(0)));
+}

@@ -1,0 +1,7 @@
+//! A real venue and a real collateral ledger, through freezes, restores and repairs.
+
+mod freezes;
+mod histories;
+mod restores;
+mod statements;
+mod world;

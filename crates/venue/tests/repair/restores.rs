@@ -1,0 +1,185 @@
+//! One ledger goes back to a backup, and a repair finds what was lost.
+
+use ledger::testing::key;
+use wire::FreezeCause::Restored;
+use wire::*;
+
+use crate::world::*;
+
+#[test]
+fn a_restored_venue_gives_no_credit_for_a_lien_that_was_released() {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.release(ANN, ANNS, 5_000).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!((world.account(ANN).margin.credit, world.free(ANN)), (usd(0), salt(15_000)));
+    let lost = difference(public(ANN), Subject::Claim { lien: ANNS }, [5_000, 0], 0);
+    assert_eq!(world.statement().1, [lost]);
+    assert!(world.events.contains(&Event::Difference { ledger: HOME, difference: lost }));
+}
+
+#[test]
+fn the_claims_on_a_restored_ledger_lose_its_lost_locks_and_extensions() {
+    let mut world = World::new();
+    let backup = world.clone();
+    let lien = world.lock(ANN, 900, DAY).unwrap();
+    world.at_home(BOB, Action::Extend { lien: BOBS, life: Span::hours(48) }).unwrap();
+    world.relay();
+    world.restore_home(&backup);
+    world.repair(0);
+    world.assert_sound();
+    let lost = difference(public(ANN), Subject::Claim { lien }, [900, 0], 0);
+    assert_eq!(world.statement().1, [lost]);
+    assert!(world.lock(ANN, 10, DAY).unwrap().serial > lien.serial);
+}
+
+#[test]
+fn a_lien_shorter_than_the_backups_age_gets_credit_after_the_repair() {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.pass(Span::hours(5));
+    world.relay();
+    world.restore_home(&backup);
+    assert_eq!(code(world.lock(ANN, 1_000, Span::hours(2))), "link_frozen");
+    world.repair(0);
+    let lien = world.lock(ANN, 1_000, Span::hours(2)).unwrap();
+    world.relay();
+    assert_eq!(world.account(ANN).margin.credit, usd(5_880));
+    world.release(ANN, lien, 1_000).unwrap();
+}
+
+#[test]
+fn a_payout_that_a_restored_venue_forgot_cannot_be_drawn_again() {
+    let mut world = World::new();
+    world.ann_loses();
+    let backup = world.clone();
+    world.payout(BOB, 400).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    world.repair(400);
+    world.assert_sound();
+    assert_eq!(world.statement().1, [difference(public(BOB), Subject::Paid, [0, 400], -400)]);
+    assert_eq!((code(world.payout(BOB, 400)), world.free(BOB)), ("cash_short", salt(10_400)));
+}
+
+#[test]
+fn a_payout_that_a_restored_ledger_forgot_arrives_again() {
+    let mut world = World::new();
+    world.ann_loses();
+    let backup = world.clone();
+    world.payout(BOB, 400).unwrap();
+    world.relay();
+    world.restore_home(&backup);
+    assert_eq!(world.free(BOB), salt(10_000));
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!((world.cash(BOB), world.free(BOB)), (usd(0), salt(10_400)));
+}
+
+#[test]
+fn a_seizure_that_a_restored_venue_forgot_goes_to_its_debtor_and_not_to_the_fund() {
+    let mut world = World::new();
+    world.ann_loses();
+    let backup = world.clone();
+    world.seize();
+    world.relay();
+    world.restore_venue(&backup);
+    assert_eq!(world.cash(ANN), usd(-400));
+    world.repair(400);
+    world.assert_sound();
+    assert_eq!((world.cash(ANN), world.risk().fund_balance), (usd(0), usd(2_000)));
+    let expected = [
+        difference(public(ANN), Subject::Claim { lien: ANNS }, [5_000, 4_600], 0),
+        difference(public(ANN), Subject::Seized, [0, 400], 400),
+    ];
+    assert_eq!(world.statement().1, expected);
+}
+
+#[test]
+fn a_seizure_that_was_in_flight_at_the_backup_does_not_run_twice() {
+    let mut world = World::new();
+    world.ann_loses();
+    world.seize();
+    let backup = world.clone();
+    world.relay();
+    world.restore_venue(&backup);
+    world.repair(400);
+    world.assert_sound();
+    assert_eq!((world.locked(ANN), world.cash(ANN)), (salt(4_600), usd(0)));
+}
+
+#[test]
+fn a_seizure_that_a_restored_ledger_forgot_is_owed_again() {
+    let mut world = World::new();
+    world.ann_loses();
+    let backup = world.clone();
+    world.seize();
+    world.relay();
+    world.restore_home(&backup);
+    world.repair(400);
+    world.assert_sound();
+    assert_eq!((world.claimed(ANN), world.cash(ANN)), (salt(5_000), usd(-400)));
+}
+
+#[test]
+fn a_lost_deposit_comes_out_of_the_fund() {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.deposit(300).unwrap();
+    world.relay();
+    world.restore_home(&backup);
+    world.repair(300);
+    world.assert_sound();
+    assert_eq!(world.statement().1, [difference(Key::FUND, Subject::Pool, [2_300, 2_000], -300)]);
+}
+
+#[test]
+fn a_rehearsal_signs_nothing_not_even_a_freeze() {
+    let mut world = World::new();
+    let mut copy = world.clone();
+    copy.restore_home(&world);
+    copy.top_up(ANN, ANNS, 900).unwrap();
+    copy.suspend_at_home();
+    let rotation = Operation::RotateKeys { keys: ledger::testing::key_set("second", HOME) };
+    assert_eq!(code(copy.home.operate(rotation)), "awaiting_repair");
+    copy.pass(Span::seconds(1));
+    assert_eq!(copy.home.certificates, []);
+    world.relay();
+    world.assert_sound();
+}
+
+#[test]
+fn a_rehearsal_refuses_the_repair_that_the_real_ledger_ran() {
+    let mut world = World::new();
+    let backup = world.clone();
+    // The real ledger may itself have been restored from the same backup.
+    for is_restored in [false, true] {
+        if is_restored {
+            world.restore_home(&backup);
+        }
+        let half = world.home.plan_repair(VENUE, 1, Usd::ZERO);
+        let proposal = world.home.sign_operation(half);
+        world.home.submit(proposal.clone()).unwrap();
+
+        let mut copy = world.clone();
+        copy.restore_home(&backup);
+        assert_eq!(copy.home.submit(proposal), Err(Refusal::ProposalOutdated));
+        assert_eq!((copy.freezes()[1], copy.home.certificates.len()), (Some(Restored), 0));
+    }
+}
+
+#[test]
+fn a_restored_ledger_mints_nothing_until_it_is_repaired() {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.restore_home(&backup);
+    let grants = vec![Grant { to: public(ANN), amount: salt(10) }];
+    let mint = Action::Mint { asset: SALT, grants };
+    let issuer = key("issuer", HOME, 0);
+    assert_eq!(world.home.run(&issuer, mint.clone()), Err(Refusal::AwaitingRepair));
+    world.repair(0);
+    assert_eq!(world.home.run(&issuer, mint), Ok(Done::Accepted));
+}

@@ -1,0 +1,142 @@
+//! How a statement travels, and when the venue applies it.
+
+use wire::FreezeCause::{PastLimit, Peer};
+use wire::*;
+
+use crate::world::*;
+
+#[test]
+fn a_result_that_had_not_arrived_survives_the_repair() {
+    let mut world = World::new();
+    world.ann_loses();
+    world.seize();
+    world.to_home();
+    world.repair(0);
+    world.assert_sound();
+    let (statement, differences) = world.statement();
+    assert_eq!((statement.agreed, differences, world.risk().late_seizures), (true, vec![], 0));
+    assert_eq!((world.locked(ANN), world.cash(ANN)), (salt(4_600), usd(0)));
+}
+
+#[test]
+fn a_seizure_and_a_payout_in_flight_are_sent_again_and_no_cash_moves() {
+    let mut world = World::new();
+    world.ann_loses();
+    world.seize();
+    world.payout(BOB, 150).unwrap();
+    world.events.clear();
+    world.repair(0);
+    world.assert_sound();
+    assert!(!world.events.iter().any(|event| matches!(event, Event::Cash { .. })));
+    assert_eq!(
+        [world.locked(ANN), world.free(BOB), world.pool()],
+        [4_600, 10_150, 2_250].map(salt)
+    );
+}
+
+#[test]
+fn nothing_is_released_between_the_venues_half_and_the_statements_end() {
+    let mut world = World::new();
+    world.begin_repair(0);
+    assert_eq!(world.release(ANN, ANNS, 5_000), Err(Refusal::LinkFrozen { ledger: HOME }));
+    assert_eq!(code(world.order(ANN, Side::Buy, 1, 99)), "link_stale");
+    world.relay();
+    world.assert_sound();
+}
+
+#[test]
+fn a_release_in_flight_is_claimed_again() {
+    let mut world = World::new();
+    world.release(ANN, ANNS, 5_000).unwrap();
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!(world.claimed(ANN), salt(5_000));
+}
+
+/// Ann's position needs her last lien, which is not in the statement's first run.
+fn with_a_long_statement() -> World {
+    let mut world = World::new();
+    let lock = Action::Lock { asset: SALT, amount: salt(1), life: DAY };
+    let locks =
+        (0..RUN_MESSAGES_MIN).map(|_| world.home.sign(&secret(BOB), lock.clone())).collect();
+    world.home.commit(vec![], locks);
+    world.lock(ANN, 10_000, DAY).unwrap();
+    world.relay();
+    world.release(ANN, ANNS, 4_999).unwrap();
+    world.relay();
+    world.ann_buys(400);
+    world
+}
+
+#[test]
+fn half_a_statement_changes_nothing() {
+    let mut world = with_a_long_statement();
+    world.begin_repair(0);
+    let first = world.home.proofs_for(&world.venue, 0).remove(0);
+    let effects = world.block(vec![first], vec![]);
+    assert_eq!(effects.deliveries.len(), 1);
+    world.pass(Span::seconds(1));
+    assert_eq!(world.claimed(ANN), salt(10_001));
+    world.relay();
+    world.assert_sound();
+    assert_eq!((world.risk().breaches, world.risk().positions), (0, 2));
+}
+
+#[test]
+fn a_later_repair_discards_an_unfinished_statement() {
+    let mut world = with_a_long_statement();
+    let backup = world.clone();
+    world.top_up(BOB, BOBS, 1_000).unwrap();
+    world.begin_repair(0);
+    let first = world.home.proofs_for(&world.venue, 0).remove(0);
+    world.block(vec![first], vec![]);
+    world.restore_home(&backup);
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!(world.claimed(BOB), salt(6_024));
+}
+
+#[test]
+fn the_halves_run_in_either_order_and_a_lock_between_them_counts_once() {
+    for venue_is_first in [true, false] {
+        let mut world = World::new();
+        world.epoch = 1;
+        if venue_is_first {
+            world.repair_venue(0);
+        } else {
+            world.repair_home();
+        }
+        world.lock(ANN, 10, DAY).unwrap();
+        world.relay();
+        if venue_is_first {
+            world.repair_home();
+        } else {
+            world.repair_venue(0);
+        }
+        world.relay();
+        world.assert_sound();
+        assert_eq!(world.claimed(ANN), salt(5_010));
+    }
+}
+
+#[test]
+fn a_statement_past_the_limit_is_published_and_moves_nothing() {
+    let mut world = World::new();
+    world.ann_loses();
+    // To this venue, the ledger states a payout that was never issued.
+    let before = world.venue.clone();
+    world.payout(BOB, 400).unwrap();
+    world.relay();
+    world.venue = before;
+
+    world.repair(399);
+    assert_eq!(world.freezes(), [Some(PastLimit), Some(Peer)]);
+    let (statement, differences) = world.statement();
+    assert_eq!((statement.applied, statement.cash_moved), (false, usd(400)));
+    assert_eq!(differences, [difference(public(BOB), Subject::Paid, [0, 400], -400)]);
+    assert_eq!((world.cash(BOB), world.risk().assets[0].pool), (usd(400), salt(2_000)));
+
+    world.repair(400);
+    world.assert_sound();
+    assert_eq!(world.cash(BOB), usd(0));
+}
