@@ -19,5 +19,5 @@ pub use checked::CheckedBlock;
 pub use export::Export;
 pub use gate::Gate;
 pub use ledger::{Executed, Frozen, Ledger, TERMS_SKIPPED_BY_RESTORE};
-pub use rules::{Context, LinkState, Peer, Rules};
+pub use rules::{Context, LinkState, Peer, Rules, Work};
 pub use totals::{TotalsByOwner, count_between};

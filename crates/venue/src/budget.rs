@@ -6,12 +6,14 @@
 //! divided here, so that no task can starve another and what one leaves goes to the next.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Work;
 
 use crate::Venue;
 
 /// A kind of background work. They are listed in the order in which a block runs them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Task {
+    Breaches,
     Stages,
     Revisits,
     Switches,
@@ -20,12 +22,15 @@ pub(crate) enum Task {
     Seizures,
     Liquidations,
     Unwinding,
+    Delisting,
+    Repayment,
     Collection,
     Triggers,
 }
 
 /// Each task's share of the allowance while all of them are behind.
 const WEIGHTS: &[(Task, u64)] = &[
+    (Task::Breaches, 2),
     (Task::Stages, 2),
     (Task::Revisits, 1),
     (Task::Switches, 1),
@@ -34,6 +39,8 @@ const WEIGHTS: &[(Task, u64)] = &[
     (Task::Seizures, 4),
     (Task::Liquidations, 2),
     (Task::Unwinding, 1),
+    (Task::Delisting, 1),
+    (Task::Repayment, 1),
     (Task::Collection, 1),
     (Task::Triggers, 2),
 ];
@@ -52,11 +59,19 @@ pub(crate) struct Allowance {
     behind: u32,
     #[borsh(skip)]
     budget: Budget,
+    /// The steps that bankruptcies took without drawing on `budget`.
+    #[borsh(skip)]
+    beyond: u32,
 }
 
 impl Allowance {
     pub fn begin_block(&mut self, steps: u32) {
         self.budget = Budget::new(steps);
+    }
+
+    /// Adds the block's steps to `work`.
+    pub fn end_block(&mut self, work: &mut Work) {
+        work.background = self.budget.spent + std::mem::take(&mut self.beyond);
     }
 
     /// What `task` may spend, leaving the tasks after it their shares. It is never zero.
@@ -89,6 +104,7 @@ impl Venue {
         let extra = if task == Task::Bankruptcies { BANKRUPTCY_STEPS } else { 0 };
         let mut budget = Budget::new(share.steps.saturating_add(extra));
         work(self, &mut budget);
+        self.allowance.beyond += budget.spent.min(extra);
         self.allowance.charge(task, &Budget { spent: budget.spent.saturating_sub(extra), ..share });
     }
 }
