@@ -6,6 +6,9 @@ use wire::{Deployment, KEYS, LedgerId, Refusal, ReplicaInfo};
 use crate::card::addresses;
 use crate::{Error, Result};
 
+/// Nothing can listen on port 0.
+const NOWHERE: &str = "127.0.0.1:0";
+
 /// `real`, with the `replicas` of `ledger` at the `spares`, and every other ledger nowhere.
 ///
 /// `replicas` must be the present ones: a backup that named a later holder of a seat would
@@ -24,21 +27,23 @@ pub fn deployment(
         .flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address])
         .cloned()
         .collect();
-    for (index, info) in copy.ledgers.iter_mut().enumerate() {
-        for (seat, replica) in info.replicas.iter_mut().enumerate() {
-            let moved = match index == ledger.index() {
-                true => parse(&spares[seat])?,
-                false => addresses(&format!("ledger-{index}-{seat}.invalid"), 1)?,
-            };
-            if let Some(address) = moved.iter().find(|address| taken.contains(address)) {
-                return Err(Error::invalid(format!("another replica has the address {address}")));
-            }
-            taken.extend(moved.clone());
-            [replica.peer_address, replica.client_address, replica.metrics_address] = moved;
+    for replica in copy.ledgers.iter_mut().flat_map(|info| &mut info.replicas) {
+        place(replica, [NOWHERE; 3].map(str::to_owned));
+    }
+    for (replica, spare) in copy.ledgers[ledger.index()].replicas.iter_mut().zip(spares) {
+        let spare = parse(spare)?;
+        if let Some(address) = spare.iter().find(|address| taken.contains(address)) {
+            return Err(Error::invalid(format!("another replica has the address {address}")));
         }
+        taken.extend(spare.clone());
+        place(replica, spare);
     }
     copy.check()?;
     Ok(copy)
+}
+
+fn place(replica: &mut ReplicaInfo, addresses: [String; 3]) {
+    [replica.peer_address, replica.client_address, replica.metrics_address] = addresses;
 }
 
 fn parse(spare: &str) -> Result<[String; 3]> {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Venue;
-use crate::collateral::statement::Repairs;
 use crate::account::Accounts;
+use crate::collateral::statement::Repairs;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
 use crate::loss::review::Trouble;

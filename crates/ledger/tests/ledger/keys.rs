@@ -1,11 +1,11 @@
-//! Rotating keys, freezing a link, and repairing it.
+//! Rotating keys, and freezing a link.
 
 use tidewater_ledger::testing::{key, key_set};
 
 use super::*;
 
 /// Gives a ledger's replicas the keys called `name`.
-fn hold(solo: &mut Solo<Puppet>, name: &str) -> KeySet {
+pub fn hold(solo: &mut Solo<Puppet>, name: &str) -> KeySet {
     let id = solo.id();
     solo.key_ring.extend((0..KEYS).map(|seat| key(name, id, seat)));
     key_set(name, id)
@@ -16,7 +16,7 @@ fn rotate(solo: &mut Solo<Puppet>, name: &str) {
     assert_eq!(solo.operate(Operation::RotateKeys { keys }), Ok(Done::Accepted));
 }
 
-fn is_frozen(solo: &Solo<Puppet>, peer: LedgerId) -> bool {
+pub fn is_frozen(solo: &Solo<Puppet>, peer: LedgerId) -> bool {
     solo.link(peer).view(solo.ledger.last()).frozen.is_some()
 }
 
@@ -83,7 +83,7 @@ fn weak_or_repeated_keys_cannot_be_rotated_to() {
 }
 
 #[test]
-fn a_ledger_restored_from_a_backup_freezes_and_is_never_fresh_again() {
+fn a_ledger_that_goes_back_unawares_freezes_and_is_never_fresh_again() {
     for sent_after_restore in [0..0, 50..52] {
         let (mut venue, mut home) = pair();
         round_trip(&mut venue, &mut home);
@@ -101,8 +101,9 @@ fn a_ledger_restored_from_a_backup_freezes_and_is_never_fresh_again() {
 }
 
 /// Three stolen keys sign a false second message, under a block number that was never used.
-fn after_a_theft() -> (Solo<Puppet>, Solo<Puppet>) {
-    let (mut venue, mut home) = pair();
+pub fn after_a_theft(
+    (mut venue, mut home): (Solo<Puppet>, Solo<Puppet>),
+) -> (Solo<Puppet>, Solo<Puppet>) {
     home.say(VENUE, notes(0..1));
     venue.say(HOME, notes(100..102));
     (0..2).for_each(|_| round_trip(&mut venue, &mut home));
@@ -117,7 +118,7 @@ fn after_a_theft() -> (Solo<Puppet>, Solo<Puppet>) {
 
 #[test]
 fn a_false_message_freezes_the_true_sender_which_prunes_nothing_unapplied() {
-    let (venue, home) = after_a_theft();
+    let (venue, home) = after_a_theft(pair());
     assert!(is_frozen(&home, VENUE));
     assert_eq!(home.link(VENUE).outbox().backlog(), 2);
     assert_refused(&home, VENUE, &venue.proofs_for(&home, 0)[0], ProofFault::Frozen);
@@ -137,94 +138,47 @@ fn a_contradiction_reaches_the_log_even_if_it_brings_nothing_else() {
     );
 }
 
-fn frontier_of(messages: &[Message]) -> Frontier {
-    let lane = link::Lane::resume(link::Tree::default(), messages.iter().map(Payload::of));
-    lane.tree_at(lane.size()).unwrap().frontier().clone()
-}
-
-fn repair(
-    solo: &mut Solo<Puppet>,
-    peer: LedgerId,
-    inbound: Vec<Frontier>,
-    outbound: Vec<LaneRewind>,
-) -> Outcome {
-    let (inbound, outbound) = (inbound.into_iter().map(Some), outbound.into_iter().map(Some));
-    repair_some(solo, peer, inbound.collect(), outbound.collect())
-}
-
-fn repair_some(
-    solo: &mut Solo<Puppet>,
-    peer: LedgerId,
-    inbound: Vec<Option<Frontier>>,
-    outbound: Vec<Option<LaneRewind>>,
-) -> Outcome {
-    let (own_keys, peer_keys) = (hold(solo, "repaired"), key_set("repaired", peer));
-    let repair = Box::new(Rewind { peer, epoch: 5, own_keys, peer_keys, inbound, outbound });
-    solo.operate(Operation::RewindLink { rewind: repair })
-}
-
-fn from(agreed: &[Message], pruned: &[Message]) -> LaneRewind {
-    LaneRewind { agreed: frontier_of(agreed), pruned: pruned.iter().map(Payload::of).collect() }
-}
-
 #[test]
-fn after_a_repair_replaying_everything_signed_before_does_nothing() {
-    let (mut venue, mut home) = after_a_theft();
-    let empty = Run { lane: 0, start: 0, messages: vec![], boundary: vec![] };
-    let replay = |solo: &Solo<Puppet>| -> Vec<Proof> {
-        let proof = |it: &Certificate| Proof { certificate: it.clone(), run: empty.clone() };
-        solo.certificates.iter().map(proof).collect()
-    };
-    let (to_home, mut to_venue) = (replay(&venue), replay(&home));
-    to_venue.extend(home.proofs_for(&pair().0, 0));
-
-    let (up, down) = (notes(0..1), notes(100..102));
-    repair(&mut home, VENUE, vec![frontier_of(&down), frontier_of(&[])], vec![from(&up, &[])])
-        .unwrap();
-    repair(&mut venue, HOME, vec![frontier_of(&up)], vec![from(&down, &[]), from(&[], &[])])
-        .unwrap();
-    home.commit(to_home, vec![]);
-    venue.commit(to_venue, vec![]);
-    round_trip(&mut venue, &mut home);
-
-    assert!(bound(&venue).fresh && !is_frozen(&home, VENUE));
-    assert_eq!(venue.received(), [notes(0..1), notes(666..667), notes(1..3)].concat());
-    assert_eq!(home.received(), down);
-}
-
-#[test]
-fn a_repair_puts_back_the_pruned_messages_that_a_restored_ledger_lost() {
-    let (mut venue, mut home) = pair();
-    let mut restored = home.clone();
-    venue.say(HOME, notes(0..3));
-    round_trip(&mut venue, &mut home);
-    assert_eq!(venue.link(HOME).outbox().backlog(), 0);
-
-    let nothing = || frontier_of(&[]);
-    for wrong in [notes(0..2), notes(1..4)] {
-        let refused =
-            repair(&mut venue, HOME, vec![nothing()], vec![from(&[], &wrong), from(&[], &[])]);
-        assert_eq!(refused.unwrap_err().code(), "invalid");
+fn retired_keys_cannot_return_even_one_at_a_time() {
+    let (_, mut home) = pair();
+    rotate(&mut home, "second");
+    rotate(&mut home, "third");
+    for retired in ["link", "second"] {
+        let mut keys = key_set("third", HOME);
+        keys.0[3] = key_set(retired, HOME).0[3];
+        let refusal = home.operate(Operation::RotateKeys { keys }).unwrap_err().to_string();
+        assert!(
+            refusal.starts_with(&format!("the link key {} is retired", keys.0[3])),
+            "{refusal}"
+        );
     }
-    repair(&mut venue, HOME, vec![nothing()], vec![from(&[], &notes(0..3)), from(&[], &[])])
-        .unwrap();
-    repair(&mut restored, VENUE, vec![nothing(), nothing()], vec![from(&[], &[])]).unwrap();
-    round_trip(&mut venue, &mut restored);
-    assert_eq!(restored.received(), notes(0..3));
-    assert!(bound(&venue).fresh);
+    let mut keys = key_set("third", HOME);
+    keys.0[3] = key_set("fourth", HOME).0[3];
+    assert_eq!(home.operate(Operation::RotateKeys { keys }), Ok(Done::Accepted));
 }
 
 #[test]
-fn a_lane_that_moves_while_its_repair_is_signed_applies_nothing_twice() {
+fn a_repair_takes_no_key_that_either_end_has_used() {
     let (mut venue, mut home) = pair();
-    home.say(VENUE, notes(0..2));
+    rotate(&mut home, "second");
     round_trip(&mut venue, &mut home);
-    // The repair is drawn up here, and more is delivered before it runs.
-    home.say(VENUE, notes(2..4));
-    home.relay_to(&mut venue);
-    repair_some(&mut venue, HOME, vec![None], vec![None, None]).unwrap();
-    repair_some(&mut home, VENUE, vec![None, None], vec![None]).unwrap();
-    round_trip(&mut venue, &mut home);
-    assert_eq!(venue.received(), notes(0..4));
-    assert!(bound(&venue).fresh);
+    for used in ["link", "second"] {
+        let (mut keys, others) = (key_set("new", HOME), key_set("new", VENUE));
+        keys.0[0] = key_set(used, HOME).0[0];
+        let half = |peer, own_keys, peer_keys| Operation::RepairLink {
+            repair: Box::new(Repair { peer, epoch: 5, own_keys, peer_keys, cash_max: Usd::ZERO }),
+        };
+        assert_eq!(home.operate(half(VENUE, keys, others)).unwrap_err().code(), "invalid");
+        assert_eq!(venue.operate(half(HOME, others, keys)).unwrap_err().code(), "invalid");
+    }
+}
+
+#[test]
+fn a_freeze_needs_three_of_the_peers_signatures() {
+    let (venue, mut home) = pair();
+    home.operate(Operation::SuspendLink { peer: VENUE }).unwrap();
+    let mut freeze = home.proofs_for(&venue, 0).remove(0);
+    assert_eq!(admit(&venue, HOME, &freeze), Ok(Some(freeze.clone())));
+    freeze.certificate.attestations[2].signature = freeze.certificate.attestations[1].signature;
+    assert_refused(&venue, HOME, &freeze, ProofFault::NoQuorum);
 }

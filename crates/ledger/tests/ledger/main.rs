@@ -1,10 +1,12 @@
 //! Two ledgers and the link between them, with real keys and proofs on a fake clock.
 
+mod backlogs;
 mod bound;
 mod formats;
 mod keys;
 mod proofs;
 mod resends;
+mod rewinds;
 
 use link::CheckedProof;
 use tidewater_ledger::testing::{Puppet, Solo, deployment};

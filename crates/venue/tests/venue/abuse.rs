@@ -87,7 +87,8 @@ fn dust_in_the_pool_with_a_dead_price_does_not_stop_payouts() {
     desk.block_after(Span::hours(25), vec![]);
     desk.operate(Operation::DrawFund { asset: USD, value: n("4000.01"), to }).unwrap();
     mark_with_dead_feeds(&mut desk, "100");
-    let refusal = Refusal::PriceInDoubt { name: desk.deployment.assets[1].name.clone(), doubt: Doubt::Old };
+    let refusal =
+        Refusal::PriceInDoubt { name: desk.deployment.assets[1].name.clone(), doubt: Doubt::Old };
     assert_eq!(desk.payout('B', USD, "1000", "0"), Err(refusal));
 }
 

@@ -30,7 +30,11 @@ fn tighter_terms_find_their_breaches_in_the_same_block() {
         let mut desk = desk.clone();
         desk.tick();
         desk.operate(operation).unwrap();
-        assert!(desk.events.iter().any(|it| matches!(it, Event::Breach { account, .. } if *account == key('A'))));
+        assert!(
+            desk.events
+                .iter()
+                .any(|it| matches!(it, Event::Breach { account, .. } if *account == key('A')))
+        );
     }
 }
 

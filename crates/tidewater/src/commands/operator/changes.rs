@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use wire::*;
 
-use super::read_cards;
+use super::{assets, read_cards};
 use crate::commands::trader::Catalog;
 use crate::failure::{Failure, Outcome};
 use crate::target::{ledger_named, unknown};
@@ -32,7 +32,7 @@ pub enum Change {
     #[command(after_help = "\
 Example:
   tidewater operator propose --ledger tidewater … asset GOLD haircut=0.3 --home ferrow --issuer KEY
-  tidewater operator propose --ledger ferrow … asset GOLD")]
+  tidewater operator propose --ledger ferrow … asset GOLD --issuer KEY")]
     Asset {
         /// The asset's name
         name: String,
@@ -43,7 +43,7 @@ Example:
         #[arg(long, value_name = "LEDGER", requires = "issuer")]
         home: Option<String>,
         /// For a new asset: the public key that may mint it
-        #[arg(long, value_name = "KEY", requires = "home")]
+        #[arg(long, value_name = "KEY")]
         issuer: Option<Key>,
     },
     /// At the venue: change the reporters or the venue-wide rules
@@ -135,24 +135,24 @@ impl Change {
                 Operation::SetMarket { market }
             }
             Self::Asset { name, terms, home, issuer } => {
-                let catalog = Catalog::from(listings().await?);
-                let asset = match home.zip(issuer) {
-                    None => current_asset(&catalog, ledger, &name).await?,
-                    Some((home, issuer)) => {
-                        let is_new =
-                            catalog.asset(&name).is_err() && ledger.id() == LedgerId::VENUE;
-                        require(Refusal::unless(
-                            is_new,
-                            "--home is for an asset's first listing, at the venue",
-                        ))?;
-                        let id = AssetId(catalog.assets.len() as u16);
-                        Asset::volatile(
-                            id,
-                            &name,
-                            ledger_named(client.deployment(), &home)?,
-                            issuer,
-                        )
+                let asset = match (ledger.id(), home, issuer) {
+                    (LedgerId::VENUE, None, None) => {
+                        Catalog::from(listings().await?).asset(&name)?.clone()
                     }
+                    (LedgerId::VENUE, Some(home), Some(issuer)) => {
+                        let catalog = Catalog::from(listings().await?);
+                        let is_new = catalog.asset(&name).is_err();
+                        require(Refusal::unless(is_new, "--home is for an asset's first listing"))?;
+                        let id = AssetId(catalog.assets.len() as u16);
+                        let home = ledger_named(client.deployment(), &home)?;
+                        Asset::volatile(id, &name, home, issuer)
+                    }
+                    (LedgerId::VENUE, ..) | (_, Some(_), _) => {
+                        let rule = "a new asset takes --home and --issuer at the venue, and only --issuer on its own ledger";
+                        return Err(Failure::bad_input("invalid", rule));
+                    }
+                    (_, None, Some(issuer)) => assets::new(client, ledger, &name, issuer).await?,
+                    (_, None, None) => assets::held(ledger, &name).await?,
                 };
                 let asset = amend(asset, &terms)?;
                 require(asset.check())?;
@@ -195,20 +195,6 @@ impl Change {
             }
         })
     }
-}
-
-/// The asset as `ledger` has it, or else as the venue lists it.
-async fn current_asset(catalog: &Catalog, ledger: &Ledger, name: &str) -> Outcome<Asset> {
-    let listed = catalog.asset(name)?;
-    if ledger.id() == LedgerId::VENUE {
-        return Ok(listed.clone());
-    }
-    require(Refusal::unless(
-        listed.ledger == ledger.id(),
-        format_args!("{name} lives on another ledger"),
-    ))?;
-    let mut held = ledger.supply().await?.value.into_iter().map(|supply| supply.asset);
-    Ok(held.find(|asset| asset.id == listed.id).unwrap_or_else(|| listed.clone()))
 }
 
 /// `value` with each `TERM=VALUE` set. What identifies it cannot be set.

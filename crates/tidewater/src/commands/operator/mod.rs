@@ -1,5 +1,6 @@
 //! `tidewater operator`: what a ledger's own people do to it.
 
+mod assets;
 mod changes;
 mod disks;
 mod links;

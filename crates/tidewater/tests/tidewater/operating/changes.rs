@@ -109,11 +109,12 @@ async fn markets_assets_terms_draws_and_operators_change_while_running() {
     assert_eq!(listings().await.markets[3].market, doge);
 
     let mut asset = runbook("List an asset");
-    enact(&rig, VENUE, asset.next(), &[("ISSUER", issuer.public().to_string())]).await;
+    // The venue's choice of issuer counts for nothing on the asset's own ledger.
+    enact(&rig, VENUE, asset.next(), &[("ISSUER", treasury.key().to_string())]).await;
     let is_half_listed =
         async || findings(&rig.shell, "").await.contains(&"asset_half_listed".into());
     becomes(true, is_half_listed).await;
-    enact(&rig, SALTMARSH, asset.next(), &[]).await;
+    enact(&rig, SALTMARSH, asset.next(), &[("ISSUER", issuer.public().to_string())]).await;
     assert!(!is_half_listed().await);
     assert_eq!(listings().await.assets[1].asset.haircut, Rate(300_000));
     rig.client.trader(issuer).mint(AssetId(1), treasury.key(), Amount::whole(7)).await.unwrap();
@@ -121,10 +122,37 @@ async fn markets_assets_terms_draws_and_operators_change_while_running() {
     enact(&rig, VENUE, runbook("Change the venue's terms").next(), &[]).await;
     assert_eq!(listings().await.terms.price_age_max, Span::seconds(30));
 
-    let new = KeySet(["a", "b", "c", "d", "e"].map(|name| SecretKey::from_phrase(name).public()));
+    let files = ["a", "b", "c", "d", "e"].map(|name| format!("new-{name}.key"));
+    let new = KeySet(
+        files
+            .each_ref()
+            .map(|it| cluster::keys::create(&rig.shell.path().join(it)).unwrap().public()),
+    );
     let keys = [("OPERATORS", new.0.map(|key| key.to_string()).join(","))];
-    enact(&rig, SALTMARSH, runbook("Replace the operators").next(), &keys).await;
+    let mut section = runbook("Replace the operators");
+    convene(&rig, SALTMARSH);
+    run(&rig.shell, section.next(), &keys).await;
+    let prove = section.next();
+    for (file, key) in files.into_iter().zip(new.0) {
+        let refusal = sign_and_submit(&rig).await.unwrap_err();
+        assert!(refusal.contains(&format!("the new operator {key} must sign")), "{refusal}");
+        run(&rig.shell, prove, &[("NEWCOMER_KEY", file)]).await;
+    }
+    sign_and_submit(&rig).await.unwrap();
     assert_eq!(rig.ledger(SALTMARSH).overview().await.unwrap().value.operators, new);
     backlog.lands(&rig).await;
     rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_ledger_replaces_an_issuer_while_the_venue_is_down() {
+    let rig = Rig::start().await;
+    rig.cluster.kill_all((0..5).map(|seat| replica(VENUE, seat)));
+    let [old, new] = [rig.site().issuer("SALT").unwrap(), SecretKey::from_phrase("new issuer")]
+        .map(|key| rig.client.trader(key));
+    let issuer = [("ISSUER", new.key().to_string())];
+    enact(&rig, SALTMARSH, runbook("Replace an issuer").next(), &issuer).await;
+    let minted = old.mint(SALT, old.key(), Amount::whole(5)).await;
+    assert_eq!(minted.unwrap_err().code(), "not_allowed");
+    new.mint(SALT, new.key(), Amount::whole(5)).await.unwrap();
 }

@@ -1,5 +1,7 @@
 //! Power cuts, lost disks, restores and repairs.
 
+use std::os::unix::fs::{PermissionsExt, symlink};
+
 use host::Host;
 
 use super::*;
@@ -17,16 +19,59 @@ fn destroy_disks(rig: &Rig, ledger: LedgerId) {
     (0..5).for_each(|seat| fs::remove_dir_all(rig.site().data(replica(ledger, seat))).unwrap());
 }
 
-async fn restore_and_start(rig: &Rig, block: &str) {
+/// Returns what the last `restore` printed.
+async fn restore_and_start(rig: &Rig, ledger: LedgerId) -> String {
+    let block = runbook("Restore a ledger").next().replace("saltmarsh", rig.ledger(ledger).name());
+    let mut printed = String::new();
     for seat in 0..5 {
-        run(&rig.shell, block, &machine(rig, SALTMARSH, seat)).await;
-        rig.cluster.start(replica(SALTMARSH, seat)).unwrap();
+        printed = run(&rig.shell, &block, &machine(rig, ledger, seat)).await;
+        rig.cluster.start(replica(ledger, seat)).unwrap();
+    }
+    printed
+}
+
+async fn back_up(rig: &Rig, ledger: LedgerId) {
+    let block = runbook("Back up a ledger").next().replace("saltmarsh", rig.ledger(ledger).name());
+    let leader = rig.cluster.leader(ledger).await.unwrap().0;
+    run(&rig.shell, &block, &machine(rig, ledger, leader)).await;
+}
+
+/// A repair by the runbook, both of whose halves have run.
+struct Repairing {
+    evidence: String,
+    list_differences: &'static str,
+}
+
+impl Repairing {
+    async fn begin(rig: &Rig, cash_max: u64) -> Self {
+        let mut section = runbook("Repair a link");
+        let evidence = run(&rig.shell, section.next(), &[]).await;
+        run(&rig.shell, "rm -rf ./*.card repair", &[]).await;
+        let (make_key, plan, propose) = (section.next(), section.next(), section.next());
+        for ledger in [VENUE, SALTMARSH] {
+            for seat in 0..5 {
+                run(&rig.shell, make_key, &machine(rig, ledger, seat)).await;
+            }
+        }
+        let incomplete = "operator plan-repair saltmarsh saltmarsh-0.card --out other";
+        rig.shell.fails(incomplete, 2, "invalid").await;
+        run(&rig.shell, plan, &[("CASH_MAX", cash_max.to_string())]).await;
+        for ledger in [SALTMARSH, VENUE] {
+            enact(rig, ledger, propose, &machine(rig, ledger, 0)).await;
+        }
+        Self { evidence, list_differences: section.next() }
+    }
+
+    /// Waits for the statement, and returns the lines that `differences` prints, with single spaces.
+    async fn end(&self, rig: &Rig) -> Vec<String> {
+        becomes(false, async || rig.link().await.restating).await;
+        let printed = run(&rig.shell, self.list_differences, &[]).await;
+        printed.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" ")).collect()
     }
 }
 
-async fn back_up(rig: &Rig) {
-    let leader = rig.cluster.leader(SALTMARSH).await.unwrap().0;
-    run(&rig.shell, runbook("Back up a ledger").next(), &machine(rig, SALTMARSH, leader)).await;
+async fn freeze_at_the_venue(rig: &Rig) -> Option<FreezeCause> {
+    rig.link().await.frozen.map(|freeze| freeze.cause)
 }
 
 #[tokio::test]
@@ -47,18 +92,17 @@ async fn after_a_power_cut_three_replicas_wait_until_they_are_overridden() {
     for seat in 0..3 {
         run(&rig.shell, block, &machine(&rig, SALTMARSH, seat)).await;
     }
+    becomes(true, async || findings(&rig.shell, "").await.contains(&"link_frozen".to_owned()))
+        .await;
+    Repairing::begin(&rig, 0).await;
     backlog.lands(&rig).await;
     rig.finish().await;
 }
 
 #[tokio::test]
-async fn a_backup_with_all_that_the_venue_accepted_is_restored_and_its_backlog_lands() {
+async fn only_a_sound_backup_of_a_stopped_ledger_is_restored_and_only_into_an_empty_folder() {
     let rig = Rig::start().await;
-    let (ann, lien) = rig.margined("ann", 100).await;
-    rig.funded("ann", 50).await;
-    rig.cluster.kill(RELAY);
-    ann.top_up(lien, Amount::whole(50), None).await.unwrap();
-    back_up(&rig).await;
+    back_up(&rig, SALTMARSH).await;
     let data = text(&rig.site().data(replica(SALTMARSH, 0)));
     let onto_a_used_folder = format!("operator restore backup --ledger saltmarsh --data {data}");
     rig.shell.fails(&onto_a_used_folder, 2, "file_exists").await;
@@ -74,26 +118,33 @@ async fn a_backup_with_all_that_the_venue_accepted_is_restored_and_its_backlog_l
     rig.shell
         .fails("operator restore damaged --ledger saltmarsh --data other", 1, "bad_backup")
         .await;
+    rig.shell
+        .fails("operator restore backup --ledger saltmarsh --data other", 1, "still_running")
+        .await;
     assert!(!rig.shell.path().join("other").exists());
 
+    // As a dedicated disk would be.
     destroy_disks(&rig, SALTMARSH);
-    let mut section = runbook("Restore a ledger");
-    restore_and_start(&rig, [section.next(), section.next()][0]).await;
-    rig.cluster.start(RELAY).unwrap();
-    becomes(Amount::whole(150), || claimed(&ann)).await;
-    rig.link_becomes_fresh(true).await;
+    let path = |name| rig.shell.path().join(name);
+    fs::create_dir_all(path("disk/lost+found")).unwrap();
+    symlink("disk", path("link")).unwrap();
+    for data in ["link", "new"] {
+        rig.shell.text(&format!("operator restore backup --ledger saltmarsh --data {data}")).await;
+    }
+    assert!(path("link").is_symlink() && path("disk/snapshot").exists());
+    let modes =
+        ["backup", "new"].map(|it| fs::metadata(path(it)).unwrap().permissions().mode() & 0o777);
+    assert_eq!(modes, [0o700; 2]);
 }
 
 #[tokio::test]
 async fn the_mark_of_a_retired_replica_is_neither_backed_up_nor_restored() {
     let rig = Rig::start().await;
     let shell = &rig.shell;
-    rig.cluster.stop([replica(SALTMARSH, 0)]).await;
+    rig.cluster.stop((0..5).map(|seat| replica(SALTMARSH, seat))).await;
     let mut source = rig.site().data(replica(SALTMARSH, 0));
     let back_up = format!("operator backup --data {} --out backup", text(&source));
-    for (command, copy) in
-        [(&*back_up, "backup"), ("operator restore backup --rewind --data new", "new")]
-    {
+    for (command, copy) in [(&*back_up, "backup"), ("operator restore backup --data new", "new")] {
         fs::write(source.join("retired"), "").unwrap();
         shell.text(&format!("{command} --ledger saltmarsh")).await;
         source = shell.path().join(copy);
@@ -102,68 +153,124 @@ async fn the_mark_of_a_retired_replica_is_neither_backed_up_nor_restored() {
 }
 
 #[tokio::test]
-async fn a_restore_that_rewinds_is_refused_and_if_forced_freezes_the_link_until_it_is_repaired() {
+async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
     let rig = Rig::start().await;
     let (ann, lien) = rig.margined("ann", 100).await;
     let (bob, cyd) = (rig.funded("bob", 70).await, rig.funded("cyd", 9).await);
-    rig.funded("ann", 5).await;
-    rig.cluster.kill(RELAY);
-    // The backup has this message, and the venue has not yet acknowledged it.
-    ann.top_up(lien, Amount::whole(5), None).await.unwrap();
-    back_up(&rig).await;
-    rig.cluster.start(RELAY).unwrap();
-    // It will lack this message to the venue, and this one from it.
+    back_up(&rig, SALTMARSH).await;
     let lost = cyd.lock(SALT, Amount::whole(9), DAY).await.unwrap().id;
     persist(|| ann.release(lien, Some(Amount::whole(30)))).await.unwrap();
-    becomes((3, 1), async || {
-        let link = rig.link().await;
-        (link.inbound[0].size, link.outbound[1].acknowledged)
-    })
-    .await;
+    becomes([30, 9].map(Amount::whole), async || [free(&ann).await, claimed(&cyd).await]).await;
 
     destroy_disks(&rig, SALTMARSH);
-    // A relay that still remembered the lost message would simply deliver it again.
-    rig.cluster.kill(RELAY);
-    rig.cluster.start(RELAY).unwrap();
-    let mut restore = runbook("Restore a ledger");
-    let refusal =
-        attempt(&rig.shell, restore.next(), &machine(&rig, SALTMARSH, 0)).await.unwrap_err();
-    let why = "[would_rewind]: nothing was restored: tidewater has accepted 3 messages on lane 0, and \
-               the backup has sent 2; tidewater has delivered 1 messages on lane 1, and the backup has applied 0";
-    assert!(refusal.contains(why), "{refusal}");
-    restore_and_start(&rig, restore.next()).await;
+    let printed = restore_and_start(&rig, SALTMARSH).await;
+    let issuer = rig.site().issuer("SALT").unwrap().public().to_string();
+    assert!(
+        printed.lines().any(|it| it.starts_with("issuer of SALT") && it.contains(&issuer)),
+        "{printed}"
+    );
     becomes(vec!["link_frozen".to_owned()], || findings(&rig.shell, "")).await;
-    assert_eq!(free(&ann).await, Amount::ZERO);
-    // A lien made before the repair must not take the id of the lost one, which the venue still claims.
+    let refused = bob.lock(SALT, Amount::whole(69), DAY).await.unwrap_err();
+    assert_eq!(refused.code(), "link_frozen");
+
+    let repair = Repairing::begin(&rig, 0).await;
+    assert!(repair.evidence.contains("saltmarsh froze the link, because it was restored"));
+    let lines = repair.end(&rig).await;
+    assert_eq!(lines[3..], [format!("{} SALT claim on {lost} 9 0 0", cyd.key())], "{lines:?}");
+    assert_eq!([claimed(&ann).await, claimed(&cyd).await], [100, 0].map(Amount::whole));
     assert!(bob.lock(SALT, Amount::whole(69), DAY).await.unwrap().id.serial > lost.serial);
-
-    let mut repair = runbook("Repair a link");
-    let evidence = run(&rig.shell, repair.next(), &[]).await;
-    assert!(evidence.starts_with("saltmarsh froze the link. Replicas "), "{evidence}");
-    let verdicts: Vec<_> =
-        evidence.lines().rev().take(3).map(|it| it.split(' ').next_back().unwrap()).collect();
-    assert_eq!(verdicts, ["forked", "behind", "sound"]);
-    let (make_key, plan, propose) = (repair.next(), repair.next(), repair.next());
-    for (ledger, seat) in
-        [VENUE, SALTMARSH].into_iter().flat_map(|it| (0..5).map(move |seat| (it, seat)))
-    {
-        run(&rig.shell, make_key, &machine(&rig, ledger, seat)).await;
-    }
-    let incomplete = "operator plan-repair saltmarsh saltmarsh-0.card --out other";
-    rig.shell.fails(incomplete, 2, "invalid").await;
-    let summary = run(&rig.shell, plan, &[]).await;
-    assert!(summary.contains("It goes back to position 2,"), "{summary}");
-    for ledger in [SALTMARSH, VENUE] {
-        enact(&rig, ledger, propose, &machine(&rig, ledger, 0)).await;
-    }
-
-    // The lost drop is sent again, the top-up is not applied twice, the new lock gets through, and
-    // dropping the claim on the lost lien frees nobody else's.
-    rig.link_becomes_fresh(true).await;
-    becomes(Amount::whole(30), || free(&ann)).await;
     becomes(Amount::whole(69), || claimed(&bob)).await;
-    assert_eq!(claimed(&ann).await, Amount::whole(75));
-    assert_eq!(persist(|| cyd.release(lost, None)).await.unwrap(), Amount::whole(9));
-    becomes(2, async || rig.link().await.outbound[1].acknowledged).await;
-    assert_eq!([free(&bob).await, free(&cyd).await], [1, 9].map(Amount::whole));
+    rig.link_becomes_fresh(true).await;
+}
+
+#[tokio::test]
+async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
+    let rig = Rig::start().await;
+    let ((ann, lien), (bob, _)) = (rig.margined("ann", 100).await, rig.margined("bob", 100).await);
+    back_up(&rig, VENUE).await;
+    persist(|| ann.release(lien, None)).await.unwrap();
+    becomes(Amount::whole(100), || free(&ann)).await;
+    ann.fund_pool(SALT, Amount::whole(25)).await.unwrap();
+    destroy_disks(&rig, VENUE);
+    restore_and_start(&rig, VENUE).await;
+    let pause = async || rig.client.venue().risk().await.ok().and_then(|risk| risk.value.pause);
+    becomes(Some(Pause::Restored), pause).await;
+
+    let first = Repairing::begin(&rig, 24).await;
+    assert!(
+        first.evidence.contains("a repair would move at most $25 of cash"),
+        "{}",
+        first.evidence
+    );
+    assert!(first.end(&rig).await[0].starts_with("The statement was not applied"));
+    assert_eq!(freeze_at_the_venue(&rig).await, Some(FreezeCause::PastLimit));
+    assert_eq!((pause().await, claimed(&ann).await), (Some(Pause::Restored), Amount::whole(100)));
+
+    // Every replica of both ledgers restarts before the second statement is carried.
+    rig.cluster.kill(RELAY);
+    let second = Repairing::begin(&rig, 25).await;
+    let all =
+        || [VENUE, SALTMARSH].into_iter().flat_map(|it| (0..5).map(move |seat| replica(it, seat)));
+    rig.cluster.kill_all(all());
+    all().chain([RELAY]).for_each(|process| rig.cluster.start(process).unwrap());
+    let lines = second.end(&rig).await;
+    let lost = format!("{} SALT claim on {lien} 100 0 0", ann.key());
+    assert_eq!(lines[3..], [lost, "fund SALT pool 0 25 25".to_owned()], "{lines:?}");
+    becomes(None, pause).await;
+    assert_eq!(claimed(&ann).await, Amount::ZERO);
+    persist(|| bob.place(limit(Side::Buy, 1, 99))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_suspension_reaches_the_venue_past_a_rotation_and_its_repair_loses_nothing() {
+    let rig = Rig::start().await;
+    let (ann, lien) = rig.margined("ann", 100).await;
+    rig.funded("ann", 5).await;
+    rig.cluster.kill(RELAY);
+    let folders = [0, 1, 2, 3, 4].map(|seat| rig.site().replica_keys(SALTMARSH, ReplicaId(seat)).0);
+    let keys = folders.map(|it| cluster::keys::create(&it.join("link-1.key")).unwrap().public());
+    rig.operate(SALTMARSH, Operation::RotateKeys { keys: KeySet(keys) }).await.unwrap();
+    enact(&rig, SALTMARSH, runbook("Suspend a link").next(), &[]).await;
+    rig.cluster.start(RELAY).unwrap();
+    becomes(Some(FreezeCause::Peer), || freeze_at_the_venue(&rig)).await;
+    assert_eq!(ann.release(lien, None).await.unwrap_err().code(), "link_frozen");
+    ann.top_up(lien, Amount::whole(5), None).await.unwrap();
+
+    let lines = Repairing::begin(&rig, 0).await.end(&rig).await;
+    assert_eq!(lines, ["The statement agreed with the venue's books. Nothing was lost."]);
+    assert_eq!(claimed(&ann).await, Amount::whole(105));
+    rig.link_becomes_fresh(true).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_rehearsal_runs_beside_the_real_ledger_and_leaves_it_alone() {
+    let rig = Rig::start().await;
+    let (ann, lien) = rig.margined("ann", 100).await;
+    rig.funded("ann", 900).await;
+    back_up(&rig, SALTMARSH).await;
+    let real = &rig.client.deployment().ledgers[1].replicas[0].peer_address;
+    let plan =
+        format!("operator plan-rehearsal --ledger saltmarsh --out x.toml {real} a:1 b:1 c:1 d:1");
+    rig.shell.fails(&plan, 2, "invalid").await;
+
+    let (mut section, host) = (runbook("Rehearse a restore"), founding::unused_host());
+    let spares = [0, 1, 2, 3, 4].map(|seat| format!("{host}:{}", 7_100 + 10 * seat)).join(" ");
+    run(&rig.shell, section.next(), &[("SPARES", spares)]).await;
+    let block = section.next();
+    let _copies = [0, 1, 2, 3, 4].map(|seat| {
+        let data = rig.shell.path().join(format!("spare-{seat}"));
+        let there = [machine(&rig, SALTMARSH, seat), vec![("DATA", text(&data))]].concat();
+        founding::Service::start(script(&rig.shell, block, &there), data)
+    });
+    run(&rig.shell, section.next(), &[]).await;
+
+    let spare = cluster::read_deployment(&rig.shell.path().join("rehearsal.toml")).unwrap();
+    let copy = client::Client::new(Host::real(), spare).trader(SecretKey::from_phrase("ann"));
+    copy.top_up(lien, Amount::whole(900), None).await.unwrap();
+    assert_eq!([free(&copy).await, free(&ann).await], [0, 900].map(Amount::whole));
+    ann.top_up(lien, Amount::whole(1), None).await.unwrap();
+    becomes(Amount::whole(101), || claimed(&ann)).await;
+    assert_eq!(rig.ledger(SALTMARSH).overview().await.unwrap().value.restores, []);
+    rig.finish().await;
 }
