@@ -36,7 +36,7 @@ impl Collateral {
     pub(crate) fn send_statement(&mut self, context: &mut Context) {
         self.totals.skips_payouts = false;
         let height = context.block.height;
-        let liens = self.liens.all().filter(|lien| lien.expiry > height).map(|lien| {
+        let liens = self.liens.iter().filter(|lien| lien.expiry > height).map(|lien| {
             let Lien { id, owner, asset, remaining, expiry, .. } = *lien;
             Message::StatedLien { lien: id, owner, asset, remaining, expiry }
         });

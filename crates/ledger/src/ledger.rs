@@ -7,7 +7,7 @@ use link::{Link, Received, Unsigned};
 use wire::{
     Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key, KeySet,
     LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued,
-    Receipt, Refusal, ReplicaInfo, Restore, Sent, Verified, Version, View, latest_keys,
+    Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View, latest_keys,
 };
 
 use crate::checked::CheckedBlock;
@@ -33,6 +33,7 @@ pub struct Ledger<R> {
     protocol: Protocol,
     replicas: Vec<ReplicaInfo>,
     pub(crate) last: BlockInfo,
+    clock_offset: Span,
     pub(crate) links: Vec<Link>,
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
@@ -85,6 +86,7 @@ impl<R: Rules> Ledger<R> {
             protocol: deployment.protocol,
             replicas: info.replicas.clone(),
             last: BlockInfo::default(),
+            clock_offset: Span(0),
             links: deployment
                 .peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
@@ -126,8 +128,18 @@ impl<R: Rules> Ledger<R> {
             BorshDeserialize::deserialize_reader(reader)?;
         let links = (0..link_count).map(|_| Link::load_v1(reader)).collect::<io::Result<_>>()?;
         let (receipts, rules) = (Receipts::deserialize_reader(reader)?, R::load_v1(reader)?);
-        let (version, restores) = (Version::V1, vec![]);
-        Ok(Self { version, gate, protocol, replicas, last, links, restores, receipts, rules })
+        Ok(Self {
+            version: Version::V1,
+            gate,
+            protocol,
+            replicas,
+            last,
+            clock_offset: Span(0),
+            links,
+            restores: vec![],
+            receipts,
+            rules,
+        })
     }
 
     /// The version of the last block's rules.
@@ -150,6 +162,11 @@ impl<R: Rules> Ledger<R> {
     /// The last block executed.
     pub fn last(&self) -> &BlockInfo {
         &self.last
+    }
+
+    /// See [`wire::Block::clock_offset`].
+    pub fn clock_offset(&self) -> Span {
+        self.clock_offset
     }
 
     /// One link for each peer, in order of ledger.
@@ -176,7 +193,7 @@ impl<R: Rules> Ledger<R> {
         let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
         let upgraded = block.version > self.version;
-        (self.last, self.version) = (now, block.version);
+        (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 
         let mut context = Context { allowance: block.allowance, restored, ..Context::default() };
         if upgraded {
@@ -234,6 +251,7 @@ impl<R: Rules> Ledger<R> {
                 replicas: self.replicas.clone(),
                 operators: self.gate.operators,
                 links: self.link_views(),
+                protocol: self.protocol,
                 restores: self.restores.clone(),
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),

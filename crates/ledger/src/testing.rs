@@ -54,6 +54,7 @@ pub fn deployment(collateral_ledgers: u16) -> Deployment {
         ledgers: (0..=collateral_ledgers).map(LedgerId).map(ledger).collect(),
         assets: (1..=collateral_ledgers).map(LedgerId).map(asset).collect(),
         markets: vec![Market::standard(MarketId(0), "BTC")],
+        later: Default::default(),
     }
 }
 
@@ -157,7 +158,7 @@ impl<R: Rules> Solo<R> {
         let handovers = waiting.filter_map(|unsigned| self.certify(unsigned)).collect();
         let BlockInfo { stamp, height, .. } = self.now;
         let (version, allowance) = (self.version, Block::ALLOWANCE_USUAL);
-        Block { version, stamp, height, allowance, handovers, proofs, commands }
+        Block { version, stamp, height, allowance, handovers, proofs, commands, ..Block::default() }
     }
 
     /// Commits one block, along with any handovers that the key ring can sign.

@@ -161,7 +161,7 @@ pub enum ProofFault {
     OldVersion,
 }
 
-/// In JSON a refusal carries its `message`, wherever it is nested.
+/// In JSON a refusal carries its `message`, and `retryable` if it is, wherever it is nested.
 impl Serialize for Refusal {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         #[derive(Serialize)]
@@ -169,8 +169,11 @@ impl Serialize for Refusal {
             #[serde(flatten, serialize_with = "Refusal::serialize")]
             refusal: &'a Refusal,
             message: String,
+            #[serde(skip_serializing_if = "std::ops::Not::not")]
+            retryable: bool,
         }
-        Explained { refusal: self, message: self.to_string() }.serialize(serializer)
+        Explained { refusal: self, message: self.to_string(), retryable: self.is_retryable() }
+            .serialize(serializer)
     }
 }
 

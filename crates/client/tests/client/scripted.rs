@@ -167,6 +167,8 @@ impl Scripted {
                     executed: at,
                     waiting_for: vec![],
                     lacks_link_key: false,
+                    lost_data: false,
+                    damaged_files: vec![],
                 })
             }
             _ if is_cut_off => return None,
@@ -179,6 +181,7 @@ impl Scripted {
                     replicas: script.roster.clone(),
                     operators,
                     links: vec![],
+                    protocol: self.deployment.protocol,
                     restores: vec![],
                 };
                 Response::View { at, view: View::Ledger(Box::new(view)) }

@@ -19,8 +19,8 @@ pub(super) struct Comparison {
     pub cuts: Vec<(Place, Amount)>,
     /// The undelivered payouts, if the statement agrees.
     pub resent: Vec<(Key, AssetId, Amount)>,
-    /// Each pool, once those are sent.
-    pub pools: Vec<(AssetId, Amount)>,
+    /// Each pool once those are sent, and what more it holds that must wait for a higher cap.
+    pub pools: Vec<(AssetId, Amount, Amount)>,
     pub differences: Vec<Difference>,
 }
 
@@ -44,7 +44,7 @@ impl Venue {
         let assets = self.listings.assets.iter().filter(|it| it.terms.ledger == ledger);
         let pools = Vec::from_iter(assets.map(|asset| {
             let pool = stated.pools.get(&asset.terms.id).copied().unwrap_or_default();
-            (asset, pool.min(Amount::MAX), owed.get(&asset.terms.id).copied().unwrap_or_default())
+            (asset, pool, owed.get(&asset.terms.id).copied().unwrap_or_default())
         }));
         comparison.agreed &=
             pools.iter().all(|(asset, pool, owed)| pool.wide() >= asset.pool.wide() + owed);
@@ -57,19 +57,7 @@ impl Venue {
                 false => comparison.differences.push(difference),
             }
         }
-        for (asset, pool, owed) in pools {
-            let resent = if comparison.agreed { clamp(owed) } else { Amount::ZERO };
-            comparison.pools.push((asset.terms.id, pool - resent));
-            let booked = asset.pool.wide() + owed;
-            comparison.differences.extend((pool.wide() != booked).then(|| Difference {
-                account: Key::FUND,
-                asset: asset.terms.id,
-                subject: Subject::Pool,
-                booked: clamp(booked),
-                stated: pool,
-                cash: value_of(asset, pool.wide() - booked),
-            }));
-        }
+        pools.into_iter().for_each(|(asset, pool, owed)| comparison.add_pool(asset, pool, owed));
         comparison
     }
 
@@ -128,6 +116,33 @@ impl Venue {
             }
         }
         differences
+    }
+}
+
+impl Comparison {
+    /// Compares a pool, of which `owed` units are the owners' by the differences in their totals.
+    fn add_pool(&mut self, asset: &AssetState, pool: Amount, owed: i128) {
+        let id = asset.terms.id;
+        let booked = asset.pool.wide() + owed;
+        // Deposits that wait for a higher cap go on waiting, and are the first to be missed.
+        let uncapped =
+            pool.wide().min(booked).max(pool.wide() - asset.supply.deposits_waiting.wide());
+        let cut: Amount = self.cuts.iter().filter(|it| it.0.asset == id).map(|it| it.1).sum();
+        let (resent, freed) = match self.agreed {
+            true => (clamp(owed), Amount::ZERO),
+            false => (Amount::ZERO, cut + asset.in_flight),
+        };
+        let most = asset.pool.wide() + asset.room().wide() + freed.wide() + resent.wide();
+        let counted = clamp(uncapped.min(most));
+        self.pools.push((id, counted - resent, pool - counted));
+        self.differences.extend((counted.wide() != booked).then(|| Difference {
+            account: Key::FUND,
+            asset: id,
+            subject: Subject::Pool,
+            booked: clamp(booked),
+            stated: counted,
+            cash: value_of(asset, counted.wide() - booked),
+        }));
     }
 }
 

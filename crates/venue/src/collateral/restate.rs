@@ -63,8 +63,9 @@ impl Venue {
         for &(to, asset, amount) in &comparison.resent {
             self.resend_payout(context, ledger, to, asset, amount);
         }
-        for &(asset, pool) in &comparison.pools {
-            self.listings[asset].pool = pool;
+        for &(asset, pool, waiting) in &comparison.pools {
+            let asset = &mut self.listings[asset];
+            (asset.pool, asset.supply.deposits_waiting) = (pool, waiting);
         }
         for difference in comparison.differences.iter().filter(|it| it.cash != Usd::ZERO) {
             self.book_difference(context, difference);

@@ -183,3 +183,46 @@ fn a_restored_ledger_mints_nothing_until_it_is_repaired() {
     world.repair(0);
     assert_eq!(world.home.run(&issuer, mint), Ok(Done::Accepted));
 }
+
+/// Ann is long 450, and topped up after the backup. At 93 she is in breach without that top-up.
+fn restored_without_a_top_up(deployment: &Deployment) -> World {
+    let mut world = World::of(deployment);
+    world.ann_buys(450);
+    let backup = world.clone();
+    world.top_up(ANN, ANNS, 5_000).unwrap();
+    world.relay();
+    world.mark = 93;
+    world.restore_venue(&backup);
+    (0..60).for_each(|_| world.pass(Span::seconds(1)));
+    world
+}
+
+#[test]
+fn a_restored_venue_liquidates_nobody_for_want_of_the_statement() {
+    let mut world = restored_without_a_top_up(&terms(1));
+    assert_eq!(world.risk().pause, Some(Pause::Restored));
+    assert_eq!(code(world.release(BOB, BOBS, 1)), "link_frozen");
+    assert_eq!(world.account(ANN).seizures, []);
+
+    world.repair(0);
+    (0..40).for_each(|_| world.relay());
+    assert_eq!((world.risk().pause, world.claimed(ANN)), (None, salt(10_000)));
+    assert_eq!(world.account(ANN).positions[0].size, Size::whole(450));
+}
+
+#[test]
+fn the_hold_lasts_until_every_link_is_restated_or_suspended_and_then_the_grace_begins() {
+    let mut world = restored_without_a_top_up(&terms(2));
+    world.repair(0);
+    (0..1_000).for_each(|_| world.pass(Span::seconds(1)));
+    assert_eq!(world.risk().pause, Some(Pause::Restored));
+
+    let other = LedgerId(2);
+    world.operate_venue(Operation::SuspendLink { peer: other }).unwrap();
+    assert_eq!(world.risk().pause, None);
+    let ended = Event::Grace { ledger: other, running: false };
+    (0..899).for_each(|_| world.pass(Span::seconds(1)));
+    assert!(!world.events.contains(&ended));
+    world.pass(Span::seconds(1));
+    assert!(world.events.contains(&ended));
+}

@@ -140,3 +140,23 @@ fn a_statement_past_the_limit_is_published_and_moves_nothing() {
     world.assert_sound();
     assert_eq!(world.cash(BOB), usd(0));
 }
+
+#[test]
+fn a_statement_cannot_pass_the_supply_cap_and_existing_claims_go_first() {
+    let mut world = World::new();
+    // The claims, their reserves and the pool take 22,000.
+    world.operate_venue(Operation::SetSupplyCap { asset: SALT, cap: salt(22_500) }).unwrap();
+    world.deposit(800).unwrap();
+    world.relay();
+    let backup = world.clone();
+    world.lock("donor", 9_000, DAY).unwrap();
+    world.top_up(BOB, BOBS, 4_000).unwrap();
+    world.restore_venue(&backup);
+    world.repair(0);
+    assert_eq!(world.statement().1, []);
+    assert_eq!(
+        [world.claimed(BOB), world.claimed("donor"), world.locked("donor")],
+        [9_000, 0, 0].map(salt)
+    );
+    assert_eq!([world.risk().assets[0].pool, world.pool()], [2_500, 2_800].map(salt));
+}

@@ -4,7 +4,7 @@
 use client::{Client, Ledger};
 use wire::{Asset, Key, Refusal};
 
-use crate::commands::trader::Catalog;
+use super::catalog::Catalog;
 use crate::failure::Outcome;
 use crate::target::unknown;
 

@@ -1,9 +1,11 @@
 //! `tidewater operator`: what a ledger's own people do to it.
 
 mod assets;
+mod catalog;
 mod changes;
 mod disks;
 mod links;
+mod names;
 mod proposals;
 mod replicas;
 
