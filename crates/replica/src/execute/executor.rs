@@ -166,7 +166,7 @@ impl<R: Rules> State<R> {
             gate: *self.ledger.gate(),
             links: self.ledger.links().into(),
             privileged: self.privileged.clone(),
-            restores: vec![],
+            restores: self.ledger.restores().to_vec(),
             has_work: self.ledger.rules().has_work(),
         }
     }
