@@ -98,7 +98,7 @@ impl Intake {
     /// Queues a command, or refuses it.
     pub fn admit(&mut self, call: Submission, head: &Head, now: Stamp) {
         let (gate, command) = (&head.gate, &call.signed.command);
-        let quorum = gate.check_quorum(&call.signed);
+        let quorum = gate.check_quorum(&call.signed).and(gate.check_new_operators(&call.signed));
         // Only the ledger's receipts can answer a resend, which waits its turn like any trader's.
         let signers = if gate.may_have_run(&call.signed) { Ok(()) } else { quorum.clone() };
         if let Err(refusal) = gate.check(&call.signed, now).and(signers) {

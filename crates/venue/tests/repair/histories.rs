@@ -32,8 +32,8 @@ impl History {
                 world.ann_loses();
                 self.lost += 400;
             }
-            10 | 11 => world.to_home(),
-            12 | 13 => world.to_venue(),
+            10 | 11 => world.carry_to_home(),
+            12 | 13 => world.carry_to_venue(),
             14 => *backup = self.clone(),
             15 => match random.random_range(0..3) {
                 0 => world.suspend_at_home(),

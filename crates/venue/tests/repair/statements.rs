@@ -10,7 +10,7 @@ fn a_result_that_had_not_arrived_survives_the_repair() {
     let mut world = World::new();
     world.ann_loses();
     world.seize();
-    world.to_home();
+    world.carry_to_home();
     world.repair(0);
     world.assert_sound();
     let (statement, differences) = world.statement();

@@ -96,11 +96,11 @@ impl World {
         self.home.commit(vec![], vec![]);
     }
 
-    pub fn to_home(&mut self) {
+    pub fn carry_to_home(&mut self) {
         self.venue.relay_to(&mut self.home);
     }
 
-    pub fn to_venue(&mut self) {
+    pub fn carry_to_venue(&mut self) {
         self.block(self.home.proofs_for(&self.venue, 0), vec![]);
     }
 
@@ -108,8 +108,8 @@ impl World {
     pub fn relay(&mut self) {
         for _ in 0..4 {
             self.pass(PACE);
-            self.to_home();
-            self.to_venue();
+            self.carry_to_home();
+            self.carry_to_venue();
         }
     }
 
@@ -171,8 +171,8 @@ impl World {
     /// Waits for the settlement that seizes Ann's debt. No relay has carried that seizure.
     pub fn seize(&mut self) {
         for _ in 0..100 {
-            self.to_home();
-            self.to_venue();
+            self.carry_to_home();
+            self.carry_to_venue();
             self.pass(Span::seconds(1));
             if !self.account(ANN).seizures.is_empty() {
                 return;
