@@ -77,10 +77,10 @@ impl Venue {
         listed.feed.require_usable(&listed.terms.name)?;
         self.reckon();
         self.require_priced_fund()?;
+        check_backlog(context, ledger)?;
         if !self.links.bound(ledger).fresh {
             return Err(Refusal::LinkStale { ledger });
         }
-        check_backlog(context, ledger)?;
         if self.awaiting_write_off() > self.fund.reckoning.drawable() {
             return Err(Refusal::Backlogged);
         }
@@ -145,6 +145,7 @@ impl Venue {
         listed.pool -= pooled;
         listed.outflow.tokens -= pooled;
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
+        self.repairs.count_payout(listed.terms.ledger, to, asset, amount);
         self.counts.last_payout += 1;
         self.fund.booked -= value;
         context.emit(Event::Payout { account: self.accounts[from].key, payout });

@@ -1,0 +1,99 @@
+//! Restores, suspensions and repairs, as far as they are the same on every ledger.
+
+use link::Link;
+use wire::{
+    Action, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, Restore,
+    Version,
+};
+
+use crate::ledger::Ledger;
+use crate::rules::{Context, LinkState, Rules};
+
+impl<R: Rules> Ledger<R> {
+    /// Oldest first. Those under version 1 are not known.
+    pub fn restores(&self) -> &[Restore] {
+        &self.restores
+    }
+
+    /// Freezes every link, in the first block after a restore that kept the blocks up to `kept`.
+    pub(crate) fn restore(&mut self, context: &mut Context, kept: u64) {
+        self.restores.push(Restore { kept, stamp: self.last.stamp });
+        context.emit(Event::Restored { last_kept: kept });
+        for link in &mut self.links {
+            link.restore();
+            context.emit(Event::Frozen { peer: link.peer(), cause: FreezeCause::Restored });
+        }
+    }
+
+    /// Refuses a proposal that was not drawn up since the last restore. It may have run in the lost
+    /// blocks, or be meant for the ledger that this one is a copy of.
+    pub(crate) fn require_drawn_since_restore(&self, command: &Command) -> Result<(), Refusal> {
+        let restored = match command.action {
+            Action::Propose { restored, .. } => restored,
+            _ => None,
+        };
+        let is_current = restored == self.restores.last().map(|it| it.stamp);
+        if is_current { Ok(()) } else { Err(Refusal::ProposalOutdated) }
+    }
+
+    pub(crate) fn suspend(&mut self, context: &mut Context, peer: LedgerId) -> Result<(), Refusal> {
+        let index = self.link_index(peer)?;
+        self.links[index].suspend();
+        context.emit(Event::Frozen { peer, cause: FreezeCause::Suspended });
+        Ok(())
+    }
+
+    /// Restarts a link. The rules then make the statement, or begin to collect it.
+    pub(crate) fn repair(&mut self, context: &mut Context, repair: &Repair) -> Result<(), Refusal> {
+        Refusal::unless(repair.cash_max.0 >= 0, "the limit on cash cannot be negative")?;
+        let index = self.link_index(repair.peer)?;
+        let old_lanes = self.links[index].repair(repair)?;
+        if repair.peer == LedgerId::VENUE {
+            let unacknowledged = old_lanes.iter().flat_map(link::Lane::messages);
+            let kept = unacknowledged.flat_map(Payload::message).filter(survives_repair);
+            context.sent.extend(kept.map(|message| (repair.peer, message)));
+        }
+        context.repairs.retain(|earlier| earlier.peer != repair.peer);
+        context.repairs.push(*repair);
+        Ok(())
+    }
+
+    /// Tells each peer from where in the lanes the totals count, in the first block of version 2.
+    pub(crate) fn begin_totals(&self, context: &mut Context) {
+        for peer in self.links.iter().map(Link::peer) {
+            let marker = match peer {
+                LedgerId::VENUE => Message::CountSeizures,
+                _ => Message::CountPayouts,
+            };
+            context.sent.push((peer, marker));
+        }
+    }
+
+    /// Takes over what the rules made of the statements that ended in this block.
+    pub(crate) fn end_statements(&mut self, context: &Context) {
+        let links = self.links.iter_mut().zip(&context.peers);
+        for (link, peer) in links.filter(|(link, _)| link.is_restating()) {
+            match peer.state {
+                LinkState::Open => link.reopen(self.last.number),
+                LinkState::Frozen => link.freeze(FreezeCause::PastLimit, None),
+                LinkState::Restating => {}
+            }
+        }
+    }
+
+    pub(crate) fn state_of(&self, link: &Link) -> LinkState {
+        // Version 1 went on sending over a frozen link.
+        if link.is_frozen() && self.version > Version::V1 {
+            LinkState::Frozen
+        } else if link.is_restating() {
+            LinkState::Restating
+        } else {
+            LinkState::Open
+        }
+    }
+}
+
+/// Whether a statement could not say what `message` does, so that a repair must send it again.
+pub(crate) fn survives_repair(message: &Message) -> bool {
+    matches!(message, Message::SeizureResult { .. } | Message::CountSeizures)
+}
