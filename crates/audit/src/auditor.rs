@@ -203,7 +203,8 @@ impl Auditor {
         if ledger.importing.replace(at) != Some(at) {
             out.count().unchecked += (ledger.queue.len() + ledger.early.len()) as u64;
             ledger.chain.restart(at);
-            (ledger.commands, ledger.queue, ledger.early) = Default::default();
+            (ledger.queue, ledger.early) = Default::default();
+ ledger.commands = Commands::after(at.number);
             (ledger.executed, ledger.echo) = (at.number, Some(ANY_ECHO));
             self.money.iter_mut().for_each(|money| money.restart(&self.deployment, id));
         }

@@ -19,6 +19,12 @@ pub fn is_restore_between(earlier_term: u64, later_term: u64) -> bool {
     later_term.saturating_sub(earlier_term) > 500_000
 }
 
+/// Whether a block surely came before `later`, even if a restore has given it a higher number.
+/// Two restores from one backup give the same term, and a clock may have been ahead before one.
+pub fn precedes(term: u64, stamp: Stamp, later: BlockInfo) -> bool {
+    is_restore_between(term, later.term) || stamp < later.stamp
+}
+
 /// Whether a record is of the same history as block `last`, and not of one that a restore began
 /// from an earlier block.
 pub fn leads_on(last: BlockInfo, record: &Record) -> bool {
@@ -68,8 +74,8 @@ pub struct Chain {
     raised: Option<Stamp>,
     /// After a gap nothing can be modelled, so later records are only counted.
     broken: bool,
-    /// For each restore: the last block that it surely kept, and a term that came after it.
-    restores: Vec<(u64, u64)>,
+    /// For each restore: the last block that it surely kept, and a block that came after it.
+    restores: Vec<(u64, BlockInfo)>,
     /// The block of the exported state that it starts from, or zero.
     exported: u64,
 }
@@ -101,7 +107,7 @@ impl Chain {
         *self = Self {
             blocks: [Summary { info: at, seen, echo: None, fingerprint }].into(),
             forgotten_through: at.number,
-            restores: vec![(at.number, at.term)],
+            restores: vec![(at.number, at)],
             exported: at.number,
             ..Self::new(self.ledger, self.pace)
         };
@@ -116,7 +122,7 @@ impl Chain {
     /// A checkpoint's block, or if a restore lost that, the last block before it that was kept.
     pub fn last_kept_of(&self, checkpoint: &Checkpoint) -> u64 {
         let later =
-            self.restores.iter().filter(|(_, term)| is_restore_between(checkpoint.term, *term));
+            self.restores.iter().filter(|(_, after)| precedes(checkpoint.term, checkpoint.stamp, *after));
         later.map(|(kept, _)| *kept).fold(checkpoint.block, u64::min)
     }
 
@@ -229,7 +235,7 @@ impl Chain {
         }
         let (last, last_seen) = last.unwrap_or((info, at));
         if is_restore_between(last.term, info.term) {
-            self.restores.push((last.number, info.term));
+            self.restores.push((last.number, info));
             out.report.restores.push(out.place(self.ledger, last.number));
         }
         self.check_time(last, info, out);

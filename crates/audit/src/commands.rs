@@ -38,6 +38,11 @@ pub struct Commands {
 pub type Accepted<'a> = (&'a Signed, &'a Done);
 
 impl Commands {
+    /// For an audit that has seen nothing up to `block`.
+    pub fn after(block: u64) -> Self {
+        Self { first_block: Some(block.saturating_add(1)), ..Self::default() }
+    }
+
     /// Checks a block's receipts, and returns the commands that took effect in it.
     pub fn execute<'a>(
         &mut self,

@@ -19,12 +19,12 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::stream::Consistency;
 use wire::*;
 
-use crate::chain::{is_restore_between, leads_on};
+use crate::chain::{info, is_restore_between, leads_on, precedes};
 use crate::{Moment, Observation, Reading};
 
 const READERS_PER_LEDGER: usize = 2;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// How often each ledger is asked for its newest block, which shows a restore.
+/// How often each ledger is asked for its overview, which shows a restore.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A ledger cuts a block every `pace`, so an audit that gets none for this long is stuck.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -43,6 +43,7 @@ pub enum FollowError {
 }
 
 type Result<T, E = FollowError> = std::result::Result<T, E>;
+type Overview = At<Box<LedgerView>>;
 
 /// Where an audit takes up a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,8 +115,9 @@ struct Progress {
 
 impl Progress {
     async fn start(ledger: &Ledger, start: Start, sink: &Sender<Observation>) -> Result<Self> {
-        let present = ledger.overview().await?.at;
-        let newest = match last_before_records(ledger, start, present).await? {
+        let overview = ledger.overview().await?;
+        let present = overview.at;
+        let newest = match last_before_records(ledger, start, &overview).await? {
             Some(last) => last,
             None => export_patiently(ledger, sink).await?,
         };
@@ -128,27 +130,32 @@ impl Progress {
 async fn last_before_records(
     ledger: &Ledger,
     start: Start,
-    present: BlockInfo,
+    overview: &Overview,
 ) -> Result<Option<BlockInfo>> {
     let last = match start {
         Start::Founding => BlockInfo::default(),
         Start::After(last) => last,
         Start::Now => return Ok(None),
     };
-    let restored = is_restore_between(last.term, present.term);
-    if restored && present.number <= last.number {
+    if is_undone(last, overview) {
         return Ok(None);
     }
     let next = timeout(SILENCE_MAX, ledger.records(last.number).next()).await;
     match next.map_err(|_| stuck(ledger, last))? {
         Ok(record) => Ok(leads_on(last, &record).then_some(last)),
         Err(client::Error::Refused(Refusal::RecordsGone { .. }))
-            if restored || start == Start::Founding =>
+            if start == Start::Founding || is_restore_between(last.term, overview.at.term) =>
         {
             Ok(None)
         }
         Err(error) => Err(error.into()),
     }
+}
+
+/// Whether a restore has taken a ledger back to before a block.
+fn is_undone(block: BlockInfo, At { at, value }: &Overview) -> bool {
+    let undoes = |it: &Restore| it.kept < block.number && block.stamp < it.stamp;
+    value.restores.iter().any(undoes) || at.number <= block.number && is_restore_between(block.term, at.term)
 }
 
 async fn export_patiently(ledger: &Ledger, sink: &Sender<Observation>) -> Result<BlockInfo> {
@@ -216,8 +223,8 @@ impl Follower<'_> {
             }
             Ok(_) => Ok(Some(id)),
             Err(error) => {
-                let present = self.client.ledgers()[id.index()].overview().await?.at;
-                let restored = is_restore_between(newest.term, present.term);
+                let overview = self.client.ledgers()[id.index()].overview().await?;
+                let restored = is_undone(newest, &overview) || is_restore_between(newest.term, overview.at.term);
                 if restored { Ok(Some(id)) } else { Err(error.into()) }
             }
         }
@@ -225,11 +232,9 @@ impl Follower<'_> {
 
     /// Returns a ledger whose `head` shows that it was restored. An audit that is still following
     /// waits through an outage, and one that is only finishing does not.
-    fn watch(&mut self, id: LedgerId, head: Option<BlockInfo>) -> Result<Option<LedgerId>> {
+    fn watch(&mut self, id: LedgerId, head: Option<Overview>) -> Result<Option<LedgerId>> {
         let Progress { newest, moved, .. } = &mut self.progress[id.index()];
-        let went_back =
-            |it: BlockInfo| is_restore_between(newest.term, it.term) && it.number <= newest.number;
-        if head.is_some_and(went_back) {
+        if head.is_some_and(|head| is_undone(*newest, &head)) {
             return Ok(Some(id));
         }
         if moved.elapsed() >= SILENCE_MAX {
@@ -264,7 +269,7 @@ impl Follower<'_> {
                 Ok::<_, client::Error>(Reading { ledger: ledger.id(), query, asked, at, view })
             };
             for reading in try_join_all(queries.into_iter().map(read)).await? {
-                self.need(reading.ledger, reading.at.number, reading.at.term);
+                self.need(reading.ledger, reading.at);
                 self.send(Observation::Read(reading.into())).await;
             }
         }
@@ -288,12 +293,12 @@ impl Follower<'_> {
 
     async fn take(&mut self, ledger: LedgerId, (record, encoded): (Record, Bytes)) {
         for proof in &record.block.proofs {
-            let Checkpoint { source, block, term, .. } = proof.certificate.checkpoint;
-            self.need(source, block, term);
+            let Checkpoint { source, block: number, term, stamp, height, .. } = proof.certificate.checkpoint;
+            self.need(source, BlockInfo { number, term, stamp, height });
         }
         let Progress { newest, traders, .. } = &mut self.progress[ledger.index()];
         if record.number > newest.number {
-            *newest = crate::chain::info(&record);
+            *newest = info(&record);
         }
         if let Some(signed) = record.block.commands.last()
             && !traders.contains(&signed.command.signer)
@@ -305,12 +310,12 @@ impl Follower<'_> {
         self.progress[ledger.index()].moved = Instant::now();
     }
 
-    /// A block from before a restore is either older than the present one, or lost.
-    fn need(&mut self, ledger: LedgerId, block: u64, term: u64) {
+    /// A block that precedes a known one is either needed already, or lost to a restore.
+    fn need(&mut self, ledger: LedgerId, block: BlockInfo) {
         if let Some(progress) = self.progress.get_mut(ledger.index())
-            && !is_restore_between(term, progress.present.term.max(progress.newest.term))
+            && ![progress.present, progress.newest].iter().any(|it| precedes(block.term, block.stamp, *it))
         {
-            progress.needed = progress.needed.max(block);
+            progress.needed = progress.needed.max(block.number);
         }
     }
 
@@ -333,11 +338,11 @@ fn records(
     })
 }
 
-/// A ledger's newest block, now and then, or `None` while it does not answer.
-fn heads(ledger: &Ledger) -> impl Stream<Item = (LedgerId, Option<BlockInfo>)> {
+/// A ledger's overview, now and then, or `None` while it does not answer.
+fn heads(ledger: &Ledger) -> impl Stream<Item = (LedgerId, Option<Overview>)> {
     stream::repeat(()).then(async |()| {
         sleep(WATCH_INTERVAL).await;
-        (ledger.id(), ledger.overview().await.ok().map(|overview| overview.at))
+        (ledger.id(), ledger.overview().await.ok())
     })
 }
 

@@ -3,7 +3,7 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_audit::{Coverage, Observation};
+use tidewater_audit::{Coverage, Observation, Report};
 use wire::*;
 
 use crate::story::story;
@@ -21,6 +21,17 @@ struct Chaos {
 }
 
 impl Chaos {
+    fn found(seed: u64, version: Version) -> Self {
+        let traders = (0..8).map(|index| trader(&index.to_string())).collect();
+        let world = World::found_with(version, |it| it.venue.settlement_interval = Span::seconds(9));
+        Self { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![] }
+    }
+
+    /// Takes up to `most` steps.
+    fn steps(&mut self, most: usize) {
+        (0..self.rng.random_range(most / 4..=most)).for_each(|_| self.step());
+    }
+
     fn step(&mut self) {
         let owner = self.traders[self.rng.random_range(0..self.traders.len())].clone();
         let asset = AssetId(self.rng.random_range(0..2));
@@ -204,11 +215,8 @@ impl Chaos {
 
 /// One history in three begins under version 1, and upgrades its ledgers one by one.
 fn audit_seed(seed: u64) -> Result<Coverage, String> {
-    let traders: Vec<_> = (0..8).map(|index| trader(&index.to_string())).collect();
-    let keys: Vec<_> = traders.iter().map(SecretKey::public).collect();
-    let version = if seed % 3 == 2 { Version::V1 } else { Version::CURRENT };
-    let world = World::found_with(version, |it| it.venue.settlement_interval = Span::seconds(9));
-    let mut chaos = Chaos { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![] };
+    let mut chaos = Chaos::found(seed, if seed % 3 == 2 { Version::V1 } else { Version::CURRENT });
+    let keys: Vec<_> = chaos.traders.iter().map(SecretKey::public).collect();
     let upgrades = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(550..600)));
     let exports = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(700..900)));
     let mut states = vec![];
@@ -218,7 +226,7 @@ fn audit_seed(seed: u64) -> Result<Coverage, String> {
         states.extend(
             exports
                 .iter()
-                .filter(|it| it.1 == step && std::env::var("NOEXPORT").is_err())
+                .filter(|it| it.1 == step)
                 .flat_map(|it| chaos.world.export(it.0)),
         );
         if step % 50 == 0 {
@@ -226,6 +234,58 @@ fn audit_seed(seed: u64) -> Result<Coverage, String> {
             chaos.world.read_all(&keys);
         }
     }
+    dump(&chaos);
+    let (whole, resumed) = (chaos.world.tape.audit(), chaos.world.tape.audit_from(&states));
+    require_clean(seed, &whole, "its founding")?;
+    require_clean(seed, &resumed, "exported states")?;
+    assert_eq!(whole.coverage.unchecked, 0);
+    Ok(whole.coverage)
+}
+
+/// Ledgers are restored or suspended, and their links repaired, while trading goes on.
+fn audit_disasters(seed: u64) -> Result<Coverage, String> {
+    let mut chaos = Chaos::found(seed, Version::CURRENT);
+    for _ in 0..3 {
+        chaos.steps(150);
+        let ledger = LedgerId(chaos.rng.random_range(0..3));
+        let backup = chaos.world.back_up(ledger);
+        chaos.steps(80);
+        match chaos.rng.random_ratio(3, 4) {
+            true => chaos.world.restore(&backup),
+            false => _ = chaos.world.operate(ledger, Operation::SuspendLink { peer: if ledger == VENUE { FIRST } else { VENUE } }),
+        }
+        chaos.steps(30);
+        for cash_max in [Usd::whole(100), Usd::whole(1_000_000)] {
+            for link in [FIRST, SECOND] {
+                let mut halves = chaos.world.plan_repair(link, cash_max);
+                halves.rotate_left(chaos.rng.random_range(0..2));
+                for (ledger, half) in halves {
+                    chaos.world.operate(ledger, half).unwrap();
+                    chaos.steps(10);
+                }
+            }
+        }
+    }
+    let world = &mut chaos.world;
+    (world.relayed, world.allowance) = ([(true, true); 2], Block::ALLOWANCE_USUAL);
+    world.pass(5);
+    dump(&chaos);
+    let world = &chaos.world;
+    let (whole, followed) = (world.tape.audit(), audit(&world.tape.deployment, world.as_followed()));
+    require_clean(seed, &whole, "its founding")?;
+    require_clean(seed, &followed, "each restore")?;
+    Ok(whole.coverage)
+}
+
+fn require_clean(seed: u64, report: &Report, start: &str) -> Result<(), String> {
+    match report.violations.first() {
+        Some(first) => Err(format!("seed {seed}, from {start}: {first}")),
+        None if report.is_whole() => Ok(()),
+        None => Err(format!("seed {seed}, from {start}: {report}")),
+    }
+}
+
+fn dump(chaos: &Chaos) {
     if let Ok(blocks) = std::env::var("DUMP") {
         let (from, to) = blocks.split_once('-').unwrap();
         for (id, _, r) in chaos
@@ -260,19 +320,20 @@ fn audit_seed(seed: u64) -> Result<Coverage, String> {
             }
         }
     }
-    let (whole, resumed) = (chaos.world.tape.audit(), chaos.world.tape.audit_from(&states));
-    for (report, start) in [(&whole, "founding"), (&resumed, "exports")] {
-        if let Some(first) = report.violations.first() {
-            return Err(format!("seed {seed}, from {start}: {first}"));
-        }
-    }
-    assert_eq!(whole.coverage.unchecked, 0);
-    Ok(whole.coverage)
+}
+
+#[test]
+fn random_histories_are_clean_from_their_founding_and_from_exported_states() {
+    audit_seeds(audit_seed);
+}
+
+#[test]
+fn random_histories_are_clean_through_restores_and_repairs() {
+    audit_seeds(audit_disasters);
 }
 
 /// `AUDIT_SEEDS=500` runs more.
-#[test]
-fn random_histories_are_clean_from_their_founding_and_from_exported_states() {
+fn audit_seeds(audit_seed: fn(u64) -> Result<Coverage, String>) {
     let seeds = std::env::var("AUDIT_SEEDS").map_or(24, |count| count.parse().unwrap());
     let only: Option<u64> = std::env::var("SEED").ok().map(|it| it.parse().unwrap());
     let results: Vec<_> = std::thread::scope(|scope| {

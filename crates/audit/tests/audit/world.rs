@@ -29,7 +29,19 @@ pub struct World {
     pub coin_price: Price,
     /// How much background work each of the venue's blocks may do.
     pub allowance: u32,
+    /// What an audit that followed all along had seen by the last restore, lost blocks included.
+    followed: Vec<Observation>,
+    /// How many of the tape's records that covers.
+    followed_records: usize,
+    repairs: u32,
     moment: Moment,
+}
+
+/// One ledger as it was.
+#[derive(Clone)]
+pub enum Backup {
+    Venue(Box<Solo<Versioned>>),
+    Collateral(Box<Solo<Collateral>>),
 }
 
 pub fn trader(name: &str) -> SecretKey {
@@ -69,6 +81,9 @@ impl World {
             reporting: true,
             marks: [Price::whole(100); 2],
             coin_price: Price::whole(10),
+            followed: vec![],
+ followed_records: 0,
+ repairs: 0,
             moment: Moment(0),
         };
         // No two clocks agree, and nothing may depend on that.
@@ -133,6 +148,58 @@ impl World {
         );
     }
 
+    pub fn back_up(&self, ledger: LedgerId) -> Backup {
+        match ledger {
+            VENUE => Backup::Venue(self.venue.clone().into()),
+            _ => Backup::Collateral(self.collateral[ledger.index() - 1].clone().into()),
+        }
+    }
+
+    /// Restores a ledger, whose lost blocks leave the tape.
+    pub fn restore(&mut self, backup: &Backup) {
+        self.followed = self.as_followed();
+        let (ledger, kept) = match backup {
+            Backup::Venue(old) => {
+                self.venue.restore(old);
+                (VENUE, old.now.number)
+            }
+            Backup::Collateral(old) => {
+                self.collateral[old.id().index() - 1].restore(old);
+                (old.id(), old.now.number)
+            }
+        };
+        self.tape.records.retain(|(id, _, record)| *id != ledger || record.number <= kept);
+        self.tape.told.clear();
+        self.followed_records = self.tape.records.len();
+        self.pass(1);
+        self.followed = [self.as_followed(), self.export(ledger)].concat();
+        self.followed_records = self.tape.records.len();
+    }
+
+    /// What an audit sees that follows all along, and takes an exported state after each restore.
+    pub fn as_followed(&self) -> Vec<Observation> {
+        let later = self.tape.records[self.followed_records..].iter();
+        let later = later.map(|(id, at, record)| Observation::record(*id, *at, record));
+        self.followed.iter().cloned().chain(later).collect()
+    }
+
+    /// Plans both halves of a repair, the venue's first.
+    pub fn plan_repair(&mut self, ledger: LedgerId, cash_max: Usd) -> [(LedgerId, Operation); 2] {
+        self.repairs += 1;
+        let home = &mut self.collateral[ledger.index() - 1];
+        [
+            (VENUE, self.venue.plan_repair(ledger, self.repairs, cash_max)),
+            (ledger, home.plan_repair(VENUE, self.repairs, cash_max)),
+        ]
+    }
+
+    pub fn repair(&mut self, ledger: LedgerId, cash_max: Usd) {
+        for (ledger, half) in self.plan_repair(ledger, cash_max) {
+            self.operate(ledger, half).unwrap();
+        }
+        self.pass(4);
+    }
+
     /// A ledger's present state, as the audit is given it.
     pub fn export(&self, ledger: LedgerId) -> Vec<Observation> {
         match ledger {
@@ -177,8 +244,7 @@ impl World {
 
     pub fn mint(&mut self, asset: AssetId, to: &SecretKey, units: u64) {
         let grants = vec![Grant { to: to.public(), amount: Amount::whole(units) }];
-        self.run(home(asset), &key("issuer", home(asset), 0), Action::Mint { asset, grants })
-            .unwrap();
+        _ = self.run(home(asset), &key("issuer", home(asset), 0), Action::Mint { asset, grants });
     }
 
     /// Mints and locks.
