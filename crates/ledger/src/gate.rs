@@ -80,7 +80,7 @@ impl Gate {
 
     /// Whether the command had its quorum before the operators changed, and so may have a receipt.
     pub fn may_have_run(&self, signed: &Signed) -> bool {
-        require_quorum(&self.former_operators, signed).is_ok()
+        require_quorum(&self.former_operators, signed).and(self.check_new_operators(signed)).is_ok()
     }
 }
 
