@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Amount, Asset, AssetId, MICRO, Market, MarketId, Price, Rate, Refusal, Side, Size, Trade, Usd,
+    Amount, Asset, AssetId, MICRO, Market, MarketId, Price, Rate, Refusal, Side, Size, Usd,
 };
 
 use crate::collateral::expiries::Expiries;
@@ -14,6 +14,7 @@ use crate::loss::holders::Holders;
 use crate::math::{clamp_unsigned, mul_div_ceil, worth_floor};
 use crate::oracle::Feed;
 use crate::trading::book::Book;
+use crate::trading::fills::Trade;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Listings {

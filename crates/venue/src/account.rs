@@ -13,7 +13,6 @@ use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
-use crate::trading::timers::Voided;
 use crate::upgrade::same;
 use crate::warm::prefetch;
 
@@ -32,11 +31,11 @@ pub(crate) struct Account {
     positions: ByMarket<Position>,
     quotes: ByMarket<Quote>,
     pub holdings: Vec<Holding>,
+    /// Void orders are not among them, though they stay in `quotes` until they are removed.
     pub open_orders: u32,
     pub claims: u32,
     pub agents: Vec<Agent>,
     pub cancel_at: Option<Stamp>,
-    pub voided: Option<Voided>,
     /// As of its last review.
     pub breached: bool,
     pub bankrupt: bool,
@@ -67,7 +66,6 @@ impl Account {
             claims: 0,
             agents: vec![],
             cancel_at: None,
-            voided: None,
             breached: false,
             bankrupt: false,
             waiting: false,
@@ -84,13 +82,9 @@ impl Account {
         Self {
             cash: old.cash,
             positions,
-            quotes: same(&old.quotes),
             holdings: same(&old.holdings),
-            open_orders: old.open_orders,
             claims: old.claims,
             agents: old.agents.clone(),
-            cancel_at: old.cancel_at,
-            voided: same(&old.voided),
             breached: old.breached,
             bankrupt: old.bankrupt,
             waiting: old.waiting,

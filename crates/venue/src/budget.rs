@@ -4,20 +4,25 @@
 //! cancel or review, and takes a few microseconds. The leader bounds a block's commands and messages
 //! as it cuts the block, and writes into it an allowance for background work. That allowance is
 //! divided here, so that no task can starve another and what one leaves goes to the next.
+//!
+//! The leader cannot tell how many makers an order will meet, so those have bounds of their own.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Work;
 
-use crate::Venue;
+use crate::account::AccountId;
+use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
 
 /// A kind of background work. They are listed in the order in which a block runs them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Task {
+    Samples,
     Breaches,
     Stages,
     Revisits,
     Switches,
-    Cancels,
     Bankruptcies,
     Seizures,
     Liquidations,
@@ -26,15 +31,16 @@ pub(crate) enum Task {
     Repayment,
     Collection,
     Triggers,
+    Cancels,
 }
 
 /// Each task's share of the allowance while all of them are behind.
 const WEIGHTS: &[(Task, u64)] = &[
+    (Task::Samples, 1),
     (Task::Breaches, 2),
     (Task::Stages, 2),
     (Task::Revisits, 1),
     (Task::Switches, 1),
-    (Task::Cancels, 2),
     (Task::Bankruptcies, 4),
     (Task::Seizures, 4),
     (Task::Liquidations, 2),
@@ -43,6 +49,7 @@ const WEIGHTS: &[(Task, u64)] = &[
     (Task::Repayment, 1),
     (Task::Collection, 1),
     (Task::Triggers, 2),
+    (Task::Cancels, 2),
 ];
 
 /// A task that is behind counts this many times its weight, so little is kept back for idle ones.
@@ -52,7 +59,12 @@ const BEHIND_FACTOR: u64 = 16;
 /// closed, so an ordinary move in prices must be dealt with in its own block, whatever the leader allows.
 const BANKRUPTCY_STEPS: u32 = 4_096;
 
-/// The block's allowance for background work.
+/// The makers that one account's orders may meet in a block, beyond those that each is assured...
+const ACCOUNT_MAKERS_MAX: u32 = MAKERS_MAX;
+/// ...and the same for all accounts together.
+const BLOCK_MAKERS_MAX: u32 = 4 * ACCOUNT_MAKERS_MAX;
+
+/// The block's allowance for background work, and the matching that it has done.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Allowance {
     /// A bit for each task that used its whole share when it last ran.
@@ -62,6 +74,16 @@ pub(crate) struct Allowance {
     /// The steps that bankruptcies took without drawing on `budget`.
     #[borsh(skip)]
     beyond: u32,
+    #[borsh(skip)]
+    matching: Matching,
+}
+
+#[derive(Clone, Default)]
+struct Matching {
+    steps: u32,
+    /// The makers met beyond those assured, in all and by each account.
+    extra: u32,
+    extra_by_account: BTreeMap<AccountId, u32>,
 }
 
 impl Allowance {
@@ -72,6 +94,12 @@ impl Allowance {
     /// Adds the block's steps to `work`.
     pub fn end_block(&mut self, work: &mut Work) {
         work.background = self.budget.spent + std::mem::take(&mut self.beyond);
+        work.matching = std::mem::take(&mut self.matching).steps;
+    }
+
+    /// Counts the resting orders that an instruction met or removed on `budget`.
+    pub fn count_matching(&mut self, budget: &Budget) {
+        self.matching.steps += budget.spent;
     }
 
     /// What `task` may spend, leaving the tasks after it their shares. It is never zero.
@@ -98,6 +126,25 @@ fn bit(task: Task) -> u32 {
 }
 
 impl Venue {
+    /// Runs one order of an account, on a budget of the makers that it may meet.
+    pub(crate) fn meet_makers<T>(
+        &mut self,
+        id: AccountId,
+        order: impl FnOnce(&mut Self, &mut Budget) -> T,
+    ) -> T {
+        let matching = &self.allowance.matching;
+        let own = matching.extra_by_account.get(&id).copied().unwrap_or(0);
+        let extra = (ACCOUNT_MAKERS_MAX - own).min(BLOCK_MAKERS_MAX - matching.extra);
+        let mut budget = Budget::new(MAKERS_MAX.min(MAKERS_ASSURED + extra));
+        let result = order(self, &mut budget);
+        self.allowance.count_matching(&budget);
+        if let extra @ 1.. = budget.spent.saturating_sub(MAKERS_ASSURED) {
+            self.allowance.matching.extra += extra;
+            self.allowance.matching.extra_by_account.insert(id, own + extra);
+        }
+        result
+    }
+
     /// Runs `work` on `task`'s share of the allowance.
     pub(crate) fn run_task(&mut self, task: Task, work: impl FnOnce(&mut Self, &mut Budget)) {
         let share = self.allowance.share(task);
@@ -119,8 +166,6 @@ pub(crate) struct Budget {
 impl Budget {
     /// For one release, on top of the block's allowance.
     pub const RELEASE: Self = Self::new(64);
-    /// For one order, on top of the block's allowance.
-    pub const ORDER: Self = Self::new(crate::MAKERS_MAX);
 
     pub const fn new(steps: u32) -> Self {
         Self { steps, spent: 0 }
@@ -128,6 +173,18 @@ impl Budget {
 
     pub fn left(&self) -> usize {
         self.steps.saturating_sub(self.spent) as usize
+    }
+
+    pub fn spent(&self) -> u32 {
+        self.spent
+    }
+
+    /// Runs `work` on at most `most` of the steps that are left.
+    pub fn lend<T>(&mut self, most: u32, work: impl FnOnce(&mut Self) -> T) -> T {
+        let mut part = Self::new(most.min(self.left() as u32));
+        let result = work(&mut part);
+        self.spend(part.spent as usize);
+        result
     }
 
     pub fn is_spent(&self) -> bool {

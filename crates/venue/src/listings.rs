@@ -16,6 +16,7 @@ use crate::loss::holders::Holders;
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, worth_floor};
 use crate::oracle::Feed;
 use crate::trading::book::Book;
+use crate::trading::upgrade::upgraded_trade;
 use crate::upgrade::same;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -131,9 +132,9 @@ impl MarketState {
             anchor: fine(old.feed.price),
             funding: Funding::upgraded(old, venue.now.since(venue.settlement.settled)),
             open_interest: old.open_interest,
-            book: same(&old.book),
+            book: Book::default(),
             holders: same(&old.holders),
-            trades: same(&old.trades),
+            trades: old.trades.iter().map(upgraded_trade).collect(),
             fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
         }
     }

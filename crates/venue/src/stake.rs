@@ -3,7 +3,7 @@
 use std::ops::{Add, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{FinePrice, MarketId, Price, Side, Size, Usd};
+use wire::{FinePrice, MarketId, OrderChange, Price, Side, Size, Usd};
 
 use crate::collections::PerMarket;
 use crate::funding::upgraded_index;
@@ -27,7 +27,12 @@ pub(crate) struct Position {
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Quote {
     pub market: MarketId,
+    /// Oldest first, so void ones come before the `open` ones.
     pub orders: Chain,
+    pub open: u32,
+    /// Orders that arrived before this are void, for that reason.
+    void_before: u64,
+    void_change: Option<OrderChange>,
     /// The bids and the asks that reserve margin: those on the book that are not reduce-only.
     sizes: [Size; 2],
     notionals: [Usd; 2],
@@ -153,6 +158,16 @@ impl Position {
 impl Quote {
     pub fn empty(market: MarketId) -> Self {
         Self { market, ..Self::default() }
+    }
+
+    /// Voids all its orders, which arrived `before` a number.
+    pub fn void(&mut self, before: u64, change: OrderChange) {
+        let (void_before, void_change) = (before, Some(change));
+        *self = Self { orders: self.orders, void_before, void_change, ..Self::empty(self.market) };
+    }
+
+    pub fn why_void(&self, arrival: u64) -> Option<OrderChange> {
+        self.void_change.filter(|_| arrival < self.void_before)
     }
 
     pub fn size(&self, side: Side) -> Size {

@@ -10,7 +10,7 @@ use crate::loss::review::Trouble;
 
 impl Venue {
     pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
-        Self {
+        let mut venue = Self {
             now: old.now,
             terms: old.terms.clone(),
             links: same(&old.links),
@@ -19,8 +19,8 @@ impl Venue {
             accounts: Accounts::upgraded(old),
             claims: same(&old.claims),
             sweeps: same(&old.sweeps),
-            orders: same(&old.orders),
-            timers: same(&old.timers),
+            orders: Default::default(),
+            timers: Default::default(),
             trouble: Trouble::upgraded(&old.trouble),
             sweep: Default::default(),
             write_downs: Default::default(),
@@ -31,7 +31,9 @@ impl Venue {
             allowance: Default::default(),
             watch: Default::default(),
             touched: vec![],
-        }
+        };
+        venue.upgrade_orders(old);
+        venue
     }
 }
 

@@ -20,8 +20,8 @@ use crate::loss::watch::Watch;
 use crate::loss::write_down::WriteDowns;
 use crate::oracle::Feed;
 use crate::settlement::Settlement;
+use crate::trading::Timers;
 use crate::trading::orders::Orders;
-use crate::trading::timers::Timers;
 use crate::warm::WARM_BATCH;
 
 /// The venue's whole state. A clone is a cheap freeze.
@@ -109,6 +109,7 @@ impl Rules for Venue {
             .collect();
         self.update_prices(context);
         self.settle();
+        self.run_task(Task::Samples, |venue, budget| venue.take_samples(context, budget));
         self.accrue_funding(
             context,
             if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
@@ -129,8 +130,7 @@ impl Rules for Venue {
         self.reckon();
 
         // Then losses, before any order can fill.
-        self.run_task(Task::Switches, Self::fire_switches);
-        self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
+        self.run_task(Task::Switches, |venue, budget| venue.fire_switches(context, budget));
         self.run_task(Task::Bankruptcies, |venue, budget| {
             venue.sweep_bankrupt(context, budget);
             venue.reckon();
@@ -153,6 +153,7 @@ impl Rules for Venue {
                 }
             }));
         }
+        self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
         self.review_touched(context);
         self.reckon();
         self.allowance.end_block(&mut context.work);
@@ -178,7 +179,7 @@ impl Rules for Venue {
             Some(Pause::Sweep | Pause::WriteDown) => true,
             None => {
                 self.has_trouble()
-                    || self.next_trigger().is_some()
+                    || self.has_triggers_due()
                     || self.market_to_empty().is_some()
                     || self.write_downs.is_repaying()
                     || self.settlement.is_collecting()
@@ -244,7 +245,7 @@ impl Venue {
     /// seizure must never settle a new one. Fewer than one a microsecond were ever handed out.
     fn skip_lost_ids(&mut self) {
         let Counts { last_seizure, last_payout, .. } = &mut self.counts;
-        for last in [last_seizure, last_payout, &mut self.orders.count] {
+        for last in [last_seizure, last_payout, &mut self.orders.count, &mut self.orders.trades] {
             *last = self.now.0.max(*last);
         }
     }
@@ -265,7 +266,7 @@ impl Venue {
             }
             Action::DeadMansSwitch { account, after } => {
                 let id = self.authorise(signer, account.as_ref())?;
-                self.set_switch(id, *after)
+                self.set_switch(context, id, *after)
             }
             Action::ApproveAgent { agent, life } => self.approve_agent(signer, *agent, *life),
             Action::Report { markets, assets } => self.report(signer, markets, assets),

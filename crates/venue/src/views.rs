@@ -65,8 +65,13 @@ impl Venue {
         let (account, margin) = (&self.accounts[id], self.margin_view(id));
         let slack = margin.equity - margin.maintenance;
         let assets = || account.holdings.iter().map(|holding| holding.asset);
-        let orders =
-            account.quotes().iter().flat_map(|it| self.orders.walk(List::Account, it.orders));
+        let orders = || {
+            let quotes = account.quotes().iter().filter(|it| it.open > 0);
+            let slots = quotes.flat_map(|it| self.orders.walk(List::Account, it.orders));
+            let is_open =
+                |it: &&Order| account.quote(it.terms.market).why_void(it.arrival).is_none();
+            slots.map(|slot| &self.orders[slot]).filter(is_open)
+        };
         wire::Account {
             margin,
             positions: (account.positions().iter())
@@ -78,8 +83,8 @@ impl Venue {
             seizures: (assets().flat_map(|asset| self.claims.seizures_of(id, asset, ..)))
                 .map(|(_, seizure)| seizure)
                 .collect(),
-            orders: orders.map(Order::view).collect(),
-            fired: vec![],
+            orders: orders().map(Order::view).collect(),
+            fired: orders().filter(|it| it.retry_at.is_some()).map(|it| it.id).collect(),
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
             written_down: self.write_downs.owed_to(id),

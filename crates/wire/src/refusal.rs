@@ -95,7 +95,7 @@ pub enum Refusal {
     ClientIdInUse,
     #[error("the account is being liquidated; add collateral or wait")]
     InLiquidation,
-    #[error("bankrupt accounts are being closed in this market; try again")]
+    #[error("the order met as many resting orders as it may, and none could fill; try again")]
     MarketBusy,
     #[error("the pool holds only {available} of this asset; try again, or choose another")]
     PoolShort { available: Amount },

@@ -247,6 +247,8 @@ pub struct Level {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Trade {
+    /// Trades from before version 2 of the rules have none.
+    pub id: Option<TradeId>,
     pub stamp: Stamp,
     pub side: Side,
     pub price: Price,

@@ -2,13 +2,22 @@
 
 use crate::Context;
 use wire::v1::{Event, Fill};
-use wire::{FillKind, MarketId, OrderId, Price, Side, Size, Trade, Usd};
+use wire::{FillKind, MarketId, OrderId, Price, Side, Size, Stamp, Usd};
 
 use crate::Venue;
 use crate::account::{AccountId, FUND};
 
 /// How many trades a market remembers.
 const TRADES_KEPT: usize = 64;
+
+#[derive(Clone, Copy, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Trade {
+    pub stamp: Stamp,
+    pub side: Side,
+    pub price: Price,
+    pub size: Size,
+    pub kind: FillKind,
+}
 
 /// A trade that both sides have been cleared for. `size` and `notional` are not negative.
 pub struct Deal {

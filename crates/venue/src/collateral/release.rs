@@ -12,7 +12,7 @@ use crate::budget::Budget;
 use crate::links::Phase;
 use crate::math::{amount_ceil, share_ceil};
 use crate::stake::Exposure;
-use crate::trading::entry::order_deposit;
+use crate::trading::deposits::order_deposit;
 
 impl Venue {
     /// Drops `wanted` of a claim, or all that can be spared, and returns how much that was.

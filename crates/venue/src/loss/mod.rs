@@ -8,7 +8,7 @@ mod closing;
 pub(crate) mod fund;
 pub(crate) mod holders;
 pub(crate) mod liquidation;
-mod queue;
+pub(crate) mod queue;
 pub(crate) mod review;
 pub(crate) mod sweep;
 pub(crate) mod watch;

@@ -11,7 +11,7 @@ use crate::warm::WARM_BATCH;
 
 /// It is encoded as an ordered list, and then the turn.
 #[derive(Clone, Default)]
-pub(super) struct Queue {
+pub(crate) struct Queue {
     /// A bit for each account at most, so a frozen copy shares it whole.
     waiting: Arc<RoaringBitmap>,
     next: AccountId,
@@ -24,6 +24,10 @@ impl Queue {
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn contains(&self, id: AccountId) -> bool {
+        self.waiting.contains(id.0)
     }
 
     pub fn add(&mut self, id: AccountId) {

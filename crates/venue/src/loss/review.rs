@@ -184,6 +184,7 @@ impl Venue {
 
     fn review(&mut self, context: &mut Context, id: AccountId) {
         let standing = self.current_standing(id);
+        self.enforce_deposits(context, id, &standing);
         let account = &self.accounts[id];
         let (breached, bankrupt) = (standing.in_breach(), standing.shortfall() > Usd::ZERO);
         if breached && !account.breached {

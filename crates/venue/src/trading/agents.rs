@@ -6,7 +6,7 @@ use crate::account::AccountId;
 use crate::{AGENT_LIFE_MAX, AGENTS_MAX, Venue};
 
 pub(super) fn no_account() -> Refusal {
-    Refusal::invalid("the account has never had collateral here; lock some and wait for its credit")
+    Refusal::invalid("the account has no collateral here; lock some and wait for its credit")
 }
 
 impl Venue {
@@ -36,6 +36,7 @@ impl Venue {
                 "an agent's life must be positive and at most 366 days",
             )?;
             Refusal::unless_within("agents", agents.len() + 1, AGENTS_MAX)?;
+            self.check_deposit(id, agents.len() + 1)?;
             agents.push(Agent { key, until: self.now.after(life) });
         }
         self.accounts[id].agents = agents;

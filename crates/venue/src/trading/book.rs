@@ -1,18 +1,17 @@
 //! One market's order book in price-time order, and the orders that it holds for a trigger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Price, Side, Size, Trigger};
+use wire::{Price, Side, Size};
 
-use super::orders::{Chain, List, Order, Orders, Slot};
+use super::orders::{Chain, List, Orders, Slot};
+use super::stops::Stops;
 use crate::collections::Sorted;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Book {
     /// The bids and the asks, by [`rank`].
     sides: [Sorted<u64, Level>; 2],
-    /// Held orders by the rank of their trigger, then by arrival. Those that wait for a fall are
-    /// ranked as bids, and those that wait for a rise as asks, so the next to fire comes first.
-    held: [Sorted<(u64, u64), Slot>; 2],
+    pub(super) stops: Stops,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -22,24 +21,16 @@ struct Level {
 }
 
 /// Puts the best price first on either side. It is its own inverse.
-fn rank(side: Side, price: u64) -> u64 {
+pub(super) fn rank(side: Side, price: u64) -> u64 {
     match side {
         Side::Buy => !price,
         Side::Sell => price,
     }
 }
 
-fn held_place(order: &Order, trigger: Trigger) -> (usize, (u64, u64)) {
-    let (side, mark) = match trigger {
-        Trigger::Stop { mark } => (order.terms.side.opposite(), mark),
-        Trigger::TakeProfit { mark } => (order.terms.side, mark),
-    };
-    (side as usize, (rank(side, mark.0), order.arrival))
-}
-
 impl Book {
     pub fn is_empty(&self) -> bool {
-        self.sides.iter().all(|side| side.is_empty()) && self.held.iter().all(|it| it.is_empty())
+        self.any_order().is_none()
     }
 
     /// The best price on `side`, and the oldest order there.
@@ -51,9 +42,17 @@ impl Book {
     /// Any order that is resting or held here.
     pub fn any_order(&self) -> Option<Slot> {
         let resting = [Side::Buy, Side::Sell].into_iter().find_map(|side| self.best(side));
-        resting
-            .map(|(_, slot)| slot)
-            .or_else(|| self.held.iter().find_map(|it| Some(it.get_min()?.1)))
+        resting.map(|(_, slot)| slot).or_else(|| self.stops.any_order())
+    }
+
+    /// The order that would be met after the one in `slot`, which rests at `price`.
+    pub fn after(&self, orders: &Orders, slot: Slot, price: Price) -> Option<(Price, Slot)> {
+        if let Some(next) = orders.after(List::Level, slot) {
+            return Some((price, next));
+        }
+        let side = orders[slot].terms.side;
+        let (key, level) = self.sides[side as usize].get_next(&(rank(side, price.0) + 1))?;
+        Some((Price(rank(side, *key)), level.orders.first?))
     }
 
     pub fn levels(&self, side: Side) -> impl Iterator<Item = wire::Level> {
@@ -92,23 +91,5 @@ impl Book {
             levels.remove(&key);
         }
         left
-    }
-
-    pub fn hold(&mut self, order: &Order, trigger: Trigger, slot: Slot) {
-        let (side, key) = held_place(order, trigger);
-        self.held[side].insert(key, slot);
-    }
-
-    pub fn let_go(&mut self, order: &Order, trigger: Trigger) {
-        let (side, key) = held_place(order, trigger);
-        self.held[side].remove(&key);
-    }
-
-    /// A held order whose trigger `mark` has reached.
-    pub fn triggered(&self, mark: Price) -> Option<Slot> {
-        [Side::Buy, Side::Sell].into_iter().find_map(|side| {
-            let ((key, _), slot) = self.held[side as usize].get_min()?;
-            (*key <= rank(side, mark.0)).then_some(*slot)
-        })
     }
 }

@@ -2,33 +2,29 @@
 
 use ledger::Context;
 use wire::{
-    FillKind, Instruction, InstructionResult, NewOrder, OpenOrder, OrderChange, OrderId, OrderKind,
-    OrderRef, Price, Rate, Refusal, Side, Size, Trigger, Usd,
+    FillKind, Instruction, InstructionResult, MarketId, NewOrder, OrderChange, OrderId, OrderKind,
+    OrderRef, Price, Rate, Refusal, Side, Size, Usd,
 };
 
+use super::amendment::Changes;
+use super::form::{check_form, trigger_mark};
 use super::matching::{Taken, Taker, change_for};
-use super::orders::{Slot, limit_of};
-use crate::account::{Account, AccountId};
+use super::orders::{Slot, Ticket, limit_of};
+use crate::account::AccountId;
 use crate::budget::Budget;
-use crate::listings::{MarketState, is_within};
+use crate::listings::is_within;
 use crate::math::{share_ceil, value_ceil, value_floor};
-use crate::oracle::check_price;
 use crate::stake::Exposure;
-use crate::{ACCOUNT_ORDERS_MAX, VENUE_ORDERS_MAX, Venue};
+use crate::{MAKERS_ASSURED, Venue};
 
 /// The most that may rest at one price, or on one side for one account.
 const RESTING_MAX: Size = Size(10 * Size::MAX.0);
 
-/// Held and reduce-only orders reserve no margin, yet take up the venue's room. So each bundle of
-/// open orders after the first needs the account to be worth this much.
-const BUNDLE_DEPOSIT: Usd = Usd::whole(10);
-const BUNDLE_ORDERS: u32 = 64;
-
-type Answer = Result<InstructionResult, Refusal>;
+pub(super) type Answer = Result<InstructionResult, Refusal>;
 
 /// An order that may meet the book, cut to its position if it is reduce-only.
-struct Admitted {
-    order: NewOrder,
+pub(super) struct Admitted {
+    ticket: Ticket,
     limit: Price,
 }
 
@@ -41,25 +37,20 @@ impl Venue {
         instruction: &Instruction,
     ) -> InstructionResult {
         if let Some(id) = id {
-            self.fire_switch_if_due(id);
+            self.fire_switch_if_due(context, id);
         }
         let answer = match (*instruction, id) {
-            (Instruction::CancelAll { market: Some(market) }, _)
-                if self.listings.market(market).is_err() =>
-            {
-                Err(Refusal::UnknownMarket { market })
-            }
-            (Instruction::CancelAll { market }, _) => Ok(InstructionResult::Cancelled {
-                orders: id.map_or(0, |id| self.cancel_all(context, id, market)),
-            }),
+            (Instruction::CancelAll { market }, _) => self.cancel_all(context, id, market),
             (Instruction::Place { order }, Some(id)) => self.place(context, id, order),
             (Instruction::Place { order }, None) => self.refuse_stranger(&order),
             (Instruction::Amend { order, price, size }, Some(id)) => {
-                self.amend(context, id, order, price, size)
+                self.amend(context, id, order, (price, size))
+            }
+            (Instruction::Modify { order, price, total, trigger }, Some(id)) => {
+                self.modify(context, id, order, Changes { price, total, trigger })
             }
             (Instruction::Cancel { order }, Some(id)) => self.cancel(context, id, order),
-            (Instruction::Amend { .. } | Instruction::Cancel { .. }, None)
-            | (Instruction::Modify { .. }, _) => Err(Refusal::UnknownOrder),
+            (_, None) => Err(Refusal::UnknownOrder),
         };
         answer.unwrap_or_else(|refusal| InstructionResult::Refused { refusal })
     }
@@ -73,127 +64,70 @@ impl Venue {
     }
 
     fn cancel(&mut self, context: &mut Context, id: AccountId, order: OrderRef) -> Answer {
-        let slot = self.orders.find(id, order).ok_or(Refusal::UnknownOrder)?;
+        let slot = self.find_open(context, id, order).ok_or(Refusal::UnknownOrder)?;
         self.cancel_order(context, slot, OrderChange::Cancelled);
         Ok(InstructionResult::Cancelled { orders: 1 })
     }
 
+    fn cancel_all(
+        &mut self,
+        context: &mut Context,
+        id: Option<AccountId>,
+        market: Option<MarketId>,
+    ) -> Answer {
+        market.map(|market| self.listings.market(market)).transpose()?;
+        let budget = &mut Budget::new(MAKERS_ASSURED);
+        let voided =
+            id.map(|id| self.void_orders(context, id, market, OrderChange::Cancelled, budget));
+        self.allowance.count_matching(budget);
+        Ok(InstructionResult::Cancelled { orders: voided.unwrap_or(0) })
+    }
+
     fn place(&mut self, context: &mut Context, id: AccountId, order: NewOrder) -> Answer {
         check_form(&order, self.listings.market(order.market)?)?;
-        if order.client_id.is_some_and(|it| self.orders.find(id, OrderRef::ClientId(it)).is_some())
-        {
+        let name = order.client_id.map(OrderRef::ClientId);
+        if name.and_then(|name| self.find_open(context, id, name)).is_some() {
             return Err(Refusal::ClientIdInUse);
         }
-        if can_rest(&order) || order.trigger.is_some() {
-            self.check_room(&self.accounts[id])?;
-        }
-        if order.trigger.is_some() {
-            self.check_value(&self.accounts[id], &order)?;
-            let open = OpenOrder { id: OrderId(self.orders.next_number()), order };
-            return Ok(self.hold(context, id, open, OrderChange::Opened));
-        }
-        let admitted = self.admit(id, order, None)?;
-        let number = OrderId(self.orders.next_number());
-        let (open, taken) = self.run(context, id, number, admitted);
-        if open.order.size > Size::ZERO {
-            self.announce_order(context, id, open, OrderChange::Opened);
+        self.make_room(context, id);
+        let unnumbered = Ticket { id: OrderId(0), order, filled: Size::ZERO, fired: false };
+        let (after, taken) = if order.trigger.is_some() {
+            self.check_value(id, &unnumbered)?;
+            self.check_room(id)?;
+            let held = Ticket { id: OrderId(self.orders.next_number()), ..unnumbered };
+            self.open_order(context, id, held);
+            (held, Taken::default())
+        } else {
+            self.meet_makers(id, |venue, budget| {
+                let mut admitted = venue.admit(context, id, unnumbered, None, budget)?;
+                if can_rest(&order) {
+                    venue.check_room(id)?;
+                }
+                admitted.ticket.id = OrderId(venue.orders.next_number());
+                Ok::<_, Refusal>(venue.run(context, id, admitted, budget))
+            })?
+        };
+        if after.order.size > Size::ZERO {
+            self.announce_order(context, id, after.view(), OrderChange::Opened);
         } else if taken.filled == Size::ZERO {
             return Err(taken.stopped.unwrap_or(Refusal::NoLiquidity));
+        } else if let Some(refusal) = &taken.stopped {
+            self.announce_order(context, id, after.view(), change_for(refusal));
         }
-        Ok(placed(open, &taken))
-    }
-
-    /// Refuses unless `account` may have one more open order.
-    fn check_room(&self, account: &Account) -> Result<(), Refusal> {
-        let open = account.open_orders;
-        Refusal::unless_within("open orders", open as usize + 1, ACCOUNT_ORDERS_MAX)?;
-        Refusal::unless_within("orders at the venue", self.orders.len() + 1, VENUE_ORDERS_MAX)?;
-        let needed = order_deposit(open + 1);
-        if needed == order_deposit(open) {
-            return Ok(());
-        }
-        let available = self.standing(account).solvency();
-        if available < needed { Err(Refusal::MarginShort { needed, available }) } else { Ok(()) }
-    }
-
-    fn hold(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        open: OpenOrder,
-        change: OrderChange,
-    ) -> InstructionResult {
-        self.open_order(context, id, open);
-        self.announce_order(context, id, open, change);
-        placed(open, &Taken::default())
-    }
-
-    fn amend(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        order: OrderRef,
-        price: Price,
-        size: Size,
-    ) -> Answer {
-        let slot = self.orders.find(id, order).filter(|slot| self.why_void(*slot).is_none());
-        let slot = slot.ok_or(Refusal::UnknownOrder)?;
-        let old = self.orders[slot].view();
-        let order = NewOrder { size, kind: repriced(old.order.kind, price), ..old.order };
-        check_form(&order, &self.listings[order.market])?;
-        self.check_value(&self.accounts[id], &order)?;
-        if order.kind == old.order.kind && size <= old.order.size {
-            let open = self.shrink_order(context, slot, old.order.size - size);
-            self.announce_order(context, id, open, OrderChange::Amended);
-            return Ok(placed(open, &Taken::default()));
-        }
-        if order.trigger.is_some() {
-            self.close_order(context, slot);
-            return Ok(self.hold(context, id, OpenOrder { order, ..old }, OrderChange::Amended));
-        }
-        let admitted = self.admit(id, order, Some(slot))?;
-        self.close_order(context, slot);
-        let (open, taken) = self.run(context, id, old.id, admitted);
-        let change = match &taken.stopped {
-            Some(refusal) => change_for(refusal),
-            None if open.order.size == Size::ZERO => OrderChange::Filled,
-            None => OrderChange::Amended,
-        };
-        self.announce_order(context, id, open, change);
-        Ok(placed(open, &taken))
-    }
-
-    /// Sends a held order to the book, and returns how many resting orders it met.
-    pub(super) fn trigger(&mut self, context: &mut Context, slot: Slot) -> usize {
-        let (id, held) = (self.orders[slot].account, self.orders[slot].view());
-        let gone = self.close_order(context, slot);
-        let mut order = NewOrder { trigger: None, ..held.order };
-        // A stop is most needed when the mark has jumped, so the band trims it and never refuses it.
-        let market = &self.listings[order.market];
-        if let OrderKind::Limit { price } | OrderKind::ImmediateOrCancel { price } = order.kind
-            && market.is_past_band(order.side, price)
-        {
-            order.kind = OrderKind::Market { slippage: market.terms.band };
-        }
-        let (open, change, met) = match self.admit(id, order, None) {
-            Ok(admitted) => {
-                let (open, taken) = self.run(context, id, held.id, admitted);
-                (open, taken.stopped.as_ref().map_or(OrderChange::Triggered, change_for), taken.met)
-            }
-            Err(refusal) => (gone, change_for(&refusal), 0),
-        };
-        self.announce_order(context, id, open, change);
-        met
+        Ok(placed(&after, &taken))
     }
 
     /// Checks a well-formed order against the market and the account, as if `replaced` were gone.
-    fn admit(
+    pub(super) fn admit(
         &mut self,
+        context: &mut Context,
         id: AccountId,
-        mut order: NewOrder,
+        mut ticket: Ticket,
         replaced: Option<Slot>,
+        budget: &mut Budget,
     ) -> Result<Admitted, Refusal> {
-        let limit = self.limit_for(&order)?;
+        let order = &mut ticket.order;
+        let limit = self.limit_for(order)?;
         if order.reduce_only {
             order.size =
                 order.size.min(self.accounts[id].position(order.market).reducible(order.side));
@@ -201,11 +135,15 @@ impl Venue {
                 return Err(Refusal::NothingToReduce);
             }
         }
-        self.check_value(&self.accounts[id], &order)?;
+        let order = ticket.order;
+        self.check_value(id, &ticket)?;
         if !order.reduce_only {
             self.check_margin(id, &order, limit, replaced)?;
         }
-        Ok(Admitted { order, limit })
+        if matches!(order.kind, OrderKind::PostOnly { .. }) {
+            self.check_no_cross(context, &order, limit, budget)?;
+        }
+        Ok(Admitted { ticket, limit })
     }
 
     /// The worst price that `order` may fill at, if the market can take it now.
@@ -224,19 +162,22 @@ impl Venue {
             return Err(Refusal::out_of_range("size at this price"));
         }
         let best = market.book.best(side.opposite());
-        match order.kind {
-            _ if best.is_none_or(|(price, _)| !is_within(side, price, limit)) => Ok(limit),
-            OrderKind::PostOnly { .. } => Err(Refusal::WouldCross),
-            _ => self.require_running().map(|()| limit),
+        let crosses = best.is_some_and(|(price, _)| is_within(side, price, limit));
+        if crosses && !matches!(order.kind, OrderKind::PostOnly { .. }) {
+            self.require_running()?;
         }
+        Ok(limit)
     }
 
-    fn check_value(&self, account: &Account, order: &NewOrder) -> Result<(), Refusal> {
+    /// An order is judged with what it has filled, and not again once it has fired.
+    pub(super) fn check_value(&self, id: AccountId, ticket: &Ticket) -> Result<(), Refusal> {
+        let Ticket { order, filled, fired, .. } = ticket;
         let price = limit_of(order.kind).or(order.trigger.map(trigger_mark));
         let price = price.unwrap_or(self.listings[order.market].mark());
         let minimum = self.terms.order_value_min;
-        let closes = || order.size == account.position(order.market).reducible(order.side);
-        if value_floor(order.size, price) < minimum && !closes() {
+        let closes =
+            || order.size == self.accounts[id].position(order.market).reducible(order.side);
+        if !fired && value_floor(order.size + *filled, price) < minimum && !closes() {
             return Err(Refusal::OrderTooSmall { minimum });
         }
         Ok(())
@@ -277,81 +218,36 @@ impl Venue {
     }
 
     /// Fills what it can and rests what it may. Returns the order as it then is on the book.
-    fn run(
+    pub(super) fn run(
         &mut self,
         context: &mut Context,
         id: AccountId,
-        number: OrderId,
-        Admitted { order, limit }: Admitted,
-    ) -> (OpenOrder, Taken) {
-        let NewOrder { market, side, size, .. } = order;
-        let taker =
-            Taker { id, order: Some(number), kind: FillKind::Order, market, side, size, limit };
-        let mut taken = self.take(context, &taker, &mut { Budget::ORDER });
-        let mut rest = NewOrder { size: size - taken.filled, ..order };
-        let waits = can_rest(&order) && rest.size > Size::ZERO;
-        if waits && taken.filled > Size::ZERO && taken.stopped.is_none() && !order.reduce_only {
-            taken.stopped = self.check_margin(id, &rest, limit, None).err();
+        Admitted { ticket, limit }: Admitted,
+        budget: &mut Budget,
+    ) -> (Ticket, Taken) {
+        let NewOrder { market, side, size, reduce_only, client_id, .. } = ticket.order;
+        let order = Some((ticket.id, client_id));
+        let taker = Taker { id, order, kind: FillKind::Order, market, side, size, limit };
+        let mut taken = self.take(context, &taker, budget);
+        let filled = ticket.filled + taken.filled;
+        let rest = Ticket { filled, ..ticket.with_size(size - taken.filled) };
+        let waits = can_rest(&rest.order) && rest.order.size > Size::ZERO;
+        if waits && taken.filled > Size::ZERO && taken.stopped.is_none() && !reduce_only {
+            taken.stopped = self.check_margin(id, &rest.order, limit, None).err();
         }
-        if waits && taken.stopped.is_none() {
-            self.open_order(context, id, OpenOrder { id: number, order: rest });
-        } else {
-            rest.size = Size::ZERO;
+        if !waits || taken.stopped.is_some() {
+            return (rest.with_size(Size::ZERO), taken);
         }
-        (OpenOrder { id: number, order: rest }, taken)
+        self.open_order(context, id, rest);
+        (rest, taken)
     }
 }
 
-/// What an account must be worth to have `open` orders.
-pub(crate) fn order_deposit(open: u32) -> Usd {
-    Usd(BUNDLE_DEPOSIT.0 * i128::from(open.saturating_sub(1) / BUNDLE_ORDERS))
-}
-
-fn placed(open: OpenOrder, taken: &Taken) -> InstructionResult {
+pub(super) fn placed(after: &Ticket, taken: &Taken) -> InstructionResult {
     let Taken { filled, notional, .. } = *taken;
-    InstructionResult::Placed { order: open.id, filled, notional, open: open.order.size }
+    InstructionResult::Placed { order: after.id, filled, notional, open: after.order.size }
 }
 
 fn can_rest(order: &NewOrder) -> bool {
     matches!(order.kind, OrderKind::Limit { .. } | OrderKind::PostOnly { .. })
-}
-
-fn trigger_mark(trigger: Trigger) -> Price {
-    let (Trigger::Stop { mark } | Trigger::TakeProfit { mark }) = trigger;
-    mark
-}
-
-fn repriced(kind: OrderKind, price: Price) -> OrderKind {
-    match kind {
-        OrderKind::Limit { .. } => OrderKind::Limit { price },
-        OrderKind::ImmediateOrCancel { .. } => OrderKind::ImmediateOrCancel { price },
-        OrderKind::PostOnly { .. } => OrderKind::PostOnly { price },
-        OrderKind::Market { .. } => kind,
-    }
-}
-
-/// Refuses numbers that are out of range, or off the market's ticks and lots.
-fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), Refusal> {
-    if market.status == wire::MarketStatus::Delisted {
-        return Err(Refusal::MarketDelisted);
-    }
-    let (tick, lot) = (market.terms.tick, market.terms.lot);
-    if !(Size(1)..=Size::MAX).contains(&order.size) {
-        return Err(Refusal::out_of_range("size"));
-    }
-    if order.size.0 % lot.0 != 0 {
-        return Err(Refusal::OffLot { lot });
-    }
-    if let Some(price) = limit_of(order.kind) {
-        check_price(price)?;
-        if !price.0.is_multiple_of(tick.0) {
-            return Err(Refusal::OffTick { tick });
-        }
-    }
-    if let OrderKind::Market { slippage } = order.kind
-        && !(Rate::ZERO..=Rate::ONE).contains(&slippage)
-    {
-        return Err(Refusal::out_of_range("slippage"));
-    }
-    order.trigger.map(trigger_mark).map_or(Ok(()), check_price)
 }

@@ -1,7 +1,9 @@
 //! Settling a trade, on the book or off it. What one side pays, the other side and the fund receive.
 
 use ledger::Context;
-use wire::{Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, Usd};
+use wire::{
+    ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, TradeId, Usd,
+};
 
 use crate::Venue;
 use crate::account::{AccountId, FUND};
@@ -22,9 +24,12 @@ pub(crate) struct Deal {
     pub maker: Party,
 }
 
+/// The venue's id for an order, and its owner's.
+pub(crate) type OrderIds = (OrderId, Option<ClientOrderId>);
+
 pub(crate) struct Party {
     pub id: AccountId,
-    pub order: Option<OrderId>,
+    pub order: Option<OrderIds>,
     pub fee: Usd,
 }
 
@@ -53,7 +58,9 @@ impl Venue {
         for (party, _) in deal.legs() {
             self.pay_funding(context, party.id, market);
         }
-        context.emit(Event::Trade { id: None, market, side, price, size, kind });
+        self.orders.trades += 1;
+        let id = Some(TradeId(self.orders.trades));
+        context.emit(Event::Trade { id, market, side, price, size, kind });
         for (party, side) in deal.legs() {
             self.fill(context, deal, party, side);
         }
@@ -61,7 +68,7 @@ impl Venue {
         if trades.len() == TRADES_KEPT {
             trades.pop_front();
         }
-        trades.push_back(Trade { stamp: self.now, side, price, size, kind });
+        trades.push_back(Trade { id, stamp: self.now, side, price, size, kind });
     }
 
     fn fill(&mut self, context: &mut Context, deal: &Deal, party: &Party, side: Side) {
@@ -84,12 +91,12 @@ impl Venue {
         let fill = Fill {
             market: deal.market,
             kind: deal.kind,
-            order: party.order,
+            order: party.order.map(|(id, _)| id),
             maker: side != deal.side,
             size,
             price: deal.price,
-            trade: None,
-            client_id: None,
+            trade: Some(TradeId(self.orders.trades)),
+            client_id: party.order.and_then(|(_, client_id)| client_id),
             notional,
             fee: party.fee,
             realised,

@@ -6,7 +6,7 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price};
+use wire::{ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Size, Stamp};
 
 use crate::account::AccountId;
 use crate::collections::Pages;
@@ -24,7 +24,20 @@ pub(crate) struct Order {
     pub arrival: u64,
     /// With `size` being what is left. It is on the book unless it has a trigger.
     pub terms: NewOrder,
+    pub filled: Size,
+    /// When it is next tried, if its trigger has fired and it is still held.
+    pub retry_at: Option<Stamp>,
     neighbours: [Chain; 2],
+}
+
+/// An order on its way to the book or back to being held.
+#[derive(Clone, Copy)]
+pub(crate) struct Ticket {
+    pub id: OrderId,
+    /// With `size` being what is left.
+    pub order: NewOrder,
+    pub filled: Size,
+    pub fired: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +65,8 @@ pub(crate) struct Orders {
     vacant: Option<Slot>,
     /// The last number given out.
     pub count: u64,
+    /// The last trade id given out.
+    pub trades: u64,
     #[borsh(skip)]
     by_id: Lookup<OrderId, Slot>,
     #[borsh(skip)]
@@ -64,7 +79,32 @@ impl Default for Cell {
     }
 }
 
+impl Ticket {
+    pub fn view(&self) -> OpenOrder {
+        OpenOrder { id: self.id, order: self.order }
+    }
+
+    pub fn with_size(&self, size: Size) -> Self {
+        Self { order: NewOrder { size, ..self.order }, ..*self }
+    }
+}
+
 impl Order {
+    /// An order that is on no list yet.
+    pub fn new(account: AccountId, ticket: Ticket, arrival: u64, retry_at: Option<Stamp>) -> Self {
+        let Ticket { id, order: terms, filled, .. } = ticket;
+        Self { account, id, arrival, terms, filled, retry_at, neighbours: Default::default() }
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        Ticket {
+            id: self.id,
+            order: self.terms,
+            filled: self.filled,
+            fired: self.retry_at.is_some(),
+        }
+    }
+
     pub fn view(&self) -> OpenOrder {
         OpenOrder { id: self.id, order: self.terms }
     }
@@ -86,7 +126,8 @@ pub(crate) fn limit_of(kind: OrderKind) -> Option<Price> {
 
 impl BorshDeserialize for Orders {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (cells, vacant, count) = <(Pages<Cell, _>, _, _)>::deserialize_reader(reader)?;
+        let (cells, vacant, count, trades) =
+            <(Pages<Cell, _>, _, _, _)>::deserialize_reader(reader)?;
         let (mut by_id, mut by_client_id) = (Lookup::default(), Lookup::default());
         for (cell, slot) in cells.iter().zip((0..).map(Slot)) {
             let Cell::Taken(order) = cell else { continue };
@@ -95,7 +136,7 @@ impl BorshDeserialize for Orders {
                 by_client_id.restore((order.account, client_id), slot)?;
             }
         }
-        Ok(Self { cells, vacant, count, by_id, by_client_id })
+        Ok(Self { cells, vacant, count, trades, by_id, by_client_id })
     }
 }
 
@@ -153,9 +194,7 @@ impl Orders {
     }
 
     /// Keeps an order that is on no list yet.
-    pub fn insert(&mut self, account: AccountId, open: OpenOrder, arrival: u64) -> Slot {
-        let neighbours = Default::default();
-        let order = Order { account, id: open.id, arrival, terms: open.order, neighbours };
+    pub fn insert(&mut self, order: Order) -> Slot {
         let slot = self.vacant.unwrap_or_else(|| Slot(self.cells.push(Cell::default())));
         let Cell::Vacant { next } = std::mem::replace(&mut self.cells[slot.0], Cell::Taken(order))
         else {
@@ -197,9 +236,12 @@ impl Orders {
         }
     }
 
-    pub fn walk(&self, list: List, ends: Chain) -> impl Iterator<Item = &Order> {
-        let next = move |slot: &Slot| self[*slot].neighbours[list as usize].last;
-        std::iter::successors(ends.first, next).map(|slot| &self[slot])
+    pub fn after(&self, list: List, slot: Slot) -> Option<Slot> {
+        self[slot].neighbours[list as usize].last
+    }
+
+    pub fn walk(&self, list: List, ends: Chain) -> impl Iterator<Item = Slot> {
+        std::iter::successors(ends.first, move |slot| self.after(list, *slot))
     }
 }
 

@@ -2,34 +2,45 @@
 //! margin and the feeds in step.
 
 use ledger::Context;
-use wire::{Event, MarketId, NewOrder, OpenOrder, OrderChange, Size};
+use wire::{Event, Level, NewOrder, OpenOrder, OrderChange, Size};
 
-use super::orders::{List, Slot};
+use super::orders::{List, Order, Slot, Ticket};
+use super::stops::Due;
 use crate::Venue;
 use crate::account::AccountId;
-use crate::budget::Budget;
 
 impl Venue {
-    /// Puts an order on the book, or holds it for its trigger. The caller announces it.
-    pub(super) fn open_order(&mut self, context: &mut Context, id: AccountId, open: OpenOrder) {
-        let NewOrder { market, side, size, reduce_only, trigger, .. } = open.order;
-        let arrival = self.orders.next_number();
-        let slot = self.orders.insert(id, open, arrival);
-        let mut quote = self.accounts[id].quote(market);
+    /// Puts an order on the book, or holds it if it has a trigger. The caller announces it.
+    pub(super) fn open_order(&mut self, context: &mut Context, id: AccountId, ticket: Ticket) {
+        let NewOrder { market, side, trigger, .. } = ticket.order;
+        let retry_at = (ticket.fired && trigger.is_some()).then(|| self.retry_time(id, market));
+        let order = Order::new(id, ticket, self.orders.next_number(), retry_at);
+        if let Some(Level { price, size }) = self.insert_order(order) {
+            context.emit(Event::Level { market, side, price, size });
+        }
+    }
+
+    /// Returns the order's level of the book, if it is on the book.
+    pub(super) fn insert_order(&mut self, order: Order) -> Option<Level> {
+        let NewOrder { market, side, size, reduce_only, .. } = order.terms;
+        let slot = self.orders.insert(order);
+        let (account, market) = (&mut self.accounts[order.account], &mut self.listings[market]);
+        let mut quote = account.quote(market.terms.id);
         self.orders.append(List::Account, &mut quote.orders, slot);
-        let book = &mut self.listings[market].book;
-        if let Some(trigger) = trigger {
-            book.hold(&self.orders[slot], trigger, slot);
-        } else if let Some(price) = self.orders[slot].resting_price() {
-            let total = book.add(&mut self.orders, slot, price);
-            context.emit(Event::Level { market, side, price, size: total });
+        let level = order.resting_price().map(|price| {
             if !reduce_only {
                 quote.reserve(side, size, price);
             }
+            Level { price, size: market.book.add(&mut self.orders, slot, price) }
+        });
+        if level.is_none() {
+            let due = Due::at(market.mark(), self.now);
+            market.book.stops.hold(&order, slot, due);
         }
-        let account = &mut self.accounts[id];
+        quote.open += 1;
         account.open_orders += 1;
         account.set_quote(quote, &self.listings);
+        level
     }
 
     /// Takes `by` off an order, which is gone when nothing is left. The caller announces it.
@@ -44,22 +55,29 @@ impl Venue {
         let NewOrder { market, side, size: left, reduce_only, trigger, .. } = order.terms;
         let account = &mut self.accounts[order.account];
         let mut quote = account.quote(market);
+        let is_open = quote.why_void(order.arrival).is_none();
         if let Some(price) = order.resting_price() {
             let total = self.listings[market].book.shrink(&mut self.orders, slot, price, by);
             context.emit(Event::Level { market, side, price, size: total });
-            if !reduce_only {
-                quote.reserve(side, -by, price);
+            if is_open && !reduce_only {
+                // In two parts, so that rounding at a price off the tick leaves nothing behind.
+                quote.reserve(side, -(left + by), price);
+                quote.reserve(side, left, price);
             }
         }
         if left == Size::ZERO {
-            if let Some(trigger) = trigger {
-                self.listings[market].book.let_go(&order, trigger);
+            if trigger.is_some() {
+                self.listings[market].book.stops.let_go(&order);
             }
             self.orders.unlink(List::Account, &mut quote.orders, slot);
             self.orders.remove(slot);
-            account.open_orders -= 1;
+            quote.open -= u32::from(is_open);
+            account.open_orders -= u32::from(is_open);
         }
         account.set_quote(quote, &self.listings);
+        if account.claims == 0 && account.quotes().is_empty() {
+            self.touch(order.account);
+        }
         order.view()
     }
 
@@ -82,41 +100,5 @@ impl Venue {
         let id = self.orders[slot].account;
         let order = self.close_order(context, slot);
         self.announce_order(context, id, order, change);
-    }
-
-    /// Cancels an account's orders in one market or in all, and returns how many there were.
-    pub(super) fn cancel_all(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        market: Option<MarketId>,
-    ) -> u32 {
-        let before = self.accounts[id].open_orders;
-        let oldest = |account: &crate::account::Account| match market {
-            Some(market) => account.quote(market).orders.first,
-            None => account.quotes().first()?.orders.first,
-        };
-        while let Some(slot) = oldest(&self.accounts[id]) {
-            self.cancel_order(context, slot, OrderChange::Cancelled);
-        }
-        before - self.accounts[id].open_orders
-    }
-
-    /// Cancels an account's voided orders, and returns whether the last of them is gone.
-    pub(super) fn cancel_voided(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        budget: &mut Budget,
-    ) -> bool {
-        loop {
-            let mut oldest = self.accounts[id].quotes().iter().filter_map(|it| it.orders.first);
-            let voided = oldest.find_map(|slot| Some((slot, self.why_void(slot)?)));
-            let Some((slot, change)) = voided else { return true };
-            if !budget.step() {
-                return false;
-            }
-            self.cancel_order(context, slot, change);
-        }
     }
 }

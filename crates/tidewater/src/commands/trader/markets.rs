@@ -113,7 +113,7 @@ impl Trades {
         let client = self.target.connect()?;
         let market = Catalog::read(&client).await.market(&self.market)?.id;
         let trades = client.venue().trades(market).await?.value;
-        let row = |Trade { stamp, side, price, size, kind }: &_| {
+        let row = |Trade { stamp, side, price, size, kind, .. }: &_| {
             [super::show::time(*stamp), word(side), price.to_string(), size.to_string(), word(kind)]
         };
         output.show(

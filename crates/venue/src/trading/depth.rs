@@ -1,0 +1,125 @@
+//! Telling resting orders that could fill from those that could not, without trading.
+//!
+//! A book may show orders that would be cancelled if they were met. Such an order must not turn a
+//! post-only quote away or set the funding rate, so both look at makers as a taker would.
+
+use std::collections::BTreeMap;
+
+use ledger::Context;
+use wire::{FillKind, MICRO, MarketId, NewOrder, OrderChange, Price, Refusal, Side, Size};
+
+use super::matching::Taker;
+use super::orders::Slot;
+use crate::account::FUND;
+use crate::budget::Budget;
+use crate::funding::IMPACT_NOTIONAL;
+use crate::listings::is_within;
+use crate::math::mul_div_ceil;
+use crate::{MAKERS_MAX, Venue};
+
+impl Venue {
+    /// How much of `wanted` the order in `slot` could fill, or why it would be cancelled instead.
+    fn fillable(&mut self, slot: Slot, price: Price, wanted: Size) -> Result<Size, OrderChange> {
+        let NewOrder { market, side, .. } = self.orders[slot].terms;
+        // The fund has no resting orders, so it stands for any other account.
+        let taker = Taker {
+            id: FUND,
+            order: None,
+            kind: FillKind::Order,
+            market,
+            side: side.opposite(),
+            size: wanted,
+            limit: price,
+        };
+        self.offer(&taker, wanted, slot, price).map(|deal| deal.size)
+    }
+
+    /// Refuses a post-only order that would fill. Makers in its way that could not fill are cancelled.
+    pub(super) fn check_no_cross(
+        &mut self,
+        context: &mut Context,
+        order: &NewOrder,
+        limit: Price,
+        budget: &mut Budget,
+    ) -> Result<(), Refusal> {
+        while let Some((price, slot)) = self.listings[order.market].book.best(order.side.opposite())
+            && is_within(order.side, price, limit)
+        {
+            let Err(change) = self.fillable(slot, price, order.size) else {
+                return Err(Refusal::WouldCross);
+            };
+            if !budget.step() {
+                return Err(Refusal::MarketBusy);
+            }
+            self.cancel_order(context, slot, change);
+        }
+        Ok(())
+    }
+
+    /// Makes a sample of every market's premium due, unless the last round is still going on.
+    pub(crate) fn begin_samples(&mut self) {
+        if self.timers.unsampled == 0 {
+            self.timers.unsampled = self.listings.markets.len() as u16;
+        }
+    }
+
+    pub(crate) fn take_samples(&mut self, context: &mut Context, budget: &mut Budget) {
+        while self.timers.unsampled > 0 && !budget.is_spent() {
+            self.timers.unsampled -= 1;
+            let market = MarketId(self.timers.unsampled);
+            if self.listings[market].is_open() {
+                let [bid, ask] = [Side::Buy, Side::Sell]
+                    .map(|side| self.impact_price(context, market, side, budget));
+                self.listings[market].sample_premium(bid, ask);
+            }
+        }
+    }
+
+    /// The average price of the best [`IMPACT_NOTIONAL`] that could fill on `side`, if there is that
+    /// much. It looks only if the best price is beyond the mark, as no other gives a premium.
+    fn impact_price(
+        &mut self,
+        context: &mut Context,
+        market: MarketId,
+        side: Side,
+        budget: &mut Budget,
+    ) -> Option<Price> {
+        let (mark, lot) = (self.listings[market].mark(), self.listings[market].terms.lot);
+        let mut next = self.listings[market].book.best(side);
+        next = next.filter(|(best, _)| !is_within(side, *best, mark));
+        let (mut left, mut size, mut cost) = (IMPACT_NOTIONAL.0 * MICRO, 0, 0);
+        let mut reduced = BTreeMap::new();
+        for _ in 0..MAKERS_MAX {
+            let (price, slot) = next?;
+            budget.spend(1);
+            next = self.listings[market].book.after(&self.orders, slot, price);
+            let (owner, reduce_only) =
+                (self.orders[slot].account, self.orders[slot].terms.reduce_only);
+            let needed = mul_div_ceil(left, 1, price.wide());
+            let wanted = Size(needed.min(Size::MAX.wide()) as i64).max(lot);
+            let mut firm = match self.fillable(slot, price, wanted) {
+                Ok(firm) => firm,
+                // These pass by themselves, and nobody has asked to trade.
+                Err(OrderChange::LinkStale | OrderChange::PricesStale) => continue,
+                Err(change) => {
+                    self.cancel_order(context, slot, change);
+                    continue;
+                }
+            };
+            // One position stands behind all of an account's reduce-only orders.
+            if reduce_only {
+                let position = self.accounts[owner].position(market).reducible(side);
+                let unused = reduced.entry(owner).or_insert(position);
+                firm = firm.min(*unused);
+                *unused -= firm;
+            }
+            let part = firm.wide().min(needed);
+            (size, cost) = (size + part, cost + part * price.wide());
+            left -= part * price.wide();
+            if left <= 0 {
+                return Some(Price((cost / size) as u64));
+            }
+        }
+        None
+    }
+}
