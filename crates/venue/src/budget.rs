@@ -30,6 +30,7 @@ pub(crate) enum Task {
     Delisting,
     Repayment,
     Collection,
+    Calls,
     Triggers,
     Cancels,
 }
@@ -48,6 +49,7 @@ const WEIGHTS: &[(Task, u64)] = &[
     (Task::Delisting, 1),
     (Task::Repayment, 1),
     (Task::Collection, 1),
+    (Task::Calls, 1),
     (Task::Triggers, 2),
     (Task::Cancels, 2),
 ];
@@ -63,6 +65,9 @@ const BANKRUPTCY_STEPS: u32 = 4_096;
 const ACCOUNT_MAKERS_MAX: u32 = MAKERS_MAX;
 /// ...and the same for all accounts together.
 const BLOCK_MAKERS_MAX: u32 = 4 * ACCOUNT_MAKERS_MAX;
+
+/// Looking at this many accounts takes about as long as one fill.
+pub(crate) const VISITS_PER_STEP: usize = 16;
 
 /// The block's allowance for background work, and the matching that it has done.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -193,6 +198,11 @@ impl Budget {
 
     pub fn spend(&mut self, steps: usize) {
         self.spent = self.spent.saturating_add(steps.try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Charges a round of all accounts for judging the one at `place`.
+    pub fn spend_on_visit(&mut self, place: u32) {
+        self.spend(usize::from(place.is_multiple_of(VISITS_PER_STEP as u32)));
     }
 
     /// Spends one step, if there is one.

@@ -95,7 +95,7 @@ pub enum Refusal {
     ClientIdInUse,
     #[error("the account is being liquidated; add collateral or wait")]
     InLiquidation,
-    #[error("the order met as many resting orders as it may, and none could fill; try again")]
+    #[error("the market is busy closing bankrupt accounts or removing orders; try again")]
     MarketBusy,
     #[error("the pool holds only {available} of this asset; try again, or choose another")]
     PoolShort { available: Amount },
@@ -161,7 +161,7 @@ pub enum ProofFault {
     OldVersion,
 }
 
-/// In JSON a refusal carries its `message`, wherever it is nested.
+/// In JSON a refusal carries its `message`, and `retryable` if it is, wherever it is nested.
 impl Serialize for Refusal {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         #[derive(Serialize)]
@@ -169,8 +169,11 @@ impl Serialize for Refusal {
             #[serde(flatten, serialize_with = "Refusal::serialize")]
             refusal: &'a Refusal,
             message: String,
+            #[serde(skip_serializing_if = "std::ops::Not::not")]
+            retryable: bool,
         }
-        Explained { refusal: self, message: self.to_string() }.serialize(serializer)
+        Explained { refusal: self, message: self.to_string(), retryable: self.is_retryable() }
+            .serialize(serializer)
     }
 }
 

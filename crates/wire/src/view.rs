@@ -303,7 +303,7 @@ pub enum Pause {
 }
 
 /// The venue as a risk desk sees it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
     pub accounts: u64,
@@ -324,7 +324,7 @@ pub struct Risk {
     pub written_down: Usd,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct AssetRisk {
     pub asset: AssetId,
@@ -334,6 +334,14 @@ pub struct AssetRisk {
     pub pool: Amount,
     pub seizures_in_flight: Amount,
     pub expiries: Vec<Expiring>,
+    pub supply_cap: Amount,
+    /// What is left under the cap for newcomers.
+    pub room: Amount,
+    /// Deposits to the fund that count once the cap is raised.
+    pub deposits_waiting: Amount,
+    /// The size of the pool's outflow bucket, and what may leave now.
+    pub outflow_limit: Amount,
+    pub outflow_available: Amount,
 }
 
 /// `amount` is claimed on liens that expire within `within`.

@@ -17,6 +17,8 @@ fn healthy() -> Facts {
             executed: BlockInfo { stamp: Stamp(60_000_000), ..BlockInfo::default() },
             waiting_for: vec![],
             lacks_link_key: false,
+            lost_data: false,
+            damaged_files: vec![],
         };
         let link = |peer| {
             let view = link::Link::new(&deployment, id, peer).view(&BlockInfo::default());
@@ -27,6 +29,7 @@ fn healthy() -> Facts {
             replicas: info.replicas.clone(),
             operators: info.operators,
             links,
+            protocol: deployment.protocol,
             restores: vec![],
         };
         LedgerFacts {

@@ -233,14 +233,31 @@ impl Desk {
         self.run('o', Action::Operate { operation: Box::new(operation) })
     }
 
+    /// Runs a block. If it finds prices suspect, the operators confirm them and another is run.
+    pub fn confirm_prices(&mut self) {
+        self.tick();
+        let confirmation = |event: &Event| match *event {
+            Event::Doubt { of, doubt: Some(Doubt::Suspect { reported: price }) } => {
+                let operation = Box::new(Operation::ConfirmPrice { of, price });
+                Some((key('o'), Action::Operate { operation }))
+            }
+            _ => None,
+        };
+        let confirmations = Vec::from_iter(self.events.iter().filter_map(confirmation));
+        if !confirmations.is_empty() {
+            assert!(self.block_after(PACE, confirmations).iter().all(Result::is_ok));
+            self.tick();
+        }
+    }
+
     pub fn mark(&mut self, price: &str) {
         self.marks[BTC.index()] = n(price);
-        self.tick();
+        self.confirm_prices();
     }
 
     pub fn price(&mut self, asset: AssetId, price: &str) {
         self.prices[asset.index()] = n(price);
-        self.tick();
+        self.confirm_prices();
     }
 
     pub fn set_link(&mut self, asset: AssetId, fresh: bool) {
@@ -271,6 +288,10 @@ impl Desk {
         let (owner, asset, expiry) = (key(name), AssetId(lien.ledger.0 - 1), self.height_in(life));
         self.inbox
             .push((lien.ledger, Message::Locked { lien, owner, asset, added: n(amount), expiry }));
+    }
+
+    pub fn set_cap(&mut self, asset: AssetId, cap: &str) {
+        self.operate(Operation::SetSupplyCap { asset, cap: n(cap) }).unwrap();
     }
 
     pub fn fund_pool(&mut self, asset: AssetId, amount: &str) {
@@ -315,7 +336,7 @@ impl Desk {
         amount: Option<&str>,
     ) -> Result<Amount, Refusal> {
         match self.run(name, Action::Release { lien, amount: amount.map(n) })? {
-            Done::Dropped { amount, .. } => Ok(amount),
+            Done::Released { amount, .. } => Ok(amount),
             other => panic!("{other:?}"),
         }
     }

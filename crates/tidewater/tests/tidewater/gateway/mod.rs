@@ -1,8 +1,10 @@
 //! A gateway in front of a real cluster.
 
 mod feeds;
+mod guards;
 mod history;
 mod http;
+mod lies;
 mod stream;
 mod tls;
 pub mod web;
