@@ -146,6 +146,19 @@ impl Trader {
         self.open(Instruction::Place { order }).await
     }
 
+    /// Changes those of an order's price, total size and trigger that are given. The total counts
+    /// what has filled.
+    pub async fn modify(
+        &self,
+        order: OrderRef,
+        price: Option<Price>,
+        total: Option<Size>,
+        trigger: Option<Price>,
+    ) -> Result<Placed> {
+        self.open(Instruction::Modify { order, price, total, trigger }).await
+    }
+
+    /// Sets the price and the size left, cut so that fills on the way never make the order larger.
     pub async fn amend(&self, order: OrderRef, price: Price, size: Size) -> Result<Placed> {
         self.open(Instruction::Amend { order, price, size }).await
     }

@@ -14,7 +14,6 @@ use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
-use crate::upgrade::same;
 use crate::warm::prefetch;
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
@@ -305,8 +304,8 @@ impl Venue {
         for id in std::mem::take(&mut self.accounts.emptied) {
             let account = &self.accounts[id];
             let is_done = account.is_empty() && self.write_downs.owed_to(id) == Usd::ZERO;
-            if is_done && account.key != Key::FUND && account.voided.is_none() {
-                self.set_switch(Some(id), None).expect("a switch can always be disarmed");
+            if is_done && account.key != Key::FUND && account.quotes.is_empty() {
+                self.move_switch(id, None);
                 self.accounts.close(id);
             }
         }

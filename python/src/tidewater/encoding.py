@@ -92,6 +92,9 @@ _instruction = _choice(
     amend=_record(order=_order_ref, price=_price, size=_size),
     cancel=_record(order=_order_ref),
     cancel_all=_record(market=_optional(_u16)),
+    modify=_record(
+        order=_order_ref, price=_optional(_price), total=_optional(_size), trigger=_optional(_price)
+    ),
 )
 _action = _choice(
     mint=_record(asset=_u16, grants=_list(_record(to=_key, amount=_amount))),

@@ -149,6 +149,8 @@ class Account(Model):
     positions: list[Position]
     claims: list[Claim]
     orders: list[OpenOrder]
+    fired: list[int] = []
+    """The ids of the stops and take-profits that have fired, and are still trying to fill."""
     cancel_at: int | None
 
 

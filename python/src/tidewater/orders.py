@@ -41,11 +41,28 @@ def place(
 
 
 def amend(
-    order: int | None = None, *, price: Number, size: Number, client_id: int | None = None
+    order: int | None = None,
+    *,
+    price: Number | None = None,
+    total: Number | None = None,
+    trigger: Number | None = None,
+    size: Number | None = None,
+    client_id: int | None = None,
 ) -> Json:
-    """Sets an order's price and the size left. Name it by `order` or by `client_id`."""
+    """Changes what is given of an order that is named by `order` or by `client_id`.
+
+    `total` counts what has filled, so it means the same whatever fills meanwhile. `size` is the
+    most to leave instead, and needs a `price`. `trigger` moves a stop or a take-profit.
+    """
+    named = _reference(order, client_id)
+    if size is None:
+        changes = {"price": price, "total": total, "trigger": trigger}
+        texts = {k: None if v is None else decimal_text(v) for k, v in changes.items()}
+        return {"type": "modify", "order": named, **texts}
+    if price is None or total is not None or trigger is not None:
+        raise ValueError("`size` goes with `price` alone; use `total` with other changes")
     change = {"price": decimal_text(price), "size": decimal_text(size)}
-    return {"type": "amend", "order": _reference(order, client_id), **change}
+    return {"type": "amend", "order": named, **change}
 
 
 def cancel(order: int | None = None, *, client_id: int | None = None) -> Json:

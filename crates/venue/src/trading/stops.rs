@@ -101,7 +101,8 @@ impl Stops {
         for wait in WAITS {
             self.first_due(wait, due).into_iter().for_each(|account| self.enqueue(account));
         }
-        let account = self.queue.first_from(&self.next).or_else(|| self.queue.first())?;
+        let later = self.queue.get_next(&self.next).map(|(account, ())| *account);
+        let account = later.or_else(|| self.queue.first())?;
         self.next = AccountId(account.0 + 1);
         Some(account)
     }

@@ -85,6 +85,7 @@ pub struct Desk {
     pub inbox: Vec<(LedgerId, Message)>,
     /// Of the last block.
     pub events: Vec<Event>,
+    pub work: ledger::Work,
     /// Of every block.
     pub sent: Vec<Message>,
     pub shadow: Option<Shadow>,
@@ -126,6 +127,7 @@ impl Desk {
             dead_feeds: false,
             inbox: vec![],
             events: vec![],
+            work: Default::default(),
             sent: vec![],
             shadow: Some(Shadow::default()),
             liens: 0,
@@ -189,7 +191,7 @@ impl Desk {
         let (mut context, inbox) = (self.context(), std::mem::take(&mut self.inbox));
         let mut outcomes = self.venue.execute(&mut context, &inbox, &Vec::from_iter(&commands));
         outcomes.truncate(asked);
-        self.events = context.events;
+        (self.events, self.work) = (context.events, context.work);
         self.sent.extend(context.sent.into_iter().map(|(_, message)| message));
         if let Some(mut shadow) = self.shadow.take() {
             shadow.follow(self);

@@ -1,6 +1,7 @@
 //! The venue, driven block by block through its public interface.
 
 mod abuse;
+mod amendments;
 mod caps;
 mod desk;
 mod examples;
@@ -14,6 +15,9 @@ mod operators;
 mod orders;
 mod outages;
 mod payouts;
+mod phantoms;
 mod releases;
 mod shadow;
+mod stops;
 mod usual;
+mod work;

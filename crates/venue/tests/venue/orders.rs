@@ -7,7 +7,7 @@ use wire::*;
 use crate::desk::*;
 
 /// `A` has 9,800 of credit, and `B` and `C` are rich.
-fn traders() -> Desk {
+pub fn traders() -> Desk {
     let mut desk = Desk::new();
     desk.lock('A', USD, "10000");
     desk.lock('B', USD, "10000000");
@@ -19,7 +19,7 @@ fn of_kind(side: Side, size: &str, kind: OrderKind) -> NewOrder {
     NewOrder::new(BTC, side, n(size), kind)
 }
 
-fn amend(order: OrderId, size: &str, price: &str) -> Instruction {
+pub fn amend(order: OrderId, size: &str, price: &str) -> Instruction {
     Instruction::Amend { order: OrderRef::Id(order), price: n(price), size: n(size) }
 }
 
@@ -265,7 +265,7 @@ fn a_dead_mans_switch_voids_every_order_at_once_however_many() {
     assert_eq!(desk.account('B').orders.len(), 2_000);
 
     let (newer, ..) = desk.place('B', limit(Sell, "1", "101")).unwrap();
-    assert!(desk.account('B').orders.len() > 1_000, "one block cancels only so many");
+    assert!(desk.risk().open_orders > 900, "one block removes only so many");
     assert_eq!(code(desk.place('A', limit(Buy, "1", "100"))), "ok");
     assert_eq!(desk.trades(), []);
     desk.finish_work();
@@ -310,7 +310,8 @@ fn an_account_may_have_a_hundred_thousand_orders_and_no_more() {
     assert_eq!(desk.risk().open_orders, 100_000);
     assert_eq!(code(desk.place('B', limit(Buy, "1", "90"))), "past_limit");
     desk.mark("90");
-    assert_eq!(desk.place('C', market_order(Sell, "20000")).unwrap().1, n("10000"));
+    assert_eq!(desk.place('C', market_order(Sell, "20000")).unwrap().1, n("1000"));
+    assert_eq!(desk.order_changes('C'), [OrderChange::MatchLimit]);
 }
 
 #[test]
@@ -332,4 +333,85 @@ fn a_preview_shows_margin_and_liquidation_price_and_changes_nothing() {
 
     desk.place('A', market_order(Buy, "1000")).unwrap();
     assert_eq!(desk.account('A'), bought.after);
+}
+
+#[test]
+fn a_switch_is_at_most_366_days_ahead() {
+    let mut desk = traders();
+    let mut set = |after| code(desk.run('A', Action::DeadMansSwitch { account: None, after }));
+    let year = Span::hours(366 * 24);
+    assert_eq!(
+        [year, Span(year.0 + 1), Span(u64::MAX)].map(|it| set(Some(it))),
+        ["ok", "invalid", "invalid"]
+    );
+    assert_eq!(desk.account('A').cancel_at, Some(Stamp(desk.now.0 + year.0 - 2 * PACE.0)));
+}
+
+#[test]
+fn each_fill_names_its_trade_and_its_owners_id_for_the_order() {
+    let mut desk = traders();
+    let named = |id, order| NewOrder { client_id: Some(ClientOrderId([id; 16])), ..order };
+    desk.place('B', named(1, limit(Sell, "1", "100"))).unwrap();
+    desk.place('C', limit(Sell, "1", "100")).unwrap();
+    desk.place('A', named(2, market_order(Buy, "2"))).unwrap();
+    let ids = desk.events.iter().filter_map(|event| match event {
+        Event::Fill { fill, .. } => Some((fill.trade?.0, fill.client_id.map(|it| it.0[0]))),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(ids), [(1, Some(2)), (1, Some(1)), (2, Some(2)), (2, None)]);
+    let Ok(View::Trades(trades)) = desk.query(Query::Trades { market: BTC }) else { panic!() };
+    assert_eq!(Vec::from_iter(trades.iter().map(|it| it.id)), [Some(TradeId(1)), Some(TradeId(2))]);
+}
+
+#[test]
+fn a_tick_wider_than_the_band_is_waived_so_that_holders_can_close() {
+    let mut desk = Desk::with(|it| it.markets[0].tick = n("5")).with_long(USD, "1000", "3", DAY);
+    assert_eq!(desk.place('A', limit(Sell, "3", "101")), Err(Refusal::OffTick { tick: n("5") }));
+    for mark in [
+        "81", "66", "54", "44", "36", "29", "24", "20", "17", "14", "12", "10", "8.5", "7", "6",
+        "5", "4.2",
+    ] {
+        desk.mark(mark);
+    }
+    desk.place('A', limit(Sell, "3", "4.200001")).unwrap();
+    assert_eq!(desk.place('B', market_order(Buy, "3")).unwrap().1, n("3"));
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("0"), n("-287.399997")));
+}
+
+#[test]
+fn every_order_and_agent_needs_a_deposit_and_goes_when_that_does() {
+    let mut desk = Desk::new();
+    let lien = desk.lock('A', USD, "1");
+    let held =
+        NewOrder { trigger: Some(Trigger::Stop { mark: n("50") }), ..market_order(Sell, "1") };
+    let short = Refusal::MarginShort { needed: n("1.05"), available: n("1") };
+    assert!((0..6).all(|_| desk.place('A', held).is_ok()));
+    assert_eq!(desk.place('A', held), Err(short.clone()));
+    let mut approve = |number: u8| {
+        let agent = SecretKey::from_phrase(&number.to_string()).public();
+        desk.run('A', Action::ApproveAgent { agent, life: Some(DAY) })
+    };
+    assert!((0..6).all(|number| approve(number).is_ok()));
+    assert_eq!(approve(6), Err(short));
+
+    let held = |desk: &Desk| (desk.account('A').orders.len(), desk.account('A').agents.len());
+    desk.release('A', lien, Some("0.55")).unwrap();
+    assert_eq!(held(&desk), (6, 6));
+    desk.release('A', lien, Some("0.01")).unwrap();
+    assert_eq!(held(&desk), (0, 0));
+    desk.finish_work();
+    assert_eq!(desk.order_changes('A'), [OrderChange::MarginShort; 6]);
+    assert_eq!(desk.risk().open_orders, 0);
+}
+
+#[test]
+fn orders_go_when_the_lien_behind_them_lapses() {
+    let mut desk = Desk::new();
+    desk.lock_for('A', USD, "100", Span::hours(2));
+    let held =
+        NewOrder { trigger: Some(Trigger::Stop { mark: n("50") }), ..market_order(Sell, "1") };
+    desk.run('A', trade([Instruction::Place { order: held }; 100])).unwrap();
+    assert_eq!(desk.risk().open_orders, 100);
+    desk.wait(Span::hours(2));
+    assert_eq!((desk.risk().open_orders, desk.risk().accounts), (0, 0));
 }

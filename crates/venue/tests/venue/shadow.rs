@@ -1,7 +1,7 @@
 //! Rebuilds every account and book from events alone, and after each block checks that the venue's
 //! views agree, that money is conserved, and that no breach went unannounced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::Rules;
 use wire::*;
@@ -30,6 +30,7 @@ struct Rebuilt {
     claims: BTreeMap<LienId, (Amount, Height)>,
     seizures: BTreeMap<SeizureId, Seizure>,
     orders: BTreeMap<OrderId, NewOrder>,
+    void: BTreeSet<OrderId>,
     announced: bool,
 }
 
@@ -85,6 +86,11 @@ impl Shadow {
                 let orders = &mut self.of(account).orders;
                 orders.remove(&order.id);
                 orders.extend((order.order.size > Size::ZERO).then_some((order.id, order.order)));
+            }
+            Event::OrdersVoided { account, market, .. } => {
+                let Rebuilt { orders, void, .. } = self.of(account);
+                let voided = orders.iter().filter(|it| market.is_none_or(|id| id == it.1.market));
+                void.extend(voided.map(|(id, _)| *id));
             }
             Event::Level { market, side, price, size } => {
                 self.levels.remove(&(market, side, price));
@@ -191,6 +197,7 @@ impl Shadow {
 
 impl Rebuilt {
     fn fill(&mut self, fill: &Fill) {
+        assert!(fill.order.is_none_or(|id| !self.void.contains(&id)), "a void order filled");
         self.cash += fill.realised - fill.fee;
         let (size, cost, funding) = self.positions.remove(&fill.market).unwrap_or_default();
         let (size, cost) = (size + fill.size, cost + fill.notional + fill.realised);
@@ -214,6 +221,10 @@ impl Rebuilt {
         assert_eq!(
             BTreeMap::from_iter(account.orders.iter().map(|it| (it.id, it.order))),
             self.orders
+                .iter()
+                .filter(|it| !self.void.contains(it.0))
+                .map(|(id, it)| (*id, *it))
+                .collect()
         );
 
         let (mut balance, mut maintenance) = (self.cash, Usd::ZERO);

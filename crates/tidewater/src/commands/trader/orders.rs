@@ -114,7 +114,8 @@ fn report(placed: Placed, asked: Size, output: Output) -> Outcome {
     ];
     let parts: Vec<_> = parts.into_iter().filter(|it| it.0 > Size::ZERO).map(|it| it.1).collect();
     let data = json!({ "order": order, "filled": filled, "notional": notional, "open": open });
-    output.show(&data, format!("Order {order}: {}.", parts.join(", ")))
+    let text = if parts.is_empty() { "nothing is left".to_owned() } else { parts.join(", ") };
+    output.show(&data, format!("Order {order}: {text}."))
 }
 
 /// Reads the venue's number for an order, or the 32 hex digits that its owner gave it.
@@ -124,19 +125,30 @@ fn order_ref(text: &str) -> Result<OrderRef, &'static str> {
     own.or(numbered).ok_or("give the order's number, or its client id of 32 hex digits")
 }
 
-/// Change an open order's price and size
+/// Change an open order's price, size or trigger
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater amend 17 --price 99500 --size 0.02")]
+#[command(after_help = "\
+Example:
+  tidewater amend 17 --price 99500
+  tidewater amend 17 --total 0.02
+  tidewater amend 18 --trigger 97000")]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
 pub struct Amend {
     /// The order's number or client id
     #[arg(value_parser = order_ref)]
     order: OrderRef,
     /// The new price. Changing it loses the order's place in the queue
-    #[arg(long)]
-    price: Price,
-    /// The size that is to be left
-    #[arg(long)]
-    size: Size,
+    #[arg(long, group = "change")]
+    price: Option<Price>,
+    /// The new size of the whole order, counting what has filled
+    #[arg(long, group = "change", value_name = "SIZE")]
+    total: Option<Size>,
+    /// The mark that a stop or take-profit is to wait for
+    #[arg(long, group = "change", value_name = "MARK")]
+    trigger: Option<Price>,
+    /// The size to leave, at most. The order never trades more in all than this or its present total
+    #[arg(long, requires = "price", conflicts_with_all = ["total", "trigger"])]
+    size: Option<Size>,
     #[command(flatten)]
     dealer: Dealer,
 }
@@ -144,7 +156,12 @@ pub struct Amend {
 impl Amend {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.dealer.trader()?;
-        report(trader.amend(self.order, self.price, self.size).await?, self.size, output)
+        let Self { order, price, total, trigger, size, .. } = self;
+        let placed = match price.zip(size) {
+            Some((price, size)) => trader.amend(order, price, size).await?,
+            None => trader.modify(order, price, total, trigger).await?,
+        };
+        report(placed, placed.filled + placed.open, output)
     }
 }
 

@@ -34,7 +34,10 @@ pub fn account(account: &Account, labels: &Labels) -> String {
     let mut sections = vec![table(MARGIN, [margin_cells(&account.margin)])];
     sections.extend(positions(&account.positions, labels));
     if !account.orders.is_empty() {
-        let rows = account.orders.iter().map(|order| order_cells(order, labels));
+        let rows = account
+            .orders
+            .iter()
+            .map(|order| order_cells(order, account.fired.contains(&order.id), labels));
         sections.push(table(["ORDER", "MARKET", "SIDE", "SIZE", "PRICE", "TERMS"], rows));
     }
     if !account.agents.is_empty() {
@@ -67,7 +70,7 @@ pub fn positions(positions: &[Position], labels: &Labels) -> Option<String> {
     (!positions.is_empty()).then(|| table(headings, positions.iter().map(row)))
 }
 
-fn order_cells(OpenOrder { id, order }: &OpenOrder, labels: &Labels) -> [String; 6] {
+fn order_cells(OpenOrder { id, order }: &OpenOrder, fired: bool, labels: &Labels) -> [String; 6] {
     let (price, kind) = match order.kind {
         OrderKind::Limit { price } => (Some(price), "limit".to_owned()),
         OrderKind::ImmediateOrCancel { price } => (Some(price), "ioc".to_owned()),
@@ -79,8 +82,13 @@ fn order_cells(OpenOrder { id, order }: &OpenOrder, labels: &Labels) -> [String;
         Trigger::TakeProfit { mark } => format!("take profit at {mark}"),
     });
     let client_id = order.client_id.map(|id| format!("client id {id}"));
-    let terms =
-        [Some(kind), trigger, order.reduce_only.then(|| "reduce-only".to_owned()), client_id];
+    let terms = [
+        Some(kind),
+        trigger,
+        fired.then(|| "fired".to_owned()),
+        order.reduce_only.then(|| "reduce-only".to_owned()),
+        client_id,
+    ];
     let terms = terms.into_iter().flatten().collect::<Vec<_>>().join(", ");
     let market = labels.market_name(order.market);
     [id.to_string(), market, word(&order.side), order.size.to_string(), or_dash(price), terms]

@@ -1,0 +1,102 @@
+//! No trader can make a block long, and work that goes on across blocks keeps its meaning.
+
+use wire::Side::{Buy, Sell};
+use wire::*;
+
+use crate::desk::*;
+use crate::orders::traders;
+
+const CANCEL_ALL: Instruction = Instruction::CancelAll { market: None };
+
+/// Places so many hundred of `order`, with the client ids from 0.
+fn place_hundreds(desk: &mut Desk, name: char, hundreds: u128, order: NewOrder) {
+    let named = |number: u128| Instruction::Place {
+        order: NewOrder { client_id: Some(ClientOrderId(number.to_le_bytes())), ..order },
+    };
+    let batch = |batch| (key(name), trade((100 * batch..100 * batch + 100).map(named)));
+    desk.block_after(PACE, (0..hundreds).map(batch).collect());
+}
+
+fn results(outcome: Outcome) -> Vec<InstructionResult> {
+    let Ok(Done::Traded { results }) = outcome else { panic!("{outcome:?}") };
+    results
+}
+
+fn filled(result: InstructionResult) -> i64 {
+    let InstructionResult::Placed { filled, .. } = result else { panic!("{result:?}") };
+    filled.0 / Size::whole(1).0
+}
+
+#[test]
+fn cancel_all_takes_effect_at_once_and_removes_only_so_many_orders_a_block() {
+    let mut desk = traders();
+    place_hundreds(&mut desk, 'A', 18, limit(Sell, "1", "100"));
+    assert_eq!(desk.margin('A').free, n("800"));
+    desk.allowance = 100;
+    let last_name = Some(ClientOrderId(1_799_u128.to_le_bytes()));
+    let order = NewOrder { client_id: last_name, ..limit(Sell, "1800", "101") };
+    let done =
+        results(desk.run('A', trade([CANCEL_ALL, Instruction::Place { order }, CANCEL_ALL])));
+    assert_eq!(done[0], InstructionResult::Cancelled { orders: 1_800 });
+    assert!(matches!(done[1], InstructionResult::Placed { .. }), "its margin and name are free");
+    assert_eq!(done[2], InstructionResult::Cancelled { orders: 1 });
+    assert_eq!((desk.work.matching, desk.work.background), (20, 100));
+    assert_eq!((desk.account('A').orders, desk.margin('A').free), (vec![], n("9800")));
+
+    desk.place('B', limit(Sell, "1", "102")).unwrap();
+    assert_eq!(desk.place('C', market_order(Buy, "1")), Err(Refusal::MarketBusy));
+    desk.place('C', market_order(Buy, "1")).unwrap();
+    assert_eq!((desk.position('A'), desk.position('B')), (n("0"), n("-1")));
+}
+
+#[test]
+fn cancelling_one_market_leaves_the_others_and_later_orders_open() {
+    let mut desk = traders();
+    desk.allowance = 1;
+    place_hundreds(&mut desk, 'B', 1, limit(Sell, "1", "100"));
+    desk.place('B', NewOrder { market: SOL, ..limit(Sell, "1", "100") }).unwrap();
+    desk.run('B', trade([Instruction::CancelAll { market: Some(BTC) }])).unwrap();
+    desk.place('B', limit(Sell, "2", "100")).unwrap();
+    desk.finish_work();
+    let open = desk.account('B').orders.into_iter().map(|it| (it.order.market, it.order.size));
+    assert_eq!(Vec::from_iter(open), [(BTC, n("2")), (SOL, n("1"))]);
+}
+
+#[test]
+fn accounts_take_turns_at_having_their_orders_removed() {
+    let mut desk = traders();
+    desk.shadow = None;
+    place_hundreds(&mut desk, 'B', 200, limit(Sell, "1", "101"));
+    place_hundreds(&mut desk, 'C', 3, limit(Buy, "1", "99"));
+    desk.block_after(PACE, ['B', 'C'].map(|name| (key(name), trade([CANCEL_ALL]))).to_vec());
+    assert_eq!((desk.book(BTC).bids, desk.work.background), (vec![], 1_024));
+    assert_eq!(desk.finish_work(), 19);
+}
+
+#[test]
+fn placing_and_cancelling_faster_than_orders_are_removed_piles_none_up() {
+    let mut desk = traders();
+    desk.allowance = 1;
+    for _ in 0..20 {
+        desk.run('B', trade([Instruction::Place { order: limit(Buy, "1", "99") }; 100])).unwrap();
+        assert!(desk.risk().open_orders <= 100);
+        desk.run('B', trade([CANCEL_ALL])).unwrap();
+    }
+}
+
+#[test]
+fn matching_is_bounded_for_an_order_an_account_and_a_block_and_every_order_meets_ten() {
+    let mut desk = traders();
+    desk.shadow = None;
+    place_hundreds(&mut desk, 'B', 100, limit(Sell, "1", "100"));
+    let takers = ['C', 'D', 'E', 'F', 'G', 'H'];
+    takers.into_iter().for_each(|name| _ = desk.lock(name, USD, "100000"));
+    let sweeps = trade([Instruction::Place { order: limit(Buy, "5000", "100") }; 3]);
+    let outcomes = desk.block_after(PACE, takers.map(|name| (key(name), sweeps.clone())).to_vec());
+    let fills = outcomes.into_iter().map(|it| Vec::from_iter(results(it).into_iter().map(filled)));
+    let (first, last) = ([1_000, 20, 10], [10, 10, 10]);
+    assert_eq!(Vec::from_iter(fills), [first, first, first, first, last, last]);
+    assert_eq!(desk.work.matching, 4_180);
+    assert_eq!(desk.order_changes('H'), [OrderChange::MatchLimit; 3]);
+    assert_eq!(desk.place('H', market_order(Buy, "5000")).unwrap().1, n("1000"));
+}
