@@ -126,7 +126,7 @@ fn fault_8_closing_an_odd_size_in_three_parts_leaves_no_debt() {
     desk.mark("71.234567");
     let prices: Vec<_> = desk.trades().iter().map(|(_, _, price)| *price).collect();
     assert_eq!(prices, [n("92.376305"); 3]);
-    assert_eq!((desk.margin('A').equity, desk.risk().fund_value), (n("0.000015"), n("0")));
+    assert_eq!((desk.margin('A').equity, desk.risk().fund_value), (n("0.000001"), n("0")));
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn fault_10_the_largest_numbers_are_handled_or_refused() {
     desk.wait(Span::hours(1));
     (desk.marks[0], desk.prices[0]) = (Price(1), Price(1));
     desk.confirm_prices();
-    assert_eq!((desk.risk().positions, desk.claimed('A')), (0, n("0")));
+    assert_eq!((desk.risk().positions, desk.margin('A').equity), (0, n("0")));
 }
 
 #[test]

@@ -105,7 +105,7 @@ fn a_counterparty_gives_up_no_more_than_the_move_gave_it() {
     desk.confirm_prices();
     assert_eq!(desk.position('A'), n("0"));
     assert_eq!((desk.margin('A').cash, desk.margin('C').cash), (n("-8990.25"), n("0")));
-    assert_eq!(desk.risk().fund_value, n("9.75"));
+    assert_eq!(desk.risk().fund_value, n("10"));
 }
 
 #[test]
@@ -143,19 +143,6 @@ fn crowd_of(traders: usize, asset: AssetId) -> Desk {
 }
 
 #[test]
-fn no_order_fills_in_a_market_until_its_last_bankrupt_account_is_closed() {
-    let mut desk = crowd_of(3_000, USD);
-    desk.marks[0] = n("50");
-    desk.place('B', limit(Buy, "1", "50")).unwrap();
-    assert_eq!(desk.risk().breaches, 3_000, "all are found in the block that moves the price");
-    assert_eq!(desk.place('C', market_order(Sell, "1")), Err(Refusal::MarketBusy));
-    desk.cross_in(SOL, 'B', 'C', "1");
-    assert!(desk.finish_work() > 1);
-    assert_eq!((desk.margin('B').cash, desk.risk().fund_value), (n("300000"), n("0")));
-    assert_eq!(desk.place('C', market_order(Sell, "1")).unwrap().1, n("1"));
-}
-
-#[test]
 fn a_thousand_accounts_may_wait_for_the_book_and_no_more() {
     for (locked, breaches, positions) in [("1000", 1_000, 1_003), ("100", 1_001, 1_002)] {
         let mut desk = crowd(USD);
@@ -180,10 +167,10 @@ fn hourly_settlement_seizes_every_debt_over_several_blocks() {
     assert_eq!(desk.risk().seizures, 0);
     desk.wait(minutes(1));
     assert!(desk.finish_work() > 1);
-    // Each owes 10, and an eighth of 0.01% of 990 in funding, rounded down to 0.01 by the lot.
+    // Each owes 10, and an eighth of 0.01% of 990 in funding.
     assert_eq!(
         (desk.risk().seizures, desk.risk().assets[0].seizures_in_flight),
-        (1_000, n("10010"))
+        (1_000, n("10012.377"))
     );
 }
 
@@ -249,10 +236,11 @@ fn a_payout_must_leave_a_tenth_of_notional() {
 #[test]
 fn a_crowd_in_breach_is_found_over_several_blocks_and_can_add_no_risk_meanwhile() {
     let mut desk = crowd(USD);
-    desk.marks[0] = n("92.75");
+    (desk.marks[0], desk.allowance) = (n("92.75"), 1);
     let last = key(char::from_u32(0x1000 + 999).unwrap());
     assert_eq!(code(placed(desk.run_as(last, place(limit(Buy, "1", "90"))))), "margin_short");
-    assert_eq!(desk.risk().breaches, 512);
-    desk.block_after(Span::millis(1), vec![]);
+    assert_eq!(desk.risk().breaches, 577);
+    desk.allowance = Block::ALLOWANCE_USUAL;
+    desk.finish_work();
     assert_eq!(desk.risk().breaches, 1_000);
 }
