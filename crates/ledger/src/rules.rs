@@ -78,7 +78,7 @@ pub struct Work {
     pub commands: u32,
     /// Newly proven messages.
     pub messages: u32,
-    /// The resting orders that instructions met or removed.
+    /// The resting orders that instructions met or removed, and the claims that releases seized.
     pub matching: u32,
     /// What nobody sent a command for. The block's allowance limits it.
     pub background: u32,

@@ -5,7 +5,8 @@
 //! as it cuts the block, and writes into it an allowance for background work. That allowance is
 //! divided here, so that no task can starve another and what one leaves goes to the next.
 //!
-//! The leader cannot tell how many makers an order will meet, so those have bounds of their own.
+//! The leader cannot tell how many makers an order will meet, or how many claims a release will
+//! seize, so those have bounds of their own.
 
 use std::collections::BTreeMap;
 
@@ -131,17 +132,18 @@ fn bit(task: Task) -> u32 {
 }
 
 impl Venue {
-    /// Runs one order of an account, on a budget of the makers that it may meet.
-    pub(crate) fn meet_makers<T>(
+    /// Runs an account's order or release, on a budget of the makers that it may meet or the claims
+    /// that it may seize.
+    pub(crate) fn on_demand<T>(
         &mut self,
         id: AccountId,
-        order: impl FnOnce(&mut Self, &mut Budget) -> T,
+        work: impl FnOnce(&mut Self, &mut Budget) -> T,
     ) -> T {
         let matching = &self.allowance.matching;
         let own = matching.extra_by_account.get(&id).copied().unwrap_or(0);
         let extra = (ACCOUNT_MAKERS_MAX - own).min(BLOCK_MAKERS_MAX - matching.extra);
         let mut budget = Budget::new(MAKERS_MAX.min(MAKERS_ASSURED + extra));
-        let result = order(self, &mut budget);
+        let result = work(self, &mut budget);
         self.allowance.count_matching(&budget);
         if let extra @ 1.. = budget.spent.saturating_sub(MAKERS_ASSURED) {
             self.allowance.matching.extra += extra;
@@ -169,9 +171,6 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    /// For one release, on top of the block's allowance.
-    pub const RELEASE: Self = Self::new(64);
-
     pub const fn new(steps: u32) -> Self {
         Self { steps, spent: 0 }
     }

@@ -9,12 +9,14 @@ use wire::{
 use super::claims::Place;
 use super::holding::{Holding, Tally};
 use crate::account::AccountId;
-use crate::budget::Budget;
 use crate::links::Phase;
 use crate::math::{amount_ceil, share_ceil};
 use crate::stake::Exposure;
 use crate::trading::deposits::order_deposit;
 use crate::{CLAIM_VALUE_MIN, Venue};
+
+/// The most claims that one release seizes from first.
+const SEIZURES_MAX: u32 = 64;
 
 /// What an owner asks for.
 #[derive(Clone, Copy)]
@@ -47,8 +49,13 @@ impl Venue {
         }
 
         // Judge a copy of the holdings, as the seizures would leave them.
-        let budget = &mut { Budget::RELEASE };
-        let plan = self.plan_seizures(id, standing.owes(), SeizureReason::Release, budget);
+        let plan = self.on_demand(id, |venue, budget| {
+            let is_cut = budget.left() < SEIZURES_MAX as usize;
+            let plan = budget.lend(SEIZURES_MAX, |budget| {
+                venue.plan_seizures(id, standing.owes(), SeizureReason::Release, budget)
+            });
+            if is_cut && budget.is_spent() { Err(Refusal::Overloaded) } else { Ok(plan) }
+        })?;
         let mut holdings = self.accounts[id].holdings.clone();
         let mut cash = standing.exposure.net_cash(self.accounts[id].cash);
         for (from, seizure) in &plan.seizures {

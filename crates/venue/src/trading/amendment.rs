@@ -75,7 +75,7 @@ impl Venue {
             self.open_order(context, id, new);
             (new, nothing)
         } else {
-            self.meet_makers(id, |venue, budget| {
+            self.on_demand(id, |venue, budget| {
                 let admitted = venue.admit(context, id, new, Some(slot), budget)?;
                 venue.close_order(context, slot);
                 Ok::<_, Refusal>(venue.run(context, id, admitted, budget))

@@ -98,7 +98,7 @@ impl Venue {
             self.open_order(context, id, held);
             (held, Taken::default())
         } else {
-            self.meet_makers(id, |venue, budget| {
+            self.on_demand(id, |venue, budget| {
                 let mut admitted = venue.admit(context, id, unnumbered, None, budget)?;
                 if can_rest(&order) {
                     venue.check_room(id)?;

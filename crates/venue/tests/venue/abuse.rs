@@ -156,13 +156,13 @@ fn a_small_dead_ledger_costs_no_more_than_it_holds_however_prices_move() {
 #[test]
 fn orders_that_reserve_no_margin_cannot_fill_the_venue_for_nothing() {
     let mut desk = Desk::new();
-    let lien = desk.lock('A', USD, "15");
+    let lien = desk.lock('A', USD, "30");
     let stop =
         NewOrder { trigger: Some(Trigger::Stop { mark: n("50") }), ..market_order(Sell, "1") };
-    let outcomes = desk.block_after(PACE, vec![(key('A'), place(stop)); 200]);
-    assert_eq!(code(placed(outcomes[128].clone())), "margin_short");
-    assert_eq!(desk.risk().open_orders, 128);
-    assert_eq!(desk.release('A', lien, None), Ok(n("4.795918")));
+    let outcomes = desk.block_after(PACE, vec![(key('A'), place(stop)); 300]);
+    assert_eq!(code(placed(outcomes[200].clone())), "margin_short");
+    assert_eq!(desk.risk().open_orders, 200);
+    assert_eq!(code(desk.release('A', lien, Some("0.01"))), "margin_short");
 }
 
 #[test]

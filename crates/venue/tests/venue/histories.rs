@@ -139,7 +139,19 @@ impl History {
             17..21 => {
                 let open = account.orders.choose(&mut self.random)?;
                 let (price, size) = self.price_and_size(open.order.market, &account);
-                trade([Instruction::Amend { order: OrderRef::Id(open.id), price, size }])
+                let order = OrderRef::Id(open.id);
+                trade([match self.random.random_range(0..8) {
+                    0 => Instruction::CancelAll {
+                        market: self.one_in(2).then_some(open.order.market),
+                    },
+                    1..4 => Instruction::Amend { order, price, size },
+                    _ => Instruction::Modify {
+                        order,
+                        price: self.one_in(2).then_some(price),
+                        total: self.one_in(2).then_some(size),
+                        trigger: self.one_in(4).then_some(price),
+                    },
+                }])
             }
             _ => place(self.order(&account)),
         };

@@ -15,6 +15,7 @@ struct Resting {
     side: Side,
     price: Price,
     size: Size,
+    filled: Size,
     reduce_only: bool,
     post_only: bool,
 }
@@ -41,8 +42,17 @@ impl Naive {
         indices.min_by_key(|index| cost(self.orders[*index].price))
     }
 
-    fn is_refused(&self, order: &Resting) -> bool {
-        self.reducible(order) == Size::ZERO || order.post_only && self.best_against(order).is_some()
+    fn is_refused(&mut self, order: &Resting) -> bool {
+        if self.reducible(order) == Size::ZERO {
+            return true;
+        }
+        while let Some(index) = self.best_against(order).filter(|_| order.post_only) {
+            if self.reducible(&self.orders[index]) > Size::ZERO {
+                return true;
+            }
+            self.orders.remove(index);
+        }
+        false
     }
 
     fn place(&mut self, mut taker: Resting, rests: bool) {
@@ -61,6 +71,8 @@ impl Naive {
             self.positions[taker.owner] += taker.side.signed(size);
             self.positions[maker.owner] -= taker.side.signed(size);
             taker.size -= size;
+            taker.filled += size;
+            self.orders[index].filled += size;
             self.orders[index].size -= size;
             self.orders.retain(|order| order.size > Size::ZERO);
         }
@@ -68,11 +80,13 @@ impl Naive {
     }
 
     fn amend(&mut self, index: usize, price: Price, size: Size) {
-        let (old, new) = (self.orders[index], Resting { price, size, ..self.orders[index] });
+        let old = self.orders[index];
+        let size = if size <= old.size { size } else { old.size.max(size - old.filled) };
+        let new = Resting { price, size, ..old };
         if price == old.price && size <= old.size {
             self.orders[index] = new;
         } else if !self.is_refused(&new) {
-            self.orders.remove(index);
+            self.orders.retain(|order| order.name != old.name);
             self.place(new, true);
         }
     }
@@ -109,7 +123,16 @@ impl Naive {
                 };
                 let post_only = matches!(kind, OrderKind::PostOnly { .. });
                 self.place(
-                    Resting { owner, name, side, price, size, reduce_only, post_only },
+                    Resting {
+                        owner,
+                        name,
+                        side,
+                        price,
+                        size,
+                        filled: Size::ZERO,
+                        reduce_only,
+                        post_only,
+                    },
                     draw < 90,
                 );
                 let order = NewOrder::new(BTC, side, size, kind);
@@ -133,7 +156,8 @@ fn the_book_trades_exactly_as_a_naive_matcher_does() {
             desk.lock(name, USD, "100000000");
         }
         for _ in 0..200 {
-            desk.block_after(PACE, (0..10).map(|_| naive.step(&mut random)).collect());
+            // A funding sample would cancel orders too, so all of this comes before the first.
+            desk.block_after(Span::millis(20), (0..10).map(|_| naive.step(&mut random)).collect());
             let made = desk.events.iter().filter_map(|event| match *event {
                 Event::Fill { account, fill } if fill.maker => {
                     Some((account, Size(fill.size.0.abs()), fill.price))
