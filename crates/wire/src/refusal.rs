@@ -95,7 +95,7 @@ pub enum Refusal {
     ClientIdInUse,
     #[error("the account is being liquidated; add collateral or wait")]
     InLiquidation,
-    #[error("bankrupt accounts are being closed; try again")]
+    #[error("the market is busy closing bankrupt accounts or removing orders; try again")]
     MarketBusy,
     #[error("the pool holds only {available} of this asset; try again, or choose another")]
     PoolShort { available: Amount },
