@@ -63,6 +63,10 @@ impl Collateral {
                 if self.funds.supply(asset)?.asset.issuer != signer {
                     return Err(Refusal::NotAllowed);
                 }
+                // A restore may have put a replaced issuer back in force.
+                if context.held {
+                    return Err(Refusal::AwaitingRepair);
+                }
                 self.funds.mint(context, asset, grants)?;
             }
             Action::Transfer { asset, to, amount } => {
@@ -257,6 +261,7 @@ impl Collateral {
     }
 
     fn require_room(&self, context: &Context) -> Result<(), Refusal> {
+        context.require_open(LedgerId::VENUE)?;
         if self.is_backlogged(context) { Err(Refusal::Backlogged) } else { Ok(()) }
     }
 }

@@ -3,14 +3,19 @@
 //! A refused proof changes nothing. Any final checkpoint of the current keys proves its messages,
 //! however old, so a relay that brings newer checkpoints cannot shut a slower one out.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Certificate, Checkpoint, Cursor, Deployment, DeploymentId, Echo, KeySet, LedgerId, Payload,
-    Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, lanes_from,
+    Certificate, Checkpoint, Cursor, Deployment, DeploymentId, Echo, FreezeCause, KeySet, LedgerId,
+    Payload, Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, Version, lanes_from,
 };
 
 use crate::certificate::CheckedProof;
 use crate::merkle::Tree;
+
+/// The most handovers between two repairs: 27 years of daily ones, which take 1.6 MB to remember.
+const RETIRED_MAX: usize = 10_000;
 
 /// What one ledger has accepted from one peer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +28,8 @@ pub struct LightClient {
     pub(crate) lanes: Vec<Tree>,
     /// The block and echo of the newest checkpoint whose urgent lane is applied in full.
     pub(crate) newest: Option<(u64, Echo)>,
+    /// The keys of the epochs just before this one, back to the last repair. They can still freeze.
+    pub(crate) retired: Arc<Vec<KeySet>>,
 }
 
 /// A proof whose checkpoint is final and meant for this light client.
@@ -47,7 +54,13 @@ impl LightClient {
             keys: deployment.ledgers[source.index()].link_keys,
             lanes: vec![Tree::default(); lanes_from(source)],
             newest: None,
+            retired: Arc::default(),
         }
+    }
+
+    pub(crate) fn restart(&mut self, epoch: u32, keys: KeySet) {
+        self.lanes.fill(Tree::default());
+        (self.epoch, self.keys, self.newest, self.retired) = (epoch, keys, None, Arc::default());
     }
 
     /// The peer's current keys.
@@ -69,11 +82,37 @@ impl LightClient {
         self.newest.map(|(_, echo)| echo)
     }
 
+    /// Why `checkpoint` freezes the link, if it does, and the keys that must have signed it.
+    ///
+    /// Retired keys count, since a thief may have retired them. If the true peer has handed them
+    /// over too, then its handover is the alarm, for naming other keys than the one that was taken.
+    pub(crate) fn alarm(&self, checkpoint: &Checkpoint) -> Option<(FreezeCause, &KeySet)> {
+        let cause = match (checkpoint.frozen, &checkpoint.next_keys) {
+            (true, _) => FreezeCause::Peer,
+            (false, Some(next)) if self.keys_in(checkpoint.epoch.checked_add(1)?)? != next => {
+                FreezeCause::Contradiction
+            }
+            _ => return None,
+        };
+        Some((cause, self.keys_in(checkpoint.epoch).filter(|_| self.is_addressee(checkpoint))?))
+    }
+
+    fn keys_in(&self, epoch: u32) -> Option<&KeySet> {
+        match self.epoch.checked_sub(epoch)? {
+            0 => Some(&self.keys),
+            back => self.retired.get(self.retired.len().checked_sub(back as usize)?),
+        }
+    }
+
+    fn is_addressee(&self, checkpoint: &Checkpoint) -> bool {
+        (checkpoint.deployment, checkpoint.source, checkpoint.destination)
+            == (self.deployment, self.source, self.destination)
+    }
+
     /// The checks that cost nothing: the address, the epoch, and every length.
     pub(crate) fn check_shape(&self, proof: &Proof) -> Result<(), ProofFault> {
         let (checkpoint, run) = (&proof.certificate.checkpoint, &proof.run);
-        let address = (checkpoint.deployment, checkpoint.source, checkpoint.destination);
-        if address != (self.deployment, self.source, self.destination) {
+        if !self.is_addressee(checkpoint) {
             return Err(ProofFault::Misaddressed);
         }
         if checkpoint.epoch != self.epoch {
@@ -111,7 +150,11 @@ impl LightClient {
         Ok(run.messages.get(applied as usize..).unwrap_or_default())
     }
 
-    pub(crate) fn accept<'a>(&mut self, proof: Authentic<'a>) -> Result<Accepted<'a>, ProofFault> {
+    pub(crate) fn accept<'a>(
+        &mut self,
+        proof: Authentic<'a>,
+        version: Version,
+    ) -> Result<Accepted<'a>, ProofFault> {
         let Proof { certificate: Certificate { checkpoint, .. }, run } = proof.0.proof();
         let messages = self.unapplied(proof.0.proof())?;
         let mut heads = self.lanes.iter().zip(&checkpoint.lanes);
@@ -120,6 +163,7 @@ impl LightClient {
         }
         let next_epoch = match checkpoint.next_keys {
             None => self.epoch,
+            Some(_) if self.retired.len() >= RETIRED_MAX => return Err(ProofFault::Misshapen),
             Some(keys) => {
                 keys.check().ok().and(self.epoch.checked_add(1)).ok_or(ProofFault::Misshapen)?
             }
@@ -134,6 +178,9 @@ impl LightClient {
         if is_newest {
             let echo = Echo { term: checkpoint.term, stamp: checkpoint.stamp };
             self.newest = Some((checkpoint.block, echo));
+        }
+        if checkpoint.next_keys.is_some() && version > Version::V1 {
+            Arc::make_mut(&mut self.retired).push(self.keys);
         }
         (self.epoch, self.keys) = (next_epoch, checkpoint.next_keys.unwrap_or(self.keys));
         Ok(Accepted { messages, is_newest })

@@ -27,12 +27,12 @@ pub enum Error {
         "the deployment has a ledger, {0}, that is in none of these charters; check it against every party's, and if none names that ledger, do not found it"
     )]
     Uninvited(String),
-    #[error("no repair can be drawn up: {0}")]
-    Unrepairable(String),
     #[error("{}: {cause}", path.display())]
     BadBackup { path: PathBuf, cause: String },
-    #[error("nothing was restored: {}. Use a later backup or, if there is none, pass --rewind and repair the links afterwards", .0.join("; "))]
-    WouldRewind(Vec<String>),
+    #[error(
+        "nothing was restored, because {0} is running. A replica that lost its disk needs only an empty folder. To rehearse, use the file that `tidewater operator plan-rehearsal` writes"
+    )]
+    StillRunning(String),
 }
 
 impl Error {
@@ -46,9 +46,8 @@ impl Error {
             Self::Exists(_) => "file_exists",
             Self::NotOperator { .. } => "not_operator",
             Self::Altered(_) | Self::Uninvited(_) => "deployment_altered",
-            Self::Unrepairable(_) => "unrepairable",
             Self::BadBackup { .. } => "bad_backup",
-            Self::WouldRewind(_) => "would_rewind",
+            Self::StillRunning(_) => "still_running",
         }
     }
 

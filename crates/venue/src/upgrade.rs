@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Venue;
 use crate::account::Accounts;
+use crate::collateral::statement::Repairs;
 use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
@@ -12,7 +13,7 @@ use crate::settlement::Settlement;
 
 impl Venue {
     pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
-        Self {
+        let mut venue = Self {
             now: old.now,
             terms: old.terms.clone(),
             links: Links::upgraded(&old.links),
@@ -20,9 +21,10 @@ impl Venue {
             prices_moved: old.prices_moved,
             accounts: Accounts::upgraded(old),
             claims: same(&old.claims),
+            repairs: Repairs::upgraded(old.links.bounds.len()),
             ageing: same(&old.sweeps),
-            orders: same(&old.orders),
-            timers: same(&old.timers),
+            orders: Default::default(),
+            timers: Default::default(),
             trouble: Trouble::upgraded(&old.trouble),
             sweep: Default::default(),
             write_downs: Default::default(),
@@ -34,7 +36,9 @@ impl Venue {
             allowance: Default::default(),
             watch: Default::default(),
             touched: vec![],
-        }
+        };
+        venue.upgrade_orders(old);
+        venue
     }
 }
 

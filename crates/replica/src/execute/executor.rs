@@ -167,7 +167,7 @@ impl<R: Rules> State<R> {
             protocol: *self.ledger.protocol(),
             links: self.ledger.links().into(),
             privileged: self.privileged.clone(),
-            restores: vec![],
+            restores: self.ledger.restores().to_vec(),
             has_work: self.ledger.rules().has_work(),
         }
     }

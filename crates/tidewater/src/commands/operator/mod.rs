@@ -1,5 +1,6 @@
 //! `tidewater operator`: what a ledger's own people do to it.
 
+mod assets;
 mod catalog;
 mod changes;
 mod disks;
@@ -43,8 +44,10 @@ enum Task {
     Refresh(replicas::Refresh),
     Evidence(links::Evidence),
     PlanRepair(links::PlanRepair),
+    Differences(links::Differences),
     Backup(disks::Backup),
     Restore(disks::Restore),
+    PlanRehearsal(disks::PlanRehearsal),
     Override(disks::Override),
 }
 
@@ -60,8 +63,10 @@ impl Operator {
             Task::Refresh(task) => task.run(output).await,
             Task::Evidence(task) => task.run(output).await,
             Task::PlanRepair(task) => task.run(output).await,
+            Task::Differences(task) => task.run(output).await,
             Task::Backup(task) => task.run(output).await,
             Task::Restore(task) => task.run(output).await,
+            Task::PlanRehearsal(task) => task.run(output).await,
             Task::Override(task) => task.run(output),
         }
     }
