@@ -83,7 +83,7 @@ impl MayStop {
                 let text = format!("{name} replica {seat} may be stopped.");
                 return output.show(&json!({ "ledger": name, "replica": seat }), text);
             }
-            if began.elapsed() >= self.wait.into() {
+            if began.elapsed() >= Duration::from(self.wait) {
                 return Err(Failure::new("unsafe_to_stop", blockers.join("; ")));
             }
             sleep(PAUSE).await;
