@@ -62,3 +62,13 @@ The first version believed one replica of the linked ledger. Retired keys can si
 knows that they are retired, so three of its replicas must return it, and they must be known from the file or from
 notices, not from each other. Held to strictly, that failed seeds 5957 and 6493, where every ledger had lost three founders,
 so with no quorum left to ask the survivors are believed. A link's repair breaks the chain of keys, so after one a new file is needed.
+
+## One replica's word
+
+Clients took a whole roster from any one replica, and believed whoever claimed to lead. A replaced machine that founded a
+ledger of its own misled a gateway in 2 of 6 starts, and `operator refresh` in 10 of 20. A holder now takes three known
+replicas or a notice, and a leader takes three that know of no successor to it. The survivors of a linked ledger still
+say where to look for notices, but their word is no longer kept.
+
+Requiring three for everything failed two tests in which one replica is all that a reader can reach. Records and committed
+reads therefore accept one, after a search has found nobody to contradict it.

@@ -1,0 +1,31 @@
+# A witness that outlives a run elsewhere
+
+## The problem
+
+A replica ran from a copy of its folder in a container, acknowledged a transfer with two others, and was then started
+from its first folder. That folder's witness was intact, since the container had its own `/dev/shm`. With the two
+replicas that had missed the transfer it elected a leader, and the transfer was gone. One old disk was enough.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Let a witness lapse some time after its process stops | Rejected. A quick move beats any limit, and three replicas could no longer restart alone after a long stop |
+| Delete the witness on a clean stop | Rejected. A kill leaves it, and every upgrade would need all five |
+| Always take a floor | Rejected. A restart of three would wait for the other two |
+| Have peers remember each rejoin | Chosen |
+
+The run elsewhere has no witness, so it begins with a rejoin, and a rejoin already needs three peers. The stale folder
+needs two peers to form a majority, and 3 + 2 > 4. So the peers can always tell it, with no timer, and on another
+machine too. A plain restart does nothing new. A rejoin costs two more round trips, side by side with its floor.
+
+The stale replica fences itself, because replicas are trusted not to lie. A greeting comes first on every connection,
+so it has heard before any vote on that connection is counted.
+
+## What had to change with it
+
+The file of holders was read after the connections had been opened, so a first greeting could be empty. It is now
+read first.
+
+Incarnations are ordered by the wall clock where that is later than the last one known. With a plain counter, an attempt
+that only one absent peer had recorded could outrank the next, and put a sound replica back in doubt.
