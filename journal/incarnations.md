@@ -29,3 +29,6 @@ read first.
 
 Incarnations are ordered by the wall clock where that is later than the last one known. With a plain counter, an attempt
 that only one absent peer had recorded could outrank the next, and put a sound replica back in doubt.
+
+Seed 47 then hung at the founding. A peer that was asked to record an incarnation waited for its disk to match all that it
+knew, its own incarnation included, and that changed in between.

@@ -49,8 +49,7 @@ pub(crate) async fn begin(node: &Node) -> io::Result<()> {
         round(node, new).await?;
         round(node, new).await?;
         if roster.incarnation(seat) == new {
-            roster.become_incarnation(new);
-            roster.all_recorded().await;
+            roster.become_incarnation(new).await;
             return Ok(());
         }
     }

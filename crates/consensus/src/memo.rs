@@ -49,13 +49,13 @@ impl Memo {
         }
     }
 
-    /// Whether it holds all that `other` does, or later news.
+    /// Whether it holds all that `other` does about the seats, or later news.
     pub fn covers(&self, other: &Self) -> bool {
         let covers = |seat: usize| {
             self.members[seat].generation >= other.members[seat].generation
                 && self.incarnations[seat] >= other.incarnations[seat]
         };
-        (0..SEATS).all(covers) && self.own == other.own
+        (0..SEATS).all(covers)
     }
 
     pub fn is_superseded(&self, seat: Seat) -> bool {

@@ -122,8 +122,10 @@ impl Roster {
         (0..).zip(all).for_each(|(seat, incarnation)| self.learn_incarnation(seat, *incarnation));
     }
 
-    pub fn become_incarnation(&self, incarnation: Incarnation) {
+    /// Makes this folder that of `incarnation`, and waits until that is recorded.
+    pub async fn become_incarnation(&self, incarnation: Incarnation) {
         self.known.send_modify(|known| known.own = Some(incarnation));
+        drop(self.recorded.subscribe().wait_for(|memo| memo.own == Some(incarnation)).await);
     }
 
     /// Whether this replica has rejoined with another folder since it last did with this one.
