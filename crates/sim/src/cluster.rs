@@ -42,6 +42,10 @@ pub(crate) struct Node {
     pub(crate) back_at: Duration,
     /// Whether its disk was made old, empty or damaged, and it has not been seen sound since.
     pub(crate) disk_spoiled: bool,
+    /// Whether a fault is under way that it cannot see, so that looking sound shows nothing.
+    pub(crate) is_disguised: bool,
+    /// The seat that it was started for, and its generation there.
+    pub(crate) holds: Option<(Seat, u64)>,
     /// The generation that is to take its seat, once the operators have been asked.
     pub(crate) successor: Option<u64>,
     /// Its SIGTERM.
@@ -150,6 +154,8 @@ impl Node {
             process,
             back_at: Duration::ZERO,
             disk_spoiled: false,
+            is_disguised: false,
+            holds: None,
             successor: None,
             shutdown: Arc::default(),
             may_stop: false,

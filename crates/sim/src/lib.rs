@@ -8,7 +8,9 @@
 mod actors;
 mod campaign;
 mod cluster;
+mod disguises;
 mod logbook;
+mod memory;
 mod nemesis;
 mod panics;
 mod process;
@@ -26,6 +28,7 @@ pub use campaign::{Summary, run_many};
 pub use spotlight::time_and_place;
 
 use cluster::Cluster;
+use disguises::Disguises;
 use logbook::Logbook;
 use nemesis::Nemesis;
 use setup::Setup;
@@ -66,12 +69,16 @@ pub fn run(seed: u64) -> Outcome {
     let setup = Setup::draw(seed);
     let logbook = Logbook::new(&world, &setup.deployment);
     panics::watch(seed, &logbook, || {
+        let mut disguises = Disguises::new(seed, &setup);
         let mut cluster = Cluster::new(&world, &setup, &logbook);
         let mut nemesis = Nemesis::new(&setup);
+        nemesis.start_clocks_ahead(&cluster, seed);
         while logbook.is_clean() && world.now() < setup.storm {
+            disguises.act(&mut cluster);
             nemesis.act(&mut cluster);
             cluster.tick();
         }
+        disguises.heal(&mut cluster);
         nemesis.heal(&mut cluster);
         cluster.examine();
         while logbook.is_clean() && !logbook.is_finished() {

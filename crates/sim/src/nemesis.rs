@@ -14,9 +14,11 @@ use crate::cluster::{Cluster, Job, Node};
 use crate::logbook::variant_name;
 use crate::setup::Setup;
 
-const SPOILED_DISKS_MAX: usize = 2;
+pub(crate) const SPOILED_DISKS_MAX: usize = 2;
 /// Traders get this long to fund themselves before the first fault, in most seeds.
 const CALM: Duration = Duration::from_millis(1_200);
+/// Clocks that begin ahead are set right then, in time for the ledger to notice before any fault.
+const CLOCKS_SET_RIGHT: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
@@ -69,6 +71,7 @@ enum Mend {
     Disk(usize),
     Cuts(Vec<(usize, usize)>),
     Delay,
+    Clocks(Vec<usize>),
 }
 
 pub(crate) struct Nemesis {
@@ -98,6 +101,20 @@ impl Nemesis {
             mends: Vec::new(),
             random,
         }
+    }
+
+    /// In some seeds the venue is founded with all its wall clocks ahead, and stays ahead of them.
+    pub(crate) fn start_clocks_ahead(&mut self, cluster: &Cluster, seed: u64) {
+        let random = Random::from_seed(seed.rotate_left(48));
+        if self.next_at != CALM || !random.one_in(3) {
+            return;
+        }
+        let venue = nodes(cluster, |job| matches!(job, Job::Replica((LedgerId::VENUE, _))));
+        let error = random.range(1..*random.pick(&[10_000_000, 3_600_000_000])) as i64;
+        venue.iter().for_each(|&it| cluster.nodes[it].process.machine.set_wall_error(error));
+        tracing::info!("the venue's clocks begin {error} microseconds ahead");
+        cluster.logbook.count("fault ClocksAhead");
+        self.mends.push((CLOCKS_SET_RIGHT, Mend::Clocks(venue)));
     }
 
     /// Called once a tick.
@@ -161,6 +178,7 @@ impl Nemesis {
             if let (Job::Replica(seat), Some(started)) = (node.job, node.process.started())
                 && let Some(status) = cluster.logbook.status_since(seat, started)
                 && node.successor.is_none()
+                && !node.is_disguised
                 && matches!(status.role, Role::Leader | Role::Follower)
             {
                 node.disk_spoiled = false;
@@ -324,6 +342,7 @@ impl Nemesis {
                 cuts.into_iter()
                     .for_each(|(from, to)| cluster.world.mend(machine(from), machine(to)));
             }
+            Mend::Clocks(nodes) => nodes.into_iter().for_each(|it| machine(it).set_wall_error(0)),
             Mend::Delay => cluster.world.set_delay(self.setup.delay.clone()),
         }
     }

@@ -14,6 +14,7 @@ use wire::LedgerId;
 
 use crate::cluster::{Cluster, Job, Node};
 use crate::logbook::Seat;
+use crate::memory::InFaultyMemory;
 use crate::process::{Process, Program, TICK};
 use crate::setup::{LINK_KEY_SETS, holder};
 
@@ -42,8 +43,8 @@ impl Cluster {
         machine.set_drift(drift);
         let (config, shutdown) = (self.replica_config(seat, generation), Arc::new(Notify::new()));
         let (found, run) = match seat.0 {
-            LedgerId::VENUE => programs::<Versioned>(config, shutdown.clone()),
-            _ => programs::<Collateral>(config, shutdown.clone()),
+            LedgerId::VENUE => programs::<InFaultyMemory<Versioned>>(config, shutdown.clone()),
+            _ => programs::<InFaultyMemory<Collateral>>(config, shutdown.clone()),
         };
         let mut job = Job::Successor(seat, generation);
         if generation == 0 {
@@ -54,7 +55,12 @@ impl Cluster {
             job = Job::Replica(seat);
         }
         let node = Node::new(job, Process::new(machine.clone(), run));
-        self.nodes.push(Node { shutdown, disk_spoiled: generation > 0, ..node });
+        self.nodes.push(Node {
+            shutdown,
+            disk_spoiled: generation > 0,
+            holds: Some((seat, generation)),
+            ..node
+        });
         machine
     }
 

@@ -15,8 +15,10 @@ pub(crate) fn shine(now: Duration, machine: Option<&Machine>) {
 
 /// Such as ` 3.141 ledger0-2`: the simulated time in seconds, and the machine that is running.
 pub fn time_and_place() -> String {
-    LIT.with_borrow(|(now, machine)| {
-        let name = machine.as_ref().map_or("-", Machine::name);
-        format!("{:2}.{:03} {name:13}", now.as_secs(), now.subsec_millis())
-    })
+    let now = LIT.with_borrow(|(now, _)| *now);
+    with_machine_name(|name| format!("{:2}.{:03} {name:13}", now.as_secs(), now.subsec_millis()))
+}
+
+pub(crate) fn with_machine_name<T>(read: impl FnOnce(&str) -> T) -> T {
+    LIT.with_borrow(|(_, machine)| read(machine.as_ref().map_or("-", Machine::name)))
 }

@@ -1,6 +1,7 @@
 //! Everyone outside the replicas. They use only the public client, as anybody could.
 
 mod examiner;
+mod impostor;
 mod observer;
 mod office;
 mod traders;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use wire::{Deployment, Price};
 
 pub(crate) use examiner::examiner;
+pub(crate) use impostor::impostor;
 pub(crate) use observer::observer;
 pub(crate) use office::office;
 pub(crate) use traders::traders;

@@ -1,0 +1,81 @@
+//! Rules whose state can go wrong in one machine's memory, with no effect on what they answer.
+//!
+//! Only a comparison of whole states can notice that, and the run fails if such a state is ever
+//! loaded from a snapshot.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::{Context, Rules};
+use wire::{Command, Deployment, Key, LedgerId, Message, Outcome, Query, Refusal, View};
+
+use crate::spotlight;
+
+thread_local! {
+    /// By machine, the bits that flip at its next block.
+    static FLIPS: RefCell<BTreeMap<String, u64>> = RefCell::default();
+}
+
+/// Flips `bits` in the state of the replica on `machine`, or calls that off if there are none.
+pub(crate) fn flip(machine: &str, bits: u64) {
+    FLIPS.with_borrow_mut(|flips| flips.insert(machine.to_owned(), bits));
+}
+
+/// Calls off every flip that an earlier run on this thread has left.
+pub(crate) fn reset() {
+    FLIPS.take();
+}
+
+#[derive(Clone, BorshSerialize)]
+pub(crate) struct InFaultyMemory<R> {
+    flipped: u64,
+    rules: R,
+}
+
+impl<R: Rules> BorshDeserialize for InFaultyMemory<R> {
+    fn deserialize_reader<Reader: io::Read>(reader: &mut Reader) -> io::Result<Self> {
+        let (flipped, rules) = BorshDeserialize::deserialize_reader(reader)?;
+        assert!(flipped == 0, "a state that had gone wrong was loaded from a snapshot");
+        Ok(Self { flipped, rules })
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl<R: Rules> Rules for InFaultyMemory<R> {
+    fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
+        Self { flipped: 0, rules: R::found(deployment, ledger) }
+    }
+
+    fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
+        Ok(Self { flipped: 0, rules: R::load_v1(reader)? })
+    }
+
+    fn execute(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+    ) -> Vec<Outcome> {
+        let due = |machine: &str| FLIPS.with_borrow_mut(|flips| flips.remove(machine));
+        self.flipped ^= spotlight::with_machine_name(due).unwrap_or(0);
+        self.rules.execute(context, inbox, commands)
+    }
+
+    fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
+        self.rules.query(context, query)
+    }
+
+    fn holders(&self) -> Vec<Key> {
+        self.rules.holders()
+    }
+
+    fn drop_indexes(&mut self) {
+        self.rules.drop_indexes();
+    }
+
+    fn has_work(&self) -> bool {
+        self.rules.has_work()
+    }
+}
