@@ -282,10 +282,18 @@ impl Lanes {
             !matches!(sent.message, ReleaseRefused { .. } | CountSeizures | CountPayouts)
         };
         let is_heard = |peer| record.block.version == Version::V1 || !self.end(source, peer).silent;
-        let mut sent =
-            record.effects.sent.iter().filter(moves_money).map(|it| (it.destination, &it.message));
-        let mut due =
-            due.iter().map(|(to, message)| (*to, message)).filter(|(to, _)| is_heard(*to));
+        let sent = record.effects.sent.iter().filter(moves_money);
+        let mut sent: Vec<_> = sent.map(|it| (it.destination, &it.message)).collect();
+        let due = due.iter().filter(|(to, _)| is_heard(*to));
+        let mut due: Vec<_> = due.map(|(to, message)| (*to, message)).collect();
+        // What a statement has the venue send again may come in any order.
+        if due != sent
+            && record.effects.events.iter().any(|it| matches!(it, Event::Restated { .. }))
+        {
+            due.sort_by_cached_key(encode);
+            sent.sort_by_cached_key(encode);
+        }
+        let (mut due, mut sent) = (due.into_iter(), sent.into_iter());
         let mut pairs = std::iter::repeat_with(|| (due.next(), sent.next()));
         if let Some((due, sent)) = pairs.find(|(due, sent)| due != sent || due.is_none()) {
             require!(out, due == sent, WrongMessages, "it had to send {due:?}, and sent {sent:?}");

@@ -89,7 +89,8 @@ impl Signers {
             match operation {
                 Operation::SetOperators { operators } => self.operators = *operators,
                 Operation::RotateKeys { keys } => self.link_keys.push(*keys),
-                Operation::RewindLink { rewind: repair } => self.link_keys.push(repair.own_keys),
+                Operation::RewindLink { rewind } => self.link_keys.push(rewind.own_keys),
+                Operation::RepairLink { repair } => self.link_keys.push(repair.own_keys),
                 _ => {}
             }
         }

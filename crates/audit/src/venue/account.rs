@@ -5,6 +5,9 @@ use wire::*;
 
 use crate::wide::{Wide, ZERO, wide};
 
+/// An exported state does not give the expiry of a lien that has a seizure and no claim.
+pub const UNKNOWN_EXPIRY: Height = Height(u64::MAX);
+
 pub static EMPTY: Book =
     Book { cash: ZERO, holdings: vec![], claims: vec![], seizures: vec![], changed_in: 0 };
 
@@ -78,6 +81,11 @@ impl Book {
         let assets = self.claims.iter().map(|claim| claim.asset).chain(seized);
         let markets = self.positions().map(|it| Priced::Market { market: it.market });
         markets.chain(assets.map(|asset| Priced::Asset { asset }))
+    }
+
+    /// Whether it has a seizure of which the audit cannot tell if it may be late.
+    pub fn is_uncertain(&self) -> bool {
+        self.seizures.iter().any(|(_, expiry)| *expiry == UNKNOWN_EXPIRY)
     }
 
     pub fn has_positions(&self) -> bool {

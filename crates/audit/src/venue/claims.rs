@@ -28,11 +28,6 @@ impl Venue {
             }
             ClaimChange::Locked => self.claim_after_lock(account, lien, amount, before),
             ClaimChange::Stage => before,
-            ClaimChange::Lost => before.filter(|it| amount <= it.amount).map(|it| Held {
-                amount: it.amount - amount,
-                expiry: claim.expiry,
-                ..it
-            }),
             _ => before
                 .filter(|it| amount <= it.amount)
                 .map(|it| Held { amount: it.amount - amount, ..it }),

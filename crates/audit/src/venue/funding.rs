@@ -131,7 +131,7 @@ impl Venue {
 
     /// Adds a block's time to the markets that are open, and notices one that does not pay.
     pub(super) fn accrue(&mut self, passed: Span, out: &mut Findings) {
-        if self.is_v1() || self.block.follows_outage {
+        if self.is_v1() || self.block.follows_outage || self.sweep.pause == Some(Pause::Restored) {
             return;
         }
         let interval = self.world.terms.settlement_interval.min(RATE_PERIOD);

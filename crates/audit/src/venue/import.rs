@@ -5,7 +5,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use wire::*;
 
-use super::account::Held;
+use super::account::{Held, UNKNOWN_EXPIRY};
 use super::limits::Bucket;
 use super::orders::Untold;
 use super::{Premiums, Venue};
@@ -69,6 +69,7 @@ impl Venue {
     pub fn finish_import(&mut self) {
         self.add_up();
         self.orders.forget_turns();
+        self.lapses.graces_unknown = true;
         self.premiums = Premiums::default();
         self.past.start_afresh(self.now.number);
         self.doubts.reports_unknown_until = self.now.stamp.after(self.world.terms.price_age_max);
@@ -127,11 +128,10 @@ impl Venue {
             said.claims.iter().filter(|it| it.amount > Amount::ZERO).map(Held::from).collect();
         book.claims.sort_by_key(|claim| claim.lien);
         for seizure in said.seizures {
-            // With no claim left its lien's expiry is not given, so it gets the benefit of the doubt.
             let claim = said.claims.iter().find(|claim| claim.lien == seizure.lien);
             self.book_mut(account)
                 .seizures
-                .push((seizure, claim.map_or(Height(u64::MAX), |it| it.expiry)));
+                .push((seizure, claim.map_or(UNKNOWN_EXPIRY, |it| it.expiry)));
             self.seized_from.insert(seizure.id, account);
             self.newest_seizure = self.newest_seizure.max(Some(seizure.id));
         }
@@ -144,7 +144,9 @@ impl Venue {
             self.write_downs.given.insert(account, wide(said.written_down));
         }
         // The margin that earlier lapses may still free is not given either.
-        if self.has_gap(self.book(account), self.book(account).rounding()) {
+        if self.has_gap(self.book(account), self.book(account).rounding())
+            || self.book(account).is_uncertain()
+        {
             self.lapses.carry(account, wide(said.margin.initial));
         }
         self.forget_if_empty(account);

@@ -29,7 +29,10 @@ impl Venue {
         self.takeovers.start_block(stamp, self.world.terms.settlement_interval);
         block.operations().for_each(|operation| self.repairs.operate(operation));
         for (source, message) in &block.arrived {
-            self.expect_message(*source, message, out);
+            match self.block.after_statement.get_mut(source) {
+                Some(later) => later.push(message.clone()),
+                None => self.expect_message(*source, message, out),
+            }
         }
         for (signed, done) in &block.accepted {
             self.expect_command(&signed.command, done, out);
@@ -50,7 +53,12 @@ impl Venue {
         }
     }
 
-    fn expect_message(&mut self, source: LedgerId, message: &Message, out: &mut Findings) {
+    pub(super) fn expect_message(
+        &mut self,
+        source: LedgerId,
+        message: &Message,
+        out: &mut Findings,
+    ) {
         match *message {
             Message::Locked { lien, owner, expiry, .. } => {
                 self.move_seizures(owner, lien, expiry);
@@ -64,6 +72,9 @@ impl Venue {
                     self.allow_release(owner, lien, amount, seize_max)
                 }
             }
+            // A repair sends again the results that were not acknowledged, known here or not.
+            Message::SeizureResult { seizure, .. }
+                if !self.is_v1() && !self.seized_from.contains_key(&seizure) => {}
             Message::SeizureResult { seizure, executed } => {
                 let counts = !self.repairs.uncounted.contains(&source);
                 let first =
@@ -72,6 +83,10 @@ impl Venue {
             }
             Message::PoolFunded { asset, amount } => {
                 *self.deposits.entry((source, asset)).or_default() += wide(amount)
+            }
+            Message::StatementEnd { .. } => {
+                self.repairs.take(source, message);
+                self.block.after_statement.insert(source, vec![]);
             }
             _ => self.repairs.take(source, message),
         }

@@ -33,6 +33,8 @@ pub struct Watch {
 pub struct Lapses {
     /// The links that are in a grace, and for how long the venue has run since each began.
     graces: BTreeMap<LedgerId, Span>,
+    /// An exported state does not give them, so any may be running until all links are fresh.
+    pub graces_unknown: bool,
     /// For each account, at least the margin that lapsed claims which are gone may still free.
     carried: Map<Key, Wide>,
 }
@@ -80,6 +82,7 @@ impl Venue {
             (Some(left), false) => left.0.checked_sub(passed.0).filter(|left| *left > 0).map(Span),
             (left, _) => left,
         };
+        self.lapses.graces_unknown &= !all_fresh || self.sweep.pause.is_some();
         if self.block.follows_outage || self.sweep.pause == Some(Pause::Restored) {
             return;
         }
@@ -106,6 +109,10 @@ impl Venue {
 
     pub(super) fn is_in_grace(&self, ledger: LedgerId) -> bool {
         self.watch.grace_left.is_some() || self.lapses.graces.contains_key(&ledger)
+    }
+
+    pub(super) fn may_be_in_grace(&self) -> bool {
+        self.is_in_any_grace() || self.lapses.graces_unknown
     }
 
     pub(super) fn is_in_any_grace(&self) -> bool {
@@ -164,7 +171,7 @@ impl Venue {
         let is_dust = self.world.fetches(claim.asset, amount) <= Wide(1);
         require!(
             out,
-            is_dust || had + book.rounding() >= needed,
+            is_dust || self.lapses.graces_unknown || had + book.rounding() >= needed,
             UncoveredRelease,
             "dropping {amount} of lapsed {lien} left {account} needing ${needed}, with ${had}"
         );
@@ -190,6 +197,9 @@ impl Venue {
 
     /// Whether a breach calls for a close, once any grace is allowed for.
     pub(super) fn is_closed_for_breach(&self, book: &Book) -> bool {
+        if book.is_uncertain() {
+            return true;
+        }
         let now = self.world.now();
         let slack = book.rounding() - self.lapsed_credit(book, |ledger| self.is_in_grace(ledger));
         let early = EARLY_GRACE.min(Span(self.world.protocol.seizure_window.0 / 10));

@@ -87,7 +87,7 @@ impl Venue {
 
     pub(super) fn check_breach(&mut self, account: Key, out: &mut Findings) {
         let (book, now) = (self.book(account), self.world.now());
-        if !now.is_in_breach(book, book.rounding()) {
+        if !now.is_in_breach(book, book.rounding()) && !book.is_uncertain() {
             let standing = now.standing(book);
             let (balance, needed) = (standing.balance(), standing.maintenance);
             out.violate(
@@ -147,7 +147,7 @@ impl Venue {
         let (book, now) = (self.book(account), self.world.now());
         let may_be_lapse = kind != FillKind::Liquidation
             && (now.has_lapsed_claim(book) || self.lapses.is_carrying(account));
-        if !may_be_lapse {
+        if !may_be_lapse && !book.is_uncertain() {
             let waits = matches!(kind, FillKind::Takeover | FillKind::Deleverage)
                 && self.accounts.len() <= CROWD
                 && !now.is_deep_in_breach(book, book.rounding());

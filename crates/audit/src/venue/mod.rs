@@ -109,10 +109,12 @@ struct Open {
     results: BTreeMap<SeizureId, Verdict>,
     /// A lock that was cut, its owner, and the rest that must go back.
     unadmitted: Option<(LienId, Key, Amount)>,
+    /// The messages behind a statement's end, which count only if it is applied.
+    after_statement: BTreeMap<LedgerId, Vec<Message>>,
     /// The links whose statements this block applied, and whether the audit saw each whole.
     restated: BTreeMap<LedgerId, bool>,
-    /// The claims that those must cut, with their owners and what may be left.
-    to_lose: BTreeMap<LienId, (Key, Amount)>,
+    /// The claims that those must cut, with their owners and what they must become.
+    to_lose: BTreeMap<LienId, (Key, Held)>,
     /// Operations that were accepted, and whose events have not come yet.
     operations: Vec<Operation>,
     /// For each owner and lien, how much may be released.
@@ -348,10 +350,16 @@ impl Venue {
                 format_args!("{rest} of {lien} was neither kept nor sent back"),
             );
         }
-        for (lien, (owner, held)) in open.to_lose {
+        for ledger in open.after_statement.keys() {
             out.violate(
                 Check::WrongRepair,
-                format_args!("{owner}'s claim on {lien} was not cut to {held}"),
+                format_args!("{}'s statement was ignored", out.name(*ledger)),
+            );
+        }
+        for (lien, (owner, Held { amount, .. })) in open.to_lose {
+            out.violate(
+                Check::WrongRepair,
+                format_args!("{owner}'s claim on {lien} was not cut to {amount}"),
             );
         }
         require!(out, open.fills.is_empty(), NotConserved, "a trade lacks a fill");

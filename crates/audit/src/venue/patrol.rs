@@ -155,7 +155,7 @@ impl Venue {
         if !book.has_positions() || !now.is_in_breach(book, -book.rounding()) {
             return false;
         }
-        if self.is_in_any_grace() {
+        if self.may_be_in_grace() {
             return !self.is_v1() && now.solvency(book).1 + book.rounding() < ZERO;
         }
         if now.is_deep_in_breach(book, -book.rounding()) {

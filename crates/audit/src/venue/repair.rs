@@ -85,6 +85,7 @@ impl Venue {
             None => out.count().unchecked += 1,
         }
         differences.iter().for_each(|difference| self.check_correction(difference, out));
+        let behind = self.block.after_statement.remove(&ledger).unwrap_or_default();
         if !statement.applied {
             return;
         }
@@ -99,6 +100,7 @@ impl Venue {
             self.take_pools(ledger, &stated, later, out);
             self.expect_claims_restated(ledger, statement, stated);
         }
+        behind.iter().for_each(|message| self.expect_message(ledger, message, out));
     }
 
     fn in_flight(&self, owner: Key, lien: LienId) -> Wide {
@@ -146,7 +148,7 @@ impl Venue {
             );
         }
         for ((account, asset, subject), (booked, stated)) in due {
-            let subject = decode::<Subject>(&subject).ok();
+            let subject = decode(&subject).unwrap_or(Subject::Pool);
             out.violate(
                 Check::WrongRepair,
                 format_args!("{account}'s {subject:?} in asset {asset} went from {booked} to {stated}, and is not listed"),
@@ -229,8 +231,7 @@ impl Venue {
     /// Seizures in flight are sent again if the statement agrees, and are otherwise late.
     fn expect_seizures_restated(&mut self, ledger: LedgerId, agreed: bool) {
         let seizures = self.seized_from.keys().filter_map(|id| self.unconfirmed(*id));
-        let mut seizures: Vec<_> = seizures.filter(|it| it.lien.ledger == ledger).collect();
-        seizures.sort_by_key(|seizure| seizure.id);
+        let seizures: Vec<_> = seizures.filter(|it| it.lien.ledger == ledger).collect();
         for Seizure { id, lien, amount, .. } in seizures {
             match agreed {
                 true => self.block.due.push((ledger, Message::Seize { seizure: id, lien, amount })),
@@ -295,26 +296,36 @@ impl Venue {
         }
     }
 
-    /// Each claim must become its lien, less the seizures that are sent again. One that rises does
-    /// so as if by a lock.
+    /// Each claim must become its lien, less the seizures that are sent again.
     fn expect_claims_restated(&mut self, ledger: LedgerId, statement: &Statement, stated: Stated) {
         let gone = self
             .unexpired_claims(ledger, statement.height)
             .filter(|(_, it)| !stated.liens.contains_key(&it.lien));
-        let gone: Vec<_> = gone.map(|(owner, claim)| (claim.lien, (owner, Amount::ZERO))).collect();
+        let gone: Vec<_> = gone
+            .map(|(owner, it)| (it.lien, (owner, Held { amount: Amount::ZERO, ..it })))
+            .collect();
         self.block.to_lose.extend(gone);
-        for (lien, (owner, Held { asset, amount, expiry, .. })) in stated.liens {
-            let in_flight = if statement.agreed { self.in_flight(owner, lien) } else { ZERO };
-            let due = Amount((wide(amount) - in_flight).max(ZERO).0 as u64);
-            let before = self.book(owner).claim(lien);
-            let had = before.map_or(Amount::ZERO, |claim| claim.amount);
-            if due < had || due == had && before.is_some_and(|claim| claim.expiry > expiry) {
-                self.block.to_lose.insert(lien, (owner, due));
-            } else if due > had || before.is_some_and(|claim| claim.expiry < expiry) {
-                let lock = Message::Locked { lien, owner, asset, added: due - had, expiry };
-                self.block.locks.entry(lien).or_default().push_front(lock);
+        for (id, (owner, lien)) in stated.liens {
+            let in_flight = if statement.agreed { self.in_flight(owner, id) } else { ZERO };
+            let due =
+                Held { amount: Amount((wide(lien.amount) - in_flight).max(ZERO).0 as u64), ..lien };
+            match self.book(owner).claim(id) {
+                Some(claim) if claim.amount > due.amount || claim.expiry > due.expiry => {
+                    self.block.to_lose.insert(id, (owner, due));
+                }
+                _ => self.expect_raise(owner, due),
             }
-            self.move_seizures(owner, lien, expiry);
+            self.move_seizures(owner, id, lien.expiry);
+        }
+    }
+
+    /// A claim that is short of its lien, in amount or life, rises as if by a lock.
+    fn expect_raise(&mut self, owner: Key, Held { lien, asset, amount, expiry }: Held) {
+        let claim = self.book(owner).claim(lien);
+        let added = Amount(amount.0.saturating_sub(claim.map_or(0, |claim| claim.amount.0)));
+        if added > Amount::ZERO || claim.is_some_and(|claim| claim.expiry < expiry) {
+            let lock = Message::Locked { lien, owner, asset, added, expiry };
+            self.block.locks.entry(lien).or_default().push_front(lock);
         }
     }
 
@@ -327,15 +338,26 @@ impl Venue {
 
     /// Checks a claim that a statement has cut.
     pub(super) fn lose_claim(&mut self, account: Key, claim: &Claim, out: &mut Findings) {
-        let (lien, amount) = (claim.lien, claim.amount);
-        let due = self.block.to_lose.remove(&lien);
-        // A claim that had expired by the statement's height goes too, and a cap may cut any.
-        let allowed = due.is_none_or(|(owner, due)| owner == account && amount <= due);
+        let Claim { lien, amount, expiry, .. } = *claim;
+        let restated = self.block.restated.contains_key(&lien.ledger);
         require!(
             out,
-            allowed && self.block.restated.contains_key(&lien.ledger),
-            WrongRepair,
-            "{account} is left {amount} of lien {lien}, and the statement gives {due:?}"
+            restated,
+            WrongClaim,
+            "{account}'s claim on {lien} was cut with no statement"
         );
+        // With none due, it had expired by the statement's height, or a cap has cut it.
+        let Some((owner, due)) = self.block.to_lose.remove(&lien) else { return };
+        require!(
+            out,
+            owner == account
+                && amount <= due.amount
+                && (expiry <= due.expiry || amount == Amount::ZERO),
+            WrongRepair,
+            "{account} is left {amount} of lien {lien} until {expiry}, and the statement gives {} until {}",
+            due.amount,
+            due.expiry
+        );
+        self.expect_raise(owner, due);
     }
 }

@@ -118,7 +118,7 @@ impl Venue {
 
     /// Notices a deficit that is left for later traders.
     pub(super) fn watch_deficit(&mut self, out: &mut Findings) {
-        if self.sweep.pause.is_some() || self.is_in_any_grace() {
+        if self.sweep.pause.is_some() || self.may_be_in_grace() {
             self.write_downs.looks_in_deficit = 0;
         } else if self.now.stamp >= self.write_downs.next_look {
             self.write_downs.next_look = self.now.stamp.after(LOOK_INTERVAL);

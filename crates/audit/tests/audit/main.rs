@@ -5,6 +5,7 @@ mod extremes;
 mod honest;
 mod proposals;
 mod random;
+mod repairs;
 mod saved;
 mod story;
 mod tape;

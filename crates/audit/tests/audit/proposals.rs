@@ -20,11 +20,10 @@ fn changes(deployment: &Deployment, rival: u8) -> Vec<(LedgerId, Operation)> {
     };
     let founded = &deployment.ledgers[FIRST.index()];
     // Each replaces one key, so the second would bring back the key that the first retired.
-    let [keys, operators] = [founded.link_keys, founded.operators].map(|mut keys| {
-        let seat = [1, 3][usize::from(rival)];
-        keys.0[seat] = key_set(name, FIRST).0[seat];
-        keys
-    });
+    let (mut keys, mut operators, seat) =
+        (founded.link_keys, founded.operators, [1, 3][usize::from(rival)]);
+    keys.0[seat] = key_set(name, FIRST).0[seat];
+    operators.0.swap(0, seat);
     vec![
         market(Market::standard(MarketId(deployment.markets.len() as u16), name)),
         market(Market { band: Rate((10_000 * step).into()), ..btc.clone() }),

@@ -1,0 +1,192 @@
+//! The audit through a restore and a repair: it lists each loss, accuses nothing sound, and
+//! catches a false statement or correction.
+
+use tidewater_audit::{Check, Loss, Observation, Report};
+use wire::*;
+
+use crate::tape::{Tape, audit, change};
+use crate::world::*;
+
+const NO_LIMIT: Usd = Usd::whole(1_000_000);
+
+/// The reports of an audit from founding, and of one that followed all along.
+fn reports(world: &World) -> [Report; 2] {
+    [world.tape.audit(), audit(&world.tape.deployment, world.as_followed())]
+}
+
+fn differences(report: &Report) -> Vec<Difference> {
+    report.losses.iter().map(|Loss { difference, .. }| *difference).collect()
+}
+
+/// The first ledger has been restored from a backup that lacks 25 locks.
+fn with_lost_liens() -> (World, Vec<LienId>) {
+    let mut world = World::found(Span::hours(1));
+    world.lock(&trader("owner"), DOLLARS, 1_000, Span::hours(1));
+    let backup = world.back_up(FIRST);
+    let lost =
+        (0..25).map(|_| world.lock(&trader("owner"), DOLLARS, 100, Span::hours(1))).collect();
+    world.pass(3);
+    world.restore(&backup);
+    (world, lost)
+}
+
+/// The venue has been restored from a backup that lacks a seizure of 804.5 and a payout of 300.
+fn with_a_forgotten_payout() -> World {
+    let mut world = World::found(Span::hours(1));
+    let [loser, winner] = ["loser", "winner"].map(trader);
+    world.lock(&loser, DOLLARS, 1_100, Span::hours(1));
+    world.lock(&winner, COINS, 1_000, Span::hours(1));
+    world.pass(2);
+    let backup = world.back_up(VENUE);
+    world.trade(&loser, &winner, 100);
+    world.marks[0] = Price::whole(92);
+    world.pass(5);
+    let payout = Action::Payout { asset: DOLLARS, value: Usd::whole(300), cut_max: Rate::ZERO };
+    world.run(VENUE, &winner, payout).unwrap();
+    world.pass(2);
+    world.restore(&backup);
+    [FIRST, SECOND].into_iter().for_each(|ledger| world.repair(ledger, NO_LIMIT));
+    world
+}
+
+#[test]
+fn every_lost_lien_is_listed_and_the_audit_is_then_clean() {
+    let (mut world, lost) = with_lost_liens();
+    for report in reports(&world) {
+        assert_eq!((report.violations, report.unrepaired), (vec![], vec!["ledger1".to_owned()]));
+    }
+    world.repair(FIRST, NO_LIMIT);
+    let (account, booked) = (trader("owner").public(), Amount::whole(100));
+    let loss = |&lien| Difference {
+        account,
+        asset: DOLLARS,
+        subject: Subject::Claim { lien },
+        booked,
+        stated: Amount::ZERO,
+        cash: Usd::ZERO,
+    };
+    let from_now =
+        world.tape.audit_from(&[VENUE, FIRST, SECOND].map(|it| world.export(it)).concat());
+    for report in reports(&world).into_iter().chain([from_now]) {
+        assert_eq!(differences(&report), lost.iter().map(loss).collect::<Vec<_>>());
+        let text = report.to_string();
+        let last = format!("{account}'s claim on lien {} was 100 of asset 0, and is 0.", lost[24]);
+        assert!(text.contains(&last) && text.contains("ledger1 was restored"), "{text}");
+        assert!(text.ends_with("The audit is clean."), "{text}");
+    }
+}
+
+#[test]
+fn liens_locked_while_the_venue_is_being_restored_are_no_damage() {
+    let mut world = World::found(Span::hours(1));
+    let backup = world.back_up(VENUE);
+    world.pass(20);
+    let lock_100 = |world: &mut World| {
+        (0..100).for_each(|_| _ = world.lock(&trader("owner"), DOLLARS, 1, Span::hours(1)))
+    };
+    lock_100(&mut world);
+    world.restore(&backup);
+    [FIRST, SECOND].into_iter().for_each(|ledger| world.repair(ledger, Usd::ZERO));
+    lock_100(&mut world);
+    world.pass(3);
+    let Ok(View::Risk(risk)) = world.venue.ledger.query(&Query::Risk) else { panic!() };
+    assert_eq!(risk.assets[0].claimed, Amount::whole(200));
+    for report in reports(&world) {
+        assert!(report.is_whole());
+        assert_eq!((report.violations, report.losses), (vec![], vec![]));
+    }
+}
+
+#[test]
+fn a_forgotten_seizure_and_payout_are_listed_with_their_cash() {
+    let [loser, winner] = ["loser", "winner"].map(|name| trader(name).public());
+    for report in reports(&with_a_forgotten_payout()) {
+        assert_eq!(report.violations, []);
+        let mut found: Vec<_> =
+            differences(&report).iter().map(|it| (it.cash, it.account, it.stated)).collect();
+        found.sort();
+        assert_eq!(
+            found,
+            [
+                (Usd::whole(-300), winner, Amount::whole(300)),
+                (Usd::ZERO, loser, Amount(295_500_000)),
+                (Usd(804_500_000), loser, Amount(804_500_000)),
+            ]
+        );
+    }
+}
+
+#[test]
+fn a_wrong_correction_is_caught() {
+    let world = with_a_forgotten_payout();
+    let caught = |ending: &str, doctor: fn(&mut Tape)| {
+        let mut tape = world.tape.clone();
+        doctor(&mut tape);
+        let report = tape.audit();
+        let mut found = report.violations.iter().filter(|it| it.check == Check::WrongRepair);
+        assert!(found.any(|it| it.detail.ends_with(ending)), "{report}");
+    };
+    caught("Paid in asset 0 went from 0 to 300, and is not listed", |tape| {
+        let is_paid = |it: &Event| matches!(it, Event::Difference { difference, .. } if difference.subject == Subject::Paid);
+        tape.record_with(VENUE, is_paid).effects.events.retain(|it| !is_paid(it));
+    });
+    caught(
+        "moves by $803.5 for its Seized in asset 0, and $804.5 is due",
+        |tape| change!(tape, VENUE, Event::Difference { difference, .. } if difference.subject == Subject::Seized => difference.cash -= Usd::whole(1)),
+    );
+    caught("was not cut to 295.5", |tape| {
+        let is_lost = |it: &Event| matches!(it, Event::Claim { change: ClaimChange::Lost, .. });
+        tape.record_with(VENUE, is_lost).effects.events.retain(|it| !is_lost(it));
+    });
+    caught(
+        "a statement that differs was taken to agree",
+        |tape| change!(tape, VENUE, Event::Restated { statement, .. } => statement.agreed = true),
+    );
+    caught("its statement has StatedPool { asset: AssetId(0), amount: 505.5 }", |tape| {
+        let mut sent = tape.of(FIRST).flat_map(|record| &mut record.effects.sent);
+        let pool = sent.find_map(|it| match &mut it.message {
+            Message::StatedPool { amount, .. } => Some(amount),
+            _ => None,
+        });
+        *pool.unwrap() += Amount::whole(1);
+    });
+}
+
+#[test]
+fn an_audit_that_saw_the_lost_blocks_and_gets_no_state_says_that_it_is_partial() {
+    let (world, _) = with_lost_liens();
+    let mut observations = world.as_followed();
+    observations.retain(|it| !matches!(it, Observation::State { .. }));
+    let report = audit(&world.tape.deployment, observations);
+    assert_eq!((report.violations, report.partial), (vec![], vec!["ledger1".to_owned()]));
+}
+
+/// The exported states are true to each ledger, and the ledgers differ.
+#[test]
+fn an_audit_from_exported_states_names_every_claim_that_has_no_lien() {
+    let mut world = World::found(Span::hours(1));
+    let empty = world.export(FIRST);
+    (0..25).for_each(|_| _ = world.lock(&trader("owner"), DOLLARS, 100, Span::hours(1)));
+    world.pass(3);
+    let states = [world.export(VENUE), world.export(SECOND), world.export(FIRST)].concat();
+    assert_eq!(audit(&world.tape.deployment, states.clone()).violations, []);
+
+    let mut states = states;
+    let last_page = states.len() - 2;
+    let (Observation::State { page, .. }, Observation::State { page: before, .. }) =
+        (&mut states[last_page], &empty[0])
+    else {
+        panic!()
+    };
+    let overview = |mut page: &[u8]| {
+        <(Query, View) as borsh::BorshDeserialize>::deserialize(&mut page)
+            .map(|it| encode(&it))
+            .unwrap()
+    };
+    *page = [&overview(page), &before[overview(before).len()..]].concat().into();
+    let report = audit(&world.tape.deployment, states);
+    assert_eq!(
+        report.violations.iter().filter(|it| it.detail.ends_with("there is no such lien")).count(),
+        25
+    );
+}
