@@ -323,7 +323,7 @@ impl Venue {
     fn expect_raise(&mut self, owner: Key, Held { lien, asset, amount, expiry }: Held) {
         let claim = self.book(owner).claim(lien);
         let added = Amount(amount.0.saturating_sub(claim.map_or(0, |claim| claim.amount.0)));
-        if added > Amount::ZERO || claim.is_some_and(|claim| claim.expiry < expiry) {
+        if added > Amount::ZERO || claim.is_none_or(|claim| claim.expiry < expiry) {
             let lock = Message::Locked { lien, owner, asset, added, expiry };
             self.block.locks.entry(lien).or_default().push_front(lock);
         }

@@ -59,3 +59,20 @@ async fn a_live_audit_is_saved_and_gives_the_same_report_again() {
     shell.fails("audit missing", 2, "io").await;
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn an_audit_starts_from_the_state_that_three_replicas_give() {
+    let rig = Rig::start().await;
+    let ((buyer, _), (seller, _)) =
+        (rig.margined("buyer", 500).await, rig.margined("seller", 500).await);
+    trade(&buyer, &seller, limit(Side::Buy, 10, 100)).await;
+    rig.cluster.kill_all([3, 4].map(|seat| cluster::Process::Replica(SALTMARSH, ReplicaId(seat))));
+
+    let first = rig.shell.json("audit --from-now --state state").await;
+    let ledgers = rig.client.ledgers().len();
+    assert_eq!((first["states"].as_array().unwrap().len(), &first["coverage"]["fills"]), (ledgers, &0.into()));
+    trade(&seller, &buyer, limit(Side::Buy, 4, 100)).await;
+    let next = rig.shell.json("audit --state state").await;
+    assert_eq!((&next["states"], &next["coverage"]["fills"]), (&serde_json::json!([]), &2.into()));
+    rig.finish().await;
+}

@@ -172,6 +172,7 @@ async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
     becomes(vec!["link_frozen".to_owned()], || findings(&rig.shell, "")).await;
     let refused = bob.lock(SALT, Amount::whole(69), DAY).await.unwrap_err();
     assert_eq!(refused.code(), "link_frozen");
+    rig.shell.fails("audit", 1, "awaiting_repair").await;
 
     let repair = Repairing::begin(&rig, 0).await;
     assert!(repair.evidence.contains("saltmarsh froze the link, because it was restored"));
@@ -181,6 +182,10 @@ async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
     assert!(bob.lock(SALT, Amount::whole(69), DAY).await.unwrap().id.serial > lost.serial);
     becomes(Amount::whole(69), || claimed(&bob)).await;
     rig.link_becomes_fresh(true).await;
+    let audit = rig.shell.text("audit").await;
+    let loss = format!("{}'s claim on lien {lost} was 9 of asset 0, and is 0.", cyd.key());
+    assert!(audit.contains(&loss) && audit.ends_with("The audit is clean."), "{audit}");
+    rig.finish().await;
 }
 
 #[tokio::test]
@@ -219,6 +224,11 @@ async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
     becomes(None, pause).await;
     assert_eq!(claimed(&ann).await, Amount::ZERO);
     persist(|| bob.place(limit(Side::Buy, 1, 99))).await.unwrap();
+    for audit in ["audit", "audit --from-now"] {
+        let losses = &rig.shell.json(audit).await["losses"];
+        assert_eq!([&losses[0]["booked"], &losses[1]["cash"]], ["100", "25"], "{losses}");
+    }
+    rig.finish().await;
 }
 
 #[tokio::test]
