@@ -9,7 +9,7 @@ pub(crate) mod fund;
 pub(crate) mod holders;
 mod lapses;
 pub(crate) mod liquidation;
-mod queue;
+pub(crate) mod queue;
 pub(crate) mod review;
 pub(crate) mod sweep;
 pub(crate) mod watch;
