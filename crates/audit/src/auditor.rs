@@ -164,8 +164,12 @@ impl Auditor {
     /// Ends the audit. Each ledger's records must have been given up to a block that was read
     /// linearizably after the last acknowledgement: one that names a later block is lost.
     pub fn finish(mut self) -> Report {
-        let awaited: Vec<_> =
-            self.deployment.ledger_ids().filter_map(|id| self.awaited_by(id)).filter(|(source, _)| self.ledgers[source.index()].queue.is_empty()).collect();
+        let awaited: Vec<_> = self
+            .deployment
+            .ledger_ids()
+            .filter_map(|id| self.awaited_by(id))
+            .filter(|(source, _)| self.ledgers[source.index()].queue.is_empty())
+            .collect();
         let out = &mut self.findings;
         out.report.awaited =
             awaited.iter().map(|(ledger, block)| out.place(*ledger, *block)).collect();
@@ -204,7 +208,7 @@ impl Auditor {
             out.count().unchecked += (ledger.queue.len() + ledger.early.len()) as u64;
             ledger.chain.restart(at);
             (ledger.queue, ledger.early) = Default::default();
- ledger.commands = Commands::after(at.number);
+            ledger.commands = Commands::after(at.number);
             (ledger.executed, ledger.echo) = (at.number, Some(ANY_ECHO));
             self.money.iter_mut().for_each(|money| money.restart(&self.deployment, id));
         }

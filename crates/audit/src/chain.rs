@@ -121,8 +121,10 @@ impl Chain {
 
     /// A checkpoint's block, or if a restore lost that, the last block before it that was kept.
     pub fn last_kept_of(&self, checkpoint: &Checkpoint) -> u64 {
-        let later =
-            self.restores.iter().filter(|(_, after)| precedes(checkpoint.term, checkpoint.stamp, *after));
+        let later = self
+            .restores
+            .iter()
+            .filter(|(_, after)| precedes(checkpoint.term, checkpoint.stamp, *after));
         later.map(|(kept, _)| *kept).fold(checkpoint.block, u64::min)
     }
 

@@ -155,7 +155,8 @@ async fn last_before_records(
 /// Whether a restore has taken a ledger back to before a block.
 fn is_undone(block: BlockInfo, At { at, value }: &Overview) -> bool {
     let undoes = |it: &Restore| it.kept < block.number && block.stamp < it.stamp;
-    value.restores.iter().any(undoes) || at.number <= block.number && is_restore_between(block.term, at.term)
+    value.restores.iter().any(undoes)
+        || at.number <= block.number && is_restore_between(block.term, at.term)
 }
 
 async fn export_patiently(ledger: &Ledger, sink: &Sender<Observation>) -> Result<BlockInfo> {
@@ -224,7 +225,8 @@ impl Follower<'_> {
             Ok(_) => Ok(Some(id)),
             Err(error) => {
                 let overview = self.client.ledgers()[id.index()].overview().await?;
-                let restored = is_undone(newest, &overview) || is_restore_between(newest.term, overview.at.term);
+                let restored = is_undone(newest, &overview)
+                    || is_restore_between(newest.term, overview.at.term);
                 if restored { Ok(Some(id)) } else { Err(error.into()) }
             }
         }
@@ -293,7 +295,8 @@ impl Follower<'_> {
 
     async fn take(&mut self, ledger: LedgerId, (record, encoded): (Record, Bytes)) {
         for proof in &record.block.proofs {
-            let Checkpoint { source, block: number, term, stamp, height, .. } = proof.certificate.checkpoint;
+            let Checkpoint { source, block: number, term, stamp, height, .. } =
+                proof.certificate.checkpoint;
             self.need(source, BlockInfo { number, term, stamp, height });
         }
         let Progress { newest, traders, .. } = &mut self.progress[ledger.index()];
@@ -313,7 +316,9 @@ impl Follower<'_> {
     /// A block that precedes a known one is either needed already, or lost to a restore.
     fn need(&mut self, ledger: LedgerId, block: BlockInfo) {
         if let Some(progress) = self.progress.get_mut(ledger.index())
-            && ![progress.present, progress.newest].iter().any(|it| precedes(block.term, block.stamp, *it))
+            && ![progress.present, progress.newest]
+                .iter()
+                .any(|it| precedes(block.term, block.stamp, *it))
         {
             progress.needed = progress.needed.max(block.number);
         }

@@ -87,6 +87,9 @@ impl Cluster {
             cluster.add_actor(&format!("traders-{machine}"), Job::User, traders);
         }
         cluster.add_actor("office", Job::User, actors::office);
+        if setup.has_repairs {
+            cluster.add_actor("repairers", Job::User, actors::repairers);
+        }
         cluster.add_actor("observer", Job::Referee, actors::observer);
         cluster
     }

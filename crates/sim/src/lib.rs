@@ -8,6 +8,7 @@
 mod actors;
 mod campaign;
 mod cluster;
+mod disasters;
 mod logbook;
 mod nemesis;
 mod panics;
@@ -26,6 +27,7 @@ pub use campaign::{Summary, run_many};
 pub use spotlight::time_and_place;
 
 use cluster::Cluster;
+use disasters::Disasters;
 use logbook::Logbook;
 use nemesis::Nemesis;
 use setup::Setup;
@@ -68,8 +70,10 @@ pub fn run(seed: u64) -> Outcome {
     panics::watch(seed, &logbook, || {
         let mut cluster = Cluster::new(&world, &setup, &logbook);
         let mut nemesis = Nemesis::new(&setup);
+        let mut disasters = Disasters::new(&setup);
         while logbook.is_clean() && world.now() < setup.storm {
             nemesis.act(&mut cluster);
+            disasters.act(&mut cluster);
             cluster.tick();
         }
         nemesis.heal(&mut cluster);

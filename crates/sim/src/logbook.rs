@@ -33,6 +33,8 @@ struct Pages {
     statuses: BTreeMap<Seat, (Duration, ReplicaStatus)>,
     /// Who holds each seat, by the newest block.
     holders: BTreeMap<Seat, ReplicaInfo>,
+    /// Until when what each ledger says may be of blocks that a restore undoes.
+    unseen_until: BTreeMap<LedgerId, Duration>,
     ran: BTreeSet<RequestId>,
     said_not_to_have_run: BTreeSet<RequestId>,
     counts: BTreeMap<String, u64>,
@@ -91,8 +93,21 @@ impl Logbook {
         }
     }
 
+    /// Ignores what `ledger` says in answer to anything that is asked before `until`.
+    pub(crate) fn look_away(&self, ledger: LedgerId, until: Duration) {
+        self.pages.lock().unseen_until.insert(ledger, until);
+    }
+
+    /// Whether an answer of `ledger`'s, which was `asked` for then, is sure to survive.
+    pub(crate) fn will_survive(&self, ledger: LedgerId, asked: Duration) -> bool {
+        self.pages.lock().unseen_until.get(&ledger).is_none_or(|until| asked >= *until)
+    }
+
     /// A replica served this record.
     pub(crate) fn record(&self, ledger: LedgerId, record: &Record, encoded: Bytes) {
+        if !self.will_survive(ledger, self.now()) {
+            return;
+        }
         self.observe(Observation::Record { ledger, at: Moment::from(self.now()), encoded });
         if record.number <= self.head(ledger) {
             return;

@@ -88,6 +88,12 @@ impl Nemesis {
         let random = Random::from_seed(setup.random.u64());
         let mut kinds = Vec::from_iter(FAULTS.into_iter().filter(|_| random.one_in(2)));
         kinds.push(*random.pick(&FAULTS));
+        if setup.has_restores {
+            // A restore puts back all five disks as they were, so none may be spoiled or replaced.
+            let spoiling =
+                [Fault::EmptyDisk, Fault::OldDisk, Fault::FlippedBit, Fault::Replacement];
+            kinds.iter_mut().filter(|it| spoiling.contains(it)).for_each(|it| *it = Fault::Kill);
+        }
         Self {
             setup: setup.clone(),
             kinds,

@@ -15,8 +15,9 @@ use wire::LedgerId;
 use crate::cluster::{Cluster, Job, Node};
 use crate::logbook::Seat;
 use crate::process::{Process, Program, TICK};
-use crate::setup::{LINK_KEY_SETS, holder};
+use crate::setup::{LINK_KEY_SETS, REPAIRS_MAX, holder, repair_keys};
 
+pub(crate) const FOLDER: &str = "data";
 /// The height bound allows the two clocks of a link to differ by a thousandth.
 const DRIFT_PPM_MAX: u64 = 450;
 
@@ -65,15 +66,20 @@ impl Cluster {
         let (identity, own) = holder(seat, generation);
         let mut deployment = self.logbook.updated(&self.setup.deployment);
         Arc::make_mut(&mut deployment).ledgers[ledger.index()].replicas[replica.index()] = own;
+        let homes = self.setup.deployment.peers_of(LedgerId::VENUE);
+        let homes = homes
+            .filter(|home| self.setup.has_repairs && [LedgerId::VENUE, *home].contains(&ledger));
+        let spares = homes.flat_map(|home| (0..REPAIRS_MAX).map(move |it| repair_keys(home, it)));
+        let key_sets = LINK_KEY_SETS.map(str::to_owned).into_iter().chain(spares);
         replica::Config {
             deployment,
             ledger,
             replica,
             identity,
             link_keys: Arc::new(
-                LINK_KEY_SETS.map(|set| key(set, ledger, replica.index())).to_vec(),
+                key_sets.map(|set| key(&set, ledger, replica.index())).collect::<Vec<_>>(),
             ),
-            folder: "data".into(),
+            folder: FOLDER.into(),
             options,
         }
     }

@@ -17,6 +17,7 @@ const COLLATERAL_LEDGERS: u16 = 3;
 
 #[derive(Clone)]
 pub(crate) struct Setup {
+    pub(crate) seed: u64,
     pub(crate) random: Random,
     pub(crate) deployment: Arc<Deployment>,
     /// How long faults are drawn for.
@@ -24,6 +25,9 @@ pub(crate) struct Setup {
     /// The one-way delay of a healthy network.
     pub(crate) delay: Range<Duration>,
     pub(crate) snapshot_after_bytes: u64,
+    /// Whether links are suspended and repaired, and whether whole ledgers are restored as well.
+    pub(crate) has_repairs: bool,
+    pub(crate) has_restores: bool,
 }
 
 impl Setup {
@@ -43,7 +47,11 @@ impl Setup {
         deployment.venue.price_age_max = Span::millis(random.range(1_000..4_000));
         deployment.venue.settlement_interval = Span::millis(random.range(1_000..8_000));
         deployment.markets.push(Market::standard(MarketId(1), "ETH"));
+        let disasters = Random::from_seed(seed.rotate_left(32)).range(0..8);
         Self {
+            seed,
+            has_repairs: disasters < 3,
+            has_restores: disasters < 2,
             deployment: Arc::new(deployment),
             storm: Duration::from_millis(random.range(6_000..14_000)),
             delay: Duration::from_micros(100)..Duration::from_millis(*random.pick(&[1, 3, 3, 15])),
@@ -75,3 +83,11 @@ pub(crate) fn holder((ledger, replica): Seat, generation: u64) -> (SecretKey, Re
 
 /// The names, for [`key`], of the sets of link keys that a ledger rotates through.
 pub(crate) const LINK_KEY_SETS: [&str; 3] = ["link", "second link", "third link"];
+
+/// How many repairs of one link the replicas have keys for.
+pub(crate) const REPAIRS_MAX: usize = 32;
+
+/// The name, for [`key`], of both ends' keys in one repair of the link with `home`.
+pub(crate) fn repair_keys(home: LedgerId, attempt: usize) -> String {
+    format!("repair {attempt} of link {home}")
+}

@@ -169,7 +169,10 @@ impl Venue {
         if let Some(NewOrder { side, size, kind, .. }) = asked.filter(|it| !self.allows(it, fill)) {
             out.violate(
                 Check::WrongMatch,
-                format_args!("{account} filled {} at {} for an order to {side:?} {size} as {kind:?}", fill.size, fill.price),
+                format_args!(
+                    "{account} filled {} at {} for an order to {side:?} {size} as {kind:?}",
+                    fill.size, fill.price
+                ),
             );
         }
     }

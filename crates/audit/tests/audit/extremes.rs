@@ -19,7 +19,8 @@ fn a_lock_that_the_venue_cannot_keep_comes_back() {
         let action = Operation::SetAsset { asset };
         match version {
             Version::V1 => {
-                let signed = world.collateral[0].sign_as_operators(Action::Operate { operation: action.into() });
+                let signed = world.collateral[0]
+                    .sign_as_operators(Action::Operate { operation: action.into() });
                 world.submit(vec![signed]).unwrap()
             }
             _ => world.operate(FIRST, action).unwrap(),
@@ -34,7 +35,8 @@ fn a_lock_that_the_venue_cannot_keep_comes_back() {
             world.run(FIRST, &issuer, action).unwrap();
         }
         world.pass(3);
-        let returned = |it: &&mut Event| matches!(it, Event::Lien { change: LienChange::Released, .. });
+        let returned =
+            |it: &&mut Event| matches!(it, Event::Lien { change: LienChange::Released, .. });
         assert_eq!(world.tape.events(FIRST).filter(returned).count(), 1);
         assert_eq!(world.tape.audit().violations, []);
     }
@@ -49,7 +51,9 @@ fn a_lock_past_the_limit_of_claims_in_version_1() {
     let effects = &mut world.tape.of(VENUE).next_back().unwrap().effects;
     let Some(Event::Claim { account, claim, amount, .. }) = effects.events.pop() else { panic!() };
     let kept = Claim { amount: Amount::ZERO, credit: Usd::ZERO, ..claim };
-    for (claim, change) in [(Claim { amount, ..kept }, ClaimChange::Locked), (kept, ClaimChange::Released)] {
+    for (claim, change) in
+        [(Claim { amount, ..kept }, ClaimChange::Locked), (kept, ClaimChange::Released)]
+    {
         effects.events.push(Event::Claim { account, claim, change, amount });
     }
     let message = Message::Drop { lien: claim.lien, amount };
@@ -59,7 +63,8 @@ fn a_lock_past_the_limit_of_claims_in_version_1() {
 
 #[test]
 fn a_payout_is_cut_when_cash_and_pool_are_in_the_trillions() {
-    let mut world = World::found_with(Version::V1, |it| it.markets[0].open_interest_cap = Size::MAX);
+    let mut world =
+        World::found_with(Version::V1, |it| it.markets[0].open_interest_cap = Size::MAX);
     (world.marks[0], world.coin_price) = (Price::whole(1_000_000), Price::whole(1_000_000));
     let [long, short] = ["long", "short"].map(trader);
     for owner in [&long, &short] {
@@ -71,7 +76,8 @@ fn a_payout_is_cut_when_cash_and_pool_are_in_the_trillions() {
     world.pass(5);
     world.coin_price = Price::whole(500_000);
     world.pass(2);
-    let payout = Action::Payout { asset: COINS, value: Usd::whole(50_000_000_000_000), cut_max: Rate::ONE };
+    let payout =
+        Action::Payout { asset: COINS, value: Usd::whole(50_000_000_000_000), cut_max: Rate::ONE };
     let Ok(Done::Payout { payout }) = world.run(VENUE, &short, payout) else { panic!() };
     assert!(payout.cut > Usd::whole(20_000_000_000_000), "{payout:?}");
     assert_eq!(world.tape.audit().violations, []);

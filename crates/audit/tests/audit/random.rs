@@ -23,7 +23,8 @@ struct Chaos {
 impl Chaos {
     fn found(seed: u64, version: Version) -> Self {
         let traders = (0..8).map(|index| trader(&index.to_string())).collect();
-        let world = World::found_with(version, |it| it.venue.settlement_interval = Span::seconds(9));
+        let world =
+            World::found_with(version, |it| it.venue.settlement_interval = Span::seconds(9));
         Self { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![] }
     }
 
@@ -224,10 +225,7 @@ fn audit_seed(seed: u64) -> Result<Coverage, String> {
         chaos.step();
         upgrades.iter().filter(|it| it.1 == step).for_each(|it| chaos.world.upgrade(it.0));
         states.extend(
-            exports
-                .iter()
-                .filter(|it| it.1 == step)
-                .flat_map(|it| chaos.world.export(it.0)),
+            exports.iter().filter(|it| it.1 == step).flat_map(|it| chaos.world.export(it.0)),
         );
         if step % 50 == 0 {
             chaos.world.pass(1);
@@ -252,7 +250,12 @@ fn audit_disasters(seed: u64) -> Result<Coverage, String> {
         chaos.steps(80);
         match chaos.rng.random_ratio(3, 4) {
             true => chaos.world.restore(&backup),
-            false => _ = chaos.world.operate(ledger, Operation::SuspendLink { peer: if ledger == VENUE { FIRST } else { VENUE } }),
+            false => {
+                _ = chaos.world.operate(
+                    ledger,
+                    Operation::SuspendLink { peer: if ledger == VENUE { FIRST } else { VENUE } },
+                )
+            }
         }
         chaos.steps(30);
         for cash_max in [Usd::whole(100), Usd::whole(1_000_000)] {
@@ -271,7 +274,8 @@ fn audit_disasters(seed: u64) -> Result<Coverage, String> {
     world.pass(5);
     dump(&chaos);
     let world = &chaos.world;
-    let (whole, followed) = (world.tape.audit(), audit(&world.tape.deployment, world.as_followed()));
+    let (whole, followed) =
+        (world.tape.audit(), audit(&world.tape.deployment, world.as_followed()));
     require_clean(seed, &whole, "its founding")?;
     require_clean(seed, &followed, "each restore")?;
     Ok(whole.coverage)

@@ -82,8 +82,8 @@ impl World {
             marks: [Price::whole(100); 2],
             coin_price: Price::whole(10),
             followed: vec![],
- followed_records: 0,
- repairs: 0,
+            followed_records: 0,
+            repairs: 0,
             moment: Moment(0),
         };
         // No two clocks agree, and nothing may depend on that.

@@ -62,23 +62,36 @@ fn is_trade(event: &Event) -> bool {
 #[test]
 fn one_that_charges_ten_times_the_funding() {
     let settled = |version| {
-        let mut world = long_and_short(version, |it| it.venue.settlement_interval = Span::seconds(9));
+        let mut world =
+            long_and_short(version, |it| it.venue.settlement_interval = Span::seconds(9));
         world.pass(90);
         world
     };
-    catches(&settled(Version::V1), Check::WrongFunding, "pays $0.00003, and at a rate of 0.0001 it owes $0.000003", |tape| {
-        change!(tape, VENUE, Event::Funding { per_lot, .. } => per_lot.0 *= 10)
-    });
+    catches(
+        &settled(Version::V1),
+        Check::WrongFunding,
+        "pays $0.00003, and at a rate of 0.0001 it owes $0.000003",
+        |tape| change!(tape, VENUE, Event::Funding { per_lot, .. } => per_lot.0 *= 10),
+    );
     let world = settled(Version::CURRENT);
-    catches(&world, Check::WrongFunding, "at a rate of 0.0001 it owes $0.000003125", |tape| {
-        change!(tape, VENUE, Event::Funding { per_contract: Some(paid), .. } => paid.0 *= 10)
-    });
-    catches(&world, Check::WrongFunding, "rate is 0.001, and its book allows 0.0001 to 0.0001", |tape| {
-        change!(tape, VENUE, Event::Funding { rate, .. } => rate.0 *= 10)
-    });
-    catches(&world, Check::WrongFunding, "pays for 1m 30s, and was open for 8s 900ms", |tape| {
-        change!(tape, VENUE, Event::Funding { open: Some(open), .. } => open.0 *= 10)
-    });
+    catches(
+        &world,
+        Check::WrongFunding,
+        "at a rate of 0.0001 it owes $0.000003125",
+        |tape| change!(tape, VENUE, Event::Funding { per_contract: Some(paid), .. } => paid.0 *= 10),
+    );
+    catches(
+        &world,
+        Check::WrongFunding,
+        "rate is 0.001, and its book allows 0.0001 to 0.0001",
+        |tape| change!(tape, VENUE, Event::Funding { rate, .. } => rate.0 *= 10),
+    );
+    catches(
+        &world,
+        Check::WrongFunding,
+        "pays for 1m 30s, and was open for 8s 900ms",
+        |tape| change!(tape, VENUE, Event::Funding { open: Some(open), .. } => open.0 *= 10),
+    );
 }
 
 #[test]
@@ -108,7 +121,8 @@ fn one_that_liquidates_nobody_until_they_are_bankrupt() {
             world.venue.now.stamp.0 += Span::seconds(120).0;
             world.pass(20);
         }
-        let true_terms = |tape: &mut Tape| tape.deployment.markets[0].maintenance_margin = Rate(50_000);
+        let true_terms =
+            |tape: &mut Tape| tape.deployment.markets[0].maintenance_margin = Rate(50_000);
         let mut waiting = world.tape.clone();
         true_terms(&mut waiting);
         assert_eq!(waiting.audit().violations, []);
@@ -124,27 +138,36 @@ fn one_that_ignores_the_funds_cap() {
         let mut world = long_and_short(version, |it| it.venue.fund_risk_cap = Rate(500_000));
         world.fund(DOLLARS, 20_000);
         world.pass(2);
-        catches(&fall_to(world, 92), Check::FundCapPassed, "taken over $9200 in market 0, and its cap is at most $2000", |tape| {
-            tape.deployment.venue.fund_risk_cap = Rate(100_000)
-        });
+        catches(
+            &fall_to(world, 92),
+            Check::FundCapPassed,
+            "taken over $9200 in market 0, and its cap is at most $2000",
+            |tape| tape.deployment.venue.fund_risk_cap = Rate(100_000),
+        );
     }
 }
 
 #[test]
 fn one_that_makes_a_deleveraged_trader_bear_any_loss() {
     let world = fall_to(long_and_short(Version::V1, |_| {}), 80);
-    catches(&world, Check::WrongLoss, "gave up $2900 in a deleveraging, and could be asked for $2000", |tape| {
-        change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Deleverage && fill.maker => fill.notional += Usd::whole(2_000))
-    });
+    catches(
+        &world,
+        Check::WrongLoss,
+        "gave up $2900 in a deleveraging, and could be asked for $2000",
+        |tape| change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Deleverage && fill.maker => fill.notional += Usd::whole(2_000)),
+    );
     let world = fall_to(long_and_short(Version::CURRENT, |_| {}), 80);
     for (anchor, ending) in [
         (109, "closes at 109 in market 0, which went from 100 to 80"),
         (90, "is bankrupt, and its anchors leave it $100"),
         (88, "is closed $100 after its solvency ran out"),
     ] {
-        catches(&world, Check::WrongLoss, ending, |tape| {
-            change!(tape, VENUE, Event::Bankruptcy { anchors, .. } => anchors[0].price = Price::whole(anchor).into())
-        });
+        catches(
+            &world,
+            Check::WrongLoss,
+            ending,
+            |tape| change!(tape, VENUE, Event::Bankruptcy { anchors, .. } => anchors[0].price = Price::whole(anchor).into()),
+        );
     }
 }
 
@@ -153,7 +176,8 @@ fn one_that_gives_away_the_fund_at_a_deleveraging() {
     for version in BOTH {
         let world = fall_to(long_and_short(version, |_| {}), 92);
         catches(&world, Check::WrongLoss, "which was short of $0", |tape| {
-            let deleverages = |it: &Event| matches!(it, Event::Trade { kind: FillKind::Deleverage, .. });
+            let deleverages =
+                |it: &Event| matches!(it, Event::Trade { kind: FillKind::Deleverage, .. });
             let events = &mut tape.record_with(VENUE, deleverages).effects.events;
             for (account, dollars) in [(Key::FUND, -1_000), (trader("long").public(), 1_000)] {
                 let (reason, change) = (CashReason::BadDebt, Usd::whole(dollars));
@@ -167,9 +191,12 @@ fn one_that_gives_away_the_fund_at_a_deleveraging() {
 fn one_that_closes_a_solvent_account_better_than_the_mark() {
     for version in BOTH {
         let world = fall_to(long_and_short(version, |_| {}), 92);
-        catches(&world, Check::WrongLoss, "$920 better than the mark, and was short of $0", |tape| {
-            change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Deleverage => fill.notional -= Usd::whole(920))
-        });
+        catches(
+            &world,
+            Check::WrongLoss,
+            "$920 better than the mark, and was short of $0",
+            |tape| change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Deleverage => fill.notional -= Usd::whole(920)),
+        );
     }
 }
 
@@ -181,13 +208,26 @@ fn one_that_seizes_nothing_at_settlement_or_for_a_short_pool() {
         let asked = world.venue.now.number;
         world.pass(15);
         let block = |doctor: &dyn Fn(&mut Record), cause| {
-            catches(&world, Check::MissedSeizure, &format!("owes $200, and {cause} since block {asked}"), |tape| {
-                tape.told.clear();
-                doctor(tape.of(VENUE).find(|record| record.number == asked).unwrap())
-            })
+            catches(
+                &world,
+                Check::MissedSeizure,
+                &format!("owes $200, and {cause} since block {asked}"),
+                |tape| {
+                    tape.told.clear();
+                    doctor(tape.of(VENUE).find(|record| record.number == asked).unwrap())
+                },
+            )
         };
-        block(&|it| it.effects.events.push(Event::Settlement { finished: false }), "has not been settled");
-        block(&|it| it.effects.receipts[0].outcome = Err(Refusal::PoolShort { available: Amount::ZERO }), "a pool has been short");
+        block(
+            &|it| it.effects.events.push(Event::Settlement { finished: false }),
+            "has not been settled",
+        );
+        block(
+            &|it| {
+                it.effects.receipts[0].outcome = Err(Refusal::PoolShort { available: Amount::ZERO })
+            },
+            "a pool has been short",
+        );
     }
 }
 
@@ -195,14 +235,23 @@ fn one_that_seizes_nothing_at_settlement_or_for_a_short_pool() {
 fn one_that_fills_away_from_the_resting_price_or_past_the_takers_limit() {
     for version in BOTH {
         let world = long_and_short(version, |_| {});
-        catches(&world, Check::WrongMatch, "as Limit { price: 91 }, and filled -100 at 100", |tape| {
-            change!(tape, VENUE, Event::Order { order, .. } => order.order = limit(Side::Sell, 100, 91))
-        });
-        catches(&world, Check::WrongMatch, "filled 100 at 100 for an order to Buy 100 as Limit { price: 99 }", |tape| {
-            let action = &mut tape.record_with(VENUE, is_trade).block.commands[0].command.action;
-            let instructions = vec![Instruction::Place { order: limit(Side::Buy, 100, 99) }];
-            *action = Action::Trade { account: None, instructions };
-        });
+        catches(
+            &world,
+            Check::WrongMatch,
+            "as Limit { price: 91 }, and filled -100 at 100",
+            |tape| change!(tape, VENUE, Event::Order { order, .. } => order.order = limit(Side::Sell, 100, 91)),
+        );
+        catches(
+            &world,
+            Check::WrongMatch,
+            "filled 100 at 100 for an order to Buy 100 as Limit { price: 99 }",
+            |tape| {
+                let action =
+                    &mut tape.record_with(VENUE, is_trade).block.commands[0].command.action;
+                let instructions = vec![Instruction::Place { order: limit(Side::Buy, 100, 99) }];
+                *action = Action::Trade { account: None, instructions };
+            },
+        );
     }
 }
 
@@ -210,12 +259,18 @@ fn one_that_fills_away_from_the_resting_price_or_past_the_takers_limit() {
 fn one_that_doubles_a_fee_or_seizes_a_dollar_too_much() {
     for version in BOTH {
         let world = fall_to(long_and_short(version, |it| it.markets[0].taker_fee = Rate(900)), 92);
-        catches(&world, Check::Overcharged, "paid a fee of $9, and the most is $4.500001", |tape| {
-            tape.deployment.markets[0].taker_fee = Rate(450)
-        });
-        catches(&world, Check::SeizedTooMuch, "owes $809", |tape| {
-            change!(tape, VENUE, Event::Seizure { seizure, .. } => seizure.amount += Amount::whole(1))
-        });
+        catches(
+            &world,
+            Check::Overcharged,
+            "paid a fee of $9, and the most is $4.500001",
+            |tape| tape.deployment.markets[0].taker_fee = Rate(450),
+        );
+        catches(
+            &world,
+            Check::SeizedTooMuch,
+            "owes $809",
+            |tape| change!(tape, VENUE, Event::Seizure { seizure, .. } => seizure.amount += Amount::whole(1)),
+        );
     }
 }
 
@@ -238,9 +293,21 @@ fn one_that_fills_a_cancelled_order_or_while_it_should_wait() {
     let world = long_and_short(Version::CURRENT, |_| {});
     let (account, of) = (trader("short").public(), Priced::Market { market: MARKET });
     for (event, check, ending) in [
-        (Event::OrdersVoided { account, market: None, change: OrderChange::Cancelled }, Check::WrongMatch, "filled after it was cancelled"),
-        (Event::Doubt { of, doubt: Some(Doubt::Halted) }, Check::BadPrice, "the price of market 0 was halted"),
-        (Event::Paused { pause: Some(Pause::Sweep) }, Check::NotPaused, "a trade went ahead in a pause for Sweep"),
+        (
+            Event::OrdersVoided { account, market: None, change: OrderChange::Cancelled },
+            Check::WrongMatch,
+            "filled after it was cancelled",
+        ),
+        (
+            Event::Doubt { of, doubt: Some(Doubt::Halted) },
+            Check::BadPrice,
+            "the price of market 0 was halted",
+        ),
+        (
+            Event::Paused { pause: Some(Pause::Sweep) },
+            Check::NotPaused,
+            "a trade went ahead in a pause for Sweep",
+        ),
     ] {
         catches(&world, check, ending, |tape| insert(tape, is_trade, event));
     }
@@ -249,35 +316,65 @@ fn one_that_fills_a_cancelled_order_or_while_it_should_wait() {
 #[test]
 fn one_that_backs_new_risk_with_a_suspect_assets_old_price() {
     let (of, reported) = (Priced::Asset { asset: DOLLARS }, Price(100_000));
-    catches(&long_and_short(Version::CURRENT, |_| {}), Check::UncoveredRisk, "needing $1000, with $107.8", |tape| {
-        insert(tape, is_trade, Event::Doubt { of, doubt: Some(Doubt::Suspect { reported }) })
-    });
+    catches(
+        &long_and_short(Version::CURRENT, |_| {}),
+        Check::UncoveredRisk,
+        "needing $1000, with $107.8",
+        |tape| {
+            insert(tape, is_trade, Event::Doubt { of, doubt: Some(Doubt::Suspect { reported }) })
+        },
+    );
 }
 
 #[test]
 fn one_that_takes_a_suspect_price_at_once() {
     let mut world = fall_to(long_and_short(Version::CURRENT, |_| {}), 10_000);
     world.pass(1);
-    catches(&world, Check::BadPrice, "market 0 went from 100 to 10000, which was suspect", |tape| {
-        let markets = vec![MarketPrice { market: MARKET, price: Price::whole(10_000) }];
-        tape.of(VENUE).next_back().unwrap().effects.events.push(Event::Prices { markets, assets: vec![] });
-    });
+    catches(
+        &world,
+        Check::BadPrice,
+        "market 0 went from 100 to 10000, which was suspect",
+        |tape| {
+            let markets = vec![MarketPrice { market: MARKET, price: Price::whole(10_000) }];
+            tape.of(VENUE)
+                .next_back()
+                .unwrap()
+                .effects
+                .events
+                .push(Event::Prices { markets, assets: vec![] });
+        },
+    );
 }
 
 #[test]
 fn one_that_passes_a_supply_cap_or_the_limit_on_outflow() {
     let mut world = fall_to(long_and_short(Version::CURRENT, |_| {}), 92);
     world.run(VENUE, &trader("short"), payout(300)).unwrap();
-    catches(&world, Check::LimitPassed, "51100 of asset 0 is counted, and its cap is 50000", |tape| {
-        change!(tape, VENUE, Event::SupplyCap { cap, .. } => *cap = Amount::whole(50_000))
-    });
-    catches(&world, Check::LimitPassed, "nobody set the cap on asset 0 to 500000000", |tape| {
-        change!(tape, VENUE, Event::SupplyCap { cap, .. } => cap.0 *= 10)
-    });
-    catches(&world, Check::LimitPassed, "takes 300 of asset 0, and only 100 may leave now", |tape| {
-        let size = Amount::whole(100);
-        insert(tape, |it| matches!(it, Event::Payout { .. }), Event::OutflowLimit { asset: DOLLARS, size })
-    });
+    catches(
+        &world,
+        Check::LimitPassed,
+        "51100 of asset 0 is counted, and its cap is 50000",
+        |tape| change!(tape, VENUE, Event::SupplyCap { cap, .. } => *cap = Amount::whole(50_000)),
+    );
+    catches(
+        &world,
+        Check::LimitPassed,
+        "nobody set the cap on asset 0 to 500000000",
+        |tape| change!(tape, VENUE, Event::SupplyCap { cap, .. } => cap.0 *= 10),
+    );
+    catches(
+        &world,
+        Check::LimitPassed,
+        "takes 300 of asset 0, and only 100 may leave now",
+        |tape| {
+            let size = Amount::whole(100);
+            insert(
+                tape,
+                |it| matches!(it, Event::Payout { .. }),
+                Event::OutflowLimit { asset: DOLLARS, size },
+            )
+        },
+    );
 }
 
 #[test]
@@ -314,20 +411,27 @@ fn one_that_closes_a_position_for_a_dollars_lapse() {
     world.lock(&trader("long"), DOLLARS, 20, Span::seconds(6));
     world.marks[0] = Price::whole(110);
     world.pass(25);
-    catches(&world, Check::FalseBreach, "a close freed $1100 of margin for $19.6 of lapsed credit", |tape| {
-        change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Deleverage => fill.size = Size::whole(-100))
-    });
+    catches(
+        &world,
+        Check::FalseBreach,
+        "a close freed $1100 of margin for $19.6 of lapsed credit",
+        |tape| change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Deleverage => fill.size = Size::whole(-100)),
+    );
 }
 
 #[test]
 fn one_that_charges_a_liquidation_fee_after_stricter_terms() {
     let mut world = long_and_short(Version::CURRENT, |_| {});
     world.place(&trader("short"), limit(Side::Buy, 100, 98)).unwrap();
-    let market = Market { maintenance_margin: Rate(95_000), ..world.tape.deployment.markets[0].clone() };
+    let market =
+        Market { maintenance_margin: Rate(95_000), ..world.tape.deployment.markets[0].clone() };
     world.operate(VENUE, Operation::SetMarket { market }).unwrap();
-    catches(&fall_to(world, 98), Check::Overcharged, "paid a fee of $98, and the most is $0", |tape| {
-        change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Liquidation => fill.fee = Usd::whole(98))
-    });
+    catches(
+        &fall_to(world, 98),
+        Check::Overcharged,
+        "paid a fee of $98, and the most is $0",
+        |tape| change!(tape, VENUE, Event::Fill { fill, .. } if fill.kind == FillKind::Liquidation => fill.fee = Usd::whole(98)),
+    );
 }
 
 /// "short" has gained $800 against a pool of coins, which then lose two fifths of their price.
@@ -353,15 +457,24 @@ fn one_that_writes_down_too_much_or_repays_too_little() {
     let mut world = written_down();
     world.coin_price = Price::whole(10);
     world.pass(50);
-    catches(&world, Check::WrongWriteDown, "the fund is worth $-320, holds $480, and gains are $800", |tape| {
-        change!(tape, VENUE, Event::WriteDown { loss, .. } => *loss += Usd::whole(1))
-    });
-    catches(&world, Check::WrongWriteDown, "gave $321 of a balance of $800, and its share is $320", |tape| {
-        change!(tape, VENUE, Event::Cash { reason: CashReason::WriteDown, change, .. } => *change -= Usd::whole(1))
-    });
-    catches(&world, Check::WrongWriteDown, "was repaid $319 of $320, and its share is $320", |tape| {
-        change!(tape, VENUE, Event::Cash { reason: CashReason::Repayment, change, .. } => *change -= Usd::whole(1))
-    });
+    catches(
+        &world,
+        Check::WrongWriteDown,
+        "the fund is worth $-320, holds $480, and gains are $800",
+        |tape| change!(tape, VENUE, Event::WriteDown { loss, .. } => *loss += Usd::whole(1)),
+    );
+    catches(
+        &world,
+        Check::WrongWriteDown,
+        "gave $321 of a balance of $800, and its share is $320",
+        |tape| change!(tape, VENUE, Event::Cash { reason: CashReason::WriteDown, change, .. } => *change -= Usd::whole(1)),
+    );
+    catches(
+        &world,
+        Check::WrongWriteDown,
+        "was repaid $319 of $320, and its share is $320",
+        |tape| change!(tape, VENUE, Event::Cash { reason: CashReason::Repayment, change, .. } => *change -= Usd::whole(1)),
+    );
 }
 
 #[test]
@@ -369,7 +482,12 @@ fn one_that_leaves_a_deficit_for_later_traders() {
     let mut world = written_down();
     world.pass(1_250);
     catches(&world, Check::WrongWriteDown, "a deficit of $320 is not written down", |tape| {
-        let is_part = |it: &Event| matches!(it, Event::WriteDown { .. } | Event::Cash { reason: CashReason::WriteDown, .. });
+        let is_part = |it: &Event| {
+            matches!(
+                it,
+                Event::WriteDown { .. } | Event::Cash { reason: CashReason::WriteDown, .. }
+            )
+        };
         tape.of(VENUE).for_each(|record| record.effects.events.retain(|it| !is_part(it)));
     });
 }

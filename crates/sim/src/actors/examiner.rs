@@ -95,10 +95,12 @@ async fn rest_and_cancel_an_order(user: &User, key: &SecretKey) -> Option<()> {
 
 async fn links_are_drained(user: &User, ledger: LedgerId) -> Option<()> {
     let links = user.ledger(ledger).overview().await.ok()?.value.links;
-    if let Some(link) = links.iter().find(|link| link.frozen.is_some()) {
-        user.stage
-            .logbook
-            .fail(format_args!("ledger{ledger} froze its link to ledger{}", link.peer));
+    if let Some(link) = links.iter().find(|link| link.frozen.is_some() || link.restating) {
+        if link.frozen.as_ref().is_some_and(|it| it.cause == FreezeCause::Contradiction) {
+            let peer = link.peer;
+            user.stage.logbook.fail(format_args!("ledger{ledger} froze its link to ledger{peer}"));
+        }
+        return None;
     }
     let mut lanes = links.iter().flat_map(|link| &link.outbound);
     lanes.all(|lane| lane.sent == lane.acknowledged).then_some(())

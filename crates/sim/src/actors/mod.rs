@@ -3,6 +3,7 @@
 mod examiner;
 mod observer;
 mod office;
+mod repairers;
 mod traders;
 mod user;
 mod vandal;
@@ -19,6 +20,7 @@ use wire::{Deployment, Price};
 pub(crate) use examiner::examiner;
 pub(crate) use observer::observer;
 pub(crate) use office::office;
+pub(crate) use repairers::repairers;
 pub(crate) use traders::traders;
 pub(crate) use vandal::vandal;
 

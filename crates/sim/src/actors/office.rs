@@ -96,10 +96,13 @@ async fn replace(host: Host, stage: Stage, (ledger, replica): Seat, with: Replic
     }
 }
 
-async fn send(user: User, ledger: LedgerId, operation: Operation) -> Option<()> {
+pub(super) async fn send(user: User, ledger: LedgerId, operation: Operation) -> Option<()> {
+    sign_and_send(&user, ledger, user.ledger(ledger).propose(operation).await.ok()?).await
+}
+
+pub(super) async fn sign_and_send(user: &User, ledger: LedgerId, action: Action) -> Option<()> {
     let [first, second, third] = [0, 2, 4].map(|index| key("operator", ledger, index));
-    let name = variant_name("operation", &operation);
-    let action = user.ledger(ledger).propose(operation).await.ok()?;
+    let name = variant_name("operation", action.operation()?);
     let signed = user.ledger(ledger).sign(&first, action).await.ok()?;
     user.submit(signed.cosign(&second).cosign(&third)).await?;
     user.stage.logbook.count(&name);

@@ -6,7 +6,7 @@ use audit::{Moment, Observation, Reading};
 use client::{At, Client, Error, Ledger};
 use host::{Host, Random};
 use wire::stream::Consistency;
-use wire::{Action, Done, LedgerId, Query, SecretKey, Signed, View};
+use wire::{Action, Done, LedgerId, Query, Receipt, SecretKey, Signed, View};
 
 use super::Stage;
 
@@ -49,7 +49,12 @@ impl User {
 
     pub(super) async fn submit(&self, signed: Signed) -> Option<Done> {
         let (logbook, command) = (&self.stage.logbook, signed.command.clone());
-        let (ledger, sent) = (self.ledger(command.ledger), Moment::from(logbook.now()));
+        let (ledger, sent) = (self.ledger(command.ledger), logbook.now());
+        let acknowledge = |receipt: &Receipt| {
+            if logbook.will_survive(command.ledger, sent) {
+                logbook.observe(Observation::acknowledged(&command, Moment::from(sent), receipt));
+            }
+        };
         let receipt = match ledger.submit(signed.clone()).await {
             Ok(receipt) => receipt,
             Err(error) => {
@@ -64,12 +69,12 @@ impl User {
                 return None;
             }
         };
-        logbook.observe(Observation::acknowledged(&command, sent, &receipt));
+        acknowledge(&receipt);
         if self.random.one_in(20)
             && let Ok(again) = ledger.submit(signed).await
         {
             logbook.count("resends");
-            logbook.observe(Observation::acknowledged(&command, sent, &again));
+            acknowledge(&again);
         }
         match &receipt.outcome {
             Ok(_) => logbook.count("commands accepted"),
@@ -81,10 +86,13 @@ impl User {
     /// A linearizable read.
     pub(super) async fn read(&self, from: &Ledger, query: Query) -> Option<At<View>> {
         let (logbook, ledger) = (&self.stage.logbook, from.id());
-        let asked = Some(Moment::from(logbook.now()));
+        let began = logbook.now();
+        let asked = Some(Moment::from(began));
         let answer = from.query(query.clone(), Consistency::Linearizable).await.ok()?;
         let reading = Reading { ledger, query, asked, at: answer.at, view: answer.value.clone() };
-        logbook.observe(Observation::Read(Box::new(reading)));
+        if logbook.will_survive(ledger, began) {
+            logbook.observe(Observation::Read(Box::new(reading)));
+        }
         logbook.count("reads");
         Some(answer)
     }

@@ -1,0 +1,90 @@
+//! The operators of both ends of each link, who suspend it now and then, and repair it whenever it is
+//! frozen. Their halves run in either order, and sometimes they give up midway and start again.
+
+use futures::future::join_all;
+use host::Host;
+use ledger::testing::key_set;
+use wire::*;
+
+use super::office::{send, sign_and_send};
+use super::user::User;
+use super::{Stage, dawdle};
+use crate::setup::{REPAIRS_MAX, repair_keys};
+
+/// Leaves room for the rotations that may run before a half does.
+const EPOCHS_AHEAD: u32 = 4;
+
+pub(crate) async fn repairers(host: Host, stage: Stage) {
+    let user = User::new(host, stage.clone());
+    let homes = Vec::from_iter(stage.deployment.peers_of(LedgerId::VENUE));
+    let watches = join_all(homes.iter().map(|home| keep_repaired(&user, *home)));
+    tokio::join!(suspend(&user, &homes), watches);
+}
+
+async fn suspend(user: &User, homes: &[LedgerId]) {
+    loop {
+        dawdle(&user.random, 10_000).await;
+        if !user.stage.is_open() {
+            return;
+        }
+        let home = *user.random.pick(homes);
+        let (ledger, peer) = *user.random.pick(&ends(home));
+        user.begin(send(user.clone(), ledger, Operation::SuspendLink { peer }));
+    }
+}
+
+async fn keep_repaired(user: &User, home: LedgerId) {
+    for attempt in 0..REPAIRS_MAX {
+        let mut halves = loop {
+            dawdle(&user.random, 1_000).await;
+            if let Some(halves) = plan(user, home, attempt).await {
+                break halves;
+            }
+        };
+        halves.rotate_left(user.random.range(0..2) as usize);
+        for (ledger, repair, restored) in halves {
+            let operation = Box::new(Operation::RepairLink { repair: Box::new(repair) });
+            let action = Action::Propose { operation, basis: None, restored };
+            sign_and_send(user, ledger, action).await;
+            if user.stage.is_open() && user.random.one_in(8) {
+                break;
+            }
+            dawdle(&user.random, 300).await;
+        }
+    }
+    user.stage.logbook.fail(format_args!("the link with ledger{home} has used all its spare keys"));
+}
+
+/// Each ledger's half and the stamp of its last restore, if the link needs a repair.
+async fn plan(
+    user: &User,
+    home: LedgerId,
+    attempt: usize,
+) -> Option<Vec<(LedgerId, Repair, Option<Stamp>)>> {
+    let (mut links, mut restores) = (vec![], vec![]);
+    for (ledger, peer) in ends(home) {
+        let view = user.ledger(ledger).overview().await.ok()?.value;
+        restores.push(view.restores.last().map(|it| it.stamp));
+        links.extend(view.links.into_iter().filter(|link| link.peer == peer));
+    }
+    for freeze in links.iter().flat_map(|link| &link.frozen) {
+        if matches!(freeze.cause, FreezeCause::Contradiction | FreezeCause::PastLimit) {
+            user.stage.logbook.fail(format_args!("the link with ledger{home} froze: {freeze:?}"));
+        }
+    }
+    if links.iter().all(|link| link.frozen.is_none() && link.lane_epoch == links[0].lane_epoch) {
+        return None;
+    }
+    let epoch = links.iter().map(|it| it.own_epoch.max(it.peer_epoch)).max()? + EPOCHS_AHEAD;
+    let keys = |ledger| key_set(&repair_keys(home, attempt), ledger);
+    let half = |((ledger, peer), restored)| {
+        let (own_keys, peer_keys, cash_max) = (keys(ledger), keys(peer), Usd::whole(1 << 40));
+        (ledger, Repair { peer, epoch, own_keys, peer_keys, cash_max }, restored)
+    };
+    Some(ends(home).into_iter().zip(restores).map(half).collect())
+}
+
+/// Each end of the link with `home`, with its peer.
+fn ends(home: LedgerId) -> [(LedgerId, LedgerId); 2] {
+    [(LedgerId::VENUE, home), (home, LedgerId::VENUE)]
+}
