@@ -39,8 +39,9 @@ async fn notice_for(node: &Node, peer: LedgerId, replicas: Vec<ReplicaInfo>) -> 
     let link = links.iter().find(|link| link.peer() == peer && !link.is_silent())?;
     let handovers = link.outbox().handovers().to_vec();
     let (config, replica) = (&node.config, node.config.replica);
-    let founding = config.deployment.ledgers[config.ledger.index()].link_keys;
-    let keys = handovers.last().map_or(Some(founding), |it| it.checkpoint.next_keys)?;
+    // The keys that the peer has, or can reach by these handovers.
+    let unsigned = link.outbox().unsigned_handovers().first();
+    let keys = unsigned.map_or(*link.outbox().keys(), |handover| handover.keys);
     let ring = config.link_keys.clone();
     let secret = node.host.compute(move || ring.find(keys.0[replica.index()])).await?;
     let body =
