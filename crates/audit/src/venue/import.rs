@@ -136,9 +136,14 @@ impl Venue {
             self.newest_seizure = self.newest_seizure.max(Some(seizure.id));
         }
         said.claims.iter().for_each(|claim| self.watch.announce(None, claim, ClaimChange::Locked));
-        said.orders
-            .iter()
-            .for_each(|order| _ = self.set_order(account, order, OrderChange::Opened));
+        for order in &said.orders {
+            let fired = said.fired.contains(&order.id);
+            self.set_order(
+                account,
+                order,
+                if fired { OrderChange::Triggered } else { OrderChange::Opened },
+            );
+        }
         self.agents.import(account, said.agents);
         if said.written_down > Usd::ZERO {
             self.write_downs.given.insert(account, wide(said.written_down));

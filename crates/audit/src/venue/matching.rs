@@ -148,6 +148,13 @@ impl Venue {
             }
             None => match open.filter(|_| is_held) {
                 Some(it) => {
+                    let mark = self.world.scene.mark(it.market);
+                    require!(
+                        out,
+                        it.is_due(mark),
+                        WrongMatch,
+                        "order {id} fired at a mark of {mark}"
+                    );
                     let order = NewOrder::new(it.market, it.side, it.size, it.kind);
                     (
                         it.account,

@@ -37,6 +37,8 @@ pub struct Open {
     turn: u64,
     /// It has been cancelled, and is waiting to be removed.
     pub void: bool,
+    /// Its trigger has been reached, and it is still trying to fill.
+    pub fired: bool,
 }
 
 /// Orders that were open when the audit resumed from a state of version 1, which kept only the
@@ -59,6 +61,19 @@ impl Open {
         match (self.kind, self.trigger) {
             (OrderKind::Limit { price } | OrderKind::PostOnly { price }, None) => Some(price),
             _ => None,
+        }
+    }
+
+    /// Whether an order that is held may go to the book at this mark.
+    pub fn is_due(&self, mark: Price) -> bool {
+        match (self.trigger, self.side) {
+            (Some(Trigger::Stop { .. }), _) if self.fired => true,
+            (Some(Trigger::Stop { mark: level }), Side::Sell)
+            | (Some(Trigger::TakeProfit { mark: level }), Side::Buy) => mark <= level,
+            (Some(Trigger::Stop { mark: level } | Trigger::TakeProfit { mark: level }), _) => {
+                mark >= level
+            }
+            (None, _) => false,
         }
     }
 
@@ -131,8 +146,18 @@ impl Orders {
         let NewOrder { market, side, size, kind, reduce_only, trigger, .. } = order;
         self.turns += 1;
         let turn = self.turns;
-        let mut new =
-            Open { account, market, side, size, kind, reduce_only, trigger, turn, void: false };
+        let mut new = Open {
+            account,
+            market,
+            side,
+            size,
+            kind,
+            reduce_only,
+            trigger,
+            turn,
+            void: false,
+            fired: change == OrderChange::Triggered,
+        };
         let is_open = size > Size::ZERO;
         if change == OrderChange::Opened {
             self.untold.below = self.untold.below.min(id);
@@ -150,6 +175,7 @@ impl Orders {
         {
             (new.turn, new.void) = (old.turn, old.void);
         }
+        new.fired |= old.is_some_and(|old| old.fired);
         let new = is_open.then_some(new);
         let [from, to] = [old, new].map(|it| it.and_then(|it| it.place()));
         if from != to {

@@ -491,3 +491,19 @@ fn one_that_leaves_a_deficit_for_later_traders() {
         tape.of(VENUE).for_each(|record| record.effects.events.retain(|it| !is_part(it)));
     });
 }
+
+#[test]
+fn one_that_fires_a_stop_early() {
+    let mut world = long_and_short(Version::CURRENT, |_| {});
+    let stop = |mark| Some(Trigger::Stop { mark: Price::whole(mark) });
+    world.place(&trader("short"), limit(Side::Buy, 100, 98)).unwrap();
+    world
+        .place(&trader("long"), NewOrder { trigger: stop(99), ..limit(Side::Sell, 100, 97) })
+        .unwrap();
+    catches(
+        &fall_to(world, 99),
+        Check::WrongMatch,
+        "fired at a mark of 99",
+        |tape| change!(tape, VENUE, Event::Order { order, .. } if order.order.trigger.is_some() => order.order.trigger = stop(98)),
+    );
+}

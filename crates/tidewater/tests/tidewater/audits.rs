@@ -70,7 +70,10 @@ async fn an_audit_starts_from_the_state_that_three_replicas_give() {
 
     let first = rig.shell.json("audit --from-now --state state").await;
     let ledgers = rig.client.ledgers().len();
-    assert_eq!((first["states"].as_array().unwrap().len(), &first["coverage"]["fills"]), (ledgers, &0.into()));
+    assert_eq!(
+        (first["states"].as_array().unwrap().len(), &first["coverage"]["fills"]),
+        (ledgers, &0.into())
+    );
     trade(&seller, &buyer, limit(Side::Buy, 4, 100)).await;
     let next = rig.shell.json("audit --state state").await;
     assert_eq!((&next["states"], &next["coverage"]["fills"]), (&serde_json::json!([]), &2.into()));
