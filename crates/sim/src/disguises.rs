@@ -56,8 +56,7 @@ impl Disguises {
         memory::reset();
         let random = Random::from_seed(seed.rotate_left(16));
         let first = Duration::from_millis(random.range(1_200..4_000));
-        let next_at =
-            if random.one_in(2) && !setup.storm.is_zero() { first } else { Duration::MAX };
+        let next_at = if random.one_in(2) && !setup.has_restores { first } else { Duration::MAX };
         Self { random, next_at, underway: None, infiltrated: vec![] }
     }
 

@@ -8,6 +8,7 @@
 mod actors;
 mod campaign;
 mod cluster;
+mod disasters;
 mod disguises;
 mod logbook;
 mod memory;
@@ -28,6 +29,7 @@ pub use campaign::{Summary, run_many};
 pub use spotlight::time_and_place;
 
 use cluster::Cluster;
+use disasters::Disasters;
 use disguises::Disguises;
 use logbook::Logbook;
 use nemesis::Nemesis;
@@ -73,9 +75,11 @@ pub fn run(seed: u64) -> Outcome {
         let mut cluster = Cluster::new(&world, &setup, &logbook);
         let mut nemesis = Nemesis::new(&setup);
         nemesis.start_clocks_ahead(&cluster, seed);
+        let mut disasters = Disasters::new(&setup);
         while logbook.is_clean() && world.now() < setup.storm {
             disguises.act(&mut cluster);
             nemesis.act(&mut cluster);
+            disasters.act(&mut cluster);
             cluster.tick();
         }
         disguises.heal(&mut cluster);

@@ -4,6 +4,7 @@ mod examiner;
 mod impostor;
 mod observer;
 mod office;
+mod repairers;
 mod traders;
 mod user;
 mod vandal;
@@ -21,6 +22,7 @@ pub(crate) use examiner::examiner;
 pub(crate) use impostor::impostor;
 pub(crate) use observer::observer;
 pub(crate) use office::office;
+pub(crate) use repairers::repairers;
 pub(crate) use traders::traders;
 pub(crate) use vandal::vandal;
 
