@@ -90,6 +90,9 @@ async fn rest_and_cancel_an_order(user: &User, key: &SecretKey) -> Option<()> {
     let done =
         user.act(LedgerId::VENUE, key, Action::Trade { account: None, instructions }).await?;
     let Done::Traded { results } = done else { return None };
+    if let InstructionResult::Refused { refusal } = &results[0] {
+        tracing::debug!(%refusal, "the newcomer's order is refused");
+    }
     matches!(results[0], InstructionResult::Placed { .. }).then_some(())
 }
 
