@@ -72,3 +72,6 @@ say where to look for notices, but their word is no longer kept.
 
 Requiring three for everything failed two tests in which one replica is all that a reader can reach. Records and committed
 reads therefore accept one, after a search has found nobody to contradict it.
+
+That has a price, which seed 249 showed. After a link's repair no notice can be checked from the founding keys, and one or
+two surviving founders no longer suffice, so such a file must be refreshed before its third replica is replaced.

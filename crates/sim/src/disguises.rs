@@ -95,6 +95,7 @@ impl Disguises {
         (node.disk_spoiled, node.is_disguised) = (true, true);
         let machine = node.process.machine.clone();
         self.underway = Some(if self.random.one_in(2) {
+            node.holds.into_iter().for_each(|(seat, _)| cluster.logbook.allow_divergence(seat));
             announce(cluster, Disguise::WrongState, &machine);
             memory::flip(machine.name(), self.random.u64());
             Underway::Wrong { victim }

@@ -35,6 +35,8 @@ struct Pages {
     holders: BTreeMap<Seat, ReplicaInfo>,
     /// Until when what each ledger says may be of blocks that a restore undoes.
     unseen_until: BTreeMap<LedgerId, Duration>,
+    /// The seats whose state has been made to go wrong.
+    may_diverge: BTreeSet<Seat>,
     ran: BTreeSet<RequestId>,
     said_not_to_have_run: BTreeSet<RequestId>,
     counts: BTreeMap<String, u64>,
@@ -158,8 +160,13 @@ impl Logbook {
         self.pages.lock().said_not_to_have_run.insert(request);
     }
 
+    pub(crate) fn allow_divergence(&self, seat: Seat) {
+        self.pages.lock().may_diverge.insert(seat);
+    }
+
     pub(crate) fn status(&self, asked: Duration, status: ReplicaStatus) {
-        if status.role == Role::Diverged {
+        let may_diverge = self.pages.lock().may_diverge.contains(&(status.ledger, status.replica));
+        if status.role == Role::Diverged && !may_diverge {
             self.fail(format_args!("a replica has diverged: {status:?}"));
         }
         self.pages.lock().statuses.insert((status.ledger, status.replica), (asked, status));
