@@ -41,3 +41,18 @@ Other failures were the simulator asking for more than is promised. Each narrowe
 | 98, 174, 190, 215, 228, 258 | The ledgers were healthy, but clients could not find one. In the two seeds that were read, all five of its seats had been replaced | One seat was spared, until clients could ask a linked ledger |
 | 46, 175, 212, 263, 275 | Replicas stayed in doubt. In the seed that was read, they lost their witnesses while a replacement was half recorded, and waited for that seat | A real wait, and a safe one. The simulated operators stepped in, until [it was removed](replacing-a-replica.md#finishing-without-an-operator) |
 | 4519, 5035, 5857 | A process that had lost power finished its millisecond, and saw the boot clock restart | Each boot has its own clock |
+
+## Faults that look like health
+
+Moved folders, states that go wrong in memory, impostors and clocks that run ahead were added with their fixes. To see that
+they can fail, all four fixes were switched off at once, and 100 seeds were run.
+
+| Failure | Seeds | Fix that it points to |
+| --- | --- | --- |
+| A fork, a lost acknowledgement, or a read of a block that never committed | 21 | Incarnations |
+| A wrong state was loaded | 9 | Comparing snapshots |
+| No recovery | 9 | Rosters from three replicas |
+| The height bound was too low | 4 | The clock's offset |
+
+One more failed in a link's repair, and was not examined. With the fixes on, seed 148 showed that a wrong state may rightly be outvoted,
+which the simulator had taken for a failure.
