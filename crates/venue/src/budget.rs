@@ -57,6 +57,10 @@ const BANKRUPTCY_STEPS: u32 = 4_096;
 /// Looking at this many accounts takes about as long as one fill.
 pub(crate) const VISITS_PER_STEP: usize = 16;
 
+/// A debt that takes more seizures than these stays, in part, against the claims that are left.
+const RELEASE_SEIZURES_MAX: u32 = 64;
+const RELEASE_SEIZURES_PER_BLOCK: u32 = 2_048;
+
 /// The block's allowance for background work.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Allowance {
@@ -67,6 +71,9 @@ pub(crate) struct Allowance {
     /// The steps that bankruptcies took without drawing on `budget`.
     #[borsh(skip)]
     beyond: u32,
+    /// The seizures that this block's releases have caused.
+    #[borsh(skip)]
+    pub release_seizures: u32,
 }
 
 impl Allowance {
@@ -77,6 +84,13 @@ impl Allowance {
     /// Adds the block's steps to `work`.
     pub fn end_block(&mut self, work: &mut Work) {
         work.background = self.budget.spent + std::mem::take(&mut self.beyond);
+        work.commands += std::mem::take(&mut self.release_seizures);
+    }
+
+    /// For the seizures of one release, on top of the allowance. Each gets one in any case.
+    pub fn for_release(&self) -> Budget {
+        let left = RELEASE_SEIZURES_PER_BLOCK.saturating_sub(self.release_seizures);
+        Budget::new(left.min(RELEASE_SEIZURES_MAX))
     }
 
     /// What `task` may spend, leaving the tasks after it their shares. It is never zero.
@@ -122,8 +136,6 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    /// For one release, on top of the block's allowance.
-    pub const RELEASE: Self = Self::new(64);
     /// For one order, on top of the block's allowance.
     pub const ORDER: Self = Self::new(crate::MAKERS_MAX);
 

@@ -28,6 +28,9 @@ impl Venue {
                 Basis::of(&self.listings.market(*market)?.status, status)
             }
             Operation::SetFundCap { total } => Basis::of(&self.fund.total_cap, total),
+            Operation::SetSupplyCap { asset, cap } => {
+                Basis::of(&self.listings.asset(*asset)?.supply.cap.unwrap_or_default(), cap)
+            }
             _ => return Ok(()),
         };
         basis.require_unchanged(command)

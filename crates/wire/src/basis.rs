@@ -65,6 +65,7 @@ impl Operation {
             | Self::SetTerms { .. }
             | Self::SetMarketStatus { .. }
             | Self::SetFundCap { .. } => Some(Query::Listings),
+            Self::SetSupplyCap { .. } => Some(Query::Risk),
             Self::RotateKeys { .. } | Self::SetOperators { .. } => Some(Query::Ledger),
             _ => None,
         }
@@ -96,6 +97,9 @@ impl Operation {
             (Self::SetTerms { terms }, View::Listings(listed)) => Basis::of(&listed.terms, terms),
             (Self::SetMarketStatus { market, status }, View::Listings(listed)) => {
                 Basis::of(&listed.markets.get(market.index())?.status, status)
+            }
+            (Self::SetSupplyCap { asset, cap }, View::Risk(risk)) => {
+                Basis::of(&risk.assets.get(asset.index())?.supply_cap, cap)
             }
             (Self::SetFundCap { total }, View::Listings(listed)) => {
                 Basis::of(&listed.fund_total_cap, total)

@@ -219,6 +219,7 @@ impl Refusal {
                 | PoolShort { .. }
                 | CutTooLarge { .. }
                 | OutflowLimit { .. }
+                | ReleaseExpired
         )
     }
 

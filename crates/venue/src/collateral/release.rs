@@ -9,7 +9,6 @@ use wire::{
 use super::claims::Place;
 use super::holding::{Holding, Tally};
 use crate::account::AccountId;
-use crate::budget::Budget;
 use crate::links::Phase;
 use crate::math::{amount_ceil, share_ceil};
 use crate::stake::Exposure;
@@ -47,7 +46,7 @@ impl Venue {
         }
 
         // Judge a copy of the holdings, as the seizures would leave them.
-        let budget = &mut { Budget::RELEASE };
+        let budget = &mut self.allowance.for_release();
         let plan = self.plan_seizures(id, standing.owes(), SeizureReason::Release, budget);
         let mut holdings = self.accounts[id].holdings.clone();
         let mut cash = standing.exposure.net_cash(self.accounts[id].cash);
@@ -82,6 +81,7 @@ impl Venue {
         let amount = self.leaving_no_dust(place, amount, left)?;
 
         self.issue_seizures(context, id, &plan);
+        self.allowance.release_seizures += plan.seizures.len() as u32;
         if amount > Amount::ZERO {
             self.cut_claim(context, place, amount, ClaimChange::Released);
             self.touch(id);

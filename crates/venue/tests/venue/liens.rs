@@ -247,6 +247,8 @@ fn a_lock_past_an_accounts_millionth_claim_is_sent_back_and_a_top_up_is_not() {
         desk.queue_lock(key('A'), USD, n("1"), DAY);
     }
     let extra = desk.lock('A', USD, "7");
+    let Some(Event::LockReturned { claim, cause, .. }) = desk.events.last() else { panic!() };
+    assert_eq!((claim.amount, claim.credit, *cause), (n("0"), n("0"), ReturnCause::TooManyClaims));
     desk.queue_top_up('A', first, "5", DAY);
     desk.tick();
     assert_eq!((desk.dropped(extra), desk.dropped(first)), (n("7"), n("0")));

@@ -137,3 +137,25 @@ fn a_claim_whose_price_is_in_doubt_is_seized_only_once_it_lapses() {
     desk.wait(minutes(1));
     assert_eq!((seized(&desk), desk.margin('A').cash), (vec![(lien, n("2"))], n("0")));
 }
+
+#[test]
+fn the_seizures_that_releases_cause_are_bounded_for_each_and_for_the_block() {
+    let mut desk = usual();
+    desk.shadow = None;
+    desk.lock('W', USD, "1000000");
+    let release = |name| {
+        for _ in 0..100 {
+            desk.queue_lock(key(name), USD, n("1"), DAY);
+        }
+        let lien = desk.lock(name, USD, "1000");
+        hand_over(&mut desk, name, 'W', 100);
+        (key(name), Action::Release { lien, amount: Some(n("1")) })
+    };
+    let releases = ('一'..).take(34).map(release).collect();
+    let seizures = |outcome: Outcome| match outcome {
+        Ok(Done::Released { seizures, .. }) => seizures.len(),
+        other => panic!("{other:?}"),
+    };
+    let counts = Vec::from_iter(desk.block_after(PACE, releases).into_iter().map(seizures));
+    assert_eq!(counts, [vec![64; 32], vec![1; 2]].concat());
+}
