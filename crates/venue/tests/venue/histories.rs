@@ -197,8 +197,8 @@ fn money_is_conserved_and_events_rebuild_every_account() {
     }
     assert_eq!(
         Vec::from_iter(reached).join(" "),
-        "BadDebt Deleverage Funding Lapse Lapsed LateSeizure Liquidation Locked Order Payout PayoutCut \
-         PoolFunded Released SeizeBreach SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
+        "Deleverage Funding Lapse Lapsed LateSeizure Liquidation Locked Order Payout PayoutCut \
+         PoolFunded Released Rounding SeizeBreach SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
          Seizure Stage Takeover WrittenOff"
     );
 }
