@@ -131,6 +131,10 @@ impl Collateral {
             LienChange::Released => lien.dropped += amount,
             _ => {}
         }
+        if why == LienChange::Released && context.version != Version::V1 {
+            // A release at the venue costs nothing there, so it is charged like one asked here.
+            self.funds.holders.charge_command(lien.owner, lien.asset, context.block.stamp);
+        }
         self.liens.put(lien);
         context.emit(Event::Lien { lien, change: why, amount });
         match why {

@@ -117,7 +117,7 @@ pub enum Refusal {
         "the hourly limit on outflow lets only {available} of asset {asset} leave now; ask for less, or try later"
     )]
     OutflowLimit { asset: AssetId, available: Amount },
-    #[error("this would leave less than the minimum of {minimum}; leave that much, or nothing")]
+    #[error("the amount, and anything that it leaves behind, must be at least {minimum}")]
     BelowMinimum { minimum: Amount },
     #[error("the link to ledger {ledger} is frozen until the operators of both ends repair it")]
     LinkFrozen { ledger: LedgerId },

@@ -118,6 +118,16 @@ fn a_hundredth_of_a_unit_pays_for_a_hundred_commands_an_hour() {
 }
 
 #[test]
+fn releases_at_the_venue_use_up_the_allowance_too() {
+    let (mut world, bob) = (World::new(), stranger(0));
+    world.ask(transfer(&bob, Amount(10_000))).unwrap();
+    let lock = || Action::Lock { asset: USD, amount: Amount(10_000), life: HOUR };
+    let Ok(Done::Lien { lien }) = world.home.run(&bob, lock()) else { panic!() };
+    world.prove(vec![Message::Drop { lien: lien.id, amount: Amount(100) }; 100]);
+    assert_eq!(code(world.home.run(&bob, lock())), "past_limit");
+}
+
+#[test]
 fn passing_funds_to_new_keys_earns_no_more_commands() {
     let mut world = World::new();
     world.ask(transfer(&stranger(0), Amount(10_000))).unwrap();

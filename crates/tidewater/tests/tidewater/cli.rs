@@ -84,6 +84,35 @@ async fn orders_take_every_option_and_a_preview_sends_nothing() {
 }
 
 #[tokio::test]
+async fn a_lock_says_what_was_returned_and_a_release_what_was_seized() {
+    let rig = Rig::start().await;
+    let shell = Shell::for_site(rig.site()).patient();
+    let (maker, _) = rig.margined("maker", 10_000).await;
+    let cap = Amount::whole(21_000);
+    rig.operate(VENUE, Operation::SetSupplyCap { asset: SALT, cap }).await.unwrap();
+    shell.text("keys new").await;
+    shell.text("faucet SALT 1500").await;
+    assert_eq!(
+        shell.text("lock SALT 1500").await,
+        "Lien 1-2 holds 1000 SALT. The venue returned 500 for want of room under the asset's \
+         supply cap, and gives $980 of credit for the rest."
+    );
+
+    persist(|| maker.place(limit(Side::Sell, 20, 100))).await.unwrap();
+    shell.text("order buy BTC 20").await;
+    shell.fails("release 1-2 100 --seize-max 0.89", 1, "seizure_too_large").await;
+    for line in ["release 1-2 100 --preview", "release 1-2 100 --seize-max 0.9"] {
+        let said = shell.text(line).await;
+        let row: Vec<_> = said.lines().last().unwrap().split_whitespace().collect();
+        assert!(said.contains("seized first") && row == ["1-2", "SALT", "0.9", "0.9"], "{said}");
+    }
+    shell.text("release 1-2 50 --at-home --within 5m --seize-max 0").await;
+    let claim = async || shell.json("account").await["account"]["claims"][0]["amount"].take();
+    becomes(json!("849.1"), claim).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_command_that_ran_and_could_not_print_does_not_say_that_nothing_changed() {
     let rig = Rig::start().await;
     let payee = rig.funded("payee", 1).await;

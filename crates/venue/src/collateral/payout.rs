@@ -8,9 +8,9 @@ use wire::{
 };
 
 use super::release::check_backlog;
-use crate::Venue;
 use crate::account::{AccountId, FUND};
 use crate::math::amount_floor;
+use crate::{CLAIM_VALUE_MIN, Venue};
 
 impl Venue {
     pub(crate) fn pay_out(
@@ -28,6 +28,12 @@ impl Venue {
         let no_cash = Refusal::CashShort { needed: value, available: Usd::ZERO };
         let id = self.accounts.find(owner).filter(|id| *id != FUND).ok_or(no_cash)?;
         self.check_withdrawal(id, value)?;
+        Refusal::unless(
+            value >= CLAIM_VALUE_MIN.min(self.accounts[id].cash),
+            format_args!(
+                "a payout must be at least ${CLAIM_VALUE_MIN}, or all of the account's cash"
+            ),
+        )?;
         let cut = self.fund.reckoning.cut_ceil();
         if cut > cut_max {
             return Err(Refusal::CutTooLarge { cut });

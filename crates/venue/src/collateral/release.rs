@@ -78,7 +78,7 @@ impl Venue {
         };
         self.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
         self.cover(&self.accounts[id], &self.backing(&holdings, cash, engaged), required)?;
-        let amount = self.leaving_no_dust(place, amount, left)?;
+        let amount = self.without_dust(place, wanted, amount, left)?;
 
         self.issue_seizures(context, id, &plan);
         self.allowance.release_seizures += plan.seizures.len() as u32;
@@ -91,9 +91,11 @@ impl Venue {
     }
 
     /// Cuts `amount` so that what is left of `claimed` is nothing, or enough to be worth keeping.
-    fn leaving_no_dust(
+    /// Asking for a part that is worth less than that is refused.
+    fn without_dust(
         &self,
         place: Place,
+        wanted: Option<Amount>,
         amount: Amount,
         claimed: Amount,
     ) -> Result<Amount, Refusal> {
@@ -101,7 +103,7 @@ impl Venue {
         let minimum = price.map_or(Amount::ZERO, |it| amount_ceil(CLAIM_VALUE_MIN, it, Rate::ZERO));
         if amount == claimed {
             Ok(amount)
-        } else if claimed > minimum {
+        } else if claimed > minimum && wanted.is_none_or(|wanted| wanted >= minimum) {
             Ok(amount.min(claimed - minimum))
         } else {
             Err(Refusal::BelowMinimum { minimum })

@@ -194,13 +194,26 @@ fn a_lock_worth_less_than_a_cent_is_returned_and_opens_no_account() {
 }
 
 #[test]
-fn a_release_leaves_a_cent_or_nothing() {
+fn a_partial_release_takes_and_leaves_at_least_a_cent() {
     let mut desk = usual();
     let lien = desk.lock('A', USD, "5");
+    let refusal = Err(Refusal::BelowMinimum { minimum: n("0.01") });
+    assert_eq!(desk.release('A', lien, Some("0.009999")), refusal);
     assert_eq!(desk.release('A', lien, Some("4.999999")), Ok(n("4.99")));
-    let refusal = Refusal::BelowMinimum { minimum: n("0.01") };
-    assert_eq!(desk.release('A', lien, Some("0.005")), Err(refusal));
+    assert_eq!(desk.release('A', lien, Some("0.005")), refusal);
     assert_eq!(desk.release('A', lien, None), Ok(n("0.01")));
+}
+
+#[test]
+fn a_payout_is_at_least_a_cent_or_all_that_is_left() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "100");
+    desk.lock('W', USD, "1000");
+    desk.lock('L', USD, "1000");
+    hand_over(&mut desk, 'L', 'W', 2);
+    let codes =
+        ["0.009999", "1.995", "0.004", "0.005"].map(|it| code(desk.payout('W', USD, it, "0")));
+    assert_eq!(codes, ["invalid", "ok", "invalid", "ok"]);
 }
 
 #[test]

@@ -150,7 +150,8 @@ async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
     let returned = dropped.max(lien.dropped) - lien.dropped;
     let credit = match (claim, settled) {
         (Some(claim), _) if returned > Amount::ZERO => format!(
-            "The venue returned {returned} of that for want of room under the asset's supply cap, and gives ${} of credit for the rest",
+            "The venue returned {returned} for want of room under the asset's supply cap, \
+             and gives ${} of credit for the rest",
             claim.credit
         ),
         (Some(claim), _) => format!("The venue gives ${} of credit for it", claim.credit),
@@ -159,8 +160,9 @@ async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
         }
         (None, _) => "The venue has not heard yet; `tidewater status` shows the link".to_owned(),
     };
-    let (id, remaining, asset) = (lien.id, lien.remaining, labels.asset_name(lien.asset));
-    let data = json!({ "lien": lien, "claim": claim });
+    let remaining = lien.remaining - returned.min(lien.remaining);
+    let (id, asset) = (lien.id, labels.asset_name(lien.asset));
+    let data = json!({ "lien": lien, "claim": claim, "returned": returned });
     output.show(&data, format!("Lien {id} holds {remaining} {asset}. {credit}."))
 }
 
