@@ -60,9 +60,9 @@ impl Pair {
 
     fn start_trading() -> Self {
         let mut pair = Self::founded();
+        accept(&mut pair.venue, REPORTER, report(100));
         funding().for_each(|(by, action)| accept(&mut pair.home, by, action));
         pair.relay();
-        accept(&mut pair.venue, REPORTER, report(100));
         pair.relay();
         accept(&mut pair.venue, LONG, trade(Side::Buy, 80));
         accept(&mut pair.venue, SHORT, trade(Side::Sell, 60));

@@ -128,6 +128,20 @@ fn a_minted_deposit_counts_only_as_far_as_it_fits_until_the_cap_is_raised() {
 }
 
 #[test]
+fn a_minted_deposit_lets_a_ring_take_no_more_than_the_counted_part_allows() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "1000000");
+    desk.set_cap(FERRO, "10000000");
+    desk.fund_pool(FERRO, "1000000000");
+    desk.join(&[('F', USD, "1650000"), ('S', USD, "6600000"), ('L', USD, "1854000")]);
+    desk.cross('F', 'S', "150000");
+    desk.mark("120");
+    desk.cross('L', 'F', "150000");
+    desk.mark("100");
+    assert_eq!(n::<Usd>("11000000") - desk.risk().fund_value, n("78075.06236"));
+}
+
+#[test]
 fn a_ledger_that_calls_every_seizure_late_makes_no_more_cash_than_its_cap() {
     let mut desk = usual();
     desk.fund_pool(USD, "1000000");

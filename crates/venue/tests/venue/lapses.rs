@@ -131,3 +131,15 @@ fn a_lapsed_claim_is_kept_until_its_seizure_is_confirmed_and_pays_if_that_was_la
     desk.confirm('A', true);
     assert_eq!(desk.dropped(lien), n("3000"));
 }
+
+#[test]
+fn a_lien_that_runs_out_while_its_price_is_suspect_still_pays_its_debt() {
+    let mut desk = usual();
+    desk.lock('W', USD, "10000");
+    let lien = desk.lock_for('A', FERRO, "10000", minutes(50));
+    hand_over(&mut desk, 'A', 'W', 1_000);
+    desk.report_price(FERRO, "0.001");
+    pass(&mut desk, minutes(21));
+    assert_eq!((seized(&desk), desk.margin('A').cash), (vec![(lien, n("1025.641026"))], n("0")));
+    assert_eq!(desk.dropped(lien), n("8974.358974"));
+}
