@@ -11,6 +11,7 @@ mod funds;
 mod holders;
 mod liens;
 mod messages;
+mod statement;
 
 use std::io;
 
@@ -25,6 +26,7 @@ use crate::backlog::Backlog;
 use crate::funds::Funds;
 pub use crate::holders::{COMMANDS_PER_MINIMUM, MINIMUM_BALANCE_USUAL, SMALL_HOLDERS_MAX};
 use crate::liens::Liens;
+use crate::statement::Totals;
 
 /// The most live liens that one owner may have on one ledger.
 pub const LIENS_PER_OWNER_MAX: usize = 50_000;
@@ -36,6 +38,7 @@ pub struct Collateral {
     protocol: Protocol,
     funds: Funds,
     liens: Liens,
+    totals: Totals,
     backlog: Backlog,
     /// Whether the last block left expired liens to return.
     is_behind: bool,
@@ -52,7 +55,7 @@ impl Rules for Collateral {
         let (id, protocol) = BorshDeserialize::deserialize_reader(reader)?;
         let (mut funds, liens) = (Funds::load_v1(reader)?, Liens::deserialize_reader(reader)?);
         liens.iter().for_each(|lien| funds.holders.add(lien.owner, lien.asset, lien.remaining));
-        Ok(Self::new(id, protocol, funds, liens))
+        Ok(Self { totals: Totals::upgraded(), ..Self::new(id, protocol, funds, liens) })
     }
 
     fn execute(
@@ -67,6 +70,9 @@ impl Rules for Collateral {
         self.return_expired(context);
         if !self.is_backlogged(context) {
             self.backlog.clear();
+        }
+        if !context.repairs.is_empty() {
+            self.send_statement(context);
         }
         inbox.iter().for_each(|(_, message)| self.receive(context, message));
         commands.iter().map(|command| self.run(context, command)).collect()
@@ -83,6 +89,7 @@ impl Rules for Collateral {
                 liens: self.liens.owned_by(owner).collect(),
             })),
             Query::Supply => Ok(View::Supply(self.funds.supplies().cloned().collect())),
+            Query::Totals { after, .. } => Ok(View::Totals(self.totals.by_owner.page(*after))),
             _ => Err(Refusal::WrongLedger),
         }
     }
@@ -94,7 +101,8 @@ impl Rules for Collateral {
 
 impl Collateral {
     fn new(id: LedgerId, protocol: Protocol, funds: Funds, liens: Liens) -> Self {
-        Self { id, protocol, funds, liens, backlog: Backlog::default(), is_behind: false }
+        let (totals, backlog) = Default::default();
+        Self { id, protocol, funds, liens, totals, backlog, is_behind: false }
     }
 
     /// Returns the funds of as many expired liens as the block allows, earliest first.
@@ -127,7 +135,10 @@ impl Collateral {
     ) {
         lien.remaining -= amount;
         match why {
-            LienChange::Seized => lien.seized += amount,
+            LienChange::Seized => {
+                lien.seized += amount;
+                self.totals.count_seizure(context, &lien, amount);
+            }
             LienChange::Released => lien.dropped += amount,
             _ => {}
         }

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Venue;
 use crate::account::Accounts;
+use crate::collateral::statement::Repairs;
 use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
@@ -20,6 +21,7 @@ impl Venue {
             prices_moved: old.prices_moved,
             accounts: Accounts::upgraded(old),
             claims: same(&old.claims),
+            repairs: Repairs::upgraded(old.links.bounds.len()),
             ageing: same(&old.sweeps),
             orders: same(&old.orders),
             timers: same(&old.timers),

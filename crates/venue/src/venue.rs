@@ -13,6 +13,7 @@ use crate::collateral::calls::Calls;
 use crate::collateral::claims::Claims;
 use crate::collateral::release::Release;
 use crate::collateral::stages::Ageing;
+use crate::collateral::statement::Repairs;
 use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
@@ -37,6 +38,7 @@ pub struct Venue {
     pub(crate) prices_moved: Stamp,
     pub(crate) accounts: Accounts,
     pub(crate) claims: Claims,
+    pub(crate) repairs: Repairs,
     pub(crate) ageing: Ageing,
     pub(crate) orders: Orders,
     pub(crate) timers: Timers,
@@ -79,6 +81,7 @@ impl Rules for Venue {
             prices_moved: Stamp(0),
             accounts: Accounts::with_fund(),
             claims: Claims::default(),
+            repairs: Repairs::new(collateral_ledgers),
             ageing: Ageing::new(collateral_ledgers),
             orders: Orders::default(),
             timers: Timers::default(),
@@ -217,7 +220,8 @@ impl Venue {
         if context.restored {
             self.skip_lost_ids();
         }
-        self.links.advance(context, elapsed);
+        self.repairs.begin(context);
+        self.links.advance(context, elapsed, self.pause == Some(Pause::Restored));
         if self.links.is_jump(elapsed) {
             self.listings.feeds().for_each(Feed::forget);
         }

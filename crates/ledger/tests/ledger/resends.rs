@@ -120,6 +120,8 @@ fn an_operator_command_needs_three_different_operators_of_this_ledger() {
     let full = home.sign_operation(Operation::SetOperators { operators: key_set("heirs", HOME) });
     let mut two = full.clone();
     two.cosignatures.pop();
+    let unproven = full.clone();
+    let full = (0..KEYS).fold(full, |signed, heir| signed.cosign(&key("heirs", HOME, heir)));
     for short in [
         two.clone(),
         two.clone().cosign(&key("operator", HOME, 2)),
@@ -127,6 +129,7 @@ fn an_operator_command_needs_three_different_operators_of_this_ledger() {
     ] {
         assert_eq!(home.submit(short), Err(Refusal::QuorumShort { signed: 2 }));
     }
+    assert_eq!(home.submit(unproven).unwrap_err().code(), "invalid", "each heir must sign");
     assert_eq!(home.submit(full.clone()), Ok(Done::Accepted));
     assert_eq!(
         home.submit(full),
