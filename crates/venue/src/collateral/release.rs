@@ -12,8 +12,11 @@ use crate::account::AccountId;
 use crate::links::Phase;
 use crate::math::{amount_ceil, share_ceil};
 use crate::stake::Exposure;
-use crate::trading::entry::order_deposit;
+use crate::trading::deposits::order_deposit;
 use crate::{CLAIM_VALUE_MIN, Venue};
+
+/// The most claims that one release seizes from first.
+const SEIZURES_MAX: u32 = 64;
 
 /// What an owner asks for.
 #[derive(Clone, Copy)]
@@ -46,8 +49,13 @@ impl Venue {
         }
 
         // Judge a copy of the holdings, as the seizures would leave them.
-        let budget = &mut self.allowance.for_release();
-        let plan = self.plan_seizures(id, standing.owes(), SeizureReason::Release, budget);
+        let plan = self.on_demand(id, |venue, budget| {
+            let is_cut = budget.left() < SEIZURES_MAX as usize;
+            let plan = budget.lend(SEIZURES_MAX, |budget| {
+                venue.plan_seizures(id, standing.owes(), SeizureReason::Release, budget)
+            });
+            if is_cut && budget.is_spent() { Err(Refusal::Overloaded) } else { Ok(plan) }
+        })?;
         let mut holdings = self.accounts[id].holdings.clone();
         let mut cash = standing.exposure.net_cash(self.accounts[id].cash);
         for (from, seizure) in &plan.seizures {
@@ -81,7 +89,6 @@ impl Venue {
         let amount = self.without_dust(place, wanted, amount, left)?;
 
         self.issue_seizures(context, id, &plan);
-        self.allowance.release_seizures += plan.seizures.len() as u32;
         if amount > Amount::ZERO {
             self.cut_claim(context, place, amount, ClaimChange::Released);
             self.touch(id);
