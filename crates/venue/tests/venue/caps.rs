@@ -1,5 +1,7 @@
 //! Supply caps and reserves, and the least that the venue keeps anything for.
 
+use ledger::Rules;
+use tidewater_venue::Versioned;
 use wire::*;
 
 use crate::desk::*;
@@ -126,6 +128,20 @@ fn a_minted_deposit_counts_only_as_far_as_it_fits_until_the_cap_is_raised() {
 }
 
 #[test]
+fn a_minted_deposit_lets_a_ring_take_no_more_than_the_counted_part_allows() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "1000000");
+    desk.set_cap(FERRO, "10000000");
+    desk.fund_pool(FERRO, "1000000000");
+    desk.join(&[('F', USD, "1650000"), ('S', USD, "6600000"), ('L', USD, "1854000")]);
+    desk.cross('F', 'S', "150000");
+    desk.mark("120");
+    desk.cross('L', 'F', "150000");
+    desk.mark("100");
+    assert_eq!(n::<Usd>("11000000") - desk.risk().fund_value, n("78075.06236"));
+}
+
+#[test]
 fn a_ledger_that_calls_every_seizure_late_makes_no_more_cash_than_its_cap() {
     let mut desk = usual();
     desk.fund_pool(USD, "1000000");
@@ -192,13 +208,26 @@ fn a_lock_worth_less_than_a_cent_is_returned_and_opens_no_account() {
 }
 
 #[test]
-fn a_release_leaves_a_cent_or_nothing() {
+fn a_partial_release_takes_and_leaves_at_least_a_cent() {
     let mut desk = usual();
     let lien = desk.lock('A', USD, "5");
+    let refusal = Err(Refusal::BelowMinimum { minimum: n("0.01") });
+    assert_eq!(desk.release('A', lien, Some("0.009999")), refusal);
     assert_eq!(desk.release('A', lien, Some("4.999999")), Ok(n("4.99")));
-    let refusal = Refusal::BelowMinimum { minimum: n("0.01") };
-    assert_eq!(desk.release('A', lien, Some("0.005")), Err(refusal));
+    assert_eq!(desk.release('A', lien, Some("0.005")), refusal);
     assert_eq!(desk.release('A', lien, None), Ok(n("0.01")));
+}
+
+#[test]
+fn a_payout_is_at_least_a_cent_or_all_that_is_left() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "100");
+    desk.lock('W', USD, "1000");
+    desk.lock('L', USD, "1000");
+    hand_over(&mut desk, 'L', 'W', 2);
+    let codes =
+        ["0.009999", "1.995", "0.004", "0.005"].map(|it| code(desk.payout('W', USD, it, "0")));
+    assert_eq!(codes, ["invalid", "ok", "invalid", "ok"]);
 }
 
 #[test]
@@ -226,4 +255,38 @@ fn one_dollar_passed_from_key_to_key_leaves_no_accounts_behind() {
         desk.lock('B', USD, "2");
     }
     assert_eq!(encode(&desk.venue), encode(&reloaded.venue));
+}
+
+#[test]
+fn an_upgrade_gives_each_holder_its_reserve_under_a_cap_of_four_times_what_is_held() {
+    let desk = usual();
+    let (mut old, block) = (
+        venue_v1::Venue::found(&desk.deployment),
+        BlockInfo { stamp: desk.now, ..BlockInfo::default() },
+    );
+    let (lien, owner, expiry) =
+        (LienId { ledger: ledger_of(USD), serial: 1 }, key('A'), desk.height_in(DAY));
+    let locked =
+        venue_v1::Message::Locked { lien, owner, asset: USD, added: n("90000000"), expiry };
+    let funded = venue_v1::Message::PoolFunded { asset: USD, amount: n("10000000") };
+    let mut context =
+        venue_v1::Context { block, restored: false, peers: vec![], events: vec![], sent: vec![] };
+    old.execute(&mut context, &[(lien.ledger, locked), (lien.ledger, funded)], &[]);
+
+    let (mut venue, mut context) =
+        (Versioned::V1(Box::new(old)), ledger::Context { block, ..Default::default() });
+    let report = |signer: &Key| Command {
+        deployment: desk.deployment.id,
+        ledger: LedgerId::VENUE,
+        signer: *signer,
+        request: RequestId([0; 16]),
+        deadline: desk.now,
+        action: desk.report(),
+    };
+    let reports = Vec::from_iter(desk.deployment.venue.reporters.iter().map(report));
+    venue.execute(&mut context, &[], &Vec::from_iter(&reports));
+    let Ok(View::Risk(risk)) = venue.query(context, &Query::Risk) else { panic!() };
+    let AssetRisk { supply_cap, room, outflow_available, .. } = risk.assets[0];
+    assert_eq!([supply_cap, room, outflow_available], ["400000000", "210000000", "2500000"].map(n));
+    assert_eq!(risk.assets[FERRO.index()].supply_cap, n("50000000"));
 }
