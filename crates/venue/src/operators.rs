@@ -159,13 +159,13 @@ impl Venue {
     }
 
     fn set_fund_cap(&mut self, total: Rate) -> Result<(), Refusal> {
-        Refusal::unless((Rate::ZERO..=Rate::ONE).contains(&total), "the cap must be from 0 to 1")?;
+        wire::check_fund_cap(total)?;
         self.fund.total_cap = total;
         Ok(())
     }
 }
 
-/// Refuses a listing that would leave a gap in the ids, or take another's name.
+/// Refuses a listing that would leave a gap in the ids, change its name, or take another's.
 fn check_place<'a>(
     id: usize,
     name: &str,
@@ -173,6 +173,11 @@ fn check_place<'a>(
 ) -> Result<(), Refusal> {
     let next = names.len();
     Refusal::unless(id <= next, format_args!("a new listing must have the id {next}"))?;
-    let taken = names.enumerate().any(|(other, it)| other != id && it.eq_ignore_ascii_case(name));
-    Refusal::unless(!taken, format_args!("the name {name} is in use"))
+    names.enumerate().try_for_each(|(other, it)| match other == id {
+        true => Refusal::unless(it == name, format_args!("{it} cannot change its name")),
+        false => Refusal::unless(
+            !it.eq_ignore_ascii_case(name),
+            format_args!("the name {name} is in use"),
+        ),
+    })
 }

@@ -197,6 +197,11 @@ impl VenueTerms {
     }
 }
 
+/// Checks the share of its value that the fund may put at risk in all markets together.
+pub fn check_fund_cap(total: Rate) -> Result<(), Refusal> {
+    Refusal::unless((Rate::ZERO..=Rate::ONE).contains(&total), "the cap must be from 0 to 1")
+}
+
 pub(crate) fn is_share(rate: &Rate) -> bool {
     (Rate::ZERO..Rate::ONE).contains(rate)
 }

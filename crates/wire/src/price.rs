@@ -38,6 +38,20 @@ impl fmt::Display for Doubt {
     }
 }
 
+impl Listings {
+    /// Each price that is suspect: its name, what it is of, and what is reported.
+    pub fn suspects(&self) -> impl Iterator<Item = (&str, Priced, Price)> {
+        let markets = (self.markets.iter())
+            .map(|it| (&*it.market.name, Priced::Market { market: it.market.id }, it.doubt));
+        let assets = (self.assets.iter())
+            .map(|it| (&*it.asset.name, Priced::Asset { asset: it.asset.id }, it.doubt));
+        markets.chain(assets).filter_map(|(name, of, doubt)| match doubt? {
+            Doubt::Suspect { reported } => Some((name, of, reported)),
+            Doubt::Old | Doubt::Halted => None,
+        })
+    }
+}
+
 /// Dollars for one contract, to 18 decimals. It may be negative.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct FinePrice(pub i128);

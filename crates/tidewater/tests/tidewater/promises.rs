@@ -226,7 +226,7 @@ async fn the_crash_of_october_2025_replays_with_a_clean_audit() {
         longs.push(long);
     }
     rig.stop_prices();
-    let mut oracle = rig.shell.command("oracle --market BTC --speed 400 --replay");
+    let mut oracle = rig.shell.command("oracle --price SALT=1 --market BTC --speed 400 --replay");
     oracle.arg(prices).arg("--key").args(rig.site().reporter_paths());
     assert_eq!(
         String::from_utf8(oracle.output().await.unwrap().stdout).unwrap(),

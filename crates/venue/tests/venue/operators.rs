@@ -10,6 +10,7 @@ fn a_market_can_be_added_and_traded() {
     let set = |id, name| Operation::SetMarket { market: Market::standard(MarketId(id), name) };
     assert_eq!(code(desk.operate(set(3, "DOGE"))), "invalid");
     assert_eq!(code(desk.operate(set(2, "btc"))), "invalid");
+    assert_eq!(desk.operate(set(1, "DOGE")), Err(Refusal::invalid("SOL cannot change its name")));
     desk.operate(set(2, "DOGE")).unwrap();
     assert!(matches!(desk.events[..], [Event::Operated { .. }]));
     desk.marks.push(n("0.25"));

@@ -53,11 +53,11 @@ impl Stage {
         self.cluster.ready().await?;
         let reporters =
             Reporters { client: self.client.clone(), keys: self.cluster.site().reporters()? };
-        reporters.report(&mut Prices::new()).await?;
+        reporters.report_all(&mut Prices::new()).await?;
         let report = async {
             loop {
                 let mut prices = self.prices.borrow().clone();
-                reporters.report(&mut prices).await?;
+                reporters.report_all(&mut prices).await?;
                 self.cluster.check()?;
                 sleep(REPORT_EVERY).await;
             }

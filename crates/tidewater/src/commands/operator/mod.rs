@@ -1,5 +1,6 @@
 //! `tidewater operator`: what a ledger's own people do to it.
 
+mod assets;
 mod catalog;
 mod changes;
 mod disks;
@@ -7,6 +8,7 @@ mod links;
 mod names;
 mod proposals;
 mod replicas;
+mod terms;
 
 use std::path::PathBuf;
 
@@ -23,7 +25,7 @@ use crate::target::{DeploymentFile, ledger_named};
 docs/runbook.md has each procedure.
 
 Example:
-  tidewater operator propose --ledger tidewater --key ann.key --out doge.json market DOGE
+  tidewater operator propose --ledger tidewater --key ann.key --out doge.json list-market DOGE
   tidewater operator sign doge.json --key bob.key
   tidewater operator sign doge.json --key cyd.key
   tidewater operator submit doge.json")]

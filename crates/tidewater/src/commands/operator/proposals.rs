@@ -19,7 +19,7 @@ use crate::target::{DeploymentFile, Target};
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  tidewater operator propose --ledger tidewater --key ann.key --out doge.json market DOGE")]
+  tidewater operator propose --ledger tidewater --key ann.key --out doge.json list-market DOGE")]
 pub struct Propose {
     #[command(flatten)]
     ledger: OwnLedger,

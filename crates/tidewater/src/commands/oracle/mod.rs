@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio::time::{Instant, MissedTickBehavior};
 use wire::*;
 
+pub use self::replay::parse_price;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::until_stopped;
@@ -28,14 +29,14 @@ pub type Prices = BTreeMap<String, Price>;
 
 /// Report prices to the venue, from a simulated walk or a CSV file
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("source").args(["walk", "still", "replay"]).required(true))]
+#[command(group = clap::ArgGroup::new("source").args(["walk", "still", "replay"]).required(true).multiple(true))]
 #[command(after_help = "\
 A price counts once a majority of the venue's reporters has reported it. Traders are liquidated at
-these prices, so the source has no default.
+these prices, so the source has no default. A replay reports only what its file and --price give.
 
 Example:
   tidewater oracle --key tidewater-data/keys/reporter-*.key --price BTC=90000 --still
-  tidewater oracle --key tidewater-data/keys/reporter-*.key --replay btc.csv --market BTC --speed 60")]
+  tidewater oracle --key tidewater-data/keys/reporter-*.key --replay btc.csv --market BTC --price SALT=1")]
 pub struct Oracle {
     /// The secret keys of the reporters to report as
     #[arg(long = "key", value_name = "FILE", required_unless_present = "check", num_args = 1..)]
@@ -44,15 +45,15 @@ pub struct Oracle {
     #[arg(long = "price", value_name = "NAME=PRICE", value_parser = named_price)]
     prices: Vec<(String, Price)>,
     /// Make prices up, by a random walk
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["still", "replay"])]
     walk: bool,
-    /// Hold prices where they start
+    /// Make prices up, by holding them where they start. With --replay, those that the file lacks
     #[arg(long)]
     still: bool,
     /// Repeat the same walk
     #[arg(long, value_name = "N", conflicts_with_all = ["still", "replay"])]
     seed: Option<u64>,
-    /// Replay a CSV file of bars, or with a column for each market or asset, then exit. Others hold still
+    /// Replay a CSV file of bars, or with a column for each market or asset, then exit
     #[arg(long, value_name = "FILE")]
     replay: Option<PathBuf>,
     #[command(flatten)]
@@ -99,11 +100,11 @@ impl Oracle {
         let reporters = Reporters { client: self.target.connect()?, keys };
         until_stopped(async {
             let listings = reporters.listings().await?;
-            let mut prices = walk::opening_prices(&listings);
+            let listed = walk::opening_prices(&listings);
             let replayed = table.iter().flat_map(|it| it.names());
             let mut names = self.prices.iter().map(|it| &it.0).chain(replayed);
-            names.try_for_each(|name| listed_price(&prices, name).map(drop))?;
-            prices.extend(self.prices.iter().cloned());
+            names.try_for_each(|name| listed_price(&listed, name).map(drop))?;
+            let prices = self.prices.iter().cloned().collect();
             match &table {
                 Some(table) => self.replay(&reporters, prices, table, output).await,
                 None => self.walk(&reporters, prices).await,
@@ -117,13 +118,13 @@ impl Oracle {
         let mut ticks = tokio::time::interval(REPORT_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            reporters.report(&mut prices).await?;
+            reporters.report_all(&mut prices).await?;
             ticks.tick().await;
             if self.walk {
                 let listings = reporters.listings().await?;
                 if reporters.are_a_majority() {
                     // The venue's prices are these, unless `set-price` has moved one.
-                    prices = walk::opening_prices(&listings);
+                    prices = walk::latest_prices(&listings);
                 }
                 walk::step(&mut prices, &listings, &random);
             }
@@ -140,12 +141,20 @@ impl Oracle {
     ) -> Outcome {
         let began = Instant::now();
         let mut rows = table.rows().peekable();
-        let count = rows.len();
+        let (count, mut replayed) = (rows.len(), vec![]);
         while let Some(row) = rows.next() {
             let until = Duration::from(rows.peek().unwrap_or(&row).after) / self.speed;
+            if !self.still {
+                // A price that the file has given, and now leaves out, must be allowed to grow old.
+                prices.retain(|name, _| !replayed.contains(name));
+            }
+            replayed = row.prices.keys().cloned().collect();
             prices.extend(row.prices);
             loop {
-                reporters.report(&mut prices).await?;
+                match self.still {
+                    true => reporters.report_all(&mut prices).await?,
+                    false => reporters.report(&reporters.listings().await?, &prices).await?,
+                }
                 let left = until.saturating_sub(began.elapsed());
                 tokio::time::sleep(left.min(REPORT_EVERY)).await;
                 if left <= REPORT_EVERY {
@@ -158,21 +167,28 @@ impl Oracle {
 }
 
 impl Reporters {
-    /// Reports every listed price, first giving an opening one to what `prices` lacks. It waits out
-    /// an outage, and fails only if the venue will not take these reporters' word.
-    pub async fn report(&self, prices: &mut Prices) -> Outcome<Listings> {
+    /// Reports every listed price, first making one up for each that `prices` lacks.
+    pub async fn report_all(&self, prices: &mut Prices) -> Outcome {
         let listings = self.listings().await?;
         for (name, price) in walk::opening_prices(&listings) {
             prices.entry(name).or_insert(price);
         }
-        let price = |name: &str| prices[&name.to_ascii_uppercase()];
-        let markets = listings.markets.iter().map(|it| &it.market);
-        let assets = listings.assets.iter().map(|it| &it.asset);
+        self.report(&listings, prices).await
+    }
+
+    /// Reports `prices` and no others. It waits out an outage, and fails only if the venue will not
+    /// take these reporters' word.
+    async fn report(&self, listings: &Listings, prices: &Prices) -> Outcome {
+        let price = |name: &str| prices.get(&name.to_ascii_uppercase()).copied();
+        let market = |it: &ListedMarket| {
+            Some(MarketPrice { market: it.market.id, price: price(&it.market.name)? })
+        };
+        let asset = |it: &ListedAsset| {
+            Some(AssetPrice { asset: it.asset.id, price: price(&it.asset.name)? })
+        };
         let report = Action::Report {
-            markets: markets
-                .map(|it| MarketPrice { market: it.id, price: price(&it.name) })
-                .collect(),
-            assets: assets.map(|it| AssetPrice { asset: it.id, price: price(&it.name) }).collect(),
+            markets: listings.markets.iter().filter_map(market).collect(),
+            assets: listings.assets.iter().filter_map(asset).collect(),
         };
         let venue = self.client.venue();
         while let Err(error) =
@@ -180,7 +196,7 @@ impl Reporters {
         {
             wait_out(error).await?;
         }
-        Ok(listings)
+        Ok(())
     }
 
     fn are_a_majority(&self) -> bool {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use client::Client;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use wire::{MarketId, Price};
+use wire::{LedgerId, MarketId, MarketStatus, Operation, Price, SecretKey};
 
-use super::{REPORT_EVERY, Reporters, listed_price, replay, walk};
+use super::{Prices, REPORT_EVERY, Reporters, listed_price, replay, walk};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::target::Target;
@@ -39,8 +39,16 @@ impl SetPrice {
         // Unlike an oracle, this gives up on a venue that is silent.
         let markets = client.venue().listings().await?.value.markets;
         let (name, price) = (self.name.to_ascii_uppercase(), self.price);
-        impose(&Reporters { client: client.clone(), keys }, &name, price).await?;
-        if let Some(listed) = markets.iter().find(|it| it.market.name.eq_ignore_ascii_case(&name)) {
+        let market = markets.iter().find(|it| it.market.name.eq_ignore_ascii_case(&name));
+        if market
+            .is_some_and(|it| matches!(it.status, MarketStatus::Halted | MarketStatus::Delisted))
+        {
+            return Err(Failure::new("price_held", format!("{name} is halted or delisted")));
+        }
+        let operators =
+            self.target.deployment.local_secret(|site| site.operators(LedgerId::VENUE))?;
+        impose(&Reporters { client: client.clone(), keys }, &operators, &name, price).await?;
+        if let Some(listed) = market {
             let followed = quotes_follow(&client, listed.market.id, price);
             timeout(QUOTES_WAIT, followed).await.unwrap_or(Ok(()))?;
         }
@@ -48,16 +56,27 @@ impl SetPrice {
     }
 }
 
-/// Reports `price` until it has outlasted the oracle's next reports.
-async fn impose(reporters: &Reporters, name: &str, price: Price) -> Outcome {
-    let current = async || reporters.listings().await.map(|it| walk::opening_prices(&it));
+/// Reports `price` until it has outlasted the oracle's next reports. If the step is so large that
+/// the venue holds it back, the cluster's `operators` confirm it.
+async fn impose(
+    reporters: &Reporters,
+    operators: &[SecretKey],
+    name: &str,
+    price: Price,
+) -> Outcome {
+    let (venue, prices) = (reporters.client.venue(), Prices::from([(name.to_owned(), price)]));
+    let mut listings = reporters.listings().await?;
+    listed_price(&walk::opening_prices(&listings), name)?;
     for _ in 0..TRIES_MAX {
-        let mut prices = current().await?;
-        listed_price(&prices, name)?;
-        prices.insert(name.to_owned(), price);
-        reporters.report(&mut prices).await?;
+        if let Some((_, of, _)) = listings.suspects().find(|it| it.0.eq_ignore_ascii_case(name)) {
+            let confirm = venue.sign_operation(operators, Operation::ConfirmPrice { of, price });
+            // It is refused if another price is being held, which the next report replaces.
+            venue.submit(confirm.await?).await?;
+        }
+        reporters.report(&listings, &prices).await?;
         sleep(REPORT_EVERY * 5 / 2).await;
-        if listed_price(&current().await?, name)?.0.abs_diff(price.0) <= price.0 / NEAR {
+        listings = reporters.listings().await?;
+        if walk::opening_prices(&listings)[name].0.abs_diff(price.0) <= price.0 / NEAR {
             return Ok(());
         }
     }

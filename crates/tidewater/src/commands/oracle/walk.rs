@@ -28,6 +28,13 @@ pub fn opening_prices(listings: &Listings) -> Prices {
     markets.chain(assets).map(open).collect()
 }
 
+/// The same, but with each suspect price as it was last reported.
+pub fn latest_prices(listings: &Listings) -> Prices {
+    let mut prices = opening_prices(listings);
+    prices.extend(listings.suspects().map(|(name, _, price)| (name.to_ascii_uppercase(), price)));
+    prices
+}
+
 /// Moves every price but the stablecoins' a little.
 pub fn step(prices: &mut Prices, listings: &Listings, random: &Random) {
     let stable = |name: &str| {

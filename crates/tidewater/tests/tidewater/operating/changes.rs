@@ -8,13 +8,17 @@ async fn a_change_needs_three_different_operators_and_an_untouched_file() {
     let (shell, file) = (&rig.shell, rig.shell.path().join("change.json"));
     let propose = "operator propose --ledger tidewater --key ann.key --out change.json";
     convene(&rig, SALTMARSH);
-    shell.fails(&format!("{propose} market DOGE"), 2, "not_operator").await;
+    shell.fails(&format!("{propose} list-market DOGE"), 2, "not_operator").await;
     convene(&rig, VENUE);
-    let message = shell.fails(&format!("{propose} market DOGE tik=1"), 2, "invalid").await;
+    let message = shell.fails(&format!("{propose} list-market DOGE tik=1"), 2, "invalid").await;
     assert!(message.contains("tick"), "{message}");
-    shell.fails(&format!("{propose} market DOGE initial_margin=0.01"), 2, "invalid").await;
-    shell.text(&format!("{propose} market DOGE")).await;
-    shell.fails(&format!("{propose} market SHIB"), 2, "file_exists").await;
+    shell.fails(&format!("{propose} list-market DOGE initial_margin=0.01"), 2, "invalid").await;
+    // A typo lists nothing, and listing changes nothing.
+    shell.fails(&format!("{propose} market BTX initial_margin=0.2"), 2, "unknown_market").await;
+    shell.fails(&format!("{propose} asset SLAT haircut=0.5"), 2, "unknown_asset").await;
+    shell.fails(&format!("{propose} list-market btc"), 2, "invalid").await;
+    shell.text(&format!("{propose} list-market DOGE")).await;
+    shell.fails(&format!("{propose} list-market SHIB"), 2, "file_exists").await;
 
     shell.text("keys new --key stranger.key").await;
     fs::copy(&file, shell.path().join("copy.json")).unwrap();
@@ -39,9 +43,9 @@ async fn a_proposal_never_undoes_a_change_that_ran_after_it_was_drawn_up() {
     let rig = Rig::start().await;
     convene(&rig, VENUE);
     let issuer = SecretKey::from_phrase("issuer").public();
-    let asset = |name| format!("asset {name} --home saltmarsh --issuer {issuer}");
+    let asset = |name| format!("list-asset {name} --home saltmarsh --issuer {issuer}");
     let rivals = [
-        ["market DOGE".to_owned(), "market PEPE".to_owned()],
+        ["list-market DOGE".to_owned(), "list-market PEPE".to_owned()],
         ["market BTC initial_margin=0.2".into(), "market BTC taker_fee=0.001".into()],
         [asset("GOLD"), asset("LEAD")],
         ["terms price_age_max=30s".into(), "terms price_age_max=40s".into()],
@@ -94,10 +98,9 @@ async fn markets_assets_terms_draws_and_operators_change_while_running() {
     becomes(Amount::whole(400), || free(&treasury)).await;
 
     let backlog = Backlog::begin(&rig).await;
-    enact(&rig, VENUE, runbook("List or change a market").next(), &[]).await;
-    let lower_fee = "tidewater operator propose --ledger tidewater --key ann.key --out change.json \
-                     market doge taker_fee=0.0001";
-    enact(&rig, VENUE, lower_fee, &[]).await;
+    let mut market = runbook("List or change a market");
+    enact(&rig, VENUE, market.next(), &[]).await;
+    enact(&rig, VENUE, market.next(), &[]).await;
     let doge = Market {
         tick: Price(100),
         lot: Size::whole(1),
@@ -113,7 +116,7 @@ async fn markets_assets_terms_draws_and_operators_change_while_running() {
     let is_half_listed =
         async || findings(&rig.shell, "").await.contains(&"asset_half_listed".into());
     becomes(true, is_half_listed).await;
-    enact(&rig, SALTMARSH, asset.next(), &[]).await;
+    enact(&rig, SALTMARSH, asset.next(), &[("ISSUER", issuer.public().to_string())]).await;
     assert!(!is_half_listed().await);
     assert_eq!(listings().await.assets[1].asset.haircut, Rate(300_000));
     rig.client.trader(issuer).mint(AssetId(1), treasury.key(), Amount::whole(7)).await.unwrap();
@@ -127,4 +130,55 @@ async fn markets_assets_terms_draws_and_operators_change_while_running() {
     assert_eq!(rig.ledger(SALTMARSH).overview().await.unwrap().value.operators, new);
     backlog.lands(&rig).await;
     rig.finish().await;
+}
+
+#[tokio::test]
+async fn operators_confirm_a_price_and_wind_a_market_down() {
+    let rig = Rig::start().await;
+    let listings = async || rig.client.venue().listings().await.unwrap().value;
+    let btc = async || listings().await.markets.swap_remove(0);
+    let (long, short) =
+        (rig.margined("long", 20_000).await.0, rig.margined("short", 20_000).await.0);
+    trade(&long, &short, limit(Side::Buy, 1, 100_000)).await;
+
+    enact(&rig, VENUE, runbook("Cap the insurance fund's risk").next(), &[]).await;
+    assert_eq!(listings().await.fund_total_cap, Rate(300_000));
+
+    let mut steps = runbook("Halt or delist a market");
+    for status in
+        [MarketStatus::Halted, MarketStatus::Open, MarketStatus::ReduceOnly, MarketStatus::Delisted]
+    {
+        enact(&rig, VENUE, steps.next(), &[]).await;
+        assert_eq!(btc().await.status, status);
+    }
+    becomes(0, async || long.account().await.unwrap().positions.len()).await;
+    assert_eq!(btc().await.mark, Some(Price::whole(95_000)));
+
+    rig.stop_prices();
+    let mut oracle = rig.shell.command("oracle --still --price SOL=9 --key");
+    let _oracle = oracle.args(rig.site().reporter_paths()).kill_on_drop(true).spawn().unwrap();
+    let sol = async || listings().await.markets.swap_remove(2);
+    becomes(Some(Doubt::Suspect { reported: Price::whole(9) }), async || sol().await.doubt).await;
+    enact(&rig, VENUE, runbook("Confirm a price").next(), &[]).await;
+    becomes(Some(Price::whole(9)), async || sol().await.mark).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_replay_reports_no_price_that_its_file_lacks() {
+    let rig = Rig::start().await;
+    enact(&rig, VENUE, runbook("List or change a market").next(), &[]).await;
+    rig.stop_prices();
+    let propose = "tidewater operator propose --ledger tidewater --key ann.key --out change.json";
+    enact(&rig, VENUE, &format!("{propose} terms price_age_max=3s"), &[]).await;
+    let prices = "time,BTC,ETH\n0,100001,4001\n1,100002,\n600,100003,\n";
+    fs::write(rig.shell.path().join("prices.csv"), prices).unwrap();
+    let mut oracle = rig.shell.command("oracle --replay prices.csv --price SALT=1 --key");
+    let _oracle = oracle.args(rig.site().reporter_paths()).kill_on_drop(true).spawn().unwrap();
+    let fresh = async || {
+        let listings = rig.client.venue().listings().await.unwrap().value;
+        let markets = listings.markets.iter().map(|it| it.mark.filter(|_| it.fresh));
+        (Vec::from_iter(markets), listings.assets[0].fresh)
+    };
+    becomes((vec![Some(Price::whole(100_002)), None, None, None], true), fresh).await;
 }
