@@ -51,7 +51,7 @@ fn assets(facts: &Facts, listings: &Listings) -> Vec<Finding> {
             Finding::warning(
                 "asset_half_listed",
                 format!("{ledger} does not know the asset {asset}, so it cannot be used as collateral"),
-                format!("have its operators run `tidewater operator propose --ledger {ledger} asset {asset}`"),
+                format!("have the operators of {ledger} propose `list-asset {asset}`, as docs/runbook.md says"),
             )
         }));
     }

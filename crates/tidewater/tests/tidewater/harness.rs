@@ -98,10 +98,19 @@ impl Rig {
         (trader, lien.id)
     }
 
-    /// Marks every market at `price`, and waits until the venue does.
+    /// Marks every market at `price`, and waits until the venue does. Operators confirm a large step.
     pub async fn move_price(&self, price: Price) {
         self.mark.send_replace(Some(price));
-        let marks = async || self.client.venue().listings().await.unwrap().value.markets;
+        let (venue, operators) = (self.client.venue(), self.site().operators(VENUE).unwrap());
+        let marks = async || {
+            let listings = venue.listings().await.unwrap().value;
+            for (_, of, price) in listings.suspects() {
+                let confirm =
+                    venue.sign_operation(&operators, Operation::ConfirmPrice { of, price });
+                venue.submit(confirm.await.unwrap()).await.unwrap();
+            }
+            listings.markets
+        };
         becomes(true, async || marks().await.iter().all(|it| it.fresh && it.mark == Some(price)))
             .await;
     }

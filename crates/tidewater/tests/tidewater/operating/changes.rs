@@ -139,7 +139,7 @@ async fn operators_confirm_a_price_and_wind_a_market_down() {
     let btc = async || listings().await.markets.swap_remove(0);
     let (long, short) =
         (rig.margined("long", 20_000).await.0, rig.margined("short", 20_000).await.0);
-    trade(&long, &short, limit(Side::Buy, 1, 100_000)).await;
+    trade(&long, &short, limit(Side::Buy, 1, 100)).await;
 
     enact(&rig, VENUE, runbook("Cap the insurance fund's risk").next(), &[]).await;
     assert_eq!(listings().await.fund_total_cap, Rate(300_000));
@@ -152,7 +152,7 @@ async fn operators_confirm_a_price_and_wind_a_market_down() {
         assert_eq!(btc().await.status, status);
     }
     becomes(0, async || long.account().await.unwrap().positions.len()).await;
-    assert_eq!(btc().await.mark, Some(Price::whole(95_000)));
+    assert_eq!(btc().await.mark, Some(Price::whole(95)));
 
     rig.stop_prices();
     let mut oracle = rig.shell.command("oracle --still --price SOL=9 --key");
@@ -167,11 +167,12 @@ async fn operators_confirm_a_price_and_wind_a_market_down() {
 #[tokio::test]
 async fn a_replay_reports_no_price_that_its_file_lacks() {
     let rig = Rig::start().await;
-    enact(&rig, VENUE, runbook("List or change a market").next(), &[]).await;
     rig.stop_prices();
     let propose = "tidewater operator propose --ledger tidewater --key ann.key --out change.json";
-    enact(&rig, VENUE, &format!("{propose} terms price_age_max=3s"), &[]).await;
-    let prices = "time,BTC,ETH\n0,100001,4001\n1,100002,\n600,100003,\n";
+    for change in ["list-market DOGE", "terms price_age_max=3s"] {
+        enact(&rig, VENUE, &format!("{propose} {change}"), &[]).await;
+    }
+    let prices = "time,BTC,ETH\n0,101,101\n1,102,\n600,103,\n";
     fs::write(rig.shell.path().join("prices.csv"), prices).unwrap();
     let mut oracle = rig.shell.command("oracle --replay prices.csv --price SALT=1 --key");
     let _oracle = oracle.args(rig.site().reporter_paths()).kill_on_drop(true).spawn().unwrap();
@@ -180,5 +181,5 @@ async fn a_replay_reports_no_price_that_its_file_lacks() {
         let markets = listings.markets.iter().map(|it| it.mark.filter(|_| it.fresh));
         (Vec::from_iter(markets), listings.assets[0].fresh)
     };
-    becomes((vec![Some(Price::whole(100_002)), None, None, None], true), fresh).await;
+    becomes((vec![Some(Price::whole(102)), None, None, None], true), fresh).await;
 }
