@@ -107,11 +107,7 @@ async fn every_command_of_the_tutorial_runs() {
     for expected in ["1500 SALT is on its way", ",payout,", ",seizure,", "Proven: seizure"] {
         assert!(printed.contains(expected), "no {expected:?} in:\n{printed}");
     }
-    assert_eq!(
-        shell.text("set-price ETH 100").await,
-        "ETH is at $100.\n",
-        "however large the step"
-    );
+    assert_eq!(shell.text("set-price ETH 100").await, "ETH is at $100.", "however large the step");
     shell.fails("set-price DOGE 1", 2, "unknown_market").await;
     assert_eq!(up.end(Signal::INT).await, Some(0));
 }
