@@ -186,7 +186,7 @@ impl Records {
         if self.subscription.is_none() {
             self.parts = vec![];
             self.rival = self.watch_for_rival();
-            let endpoint = &self.ledger.endpoints()[self.seat()];
+            let endpoint = &self.ledger.credible_endpoint(self.seat()).await;
             let connection = self.ledger.line().dialer().open(endpoint).await.ok()?;
             let request = match self.source {
                 Source::Records => Request::Records { after: self.after },

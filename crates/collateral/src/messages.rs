@@ -2,7 +2,7 @@
 
 use ledger::Context;
 use planted::Bug;
-use wire::{Amount, Event, LedgerId, LienChange, LienId, Message};
+use wire::{Amount, Event, LedgerId, LienChange, LienId, Message, Version};
 
 use crate::Collateral;
 
@@ -24,11 +24,15 @@ impl Collateral {
             Message::Payout { payout, to, asset, amount } => {
                 let paid = self.funds.pay(context, to, asset, amount);
                 if paid.is_ok() {
+                    self.totals.count_payout(to, asset, amount);
                     context.emit(Event::Paid { payout, to, asset, amount });
                 }
             }
             Message::ReleaseRefused { lien, owner, ref refusal } => {
                 context.emit(Event::ReleaseRefused { owner, lien, refusal: refusal.clone() });
+            }
+            Message::CountPayouts if context.version > Version::V1 => {
+                self.totals.skips_payouts = false
             }
             _ => {}
         }

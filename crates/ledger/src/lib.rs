@@ -9,12 +9,15 @@ mod export;
 mod gate;
 mod ledger;
 mod receipts;
+mod recovery;
 mod rules;
 pub mod stored;
 pub mod testing;
+mod totals;
 
 pub use checked::CheckedBlock;
 pub use export::Export;
 pub use gate::Gate;
 pub use ledger::{Executed, Frozen, Ledger, TERMS_SKIPPED_BY_RESTORE};
-pub use rules::{Context, Peer, Rules, Work};
+pub use rules::{Context, LinkState, Peer, Rules, Work};
+pub use totals::{TotalsByOwner, count_between};

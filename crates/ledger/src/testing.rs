@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use link::{Link, Unsigned};
 use wire::*;
 
-use crate::{CheckedBlock, Context, Ledger, Rules};
+use crate::{CheckedBlock, Context, Ledger, Rules, TERMS_SKIPPED_BY_RESTORE};
 
 /// The secret of `name`'s key number `index`, as in `key("operator", ledger, 2)`.
 pub fn key(name: &str, ledger: LedgerId, index: usize) -> SecretKey {
@@ -109,6 +109,23 @@ impl<R: Rules> Solo<R> {
         self.now.height = self.now.height.plus(span.0 / self.ledger.protocol().pace.0);
     }
 
+    /// Goes back to `backup`, as a restore would. The clock and the replicas' keys stay.
+    pub fn restore(&mut self, backup: &Self) {
+        self.ledger = backup.ledger.clone();
+        let term = backup.now.term + TERMS_SKIPPED_BY_RESTORE;
+        self.now = BlockInfo { term, stamp: self.now.stamp, ..backup.now };
+        self.certificates.clear();
+    }
+
+    /// This ledger's half of repair number `epoch` of its link with `peer`. Its replicas get the keys.
+    pub fn plan_repair(&mut self, peer: LedgerId, epoch: u32, cash_max: Usd) -> Operation {
+        let (name, id) = (&format!("repair {epoch}"), self.id());
+        self.key_ring.extend((0..KEYS).map(|seat| key(name, id, seat)));
+        let (own_keys, peer_keys) = (key_set(name, id), key_set(name, peer));
+        let repair = Box::new(Repair { peer, epoch, own_keys, peer_keys, cash_max });
+        Operation::RepairLink { repair }
+    }
+
     /// A new request, due in ten seconds.
     pub fn sign(&mut self, signer: &SecretKey, action: Action) -> Signed {
         self.requests += 1;
@@ -126,7 +143,7 @@ impl<R: Rules> Solo<R> {
     /// An operator command with three signatures, drawn up from the present state.
     pub fn sign_operation(&mut self, operation: Operation) -> Signed {
         let answer = operation.basis_query(self.id()).and_then(|it| self.ledger.query(&it).ok());
-        self.sign_as_operators(operation.into_action(answer.as_ref(), &[]))
+        self.sign_as_operators(operation.into_action(answer.as_ref(), self.ledger.restores()))
     }
 
     pub fn sign_as_operators(&mut self, action: Action) -> Signed {
@@ -232,6 +249,11 @@ impl Rules for Puppet {
         commands: &[&Command],
     ) -> Vec<Outcome> {
         self.received.extend(inbox.iter().map(|(_, message)| message.clone()));
+        for (source, message) in inbox {
+            if matches!(message, Message::StatementEnd { .. }) {
+                context.accept_statement(*source);
+            }
+        }
         self.commands_run += commands.len() as u64;
         context.sent.append(&mut self.lines.lock().expect("no test panics holding it"));
         vec![Ok(Done::Accepted); commands.len()]

@@ -42,15 +42,15 @@ impl TotalsByOwner {
     }
 
     /// At most [`PAGE_MAX`] of those that follow `last`.
-    pub fn page(&self, last: Option<(Key, AssetId)>) -> Vec<Totals> {
-        self.after(last).take(PAGE_MAX).collect()
+    pub fn page(&self, last: Option<Totals>) -> Vec<Totals> {
+        self.after(last.map(|it| (it.owner, it.asset))).take(PAGE_MAX).collect()
     }
 
     /// These totals and `other`'s, wherever they differ, in order of owner and asset.
     pub fn differences(&self, other: &Self) -> Vec<(Totals, Totals)> {
         let keys = self.counts.keys().chain(other.counts.keys());
         let mut keys: Vec<_> =
-            keys.filter(|key| self.counts.get(key) != other.counts.get(key)).collect();
+            keys.filter(|&key| self.counts.get(key) != other.counts.get(key)).collect();
         keys.sort();
         keys.dedup();
         let pair = |&(owner, asset)| (self.get(owner, asset), other.get(owner, asset));

@@ -1,12 +1,18 @@
 //! The sender's side of a link: its lanes, its signing keys, and every handover between keys.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Certificate, Checkpoint, Cursor, KeySet, Payload, Proof, TreeHead};
+use wire::{
+    Certificate, Checkpoint, Cursor, Key, KeySet, LaneView, Payload, Proof, Refusal, Span, Stamp,
+    TreeHead, URGENT_LANE,
+};
 
+use crate::ages::Ages;
 use crate::certificate::require_quorum;
 use crate::lane::Lane;
+use crate::replies::Replies;
 
 /// A checkpoint for replicas to sign, and the keys that must sign it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,13 +30,45 @@ pub struct Outbox {
     /// Handovers whose signatures have not committed yet.
     pub(crate) unsigned_handovers: Vec<Unsigned>,
     /// Kept for good, so that a peer can follow from any epoch however late.
-    handovers: Arc<Vec<Certificate>>,
+    pub(crate) handovers: Arc<Vec<Certificate>>,
+    /// Every key that has stopped signing for this link.
+    pub(crate) retired: Arc<BTreeSet<Key>>,
+    /// One for each lane.
+    pub(crate) ages: Vec<Ages>,
+    pub(crate) replies: Replies,
 }
 
 impl Outbox {
-    pub(crate) fn new(keys: KeySet, lanes: usize) -> Self {
-        let lanes = vec![Lane::default(); lanes];
-        Self { epoch: 0, keys, lanes, unsigned_handovers: vec![], handovers: Arc::default() }
+    pub(crate) fn new(keys: KeySet, lanes: Vec<Lane>) -> Self {
+        let ages = vec![Ages::default(); lanes.len()];
+        let (unsigned_handovers, handovers, retired, replies) = Default::default();
+        Self { epoch: 0, keys, lanes, unsigned_handovers, handovers, retired, ages, replies }
+    }
+
+    /// Starts `epoch` with empty lanes, and returns the old ones.
+    pub(crate) fn restart(&mut self, epoch: u32, keys: KeySet) -> Vec<Lane> {
+        self.retire_keys_for(&keys);
+        let (handovers, retired) = (self.handovers.clone(), self.retired.clone());
+        let empty = Self::new(keys, vec![Lane::default(); self.lanes.len()]);
+        std::mem::replace(self, Self { epoch, handovers, retired, ..empty }).lanes
+    }
+
+    pub(crate) fn retire_keys_for(&mut self, next: &KeySet) {
+        let leaving = self.keys.0.into_iter().filter(|key| !next.0.contains(key));
+        Arc::make_mut(&mut self.retired).extend(leaving);
+    }
+
+    /// Refuses a key that has signed before and stopped, since it may be exposed or destroyed.
+    pub fn require_unretired(&self, keys: &KeySet) -> Result<(), Refusal> {
+        // Version 1 kept no list, but its handovers name the keys that it rotated to.
+        let handed_over = self.handovers.iter().flat_map(|it| it.checkpoint.next_keys);
+        let mut used = handed_over.flat_map(|it| it.0).chain(self.retired.iter().copied());
+        match used.find(|key| keys.0.contains(key) && !self.keys.0.contains(key)) {
+            Some(key) => Err(Refusal::invalid(format_args!(
+                "the link key {key} is retired; make a new one with `tidewater operator new-link-key`"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// The keys that sign new checkpoints.
@@ -60,7 +98,7 @@ impl Outbox {
     ///
     /// Key handovers come first. Then comes a run of at most `messages_max` toward `newest`, which
     /// is empty once the receiver has it all. `None` means that the receiver cannot check `newest`,
-    /// as while a handover is being signed.
+    /// as while a handover is being signed. A freeze is for the receiver wherever it stands.
     pub fn prove(
         &self,
         newest: &Certificate,
@@ -69,6 +107,9 @@ impl Outbox {
         messages_max: usize,
     ) -> Option<Proof> {
         let messages = self.lane(lane)?;
+        if newest.checkpoint.frozen {
+            return Some(Proof { certificate: newest.clone(), run: messages.run(lane, 0, 0, 0) });
+        }
         if let Some(handover) = self.handovers.iter().find(|it| it.checkpoint.epoch == cursor.epoch)
         {
             cursor.epoch += 1;
@@ -99,6 +140,22 @@ impl Outbox {
         for (lane, cursor) in self.lanes.iter_mut().zip(&checkpoint.cursors) {
             lane.prune(cursor.size);
         }
+        self.replies.prune(self.lanes[usize::from(URGENT_LANE)].pruned());
+    }
+
+    pub(crate) fn update_ages(&mut self, now: Stamp, resolution: Span) {
+        for (ages, lane) in self.ages.iter_mut().zip(&self.lanes) {
+            ages.update(lane, now, resolution);
+        }
+    }
+
+    pub(crate) fn lane_views(&self, now: Stamp) -> Vec<LaneView> {
+        let view = |(lane, ages): (&Lane, &Ages)| LaneView {
+            sent: lane.size(),
+            acknowledged: lane.pruned(),
+            oldest_age: ages.oldest(now),
+        };
+        self.lanes.iter().zip(&self.ages).map(view).collect()
     }
 
     /// Keeps `certificate` if it signs one of the handovers that are waiting for that.

@@ -14,8 +14,6 @@ use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
-use crate::trading::timers::Voided;
-use crate::upgrade::same;
 use crate::warm::prefetch;
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
@@ -33,11 +31,11 @@ pub(crate) struct Account {
     positions: ByMarket<Position>,
     quotes: ByMarket<Quote>,
     pub holdings: Vec<Holding>,
+    /// Void orders are not among them, though they stay in `quotes` until they are removed.
     pub open_orders: u32,
     pub claims: u32,
     pub agents: Vec<Agent>,
     pub cancel_at: Option<Stamp>,
-    pub voided: Option<Voided>,
     /// As of its last review.
     pub breached: bool,
     pub bankrupt: bool,
@@ -70,7 +68,6 @@ impl Account {
             claims: 0,
             agents: vec![],
             cancel_at: None,
-            voided: None,
             breached: false,
             bankrupt: false,
             waiting: false,
@@ -88,13 +85,9 @@ impl Account {
         Self {
             cash: old.cash,
             positions,
-            quotes: same(&old.quotes),
             holdings: old.holdings.iter().map(Holding::upgraded).collect(),
-            open_orders: old.open_orders,
             claims: old.claims,
             agents: old.agents.clone(),
-            cancel_at: old.cancel_at,
-            voided: same(&old.voided),
             breached: old.breached,
             bankrupt: old.bankrupt,
             waiting: old.waiting,
@@ -311,8 +304,8 @@ impl Venue {
         for id in std::mem::take(&mut self.accounts.emptied) {
             let account = &self.accounts[id];
             let is_done = account.is_empty() && self.write_downs.owed_to(id) == Usd::ZERO;
-            if is_done && account.key != Key::FUND && account.voided.is_none() {
-                self.set_switch(Some(id), None).expect("a switch can always be disarmed");
+            if is_done && account.key != Key::FUND && account.quotes.is_empty() {
+                self.move_switch(id, None);
                 self.accounts.close(id);
             }
         }

@@ -13,6 +13,7 @@ use crate::collateral::calls::Calls;
 use crate::collateral::claims::Claims;
 use crate::collateral::release::Release;
 use crate::collateral::stages::Ageing;
+use crate::collateral::statement::Repairs;
 use crate::links::Links;
 use crate::listings::Listings;
 use crate::loss::fund::Fund;
@@ -22,8 +23,8 @@ use crate::loss::watch::Watch;
 use crate::loss::write_down::WriteDowns;
 use crate::oracle::Feed;
 use crate::settlement::Settlement;
+use crate::trading::Timers;
 use crate::trading::orders::Orders;
-use crate::trading::timers::Timers;
 use crate::warm::WARM_BATCH;
 
 /// The venue's whole state. A clone is a cheap freeze.
@@ -37,6 +38,7 @@ pub struct Venue {
     pub(crate) prices_moved: Stamp,
     pub(crate) accounts: Accounts,
     pub(crate) claims: Claims,
+    pub(crate) repairs: Repairs,
     pub(crate) ageing: Ageing,
     pub(crate) orders: Orders,
     pub(crate) timers: Timers,
@@ -79,6 +81,7 @@ impl Rules for Venue {
             prices_moved: Stamp(0),
             accounts: Accounts::with_fund(),
             claims: Claims::default(),
+            repairs: Repairs::new(collateral_ledgers),
             ageing: Ageing::new(collateral_ledgers),
             orders: Orders::default(),
             timers: Timers::default(),
@@ -115,6 +118,7 @@ impl Rules for Venue {
         self.set_default_caps(context);
         self.refill_outflows(context, elapsed);
         self.settle(context);
+        self.run_task(Task::Samples, |venue, budget| venue.take_samples(context, budget));
         self.accrue_funding(
             context,
             if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
@@ -135,8 +139,7 @@ impl Rules for Venue {
         self.reckon();
 
         // Then losses, before any order can fill.
-        self.run_task(Task::Switches, Self::fire_switches);
-        self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
+        self.run_task(Task::Switches, |venue, budget| venue.fire_switches(context, budget));
         self.run_task(Task::Bankruptcies, |venue, budget| {
             venue.sweep_bankrupt(context, budget);
             venue.reckon();
@@ -160,6 +163,7 @@ impl Rules for Venue {
                 }
             }));
         }
+        self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
         self.review_touched(context);
         self.close_empty_accounts();
         self.reckon();
@@ -186,7 +190,7 @@ impl Rules for Venue {
             Some(Pause::Sweep | Pause::WriteDown) => true,
             None => {
                 self.has_trouble()
-                    || self.next_trigger().is_some()
+                    || self.has_triggers_due()
                     || self.market_to_empty().is_some()
                     || self.write_downs.is_repaying()
                     || self.settlement.is_collecting()
@@ -217,7 +221,8 @@ impl Venue {
         if context.restored {
             self.skip_lost_ids();
         }
-        self.links.advance(context, elapsed);
+        self.repairs.begin(context);
+        self.links.advance(context, elapsed, self.pause == Some(Pause::Restored));
         if self.links.is_jump(elapsed) {
             self.listings.feeds().for_each(Feed::forget);
         }
@@ -252,7 +257,7 @@ impl Venue {
     /// seizure must never settle a new one. Fewer than one a microsecond were ever handed out.
     fn skip_lost_ids(&mut self) {
         let Counts { last_seizure, last_payout, .. } = &mut self.counts;
-        for last in [last_seizure, last_payout, &mut self.orders.count] {
+        for last in [last_seizure, last_payout, &mut self.orders.count, &mut self.orders.trades] {
             *last = self.now.0.max(*last);
         }
     }
@@ -275,7 +280,7 @@ impl Venue {
             }
             Action::DeadMansSwitch { account, after } => {
                 let id = self.authorise(signer, account.as_ref())?;
-                self.set_switch(id, *after)
+                self.set_switch(context, id, *after)
             }
             Action::ApproveAgent { agent, life } => self.approve_agent(signer, *agent, *life),
             Action::Report { markets, assets } => self.report(signer, markets, assets),

@@ -45,8 +45,10 @@ enum Task {
     Refresh(replicas::Refresh),
     Evidence(links::Evidence),
     PlanRepair(links::PlanRepair),
+    Differences(links::Differences),
     Backup(disks::Backup),
     Restore(disks::Restore),
+    PlanRehearsal(disks::PlanRehearsal),
     Override(disks::Override),
 }
 
@@ -62,8 +64,10 @@ impl Operator {
             Task::Refresh(task) => task.run(output).await,
             Task::Evidence(task) => task.run(output).await,
             Task::PlanRepair(task) => task.run(output).await,
+            Task::Differences(task) => task.run(output).await,
             Task::Backup(task) => task.run(output).await,
             Task::Restore(task) => task.run(output).await,
+            Task::PlanRehearsal(task) => task.run(output).await,
             Task::Override(task) => task.run(output),
         }
     }
