@@ -22,7 +22,7 @@ struct History {
     absurd: bool,
 }
 
-fn seeds() -> impl Iterator<Item = u64> {
+pub fn seeds() -> impl Iterator<Item = u64> {
     let count = std::env::var("VENUE_SEEDS").map_or(16, |count| count.parse().unwrap());
     (0..count).inspect(|seed| println!("seed {seed}"))
 }
@@ -185,7 +185,7 @@ impl History {
 }
 
 /// A word for each kind of thing that the histories must have reached.
-fn kind_of(event: &Event) -> Option<String> {
+pub fn kind_of(event: &Event) -> Option<String> {
     Some(match event {
         Event::Trade { kind, .. } => format!("{kind:?}"),
         Event::Seizure { seizure, .. } => format!("Seize{:?}", seizure.reason),

@@ -3,6 +3,7 @@
 mod abuse;
 mod amendments;
 mod caps;
+mod crashes;
 mod desk;
 mod examples;
 mod faults;
