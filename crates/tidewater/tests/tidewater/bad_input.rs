@@ -132,7 +132,7 @@ async fn a_bad_deployment_file_is_refused_with_its_cause() {
         (good.replace("pace =", "pase ="), "unknown field `pase`"),
         (good.replace("\"100ms\"", "\"quick\""), "\"quick\" is not a duration"),
         (good.replace("ledger1-0:2", "nowhere"), "\"nowhere\" is not host:port"),
-        (good.replace("\"0.02\"", "\"1.5\""), "the haircut must be from 0 to below 1"),
+        (good.replace("\"0.02\"", "\"1.5\""), "the haircut must be from 0 to 1"),
         (String::new(), "missing field `id`"),
     ] {
         fs::write(shell.path().join("bad.toml"), text).unwrap();
