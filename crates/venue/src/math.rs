@@ -6,9 +6,9 @@ use wire::{Amount, FinePrice, MICRO, Price, Rate, Size, Usd};
 /// `a` × `b` ÷ `c` for a positive `c`. The product may be any size, and the result saturates.
 pub(crate) fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
     match a.checked_mul(b) {
-        // Dividing without a sign takes half as long.
+        // Dividing without a sign takes half as long. `!x` is −x − 1, so the second arm rounds down too.
         Some(product @ 0..) => (product.cast_unsigned() / c.cast_unsigned()).cast_signed(),
-        Some(product) => product.div_euclid(c),
+        Some(product) => !((!product).cast_unsigned() / c.cast_unsigned()).cast_signed(),
         None => {
             let quotient = (I256::new(a) * I256::new(b)).div_euclid(I256::new(c));
             quotient.clamp(I256::new(-i128::MAX), I256::new(i128::MAX)).as_i128()
@@ -124,6 +124,7 @@ mod tests {
 
     #[test]
     fn rounding_keeps_its_direction_on_both_sides_of_zero() {
+        assert_eq!([-7, -6, -1, 0, 7].map(|it| mul_div_floor(it, 1, 3)), [-3, -2, -1, 0, 2]);
         assert_eq!(value_floor(Size(1), Price(1_500_000)), Usd(1));
         assert_eq!(value_ceil(Size(1), Price(1_500_000)), Usd(2));
         assert_eq!(value_floor(Size(-1), Price(1_500_000)), Usd(-2));
