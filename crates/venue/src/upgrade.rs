@@ -13,7 +13,7 @@ use crate::settlement::Settlement;
 
 impl Venue {
     pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
-        Self {
+        let mut venue = Self {
             now: old.now,
             terms: old.terms.clone(),
             links: Links::upgraded(&old.links),
@@ -23,8 +23,8 @@ impl Venue {
             claims: same(&old.claims),
             repairs: Repairs::upgraded(old.links.bounds.len()),
             ageing: same(&old.sweeps),
-            orders: same(&old.orders),
-            timers: same(&old.timers),
+            orders: Default::default(),
+            timers: Default::default(),
             trouble: Trouble::upgraded(&old.trouble),
             sweep: Default::default(),
             write_downs: Default::default(),
@@ -36,7 +36,9 @@ impl Venue {
             allowance: Default::default(),
             watch: Default::default(),
             touched: vec![],
-        }
+        };
+        venue.upgrade_orders(old);
+        venue
     }
 }
 
