@@ -87,6 +87,8 @@ impl Cluster {
             cluster.add_actor(&format!("traders-{machine}"), Job::User, traders);
         }
         cluster.add_actor("office", Job::User, actors::office);
+        cluster.add_actor("reporters", Job::User, actors::reporters);
+        cluster.add_actor("terms", Job::User, actors::terms);
         cluster.add_actor("observer", Job::Referee, actors::observer);
         cluster
     }

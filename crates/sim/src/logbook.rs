@@ -103,6 +103,11 @@ impl Logbook {
             .sent
             .iter()
             .for_each(|sent| self.count(&variant_name("message", &sent.message)));
+        for event in &record.effects.events {
+            if let Event::Order { change, .. } = event {
+                self.count(&variant_name("order", change));
+            }
+        }
         let mut pages = self.pages.lock();
         pages.heads.insert(ledger, record.number);
         let decided = record.block.commands.iter().zip(&record.effects.receipts);

@@ -39,7 +39,8 @@ impl Setup {
             seizure_window: Span::millis(stale_after + random.range(0..2_000)),
             backlog_max: *random.pick(&[8, 1_000, 1_000]),
         };
-        deployment.venue.reporters = vec![reporter().public()];
+        deployment.venue.reporters =
+            (0..*random.pick(&[1, 3, 3, 5])).map(|seat| reporter(seat).public()).collect();
         deployment.venue.price_age_max = Span::millis(random.range(1_000..4_000));
         deployment.venue.settlement_interval = Span::millis(random.range(1_000..8_000));
         deployment.markets.push(Market::standard(MarketId(1), "ETH"));
@@ -53,8 +54,8 @@ impl Setup {
     }
 }
 
-pub(crate) fn reporter() -> SecretKey {
-    key("reporter", LedgerId::VENUE, 0)
+pub(crate) fn reporter(seat: usize) -> SecretKey {
+    key("reporter", LedgerId::VENUE, seat)
 }
 
 /// The identity and the addresses of a seat's founder, or of a later holder.

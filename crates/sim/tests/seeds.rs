@@ -19,10 +19,13 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let kinds = |prefix| summary.counts.keys().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
-        (17, 8, 3),
+        (17, 8, 8),
         "{:#?}",
         summary.counts
     );
+    for change in ["Amended", "Triggered", "PartlyFilled", "NothingToReduce", "DeadMansSwitch"] {
+        assert!(summary.counts.contains_key(&format!("order {change}")), "no order was {change}");
+    }
 }
 
 #[test]

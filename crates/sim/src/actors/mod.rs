@@ -3,6 +3,8 @@
 mod examiner;
 mod observer;
 mod office;
+mod reporters;
+mod terms;
 mod traders;
 mod user;
 mod vandal;
@@ -19,6 +21,8 @@ use wire::{Deployment, Price};
 pub(crate) use examiner::examiner;
 pub(crate) use observer::observer;
 pub(crate) use office::office;
+pub(crate) use reporters::reporters;
+pub(crate) use terms::terms;
 pub(crate) use traders::traders;
 pub(crate) use vandal::vandal;
 
@@ -30,7 +34,7 @@ use crate::setup::Setup;
 pub(crate) struct Stage {
     deployment: Arc<Deployment>,
     logbook: Logbook,
-    /// Each market's true price, which the reporter follows and traders quote around.
+    /// Each market's true price, which the reporters follow and traders quote around.
     marks: Arc<Mutex<Vec<Price>>>,
     /// Seats that the operators are yet to be asked to give to their next holder.
     seats_to_replace: Arc<Mutex<Vec<Seat>>>,

@@ -1,51 +1,21 @@
-//! The price reporter, whose prices wander and crash, and the operators, who rotate keys, hand
-//! over leadership and replace replicas at the worst moments.
+//! The operators, who rotate keys, hand over leadership and replace replicas at the worst moments.
 
 use std::time::Duration;
 
-use host::{Host, Random};
+use host::Host;
 use ledger::testing::{key, key_set};
 use wire::*;
 
 use super::user::User;
 use super::{Stage, dawdle};
 use crate::logbook::{Seat, variant_name};
-use crate::setup::{LINK_KEY_SETS, holder, reporter};
+use crate::setup::{LINK_KEY_SETS, holder};
 
-const REPORT_EVERY: Duration = Duration::from_millis(300);
 const REPLACEMENT_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) async fn office(host: Host, stage: Stage) {
     let user = User::new(host.clone(), stage);
-    tokio::join!(report(&user), operate(&user), replace_replicas(&host, &user));
-}
-
-/// Carries on after the traders stop, with prices that no longer move.
-async fn report(user: &User) {
-    let (stage, random, key) = (&user.stage, &user.random, reporter());
-    let mut asset_prices = vec![Price::whole(1); stage.deployment.assets.len()];
-    loop {
-        if stage.is_open() {
-            stage.marks.lock().iter_mut().for_each(|price| wander(price, random));
-            asset_prices[1..].iter_mut().for_each(|price| wander(price, random));
-        }
-        let markets = (0..).map(MarketId).zip(stage.marks.lock().clone());
-        let assets = (0..).map(AssetId).zip(asset_prices.clone());
-        let report = Action::Report {
-            markets: markets.map(|(market, price)| MarketPrice { market, price }).collect(),
-            assets: assets.map(|(asset, price)| AssetPrice { asset, price }).collect(),
-        };
-        // Not through `User`: no moment would come after the last of these receipts.
-        let _ = tokio::join!(
-            user.ledger(LedgerId::VENUE).execute(&key, report),
-            tokio::time::sleep(REPORT_EVERY)
-        );
-    }
-}
-
-fn wander(price: &mut Price, random: &Random) {
-    let thousandths = if random.one_in(12) { 250 } else { 15 };
-    price.0 = price.0 * random.range(1_000 - thousandths..1_000 + thousandths) / 1_000;
+    tokio::join!(operate(&user), replace_replicas(&host, &user));
 }
 
 async fn operate(user: &User) {
@@ -96,7 +66,7 @@ async fn replace(host: Host, stage: Stage, (ledger, replica): Seat, with: Replic
     }
 }
 
-async fn send(user: User, ledger: LedgerId, operation: Operation) -> Option<()> {
+pub(super) async fn send(user: User, ledger: LedgerId, operation: Operation) -> Option<()> {
     let [first, second, third] = [0, 2, 4].map(|index| key("operator", ledger, index));
     let name = variant_name("operation", &operation);
     let action = user.ledger(ledger).propose(operation).await.ok()?;

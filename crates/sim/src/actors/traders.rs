@@ -13,6 +13,8 @@ use super::{Stage, dawdle};
 
 const TRADERS_PER_MACHINE: usize = 3;
 const CALLS_IN_FLIGHT_MAX: usize = 6;
+/// So few that amendments and cancels often name an open order.
+const CLIENT_IDS: u64 = 4;
 
 pub(crate) async fn traders(host: host::Host, stage: Stage, machine: usize) {
     let user = User::new(host, stage);
@@ -82,8 +84,12 @@ impl Trader {
                     (Usd::whole(random.range(1..40).into()), Rate(random.range(0..900_000) as i64));
                 (LedgerId::VENUE, Action::Payout { asset: asset.id, value, cut_max })
             }
+            (47..49, _) => {
+                let after = (!random.one_in(4)).then(|| Span::millis(random.range(5_000..7_000)));
+                (LedgerId::VENUE, Action::DeadMansSwitch { account: None, after })
+            }
             _ => {
-                let instructions = (0..random.range(1..4)).map(|_| self.instruction()).collect();
+                let instructions = (0..random.range(1..6)).map(|_| self.instruction()).collect();
                 (LedgerId::VENUE, Action::Trade { account: None, instructions })
             }
         };
@@ -123,22 +129,41 @@ impl Trader {
 
     fn instruction(&self) -> Instruction {
         let random = &self.user.random;
-        let market = random.pick(&self.user.stage.deployment.markets);
+        let slot = random.range(0..CLIENT_IDS) as u8;
+        // A client id belongs to one market, so that its amendments have a price near that mark.
+        let markets = &self.user.stage.deployment.markets;
+        let (market, client_id) =
+            (&markets[usize::from(slot) % markets.len()], ClientOrderId([slot; 16]));
+        let (order, size) =
+            (OrderRef::ClientId(client_id), Size::whole(random.range(1..16) as i64));
         let mark = self.user.stage.marks.lock()[market.id.index()];
-        let price =
-            Price(mark.0 * random.range(985..1_015) / 1_000 / market.tick.0 * market.tick.0);
-        let kind = match random.range(0..10) {
-            0 => return Instruction::CancelAll { market: Some(market.id) },
-            1 => OrderKind::Market { slippage: Rate(30_000) },
-            2 | 3 => OrderKind::ImmediateOrCancel { price },
-            4 => OrderKind::PostOnly { price },
+        let [price, level] = [(); 2].map(|()| {
+            Price(mark.0 * random.range(985..1_015) / 1_000 / market.tick.0 * market.tick.0)
+        });
+        let kind = match random.range(0..28) {
+            0 => return Instruction::CancelAll { market: random.one_in(2).then_some(market.id) },
+            1 | 2 => return Instruction::Cancel { order },
+            3..6 => return Instruction::Amend { order, price, size },
+            6..10 => {
+                let (price, total) = (random.one_in(2).then_some(price), random.one_in(2));
+                let (total, trigger) = (total.then_some(size), random.one_in(4).then_some(level));
+                return Instruction::Modify { order, price, total, trigger };
+            }
+            10..14 => OrderKind::Market { slippage: Rate(30_000) },
+            14..17 => OrderKind::ImmediateOrCancel { price },
+            17..19 => OrderKind::PostOnly { price },
             _ => OrderKind::Limit { price },
         };
-        let (side, size) =
-            (*random.pick(&[Side::Buy, Side::Sell]), Size::whole(random.range(1..16) as i64));
-        let trigger = random.one_in(12).then_some(Trigger::Stop { mark: price });
-        let order = NewOrder::new(market.id, side, size, kind);
-        Instruction::Place { order: NewOrder { trigger, reduce_only: random.one_in(10), ..order } }
+        let trigger = random.one_in(5).then(|| {
+            *random.pick(&[Trigger::Stop { mark: level }, Trigger::TakeProfit { mark: level }])
+        });
+        let order = NewOrder {
+            trigger,
+            reduce_only: random.one_in(if trigger.is_some() { 3 } else { 10 }),
+            client_id: (!random.one_in(3)).then_some(client_id),
+            ..NewOrder::new(market.id, *random.pick(&[Side::Buy, Side::Sell]), size, kind)
+        };
+        Instruction::Place { order }
     }
 }
 
