@@ -1,5 +1,7 @@
-//! The venue's operators, who change the terms of markets, assets and the venue while it trades.
+//! The venue's operators, who change the terms of markets, assets and the venue while it trades,
+//! and confirm suspect prices.
 
+use client::At;
 use host::Host;
 use wire::*;
 
@@ -9,12 +11,36 @@ use super::{Stage, dawdle};
 
 pub(crate) async fn terms(host: Host, stage: Stage) {
     let user = User::new(host, stage);
+    tokio::join!(change_terms(&user), confirm_prices(&user));
+}
+
+/// A crash can halve a price, which would otherwise stay suspect for longer than a run lasts.
+async fn confirm_prices(user: &User) {
+    loop {
+        dawdle(&user.random, 2_000).await;
+        let Ok(At { value, .. }) = user.ledger(LedgerId::VENUE).listings().await else { continue };
+        let markets =
+            value.markets.iter().map(|it| (Priced::Market { market: it.market.id }, it.doubt));
+        let assets = value.assets.iter().map(|it| (Priced::Asset { asset: it.asset.id }, it.doubt));
+        for (of, doubt) in markets.chain(assets) {
+            if let Some(Doubt::Suspect { reported: price }) = doubt {
+                user.begin(send(
+                    user.clone(),
+                    LedgerId::VENUE,
+                    Operation::ConfirmPrice { of, price },
+                ));
+            }
+        }
+    }
+}
+
+async fn change_terms(user: &User) {
     loop {
         dawdle(&user.random, 3_000).await;
         if !user.stage.is_open() {
             return;
         }
-        user.begin(send(user.clone(), LedgerId::VENUE, change(&user)));
+        user.begin(send(user.clone(), LedgerId::VENUE, change(user)));
     }
 }
 

@@ -6,7 +6,7 @@ use audit::{Moment, Observation, Reading};
 use client::{At, Client, Error, Ledger};
 use host::{Host, Random};
 use wire::stream::Consistency;
-use wire::{Action, Done, LedgerId, Query, SecretKey, Signed, View};
+use wire::{Action, Done, InstructionResult, LedgerId, Query, SecretKey, Signed, View};
 
 use super::Stage;
 
@@ -74,6 +74,13 @@ impl User {
         match &receipt.outcome {
             Ok(_) => logbook.count("commands accepted"),
             Err(refusal) => logbook.count(&format!("refused {}", refusal.code())),
+        }
+        if let Ok(Done::Traded { results }) = &receipt.outcome {
+            for result in results {
+                if let InstructionResult::Refused { refusal } = result {
+                    logbook.count(&format!("instruction refused {}", refusal.code()));
+                }
+            }
         }
         receipt.outcome.ok()
     }
