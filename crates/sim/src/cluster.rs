@@ -90,6 +90,8 @@ impl Cluster {
         if setup.has_repairs {
             cluster.add_actor("repairers", Job::User, actors::repairers);
         }
+        cluster.add_actor("reporters", Job::User, actors::reporters);
+        cluster.add_actor("terms", Job::User, actors::terms);
         cluster.add_actor("observer", Job::Referee, actors::observer);
         cluster
     }

@@ -4,4 +4,5 @@ mod freezes;
 mod histories;
 mod restores;
 mod statements;
+mod upgrades;
 mod world;
