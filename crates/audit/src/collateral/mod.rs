@@ -122,7 +122,15 @@ impl Collateral {
         (self.changed.is_v1, self.changed.stamp) = (version == Version::V1, stamp);
         self.counts_payouts &= version != Version::V1;
         self.return_expired(events, out);
-        if block.operations().any(|it| matches!(it, Operation::RepairLink { .. })) {
+        // A link that freezes again in the block of its repair sends no statement.
+        let is_repaired = events.iter().rev().find_map(|event| match event {
+            Event::Frozen { .. } => Some(false),
+            Event::Operated { operation } => {
+                matches!(**operation, Operation::RepairLink { .. }).then_some(true)
+            }
+            _ => None,
+        });
+        if is_repaired == Some(true) {
             self.check_statement(repair::statement_in(&block.record.effects.sent), out);
         }
         for (_, message) in &block.arrived {

@@ -190,3 +190,14 @@ fn an_audit_from_exported_states_names_every_claim_that_has_no_lien() {
         25
     );
 }
+
+#[test]
+fn a_link_may_be_suspended_in_the_block_of_its_repair() {
+    let mut world = World::found(Span::hours(1));
+    world.lock(&trader("owner"), DOLLARS, 100, Span::hours(1));
+    let [_, (_, half)] = world.plan_repair(FIRST, NO_LIMIT);
+    let operations = [half, Operation::SuspendLink { peer: VENUE }];
+    let signed = operations.map(|operation| world.collateral[0].sign_operation(operation));
+    world.submit(signed.into()).unwrap();
+    assert_eq!(world.tape.audit().violations, []);
+}
