@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use host::Random;
 use host::simulated::{DiskFault, DiskImage};
-use wire::{LedgerId, ReplicaId, Role};
+use wire::{KEYS, LedgerId, QUORUM, ReplicaId, Role};
 
 use crate::cluster::{Cluster, Job, Node};
 use crate::logbook::variant_name;
@@ -337,7 +337,11 @@ impl Nemesis {
 
 fn replace(cluster: &mut Cluster, node: usize) {
     let node = &mut cluster.nodes[node];
-    if let (Job::Replica(seat), None) = (node.job, node.successor) {
+    // After a repair, a founding file finds a ledger only while three of its seats have not moved.
+    let movable = if cluster.setup.has_repairs { KEYS - QUORUM } else { KEYS };
+    if let (Job::Replica(seat), None) = (node.job, node.successor)
+        && seat.1.index() < movable
+    {
         let generation = cluster.logbook.generation(seat) + 1;
         (node.successor, node.disk_spoiled, node.may_stop) = (Some(generation), true, true);
         let wall_error = node.process.machine.wall_error();
