@@ -31,7 +31,7 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(holdings))
         .routes(routes!(supply))
         .routes(routes!(handovers))
-        .routes(routes!(frontier))
+        .routes(routes!(last_repair))
 }
 
 /// A value, and the block that it was read at.
@@ -66,9 +66,9 @@ struct Depth {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Prefix {
-    /// How many of the lane's messages the frontier covers.
-    size: u64,
+struct Skip {
+    /// How many differences to leave out. An answer holds at most 10,000.
+    skip: Option<u64>,
 }
 
 /// Reads as freshly as the request asked.
@@ -212,14 +212,14 @@ async fn handovers(
     reader.ask(ledger, Query::Handovers { peer }).await
 }
 
-/// The subtree roots of the first messages of a lane, for repairing a link
-#[utoipa::path(get, path = "/v1/ledgers/{ledger}/links/{peer}/lanes/{lane}/frontier",
-    params(("ledger" = LedgerId, Path), ("peer" = LedgerId, Path), ("lane" = u8, Path), Prefix, Freshness),
-    responses((status = OK, body = Read<Frontier>)))]
-async fn frontier(
+/// What the last repair of the venue's link with a collateral ledger found
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/repair",
+    params(("ledger" = LedgerId, Path), Skip, Freshness),
+    responses((status = OK, body = Read<StatementPage>)))]
+async fn last_repair(
     reader: Reader,
-    Path((ledger, peer, lane)): Path<(LedgerId, LedgerId, u8)>,
-    Params(Prefix { size }): Params<Prefix>,
+    Path(ledger): Path<LedgerId>,
+    Params(Skip { skip }): Params<Skip>,
 ) -> Answer<ReadView> {
-    reader.ask(ledger, Query::SentFrontier { peer, lane, size }).await
+    reader.ask(LedgerId::VENUE, Query::Statement { ledger, skip: skip.unwrap_or(0) }).await
 }

@@ -4,7 +4,7 @@
 
 use collateral::Collateral;
 use ledger::testing::{Solo, deployment, key};
-use tidewater_venue::Venue;
+use tidewater_venue::Versioned;
 use wire::*;
 
 pub const VENUE: LedgerId = LedgerId::VENUE;
@@ -21,7 +21,7 @@ const PACE: Span = Span::millis(100);
 
 #[derive(Clone)]
 pub struct World {
-    pub venue: Solo<Venue>,
+    pub venue: Solo<Versioned>,
     pub home: Solo<Collateral>,
     pub mark: u64,
     /// Every event at the venue, since this was last cleared.
@@ -64,7 +64,10 @@ impl World {
     }
 
     pub fn of(deployment: &Deployment) -> Self {
-        let (venue, home) = (Solo::found(deployment, VENUE), Solo::found(deployment, HOME));
+        Self::funded(Solo::found(deployment, VENUE), Solo::found(deployment, HOME))
+    }
+
+    pub fn funded(venue: Solo<Versioned>, home: Solo<Collateral>) -> Self {
         let mut world = Self { venue, home, mark: 100, events: vec![], epoch: 0 };
         world.relay();
         for (name, whole) in [(ANN, 15_000), (BOB, 15_000), ("donor", 100_000)] {
