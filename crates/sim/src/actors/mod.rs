@@ -3,6 +3,7 @@
 mod examiner;
 mod observer;
 mod office;
+mod repairers;
 mod reporters;
 mod terms;
 mod traders;
@@ -21,6 +22,7 @@ use wire::{Deployment, Price};
 pub(crate) use examiner::examiner;
 pub(crate) use observer::observer;
 pub(crate) use office::office;
+pub(crate) use repairers::repairers;
 pub(crate) use reporters::reporters;
 pub(crate) use terms::terms;
 pub(crate) use traders::traders;
