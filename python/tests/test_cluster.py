@@ -68,6 +68,7 @@ def test_lock_trade_and_leave(cluster):
     assert alice.margin().credit == 980
 
     resting = patiently(bob.order, orders.place(btc, "sell", 3, 101, client_id=7))
+    assert patiently(bob.order, orders.amend(client_id=7, total=5)).open == 5
     patiently(bob.order, orders.amend(client_id=7, price=100, size=2))
     preview = patiently(alice.preview, orders.place(btc, "buy", 2))
     assert (preview.after.margin.initial, alice.account().positions) == (20, [])

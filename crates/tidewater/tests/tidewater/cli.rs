@@ -71,6 +71,15 @@ async fn orders_take_every_option_and_a_preview_sends_nothing() {
     shell.text("order sell BTC 30 --take-profit 110 --price 109 --reduce-only").await;
     let shown = shell.text("account").await;
     assert!(shown.contains("market within 2%, stop at 90, reduce-only"), "{shown}");
+    assert_eq!(shell.text("amend 5 --total 3").await, "Order 5: 3 waiting.");
+    let stop =
+        account().await["orders"].as_array().unwrap().iter().find_map(|it| {
+            (it["order"]["trigger"]["type"] == "stop").then(|| it["id"].to_string())
+        });
+    let stop = stop.unwrap();
+    shell.fails(&format!("amend {stop} --price 95 --size 30"), 1, "invalid").await;
+    shell.text(&format!("amend {stop} --trigger 95")).await;
+    assert!(shell.text("account").await.contains("stop at 95, reduce-only"));
     assert_eq!(shell.text("cancel 5").await, "Cancelled 1 order.");
 
     let agent = shell.json("keys new --key bot.key").await["key"].as_str().unwrap().to_owned();

@@ -145,7 +145,12 @@ impl Desk {
         Height(self.now.after(life).since(START.after(self.stalled)).0 / PACE.0)
     }
 
-    fn context(&self) -> Context {
+    pub fn command(&self, (signer, action): (Key, Action)) -> Command {
+        let (deployment, request) = (self.deployment.id, RequestId([0; 16]));
+        Command { deployment, ledger: LedgerId::VENUE, signer, request, deadline: self.now, action }
+    }
+
+    pub fn context(&self) -> Context {
         let block = BlockInfo { stamp: self.now, ..BlockInfo::default() };
         Context {
             block,
@@ -183,15 +188,7 @@ impl Desk {
         let asked = actions.len();
         let reporters = self.deployment.venue.reporters.iter().take(3).filter(|_| self.reporting);
         actions.extend(reporters.map(|reporter| (*reporter, self.report())));
-        let command = |(signer, action)| Command {
-            deployment: self.deployment.id,
-            ledger: LedgerId::VENUE,
-            signer,
-            request: RequestId([0; 16]),
-            deadline: self.now,
-            action,
-        };
-        let commands: Vec<_> = actions.into_iter().map(command).collect();
+        let commands: Vec<_> = actions.into_iter().map(|it| self.command(it)).collect();
         let (mut context, inbox) = (self.context(), std::mem::take(&mut self.inbox));
         let mut outcomes = self.venue.execute(&mut context, &inbox, &Vec::from_iter(&commands));
         outcomes.truncate(asked);

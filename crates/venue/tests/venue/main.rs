@@ -22,6 +22,7 @@ mod releases;
 mod shadow;
 mod stops;
 mod sweeps;
+mod upgraded_orders;
 mod usual;
 mod work;
 mod write_downs;
