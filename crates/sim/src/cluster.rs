@@ -91,11 +91,11 @@ impl Cluster {
             cluster.add_actor(&format!("traders-{machine}"), Job::User, traders);
         }
         cluster.add_actor("office", Job::User, actors::office);
+        cluster.add_actor("reporters", Job::User, actors::reporters);
+        cluster.add_actor("terms", Job::User, actors::terms);
         if setup.has_repairs {
             cluster.add_actor("repairers", Job::User, actors::repairers);
         }
-        cluster.add_actor("reporters", Job::User, actors::reporters);
-        cluster.add_actor("terms", Job::User, actors::terms);
         cluster.add_actor("observer", Job::Referee, actors::observer);
         cluster
     }
