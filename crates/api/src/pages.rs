@@ -51,25 +51,21 @@ struct LienPaging {
 }
 
 /// The `limit` items with the highest ids below `before`, and the `before` of the following page.
-fn page<T, Id: Copy + Ord>(
-    mut items: Vec<T>,
+fn page<T: Clone, Id: Copy + Ord>(
+    all: &[T],
     id: impl Fn(&T) -> Id,
     before: Option<Id>,
     limit: Option<u32>,
 ) -> Result<(Vec<T>, Option<Id>), Refusal> {
     let size = Paging { before: None, limit }.check()?.size() as usize;
-    items.retain(|item| before.is_none_or(|before| id(item) < before));
-    items.sort_unstable_by_key(|item| Reverse(id(item)));
-    let next = (items.len() > size).then(|| id(&items[size - 1]));
+    let is_before = |item: &&T| before.is_none_or(|before| id(item) < before);
+    let mut items: Vec<_> = all.iter().filter(is_before).collect();
+    let newest_first = |item: &&T| Reverse(id(item));
+    let next = (items.len() > size)
+        .then(|| id(items.select_nth_unstable_by_key(size - 1, newest_first).1));
     items.truncate(size);
-    Ok((items, next))
-}
-
-async fn account_of(reader: Reader, account: Key) -> Result<(BlockInfo, Account), Refusal> {
-    match reader.read(LedgerId::VENUE, Query::Account { account }).await? {
-        At { at, value: View::Account(account) } => Ok((at, *account)),
-        _ => Err(unexpected_view()),
-    }
+    items.sort_unstable_by_key(newest_first);
+    Ok((items.into_iter().cloned().collect(), next))
 }
 
 /// An account's open orders, newest first
@@ -80,8 +76,9 @@ async fn orders(
     Path(account): Path<Key>,
     Params(Paging { before, limit }): Params<Paging>,
 ) -> Answer<Read<OrderPage>> {
-    let (at, account) = account_of(reader, account).await?;
-    let (items, next) = page(account.orders, |order| order.id.0, before, limit)?;
+    let At { at, ref value } = *reader.read(LedgerId::VENUE, Query::Account { account }).await?;
+    let View::Account(account) = value else { return Err(unexpected_view().into()) };
+    let (items, next) = page(&account.orders, |order| order.id.0, before, limit)?;
     Ok(Json(Read { at, value: OrderPage { items, next } }))
 }
 
@@ -93,8 +90,9 @@ async fn claims(
     Path(account): Path<Key>,
     Params(LienPaging { before, limit }): Params<LienPaging>,
 ) -> Answer<Read<ClaimPage>> {
-    let (at, account) = account_of(reader, account).await?;
-    let (items, next) = page(account.claims, |claim| claim.lien, before, limit)?;
+    let At { at, ref value } = *reader.read(LedgerId::VENUE, Query::Account { account }).await?;
+    let View::Account(account) = value else { return Err(unexpected_view().into()) };
+    let (items, next) = page(&account.claims, |claim| claim.lien, before, limit)?;
     Ok(Json(Read { at, value: ClaimPage { items, next } }))
 }
 
@@ -107,8 +105,8 @@ async fn liens(
     Path((ledger, owner)): Path<(LedgerId, Key)>,
     Params(LienPaging { before, limit }): Params<LienPaging>,
 ) -> Answer<Read<LienPage>> {
-    let At { at, value } = reader.read(ledger, Query::Holdings { owner }).await?;
+    let At { at, ref value } = *reader.read(ledger, Query::Holdings { owner }).await?;
     let View::Holdings(holdings) = value else { return Err(unexpected_view().into()) };
-    let (items, next) = page(holdings.liens, |lien| lien.id, before, limit)?;
+    let (items, next) = page(&holdings.liens, |lien| lien.id, before, limit)?;
     Ok(Json(Read { at, value: LienPage { items, next } }))
 }

@@ -1,10 +1,13 @@
 //! Questions to the ledgers. Each answer names the block that it was read at.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use client::{At, Whereabouts};
-use gateway::Gateway;
+use gateway::{Gateway, Seat};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -16,6 +19,8 @@ use crate::extract::{Body, Params, Path};
 use crate::problem::{Answer, Problem};
 
 const DEPTH_DEFAULT: u32 = 50;
+/// A view as JSON is up to about this many times its encoded size.
+const JSON_GROWTH: usize = 4;
 
 pub fn routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
@@ -43,11 +48,13 @@ pub struct Read<T> {
 
 /// A [`Read`] of whichever view the ledger gave.
 #[derive(Serialize)]
-struct ReadView {
+struct ReadView<'a> {
     at: BlockInfo,
     #[serde(flatten)]
-    view: View,
+    view: &'a View,
 }
+
+type Rendered = Result<Response, Problem>;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -72,35 +79,43 @@ struct Prefix {
 }
 
 /// Reads as freshly as the request asked.
-pub struct Reader(Gateway, Consistency);
+pub struct Reader {
+    gateway: Gateway,
+    consistency: Consistency,
+    seat: Seat,
+}
 
 impl FromRequestParts<Gateway> for Reader {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
         let Params(Freshness { consistency }) = Params::from_request_parts(parts, gateway).await?;
-        Ok(Self(gateway.clone(), consistency.unwrap_or_default()))
+        let seat = parts.extensions.get().cloned().expect("every connection has one");
+        Ok(Self { gateway: gateway.clone(), consistency: consistency.unwrap_or_default(), seat })
     }
 }
 
 impl Reader {
-    pub async fn read(self, ledger: LedgerId, query: Query) -> Result<At<View>, Refusal> {
-        self.0.upstream(ledger)?.query(query, self.1).await
+    pub async fn read(&self, ledger: LedgerId, query: Query) -> Result<Arc<At<View>>, Refusal> {
+        self.gateway.upstream(ledger)?.query_shared(query, self.consistency).await
     }
 
-    async fn ask(self, ledger: LedgerId, query: Query) -> Answer<ReadView> {
-        let At { at, value: view } = self.read(ledger, query).await?;
-        Ok(Json(ReadView { at, view }))
+    /// Finds room for the answer before writing it, so that a crowd cannot fill memory meanwhile.
+    async fn ask(self, ledger: LedgerId, query: Query) -> Rendered {
+        let At { at, value: view } = &*self.read(ledger, query).await?;
+        let encoded = borsh::object_length(view).map_err(Refusal::unavailable)?;
+        let _room = self.seat.room_for(JSON_GROWTH * encoded)?;
+        Ok(Json(ReadView { at: *at, view }).into_response())
     }
 
-    async fn ask_venue(self, query: Query) -> Answer<ReadView> {
+    async fn ask_venue(self, query: Query) -> Rendered {
         self.ask(LedgerId::VENUE, query).await
     }
 }
 
 /// Markets and assets, with their prices
 #[utoipa::path(get, path = "/v1/listings", params(Freshness), responses((status = OK, body = Read<Listings>)))]
-async fn listings(reader: Reader) -> Answer<ReadView> {
+async fn listings(reader: Reader) -> Rendered {
     reader.ask_venue(Query::Listings).await
 }
 
@@ -112,7 +127,7 @@ async fn book(
     reader: Reader,
     Path(market): Path<MarketId>,
     Params(Depth { depth }): Params<Depth>,
-) -> Answer<ReadView> {
+) -> Rendered {
     reader.ask_venue(Query::Book { market, depth: depth.unwrap_or(DEPTH_DEFAULT) }).await
 }
 
@@ -120,7 +135,7 @@ async fn book(
 #[utoipa::path(get, path = "/v1/markets/{market}/trades",
     params(("market" = MarketId, Path), Freshness),
     responses((status = OK, body = Read<Vec<Trade>>)))]
-async fn trades(reader: Reader, Path(market): Path<MarketId>) -> Answer<ReadView> {
+async fn trades(reader: Reader, Path(market): Path<MarketId>) -> Rendered {
     reader.ask_venue(Query::Trades { market }).await
 }
 
@@ -128,7 +143,7 @@ async fn trades(reader: Reader, Path(market): Path<MarketId>) -> Answer<ReadView
 #[utoipa::path(get, path = "/v1/accounts/{account}",
     params(("account" = Key, Path), Freshness),
     responses((status = OK, body = Read<Account>)))]
-async fn account(reader: Reader, Path(account): Path<Key>) -> Answer<ReadView> {
+async fn account(reader: Reader, Path(account): Path<Key>) -> Rendered {
     reader.ask_venue(Query::Account { account }).await
 }
 
@@ -136,7 +151,7 @@ async fn account(reader: Reader, Path(account): Path<Key>) -> Answer<ReadView> {
 #[utoipa::path(get, path = "/v1/accounts/{account}/margin",
     params(("account" = Key, Path), Freshness),
     responses((status = OK, body = Read<Margin>)))]
-async fn margin(reader: Reader, Path(account): Path<Key>) -> Answer<ReadView> {
+async fn margin(reader: Reader, Path(account): Path<Key>) -> Rendered {
     reader.ask_venue(Query::Margin { account }).await
 }
 
@@ -150,7 +165,7 @@ async fn preview(
     reader: Reader,
     Path(account): Path<Key>,
     Body(action, _): Body<Action>,
-) -> Answer<ReadView> {
+) -> Rendered {
     action.check_size()?;
     reader.ask_venue(Query::Preview { account, action }).await
 }
@@ -170,7 +185,7 @@ async fn collateral(
 
 /// The insurance fund, the pool, and credit against claims
 #[utoipa::path(get, path = "/v1/risk", params(Freshness), responses((status = OK, body = Read<Risk>)))]
-async fn risk(reader: Reader) -> Answer<ReadView> {
+async fn risk(reader: Reader) -> Rendered {
     reader.ask_venue(Query::Risk).await
 }
 
@@ -178,7 +193,7 @@ async fn risk(reader: Reader) -> Answer<ReadView> {
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}",
     params(("ledger" = LedgerId, Path), Freshness),
     responses((status = OK, body = Read<LedgerView>)))]
-async fn ledger(reader: Reader, Path(ledger): Path<LedgerId>) -> Answer<ReadView> {
+async fn ledger(reader: Reader, Path(ledger): Path<LedgerId>) -> Rendered {
     reader.ask(ledger, Query::Ledger).await
 }
 
@@ -186,10 +201,7 @@ async fn ledger(reader: Reader, Path(ledger): Path<LedgerId>) -> Answer<ReadView
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/holdings/{owner}",
     params(("ledger" = LedgerId, Path), ("owner" = Key, Path), Freshness),
     responses((status = OK, body = Read<Holdings>)))]
-async fn holdings(
-    reader: Reader,
-    Path((ledger, owner)): Path<(LedgerId, Key)>,
-) -> Answer<ReadView> {
+async fn holdings(reader: Reader, Path((ledger, owner)): Path<(LedgerId, Key)>) -> Rendered {
     reader.ask(ledger, Query::Holdings { owner }).await
 }
 
@@ -197,7 +209,7 @@ async fn holdings(
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/supply",
     params(("ledger" = LedgerId, Path), Freshness),
     responses((status = OK, body = Read<Vec<Supply>>)))]
-async fn supply(reader: Reader, Path(ledger): Path<LedgerId>) -> Answer<ReadView> {
+async fn supply(reader: Reader, Path(ledger): Path<LedgerId>) -> Rendered {
     reader.ask(ledger, Query::Supply).await
 }
 
@@ -205,10 +217,7 @@ async fn supply(reader: Reader, Path(ledger): Path<LedgerId>) -> Answer<ReadView
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/links/{peer}/handovers",
     params(("ledger" = LedgerId, Path), ("peer" = LedgerId, Path), Freshness),
     responses((status = OK, body = Read<Vec<Certificate>>)))]
-async fn handovers(
-    reader: Reader,
-    Path((ledger, peer)): Path<(LedgerId, LedgerId)>,
-) -> Answer<ReadView> {
+async fn handovers(reader: Reader, Path((ledger, peer)): Path<(LedgerId, LedgerId)>) -> Rendered {
     reader.ask(ledger, Query::Handovers { peer }).await
 }
 
@@ -220,6 +229,6 @@ async fn frontier(
     reader: Reader,
     Path((ledger, peer, lane)): Path<(LedgerId, LedgerId, u8)>,
     Params(Prefix { size }): Params<Prefix>,
-) -> Answer<ReadView> {
+) -> Rendered {
     reader.ask(ledger, Query::SentFrontier { peer, lane, size }).await
 }

@@ -1,6 +1,7 @@
-//! Two ways of asking a ledger once for what many clients want: an answer, or a stream.
+//! Ways of asking a ledger once for what many clients want.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::hash::Hash;
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
@@ -9,6 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// An answer that is on its way, or has arrived.
 pub(crate) type Answer<V> = Shared<BoxFuture<'static, V>>;
@@ -43,6 +45,26 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Re
             answer
         });
         answer.clone()
+    }
+}
+
+/// Asks each question once at a time. Callers who wait together share the next answer, so every
+/// caller's answer was asked for after it arrived.
+pub(crate) struct Batched<K: Eq + Hash, V>(Live<K, tokio::sync::Mutex<Option<(Instant, V)>>>);
+
+impl<K: Clone + Eq + Hash, V: Clone> Batched<K, V> {
+    pub fn new() -> Self {
+        Self(Live::default())
+    }
+
+    pub async fn get(&self, key: K, ask: impl Future<Output = V>) -> V {
+        let arrived = Instant::now();
+        let Ok(question) = self.0.get(key, || Ok::<_, Infallible>(Default::default()));
+        let mut last = question.lock().await;
+        match &*last {
+            Some((asked, answer)) if *asked > arrived => answer.clone(),
+            _ => last.insert((Instant::now(), ask.await)).1.clone(),
+        }
     }
 }
 
@@ -108,6 +130,18 @@ mod tests {
         assert_eq!((first.await, second.await, recent.get("other", async { 3 }).await), (1, 1, 3));
         tokio::time::sleep(Duration::from_millis(101)).await;
         assert_eq!(recent.get("key", async { 4 }).await, 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_share_an_answer_only_if_it_was_asked_for_after_they_arrived() {
+        let batched = Batched::new();
+        let call = async |arrival: u64| {
+            tokio::time::sleep(Duration::from_millis(arrival)).await;
+            batched
+                .get("key", tokio::time::sleep(Duration::from_millis(10)).map(|()| arrival))
+                .await
+        };
+        assert_eq!(futures::future::join_all([0, 2, 4, 9, 12].map(call)).await, [0, 2, 2, 2, 12]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use crate::feed::Topics;
 use crate::limits::*;
 use crate::metrics::{Metrics, of_ledger};
 use crate::proofs::Lanes;
+use crate::sharing::Batched;
 
 /// How often the follower is asked for its status, which tells the ledger's clock.
 const PULSE: Duration = Duration::from_millis(200);
@@ -33,6 +34,8 @@ pub struct Upstream {
     pub(crate) metrics: Arc<Metrics>,
     command_bytes: Semaphore,
     queries: Semaphore,
+    /// By encoded request.
+    long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
     relay_connections: Arc<Semaphore>,
     record_connections: Arc<Semaphore>,
     pulse: watch::Receiver<Option<Pulse>>,
@@ -58,6 +61,7 @@ impl Upstream {
             lanes: Lanes::default(),
             command_bytes: Semaphore::new(COMMAND_BYTES_MAX),
             queries: Semaphore::new(QUERIES_MAX),
+            long_lists: Batched::new(),
             relay_connections: Arc::new(Semaphore::new(RELAY_CONNECTIONS_MAX)),
             record_connections: Arc::new(Semaphore::new(RECORD_CONNECTIONS_MAX)),
             _listening: AbortOnDropHandle::new(tokio::spawn(listen(
@@ -87,6 +91,25 @@ impl Upstream {
     /// Asks a follower, in turn with all other callers. Poll it to its end or drop it: while it is
     /// set aside, it keeps its place.
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>, Refusal> {
+        self.query_shared(query, consistency).await.map(Arc::unwrap_or_clone)
+    }
+
+    /// The same without a copy. However many ask for one long list, the follower builds it once at
+    /// a time, and other queries pass between.
+    pub async fn query_shared(
+        &self,
+        query: Query,
+        consistency: Consistency,
+    ) -> Result<Arc<At<View>>, Refusal> {
+        if !matches!(query, Query::Account { .. } | Query::Holdings { .. } | Query::Book { .. }) {
+            return self.ask(query, consistency).await;
+        }
+        let key = encode(&(&query, consistency));
+        let answer = self.long_lists.get(key, self.ask(query, consistency));
+        timeout(PATIENCE, answer).await.map_err(|_| self.silent())?
+    }
+
+    async fn ask(&self, query: Query, consistency: Consistency) -> Result<Arc<At<View>>, Refusal> {
         let start = Instant::now();
         let _turn = turn(&self.queries).await?;
         let replica = match consistency {
@@ -96,7 +119,7 @@ impl Upstream {
         let response = replica.forward(&Request::Query { query, consistency }).await;
         self.metrics.queries.observe(start.elapsed().as_secs_f64());
         match response {
-            Response::View { at, view } => Ok(At { at, value: view }),
+            Response::View { at, view } => Ok(Arc::new(At { at, value: view })),
             other => Err(refusal_in(other)),
         }
     }
