@@ -1,6 +1,8 @@
 //! What holds of every route.
 
 use futures::StreamExt;
+use gateway::limits::LARGE_ANSWERS_BYTES_MAX;
+use http_body_util::BodyExt;
 use hyper::Request;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
@@ -61,4 +63,32 @@ async fn a_message_that_is_too_large_closes_the_socket_with_1009() {
     let Some(Ok(Message::Close(Some(close)))) = socket.0.next().await else { panic!("no close") };
     assert_eq!(close.code, CloseCode::Size);
     rig.finish().await;
+}
+
+#[tokio::test]
+async fn unread_large_answers_share_one_bound_and_arrive_whole_when_read() {
+    let (rig, mut web) = open().await;
+    let whale = rig.margined("whale", 10_000_000).await.0;
+    for _ in 0..500 {
+        let order = Instruction::Place { order: limit(Side::Buy, 1, 99) };
+        persist(|| whale.trade(vec![order; 100])).await.unwrap();
+    }
+    let route = format!("/v1/accounts/{}", whale.key());
+    let (account, bytes) = (web.get(&route).await, web.send("GET", &route, "").await.1.len());
+    assert_eq!(account["value"]["orders"].as_array().unwrap().len(), 50_000);
+    let topic = json!({"type": "account", "account": whale.key()});
+    let mut feed = web.socket(json!({"type": "subscribe", "id": 7, "topic": topic})).await;
+    assert!(feed.next().await["view"]["value"]["orders"] == account["value"]["orders"]);
+
+    let (fitting, mut unread) = (LARGE_ANSWERS_BYTES_MAX / bytes, vec![]);
+    for _ in 0..fitting + 3 {
+        let request = Request::get(&route).body(Default::default()).unwrap();
+        unread.push(Web::open(&web.address).await.ask(request).await);
+    }
+    web.get(&format!("{route}/margin")).await;
+    let mut whole = 0;
+    for answer in unread.into_iter().filter(|answer| answer.status() != 429) {
+        whole += usize::from(answer.collect().await.is_ok());
+    }
+    assert!((1..=fitting).contains(&whole), "{whole} answers of {bytes} bytes were held");
 }
