@@ -7,7 +7,7 @@ use link::{Link, Received, Unsigned};
 use wire::{
     Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key, KeySet,
     LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued,
-    Receipt, Refusal, ReplicaInfo, Sent, Span, Verified, Version, View, latest_keys,
+    Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View, latest_keys,
 };
 
 use crate::checked::CheckedBlock;
@@ -28,13 +28,14 @@ pub const TERMS_SKIPPED_BY_RESTORE: u64 = 1_000_000;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Ledger<R> {
     /// The version of the last block's rules.
-    version: Version,
+    pub(crate) version: Version,
     gate: Gate,
     protocol: Protocol,
     replicas: Vec<ReplicaInfo>,
-    last: BlockInfo,
+    pub(crate) last: BlockInfo,
     clock_offset: Span,
-    links: Vec<Link>,
+    pub(crate) links: Vec<Link>,
+    pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
     rules: R,
 }
@@ -90,6 +91,7 @@ impl<R: Rules> Ledger<R> {
                 .peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
                 .collect(),
+            restores: vec![],
             receipts: Receipts::default(),
             rules: R::found(deployment, ledger),
         })
@@ -122,9 +124,10 @@ impl<R: Rules> Ledger<R> {
     }
 
     fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
-        let (gate, protocol, replicas, last, links, receipts) =
+        let (gate, protocol, replicas, last, link_count): (_, _, _, _, u32) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let rules = R::load_v1(reader)?;
+        let links = (0..link_count).map(|_| Link::load_v1(reader)).collect::<io::Result<_>>()?;
+        let (receipts, rules) = (Receipts::deserialize_reader(reader)?, R::load_v1(reader)?);
         Ok(Self {
             version: Version::V1,
             gate,
@@ -133,6 +136,7 @@ impl<R: Rules> Ledger<R> {
             last,
             clock_offset: Span(0),
             links,
+            restores: vec![],
             receipts,
             rules,
         })
@@ -188,26 +192,34 @@ impl<R: Rules> Ledger<R> {
         let mut effects = Effects { previous: self.last.number, ..Effects::default() };
         let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
+        let upgraded = block.version > self.version;
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 
-        let inbox = self.receive(block, &mut effects);
-        effects.events.reserve(inbox.len());
-        self.receipts.advance(now.stamp, block.commands.len());
-        self.receipts.warm(block.commands.iter().flatten());
-        let verdicts: Vec<_> = (block.commands.iter().enumerate())
-            .map(|(place, command)| {
-                self.judge(command, place, &mut effects.events).unwrap_or_else(Verdict::Refused)
-            })
-            .collect();
+        let mut context = Context { allowance: block.allowance, restored, ..Context::default() };
+        if upgraded {
+            self.begin_totals(&mut context);
+        }
+        if restored && self.version > Version::V1 {
+            self.restore(&mut context, effects.previous);
+        }
+        // A repair comes before the proofs, so that the rules never see messages of two epochs.
+        let (verdicts, inbox);
+        if self.version > Version::V1 {
+            verdicts = self.judge_all(block, &mut context);
+            inbox = self.receive(block, &mut context, &mut effects.deliveries);
+        } else {
+            inbox = self.receive(block, &mut context, &mut effects.deliveries);
+            verdicts = self.judge_all(block, &mut context);
+        }
+        context.events.reserve(inbox.len());
         let new: Vec<_> = (block.commands.iter().zip(&verdicts))
             .filter(|(_, verdict)| matches!(verdict, Verdict::New))
             .flat_map(|(command, _)| command.as_ref().map(Verified::command))
             .collect();
 
-        let (events, allowance) = (effects.events, block.allowance);
         let commands = new.iter().map(|it| it.action.steps() as u32).sum();
         let work = Work { commands, messages: inbox.len() as u32, ..Work::default() };
-        let mut context = Context { events, allowance, work, restored, ..self.context() };
+        let mut context = self.describe_in(Context { work, ..context });
         if self.gate.ledger == LedgerId::VENUE {
             let moved =
                 context.peers.iter().zip(bounds_before).filter(|(it, was)| it.bound != *was);
@@ -216,6 +228,7 @@ impl<R: Rules> Ledger<R> {
                 .extend(moved.map(|(it, _)| Event::Bound { ledger: it.ledger, bound: it.bound }));
         }
         let outcomes = self.rules.execute(&mut context, &inbox, &new);
+        self.end_statements(&context);
 
         effects.receipts = receipts_of(verdicts, outcomes, &now);
         self.receipts.finish(&now, &effects.receipts);
@@ -239,26 +252,23 @@ impl<R: Rules> Ledger<R> {
                 operators: self.gate.operators,
                 links: self.link_views(),
                 protocol: self.protocol,
-                restores: vec![],
+                restores: self.restores.clone(),
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
-            Query::SentFrontier { peer, lane, size } => {
-                let tree = outbox(peer)?.lane(lane).and_then(|lane| lane.tree_at(size));
-                let tree = tree.ok_or_else(|| Refusal::out_of_range("lane or position"))?;
-                Ok(View::Frontier(tree.frontier().clone()))
-            }
             Query::Unacknowledged { peer, owner } => {
                 let outbox = outbox(peer)?;
                 let lanes = (0..).map_while(|lane| outbox.lane(lane));
                 Ok(View::Unacknowledged(lanes.flat_map(|lane| funds_queued(lane, owner)).collect()))
             }
-            _ => self.rules.query(self.context(), query),
+            _ => self.rules.query(self.describe_in(Context::default()), query),
         }
     }
 
-    fn context(&self) -> Context {
+    /// `context`, with the last block and the state of the links.
+    fn describe_in(&self, context: Context) -> Context {
         let peer = |link: &Link| Peer {
             ledger: link.peer(),
+            state: self.state_of(link),
             bound: link.bound(&self.last),
             backlogged: link.outbox().backlog() >= self.protocol.backlog_max,
             backlog: link.outbox().backlog(),
@@ -267,8 +277,9 @@ impl<R: Rules> Ledger<R> {
         Context {
             block: self.last,
             version: self.version,
+            held: self.links.iter().any(Link::is_held),
             peers: self.links.iter().map(peer).collect(),
-            ..Context::default()
+            ..context
         }
     }
 
@@ -276,13 +287,18 @@ impl<R: Rules> Ledger<R> {
         self.links.iter().map(|link| link.view(&self.last)).collect()
     }
 
-    fn link_index(&self, peer: LedgerId) -> Result<usize, Refusal> {
+    pub(crate) fn link_index(&self, peer: LedgerId) -> Result<usize, Refusal> {
         let index = self.links.iter().position(|link| link.peer() == peer);
         index.ok_or(Refusal::UnknownLedger { ledger: peer })
     }
 
     /// Applies a block's handovers and proofs, and returns the messages that they newly prove.
-    fn receive(&mut self, block: &CheckedBlock, effects: &mut Effects) -> Vec<(LedgerId, Message)> {
+    fn receive(
+        &mut self,
+        block: &CheckedBlock,
+        context: &mut Context,
+        deliveries: &mut Vec<Delivery>,
+    ) -> Vec<(LedgerId, Message)> {
         for handover in &block.handovers {
             self.links.iter_mut().for_each(|link| link.keep_handover(handover));
         }
@@ -293,23 +309,29 @@ impl<R: Rules> Ledger<R> {
             match self.links[index].receive(checked, &self.last, self.version) {
                 Ok(Received::Messages { messages: [], .. }) | Err(_) => {}
                 Ok(Received::Messages { before, messages }) => {
-                    effects.deliveries.push(Delivery { proof, before });
+                    deliveries.push(Delivery { proof, before });
                     // A message that means nothing here has still advanced the cursor.
                     inbox.extend(messages.iter().flat_map(Payload::message).map(|it| (peer, it)));
                 }
-                Ok(Received::Contradiction) => effects
-                    .events
-                    .push(Event::Frozen { peer, cause: wire::FreezeCause::Contradiction }),
+                Ok(Received::Froze(cause)) => context.emit(Event::Frozen { peer, cause }),
             }
         }
         inbox
+    }
+
+    fn judge_all(&mut self, block: &CheckedBlock, context: &mut Context) -> Vec<Verdict> {
+        self.receipts.advance(self.last.stamp, block.commands.len());
+        self.receipts.warm(block.commands.iter().flatten());
+        let judge = |(place, command)| self.judge(command, place, context);
+        let verdicts = block.commands.iter().enumerate().map(judge);
+        verdicts.map(|verdict| verdict.unwrap_or_else(Verdict::Refused)).collect()
     }
 
     fn judge(
         &mut self,
         command: &Result<Verified, Refusal>,
         place: usize,
-        events: &mut Vec<Event>,
+        context: &mut Context,
     ) -> Result<Verdict, Refusal> {
         let command = command.as_ref().map_err(Refusal::clone)?;
         self.gate.check(command.signed(), self.last.stamp)?;
@@ -319,23 +341,36 @@ impl<R: Rules> Ledger<R> {
         };
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
+        if self.version > Version::V1 {
+            self.gate.check_new_operators(command.signed())?;
+        }
         self.receipts.reserve(request, command, place, &self.last);
         let command = command.command();
         let Some(operation) = command.action.operation() else { return Ok(Verdict::New) };
         if self.version > Version::V1
-            && let Err(refusal) = Gate::check_basis(command)
+            && let Err(refusal) =
+                Gate::check_basis(command).and(self.require_drawn_since_restore(command))
         {
             return Ok(Verdict::Operated(Err(refusal)));
         }
-        let Some(result) = self.operate(operation, command) else { return Ok(Verdict::New) };
+        let first_event = context.events.len();
+        let Some(result) = self.operate(context, operation, command) else {
+            return Ok(Verdict::New);
+        };
         if result.is_ok() {
-            events.push(Event::Operated { operation: Box::new(operation.clone()) });
+            let operation = Box::new(operation.clone());
+            context.events.insert(first_event, Event::Operated { operation });
         }
         Ok(Verdict::Operated(result.map(|()| Done::Accepted)))
     }
 
     /// Runs an operation on the frame itself, or returns `None` for one that is for the rules.
-    fn operate(&mut self, operation: &Operation, command: &Command) -> Option<Result<(), Refusal>> {
+    fn operate(
+        &mut self,
+        context: &mut Context,
+        operation: &Operation,
+        command: &Command,
+    ) -> Option<Result<(), Refusal>> {
         let seat = |replica: &wire::ReplicaId| {
             Refusal::unless(replica.index() < wire::KEYS, "replicas are numbered from 0 to 4")
         };
@@ -351,9 +386,12 @@ impl<R: Rules> Ledger<R> {
                 wire::check_replicas(&replicas).map(|()| self.replicas = replicas)
             }),
             Operation::HandOver { to } => seat(to),
-            Operation::RewindLink { rewind: repair } => {
-                self.link_index(repair.peer).and_then(|index| self.links[index].repair(repair))
+            Operation::RewindLink { rewind } if self.version == Version::V1 => {
+                self.link_index(rewind.peer).and_then(|index| self.links[index].rewind(rewind))
             }
+            Operation::RewindLink { .. } => Err(Refusal::ProposalOutdated),
+            Operation::SuspendLink { peer } => self.suspend(context, *peer),
+            Operation::RepairLink { repair } => self.repair(context, repair),
             _ => return None,
         })
     }
@@ -368,17 +406,28 @@ impl<R: Rules> Ledger<R> {
     fn rotate(&mut self, keys: &KeySet, command: &Command) -> Result<(), Refusal> {
         Basis::of(&latest_keys(&self.link_views()), keys).require_unchanged(command)?;
         keys.check()?;
+        if self.links.iter().all(Link::is_silent) {
+            return Err(Refusal::AwaitingRepair);
+        }
         for link in &self.links {
+            if self.version > Version::V1 {
+                link.outbox().require_unretired(keys)?;
+            }
             let waiting = link.outbox().unsigned_handovers().len();
             Refusal::unless_within("unsigned rotations", waiting + 1, UNSIGNED_HANDOVERS_MAX)?;
         }
-        self.links.iter_mut().for_each(|link| link.rotate(*keys, &self.last, self.version));
+        let signing = self.links.iter_mut().filter(|link| !link.is_silent());
+        signing.for_each(|link| link.rotate(*keys, &self.last, self.version));
         Ok(())
     }
 
     fn send(&mut self, destination: LedgerId, message: Message) -> Sent {
         let index = self.link_index(destination).expect("the rules send only to peers");
-        let position = self.links[index].send(message.lane(), Payload::of(&message));
+        let (link, payload) = (&mut self.links[index], Payload::of(&message));
+        let position = match message {
+            Message::SeizureResult { .. } if self.version > Version::V1 => link.reply(payload),
+            _ => link.send(message.lane(), payload),
+        };
         Sent { destination, position, message }
     }
 }

@@ -67,8 +67,9 @@ impl Links {
         Self { links: old.bounds.iter().map(link).collect(), ..Self::new(old.protocol, 0) }
     }
 
-    /// Takes the bounds of a block that comes `elapsed` after the last.
-    pub fn advance(&mut self, context: &mut Context, elapsed: Span) {
+    /// Takes the bounds of a block that comes `elapsed` after the last. A restored venue's hold
+    /// counts as part of its outage, so the grace runs only from the end of that.
+    pub fn advance(&mut self, context: &mut Context, elapsed: Span, was_held: bool) {
         for peer in &context.peers {
             let mut bound = peer.bound;
             if Bug::CreditFromLastSeenHeight.planted() {
@@ -80,7 +81,8 @@ impl Links {
             link.seen = peer.seen.max(bound.proven);
             link.bound = bound;
         }
-        let (window, was_down) = (self.protocol.seizure_window.0, self.is_jump(elapsed));
+        let (window, was_down) =
+            (self.protocol.seizure_window.0, was_held || self.is_jump(elapsed));
         let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
         self.outage_wait = match was_down {
             true => OUTAGE_WAIT.min(Span(window / 10)),
