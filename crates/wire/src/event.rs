@@ -282,20 +282,23 @@ impl Topic {
 }
 
 impl Event {
-    /// Whether a history may need this event. The others say only how things stand for now.
+    /// Whether a history needs this event. What an order causes without trading must never count,
+    /// since it costs nothing and would be kept for good.
     pub fn is_history(&self) -> bool {
         use Event::*;
-        !matches!(
-            self,
-            Balance { .. }
-                | Pool { .. }
-                | Bound { .. }
-                | Prices { .. }
-                | Order { .. }
-                | Level { .. }
-                | Trade { .. }
-                | Funding { .. }
-        )
+        match self {
+            Fill { .. } | Cash { .. } | Breach { .. } | Bankruptcy { .. } => true,
+            Lien { .. } | Claim { .. } | LockReturned { .. } | ReleaseRefused { .. } => true,
+            Seizure { .. } | SeizureSettled { .. } | Difference { .. } | Operated { .. } => true,
+            Payout { .. } | PayoutResent { .. } | Paid { .. } => true,
+            Order { .. } | OrdersVoided { .. } | Level { .. } | Trade { .. } => false,
+            Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
+            Prices { .. } | Funding { .. } | Doubt { .. } | Paused { .. } => false,
+            Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
+                false
+            }
+            Settlement { .. } | WriteDown { .. } | Repayment { .. } => false,
+        }
     }
 
     /// The feeds that carry this event.

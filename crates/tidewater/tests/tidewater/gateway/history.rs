@@ -53,6 +53,19 @@ async fn a_statement_adds_up_across_a_crash_of_the_gateway() {
 }
 
 #[tokio::test]
+async fn orders_that_never_trade_add_nothing_to_the_history() {
+    let (rig, web) = open().await;
+    let (alice, _) = rig.margined("alice", 1_000).await;
+    persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+    assert_eq!(alice.cancel_all(None).await.unwrap(), 1);
+    statement(&rig, alice.key()).await;
+    let page = web.peek(&format!("/v1/accounts/{}/history", alice.key())).await;
+    let kinds = each(&page["items"], "/kind");
+    assert!(kinds.as_array().unwrap().iter().all(|kind| kind == "lien"), "{kinds}");
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn with_the_venue_down_a_statement_ends_at_the_cash() {
     let (rig, _) = open().await;
     let (alice, _) = lose(&rig).await;
