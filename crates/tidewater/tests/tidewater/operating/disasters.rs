@@ -3,8 +3,10 @@
 use std::os::unix::fs::{PermissionsExt, symlink};
 
 use host::Host;
+use serde_json::{Value, json};
 
 use super::*;
+use crate::gateway::web::start_gateway;
 
 /// Kills all five replicas and erases their witnesses, as a power cut would.
 fn cut_power(rig: &Rig, ledger: LedgerId) {
@@ -219,6 +221,50 @@ async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
     becomes(None, pause).await;
     assert_eq!(claimed(&ann).await, Amount::ZERO);
     persist(|| bob.place(limit(Side::Buy, 1, 99))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
+    let rig = Rig::start().await;
+    let web = start_gateway(&rig).await;
+    let ((ann, _), (bob, _)) = (rig.margined("ann", 500).await, rig.margined("bob", 500).await);
+    let subscribe = |resume| {
+        let topic = json!({"type": "account", "account": ann.key()});
+        web.socket(json!({"type": "subscribe", "id": 1, "topic": topic, "resume": resume}))
+    };
+    let lines = async || {
+        let csv = rig.shell.text(&format!("statement {}", ann.key())).await;
+        let cells = csv.lines().map(|line| Vec::from_iter(line.split(',')));
+        let fills = cells.skip(1).take_while(|cells| cells[2] != "cash");
+        fills.map(|cells| format!("{} {}", cells[2], cells[4])).collect::<Vec<_>>()
+    };
+    trade(&ann, &bob, limit(Side::Buy, 1, 100)).await;
+    back_up(&rig, VENUE).await;
+    trade(&ann, &bob, limit(Side::Buy, 2, 100)).await;
+    assert_eq!(lines().await, ["fill 1", "fill 2"]);
+    let mut open = subscribe(json!(null)).await;
+    let at = open.next().await["at"].take();
+
+    destroy_disks(&rig, VENUE);
+    restore_and_start(&rig, VENUE).await;
+    let restored = |message: &Value| message["at"]["term"].as_u64() > Some(1_000_000);
+    let first = loop {
+        let message = open.next().await;
+        if restored(&message) || message["type"] == "snapshot" {
+            break message;
+        }
+    };
+    assert_eq!(first["view"]["value"]["positions"][0]["size"], "1");
+    Repairing::begin(&rig, 0).await.end(&rig).await;
+    trade(&ann, &bob, limit(Side::Sell, 3, 100)).await;
+    assert_eq!(lines().await, ["fill 1", "undone_fill 2", "fill -3"]);
+
+    // By now the undone block's number has been used again.
+    let newest = async || rig.client.venue().overview().await.unwrap().at.number;
+    becomes(true, async || Some(newest().await) > at["number"].as_u64()).await;
+    let from = json!({"sequence": 0, "block": at["number"], "stamp": at["stamp"]});
+    let resumed = subscribe(from).await.next().await;
+    assert_eq!(resumed["view"]["value"]["positions"][0]["size"], "-2");
 }
 
 #[tokio::test]
