@@ -34,3 +34,4 @@ entries, and a restart reads the entries since then to find them. They are deriv
 
 A statement is oldest first, so it walks the list twice, and the largest became three times slower. A page's cursor must
 be an entry of that list, so there is no "from this date" yet. Both seemed a fair price for keeping up.
+[Milestones](history-checks.md#streaming-statements) later removed the first walk.
