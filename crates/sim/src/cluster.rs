@@ -91,6 +91,8 @@ impl Cluster {
             cluster.add_actor(&format!("traders-{machine}"), Job::User, traders);
         }
         cluster.add_actor("office", Job::User, actors::office);
+        cluster.add_actor("reporters", Job::User, actors::reporters);
+        cluster.add_actor("terms", Job::User, actors::terms);
         if setup.has_repairs {
             cluster.add_actor("repairers", Job::User, actors::repairers);
         }
