@@ -85,8 +85,16 @@ impl Change {
                 amount,
             },
             Self::RotateKeys { cards } => {
-                let keys = wire::latest_keys(&view.links);
-                Operation::RotateKeys { keys: Card::seat_keys(&read_cards(&cards)?, &view, keys)? }
+                let current = wire::latest_keys(&view.links);
+                let keys = Card::seat_keys(&read_cards(&cards)?, &view, current)?;
+                // The ledger refuses retired keys, but kept no founding keys under version 1.
+                let founding = client.deployment().ledgers[ledger.id().index()].link_keys.0;
+                let returns = |key: &Key| founding.contains(key) && !current.0.contains(key);
+                require(Refusal::unless(
+                    !keys.0.iter().any(returns),
+                    "a card holds a founding link key, which is retired",
+                ))?;
+                Operation::RotateKeys { keys }
             }
             Self::Operators { keys } => {
                 Operation::SetOperators { operators: founding::key_set("operators", keys)? }
