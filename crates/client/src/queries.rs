@@ -68,6 +68,10 @@ impl Ledger {
         holdings(owner: Key): Holdings -> Holdings(Holdings);
         /// Collateral ledger: where each asset's supply is.
         supply(): Supply -> Supply(Vec<Supply>);
+        /// Collateral ledger: a page of every live lien. The first is `from` 0.
+        liens(from: u64): Liens -> Liens(LienScan);
+        /// Venue: a page of every account's claims. The first is `from` 0.
+        claims(from: u64): Claims -> Claims(ClaimScan);
         /// Venue: one account, whole.
         account(account: Key): Account -> Account(Box<Account>);
         /// Venue: only the account's margin.

@@ -82,6 +82,7 @@ impl Rules for Collateral {
                 balances: self.funds.balances_of(owner).collect(),
                 liens: self.liens.owned_by(owner).collect(),
             })),
+            Query::Liens { from } => Ok(View::Liens(self.liens.page(*from))),
             Query::Supply => Ok(View::Supply(self.funds.supplies().cloned().collect())),
             _ => Err(Refusal::WrongLedger),
         }

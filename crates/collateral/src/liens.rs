@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::{OrdMap, OrdSet};
-use wire::{Amount, Height, Key, LedgerId, Lien, LienId, Stamp};
+use wire::{Amount, Height, Key, LIENS_PER_PAGE, LedgerId, Lien, LienId, LienScan, Stamp};
 
 #[derive(Clone, Default)]
 pub(crate) struct Liens {
@@ -39,6 +39,12 @@ impl Liens {
     pub fn owned_by(&self, owner: &Key) -> impl Iterator<Item = Lien> {
         let owned = self.by_owner.range((*owner, 0)..=(*owner, u64::MAX));
         owned.map(|(_, serial)| self.by_serial[serial])
+    }
+
+    pub fn page(&self, from: u64) -> LienScan {
+        let mut rest = self.by_serial.range(from..).map(|(_, lien)| *lien);
+        let liens = rest.by_ref().take(LIENS_PER_PAGE).collect();
+        LienScan { liens, next: rest.next().map(|lien| lien.id.serial) }
     }
 
     pub fn owners(&self) -> impl Iterator<Item = Key> {

@@ -2,8 +2,8 @@
 
 use ledger::Context;
 use wire::{
-    AssetRisk, Expiring, Key, ListedAsset, ListedMarket, MICRO, Margin, Preview, Price, Query,
-    Refusal, Risk, Side, Span, Usd, View,
+    AssetRisk, ClaimScan, Expiring, Key, LIENS_PER_PAGE, ListedAsset, ListedMarket, MICRO, Margin,
+    OwnedClaim, Preview, Price, Query, Refusal, Risk, Side, Span, Usd, View,
 };
 
 use crate::Venue;
@@ -33,6 +33,7 @@ impl Venue {
             Query::Trades { market } => {
                 View::Trades(self.listings.market(*market)?.trades.iter().copied().collect())
             }
+            Query::Claims { from } => View::Claims(self.claim_page(*from)),
             Query::Listings => View::Listings(self.listings_view()),
             Query::Risk => View::Risk(Box::new(self.risk_view())),
             Query::Preview { account, action } => {
@@ -72,9 +73,7 @@ impl Venue {
             positions: (account.positions().iter())
                 .map(|position| position_view(position, &self.listings[position.market], slack))
                 .collect(),
-            claims: (assets().flat_map(|asset| self.claims.of(id, asset, ..)))
-                .map(|(place, amount)| self.claim_view(place, amount))
-                .collect(),
+            claims: self.claims_view(id).collect(),
             seizures: (assets().flat_map(|asset| self.claims.seizures_of(id, asset, ..)))
                 .map(|(_, seizure)| seizure)
                 .collect(),
@@ -84,6 +83,27 @@ impl Venue {
             cancel_at: account.cancel_at,
             written_down: self.write_downs.owed_to(id),
         }
+    }
+
+    /// The claims of whole accounts, from the one in the place `from` on.
+    fn claim_page(&self, from: u64) -> ClaimScan {
+        let mut page = ClaimScan::default();
+        for place in from..self.accounts.len().into() {
+            if page.claims.len().max((place - from) as usize) >= LIENS_PER_PAGE {
+                page.next = Some(place);
+                break;
+            }
+            let id = AccountId(place as u32);
+            let account = self.accounts[id].key;
+            page.claims.extend(self.claims_view(id).map(|claim| OwnedClaim { account, claim }));
+        }
+        page
+    }
+
+    fn claims_view(&self, id: AccountId) -> impl Iterator<Item = wire::Claim> {
+        let holdings = self.accounts[id].holdings.iter();
+        let claims = holdings.flat_map(move |holding| self.claims.of(id, holding.asset, ..));
+        claims.map(|(place, amount)| self.claim_view(place, amount))
     }
 
     fn listings_view(&self) -> wire::Listings {

@@ -39,6 +39,18 @@ pub struct LinkView {
     pub lane_epoch: u32,
 }
 
+impl LinkView {
+    /// How many messages have been sent and not acknowledged.
+    pub fn backlog(&self) -> u64 {
+        self.outbound.iter().map(|lane| lane.sent.saturating_sub(lane.acknowledged)).sum()
+    }
+
+    /// How long the oldest of them has waited.
+    pub fn oldest_age(&self) -> Span {
+        self.outbound.iter().filter_map(|lane| lane.oldest_age).max().unwrap_or(Span(0))
+    }
+}
+
 /// The backlog is `sent` − `acknowledged`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

@@ -37,6 +37,10 @@ pub enum Query {
     Totals { peer: LedgerId, after: Option<Totals> },
     /// Venue: `ledger`'s last statement, and a page of its differences after the first `skip`.
     Statement { ledger: LedgerId, skip: u64 },
+    /// Collateral ledger: a page of every live lien. The first is `from` 0.
+    Liens { from: u64 },
+    /// Venue: a page of every account's claims. The first is `from` 0.
+    Claims { from: u64 },
 }
 
 /// The answer to a [`Query`].
@@ -59,6 +63,34 @@ pub enum View {
     Unacknowledged(Vec<Queued>),
     Totals(Vec<Totals>),
     Statement(StatementPage),
+    Liens(LienScan),
+    Claims(ClaimScan),
+}
+
+/// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
+pub const LIENS_PER_PAGE: usize = 2_000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct LienScan {
+    pub liens: Vec<Lien>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ClaimScan {
+    pub claims: Vec<OwnedClaim>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct OwnedClaim {
+    pub account: Key,
+    pub claim: Claim,
 }
 
 /// A message, and its position in its lane.
