@@ -17,7 +17,16 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from conftest import ROOT, eventually, patiently
-from tidewater import AsyncClient, Client, OutcomeUnknown, Refused, SecretKey, Snapshot, orders
+from tidewater import (
+    AsyncClient,
+    Client,
+    LockReturned,
+    OutcomeUnknown,
+    Refused,
+    SecretKey,
+    Snapshot,
+    orders,
+)
 
 
 @pytest.fixture
@@ -79,7 +88,13 @@ def test_lock_trade_and_leave(cluster):
     patiently(alice.order, orders.place(btc, "sell", 2, reduce_only=True))
     fees = Decimal("0.18")
     assert alice.margin().cash == -fees
-    assert patiently(alice.release, alice.account().claims[0].lien) == 1_000 - fees
+    lien = alice.account().claims[0].lien
+    with pytest.raises(Refused, match="seizure_too_large"):
+        patiently(lambda: alice.release(lien, seize_max="0.17"))
+    preview, released = patiently(alice.preview_release, lien), patiently(alice.release, lien)
+    assert released == 1_000 - fees
+    for seizures in (preview.seizures, released.seizures):
+        assert [(it.lien, it.amount, it.value) for it in seizures] == [(lien, fees, fees)]
     eventually(lambda: [it.free for it in alice.collateral().free] == [1_000 - fees])
     eventually(lambda: len(list(alice.history("fill"))) == 2 and list(alice.history("seizure")))
     assert (
@@ -103,6 +118,22 @@ def test_refusals_have_codes_and_a_batch_has_a_result_for_each_item(cluster):
         "placed",
         "cancelled",
     ]
+
+
+def test_a_release_can_be_asked_for_on_the_liens_own_ledger(cluster):
+    _, client = cluster.trader(locked=100)
+    client.release_at_home(client.account().claims[0].lien, 30, seize_max=0, within="5m")
+    eventually(lambda: [it.free for it in client.collateral().free] == [30])
+
+
+def test_a_lock_past_the_supply_cap_is_cut_and_then_returned(cluster):
+    key, client = cluster.trader()
+    cluster.mint("FERRO", key, 10**8)
+    flood = client.lock("FERRO", 10**8 - 100, "2h")
+    assert 49_000_000 < client.wait_for_credit(flood).amount <= 50_000_000
+    with pytest.raises(LockReturned):
+        client.wait_for_credit(client.lock("FERRO", 100, "2h"))
+    patiently(client.release, flood.id)
 
 
 def test_an_agent_trades_for_the_account_but_cannot_release(cluster):

@@ -67,6 +67,7 @@ class Client:
     top_up = _call(AsyncClient.top_up)
     extend = _call(AsyncClient.extend)
     release = _call(AsyncClient.release)
+    release_at_home = _call(AsyncClient.release_at_home)
     transfer = _call(AsyncClient.transfer)
     payout = _call(AsyncClient.payout)
     wait_for_credit = _call(AsyncClient.wait_for_credit)

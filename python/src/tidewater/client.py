@@ -6,7 +6,6 @@ import os
 import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Sequence
-from decimal import Decimal
 from pathlib import Path
 from ssl import SSLContext
 from tempfile import TemporaryDirectory
@@ -90,9 +89,31 @@ class AsyncClient:
         """Moves a lien's expiry to `life` from now."""
         return await self._change(lien, {"type": "extend", "life": duration_text(life)})
 
-    async def release(self, lien: str, amount: Number | None = None) -> Decimal:
-        """Frees `amount` of a lien, or all that can be spared, and returns how much."""
-        return Decimal((await self.execute(VENUE, _release(lien, amount)))["amount"])
+    async def release(
+        self, lien: str, amount: Number | None = None, *, seize_max: Number | None = None
+    ) -> models.Released:
+        """Frees `amount` of a lien, or all that can be spared, and returns how much.
+
+        What the account owes is seized first. If that is over `seize_max` dollars, it is refused.
+        """
+        done = await self.execute(VENUE, _release(lien, amount, seize_max))
+        released = models.Released(done["amount"])
+        released.seizures = models.seizures_in(done)
+        return released
+
+    async def release_at_home(
+        self,
+        lien: str,
+        amount: Number | None = None,
+        *,
+        seize_max: Number | None = None,
+        within: Duration | None = None,
+    ) -> None:
+        """Asks for a release on the lien's own ledger, whose feed gives the answer.
+
+        The request must reach the venue `within` that long, or else by the command's deadline.
+        """
+        await self.execute(lien_parts(lien)[0], _release(lien, amount, seize_max, within))
 
     async def transfer(self, asset: str | int, to: str, amount: Number) -> None:
         await self._move(asset, "transfer", amount, to=to)
@@ -154,8 +175,11 @@ class AsyncClient:
         """What `trade` would do to margin and liquidation prices."""
         return await self._preview({"type": "trade", "instructions": instructions})
 
-    async def preview_release(self, lien: str, amount: Number | None = None) -> models.Preview:
-        return await self._preview(_release(lien, amount))
+    async def preview_release(
+        self, lien: str, amount: Number | None = None, *, seize_max: Number | None = None
+    ) -> models.Preview:
+        """What `release` would free, and in `seizures` what it would take first."""
+        return await self._preview(_release(lien, amount, seize_max))
 
     # Reading
 
@@ -234,7 +258,7 @@ class AsyncClient:
 
     async def feed(
         self,
-        topic: Literal["account", "collateral", "margin", "book", "trades", "prices"],
+        topic: Literal["account", "collateral", "margin", "book", "trades", "prices", "links"],
         market: str | int | None = None,
         *,
         ledger: int = VENUE,
@@ -245,7 +269,7 @@ class AsyncClient:
             subject = {"market": (await self.market(market)).id}
         elif topic in ("book", "trades"):
             raise ValueError(f"the {topic} feed needs a market")
-        elif topic != "prices":
+        elif topic not in ("prices", "links"):
             subject = {"account": self._account()}
         feed = feeds.Feed(self._transport, ledger, {"type": topic, **subject})
         try:
@@ -339,5 +363,13 @@ class AsyncClient:
         return f"/v1/accounts/{quote(account or self._account(), safe='')}"
 
 
-def _release(lien: str, amount: Number | None) -> Json:
-    return {"type": "release", "lien": lien, "amount": _optional(decimal_text, amount)}
+def _release(
+    lien: str, amount: Number | None, seize_max: Number | None, within: Duration | None = None
+) -> Json:
+    return {
+        "type": "release_with_limits",
+        "lien": lien,
+        "amount": _optional(decimal_text, amount),
+        "seize_max": _optional(decimal_text, seize_max),
+        "within": _optional(duration_text, within),
+    }

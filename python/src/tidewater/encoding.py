@@ -47,6 +47,7 @@ def _choice(**variants: Encoder) -> Encoder:
 _u16, _u64, _key, _id = _integer(2), _integer(8), _hex(32), _hex(16)
 _amount = _price = _integer(8, millionths)
 _size = _rate = _integer(8, millionths, signed=True)
+_usd = _integer(16, millionths, signed=True)
 _span = _integer(8, microseconds)
 
 
@@ -67,6 +68,10 @@ def _side(side: str) -> bytes:
     if side not in ("buy", "sell"):
         raise ValueError(f"the side must be 'buy' or 'sell', not {side!r}")
     return bytes([side == "sell"])
+
+
+def _operators_only(_: Json) -> bytes:
+    raise ValueError("an operators' command is signed with `tidewater operator`")
 
 
 def _order_ref(ref: Json) -> bytes:
@@ -102,12 +107,17 @@ _action = _choice(
     release=_record(lien=_lien, amount=_optional(_amount)),
     fund_pool=_record(asset=_u16, amount=_amount),
     trade=_record(account=_optional(_key), instructions=_list(_instruction)),
-    payout=_record(asset=_u16, value=_integer(16, millionths, signed=True), cut_max=_rate),
+    payout=_record(asset=_u16, value=_usd, cut_max=_rate),
     dead_mans_switch=_record(account=_optional(_key), after=_optional(_span)),
     approve_agent=_record(agent=_key, life=_optional(_span)),
     report=_record(
         markets=_list(_record(market=_u16, price=_price)),
         assets=_list(_record(asset=_u16, price=_price)),
+    ),
+    operate=_operators_only,
+    propose=_operators_only,
+    release_with_limits=_record(
+        lien=_lien, amount=_optional(_amount), seize_max=_optional(_usd), within=_optional(_span)
     ),
 )
 _command = _record(

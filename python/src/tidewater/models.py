@@ -43,18 +43,30 @@ class Asset(Model):
     conversion_fee: Decimal
 
 
+class Doubt(Model):
+    """Why nothing fills or is seized at a price: it is `old`, `halted` or `suspect`."""
+
+    type: str
+    reported: Decimal | None = None
+    """The suspect price."""
+
+
 class ListedMarket(Model):
     market: Market
     mark: Decimal | None
     fresh: bool
     open_interest: Decimal
     funding_rate: Decimal
+    status: str = "open"
+    """Or `reduce_only`, `halted` or `delisted`."""
+    doubt: Doubt | None = None
 
 
 class ListedAsset(Model):
     asset: Asset
     price: Decimal | None
     fresh: bool
+    doubt: Doubt | None = None
 
 
 class Listings(Model):
@@ -105,6 +117,27 @@ class Claim(Model):
     credit: Decimal
 
 
+class Seizure(Model):
+    """`amount` of a lien, taken for `value` of cash after the conversion fee."""
+
+    id: int
+    lien: str
+    asset: int
+    amount: Decimal
+    value: Decimal
+    reason: str
+
+
+class Released(Decimal):
+    """How much a release freed. `seizures` is what it took first, for what the account owed."""
+
+    seizures: list[Seizure]
+
+
+def seizures_in(done: Json | None) -> list[Seizure]:
+    return [Seizure.model_validate(it) for it in (done or {}).get("seizures", [])]
+
+
 class Margin(Model):
     cash: Decimal
     balance: Decimal
@@ -150,6 +183,8 @@ class Account(Model):
     claims: list[Claim]
     orders: list[OpenOrder]
     cancel_at: int | None
+    written_down: Decimal = Decimal(0)
+    """What write-downs have taken from it, and the insurance fund has not yet repaid."""
 
 
 class Refusal(Model):
@@ -185,6 +220,11 @@ class Preview(Model):
     after: Account
     done: Json | None
     refusal: Refusal | None
+
+    @property
+    def seizures(self) -> list[Seizure]:
+        """What a release would take first, for what the account owes."""
+        return seizures_in(self.done)
 
 
 class InFlight(Model):
