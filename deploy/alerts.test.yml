@@ -47,3 +47,122 @@ tests:
         exp_samples:
           - labels: ALERTS{alertname="TidewaterStateDiverged", alertstate="firing", ledger="ferrow", instance="a", severity="critical"}
             value: 1
+
+  - name: a ledger with every replica down is critical
+    interval: 5s
+    input_series:
+      - series: up{job="tidewater", ledger="tidewater", instance="a"}
+        values: 1 0x24
+      - series: up{job="tidewater", ledger="tidewater", instance="b"}
+        values: 1 0x24
+      - series: up{job="tidewater", ledger="tidewater", instance="c"}
+        values: 1 0x24
+      - series: up{job="tidewater", ledger="tidewater", instance="d"}
+        values: 1 0x24
+      - series: up{job="tidewater", ledger="tidewater", instance="e"}
+        values: 1 0x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 0s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterNoLeader"}', value: 1 }
+          - { labels: '{alertname="TidewaterMajorityAtRisk"}', value: 1 }
+
+  - name: a replica that is cut off does not hide a stale or stuck link
+    interval: 5s
+    input_series:
+      - series: tidewater_link_fresh{ledger="tidewater", peer="ferrow", instance="a"}
+        values: 0x24
+      - series: tidewater_link_fresh{ledger="tidewater", peer="ferrow", instance="b"}
+        values: 1x24
+      - series: tidewater_link_oldest_seconds{ledger="tidewater", peer="ferrow", instance="a"}
+        values: 0+5x24
+      - series: tidewater_link_oldest_seconds{ledger="tidewater", peer="ferrow", instance="b"}
+        values: 0x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="a"}
+        values: 0x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="b"}
+        values: 0+5x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 20s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterLinkStale"}', value: 1 }
+          - { labels: '{alertname="TidewaterLinkStuck"}', value: 1 }
+
+  - name: nor does it raise a false alarm
+    interval: 5s
+    input_series:
+      - series: tidewater_link_oldest_seconds{ledger="tidewater", peer="ferrow", instance="a"}
+        values: 0x24
+      - series: tidewater_link_oldest_seconds{ledger="tidewater", peer="ferrow", instance="b"}
+        values: 0+5x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="b"}
+        values: 0+5x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 100s
+        exp_samples: []
+
+  - name: old prices, a pause and an empty outflow bucket are critical
+    interval: 5s
+    input_series:
+      - series: tidewater_prices_in_doubt{ledger="tidewater", instance="a"}
+        values: 0 2x24
+      - series: tidewater_paused{ledger="tidewater", instance="a"}
+        values: 0 1x24
+      - series: tidewater_outflow_limit{ledger="tidewater", asset="SALT", instance="a"}
+        values: 10000x24
+      - series: tidewater_outflow_available{ledger="tidewater", asset="SALT", instance="a"}
+        values: 500 500 499x22
+      - series: tidewater_outflow_limit{ledger="tidewater", asset="GOLD", instance="a"}
+        values: 0x24
+      - series: tidewater_outflow_available{ledger="tidewater", asset="GOLD", instance="a"}
+        values: 0x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 5s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterPricesInDoubt"}', value: 1 }
+          - { labels: '{alertname="TidewaterVenuePaused"}', value: 1 }
+          - { labels: '{alertname="TidewaterOutflowExhausted"}', value: 1 }
+
+  - name: a stuck history is an alert long before it loses blocks, and again when it does
+    interval: 5s
+    input_series:
+      - series: tidewater_gateway_history_stuck{ledger="tidewater", instance="g"}
+        values: 0x4 1x200
+      - series: tidewater_gateway_history_behind_seconds{ledger="tidewater", instance="g"}
+        values: 0+5x204
+      - series: tidewater_gateway_history_gaps{ledger="tidewater", instance="g"}
+        values: 0x180 1x24
+      - series: tidewater_history_kept_seconds{ledger="tidewater", instance="a"}
+        values: 900x204
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 20s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterHistoryStuck"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TidewaterHistoryStuck"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryNearLoss"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 16m
+        exp_samples:
+          - { labels: '{alertname="TidewaterHistoryStuck"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryNearLoss"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryGap"}', value: 1 }

@@ -1,15 +1,17 @@
+# A replica that is cut off reports what it last knew, so rules about a ledger's state leave out any
+# whose last block is over 5 s old.
 groups:
   - name: tidewater
     rules:
       - alert: TidewaterNoLeader
-        expr: max by (ledger) (tidewater_is_leader) == 0
+        expr: max by (ledger) (tidewater_is_leader) == 0 or max by (ledger) (up{job="tidewater"}) == 0
         for: 15s
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.ledger }} has no leader"
           action: "Run `tidewater status`. It names the replicas that the others are waiting for."
       - alert: TidewaterMajorityAtRisk
-        expr: sum by (ledger) (tidewater_sound) <= 3
+        expr: sum by (ledger) (tidewater_sound) <= 3 or sum by (ledger) (up{job="tidewater"}) <= 3
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -29,6 +31,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not rejoined"
           action: "It needs three sound peers, or all four. `tidewater status` says which it cannot reach."
+      - alert: TidewaterDataLost
+        expr: sum by (ledger) (tidewater_lost_data) >= 3
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas of {{ $labels.ledger }} have lost data, so it waits"
+          action: "Keep their folders, and restore the ledger by the runbook."
       - alert: TidewaterReplicaBehind
         expr: tidewater_block_age_seconds > 5 and tidewater_sound == 1
         for: 30s
@@ -43,20 +52,27 @@ groups:
           summary: "{{ $labels.ledger }} keeps changing its leader"
           action: "Look for a slow disk or network, and keep --silence above the round trip."
       - alert: TidewaterLinkStale
-        expr: max by (ledger, peer) (tidewater_link_fresh) == 0
+        expr: max by (ledger, peer) (tidewater_link_fresh unless on (instance) tidewater_block_age_seconds > 5) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "The link to {{ $labels.peer }} is stale, so its collateral backs no new risk"
-          action: "Start a relay, and check that ledger's majority. Claims begin to lapse after half the seizure window."
+          summary: "The link from {{ $labels.ledger }} to {{ $labels.peer }} is stale"
+          action: "Start a relay, and check that the other ledger has a majority and is upgraded. Claims begin to lapse after half the seizure window."
+      - alert: TidewaterLinkStuck
+        expr: min by (ledger, peer) (tidewater_link_oldest_seconds unless on (instance) tidewater_block_age_seconds > 5) > 10
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "A message from {{ $labels.ledger }} to {{ $labels.peer }} has waited {{ $value | humanizeDuration }}"
+          action: "Start a relay of your own. Those that run skip a lane, or cannot keep up."
       - alert: TidewaterLinkFrozen
         expr: max by (ledger, peer) (tidewater_link_frozen) == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.ledger }} has frozen its link to {{ $labels.peer }}"
-          action: "A ledger was restored from a backup, or keys were stolen. Both ledgers' operators must repair the link."
+          action: "`tidewater doctor` gives the cause. Both ledgers' operators must repair the link."
       - alert: TidewaterBacklogGrowing
-        expr: min by (ledger, peer) (tidewater_link_backlog) > 500000
+        expr: min by (ledger, peer) (tidewater_link_backlog unless on (instance) tidewater_block_age_seconds > 5) > 500000
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -102,3 +118,96 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is far from its ledger's"
           action: "Fix its time synchronisation. A new leader starts from the median of the replicas' clocks."
+
+  - name: tidewater-venue
+    rules:
+      - alert: TidewaterPricesInDoubt
+        expr: min by (ledger) (tidewater_prices_in_doubt unless on (instance) tidewater_block_age_seconds > 5) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} prices are too old or suspect, so nothing fills or is seized at them"
+          action: "`tidewater doctor` names them. Check the reporters and their sources."
+      - alert: TidewaterVenuePaused
+        expr: min by (ledger) (tidewater_paused unless on (instance) tidewater_block_age_seconds > 5) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The venue fills, releases and pays nothing"
+          action: "`tidewater doctor` says why. After a restore, repair or suspend each link."
+      - alert: TidewaterLiquidationsWaiting
+        expr: min by (ledger) (tidewater_accounts_in_breach unless on (instance) tidewater_block_age_seconds > 5) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Accounts have been in breach for five minutes"
+          action: "Check that prices are current, and that the books have orders."
+      - alert: TidewaterDeficit
+        expr: min by (ledger) (tidewater_deficit_dollars unless on (instance) tidewater_block_age_seconds > 5) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "${{ $value }} of gains are not backed, so payouts are cut"
+          action: "Make every link fresh, or add to the fund with `tidewater fund-pool`."
+      - alert: TidewaterGainsWrittenDown
+        expr: min by (ledger) (tidewater_written_down_dollars unless on (instance) tidewater_block_age_seconds > 5) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "${{ $value }} of traders' gains has been written down"
+          action: "Add to the fund with `tidewater fund-pool`. Each settlement repays what it can."
+      - alert: TidewaterOutflowExhausted
+        expr: max by (ledger, asset) (tidewater_outflow_available / (tidewater_outflow_limit > 0) unless on (instance) tidewater_block_age_seconds > 5) < 0.05
+        labels: { severity: critical }
+        annotations:
+          summary: "The hour's payouts of {{ $labels.asset }} have been used up"
+          action: "Find out who took them, and what collateral paid for their gains. A false issuer drains a pool this way."
+      - alert: TidewaterSupplyCapNear
+        expr: max by (ledger, asset) (tidewater_supply_room / (tidewater_supply_cap > 0) unless on (instance) tidewater_block_age_seconds > 5) < 0.1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.asset }} is near its supply cap, past which locks are returned"
+          action: "If its issuer is sound, raise the cap with `tidewater operator propose supply-cap`."
+
+  - name: tidewater-gateways
+    rules:
+      - alert: TidewaterGatewayDown
+        expr: up{job="tidewater-gateway"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          action: "Start it again. Its history loses what the replicas discard meanwhile; see tidewater_history_kept_seconds."
+      - alert: TidewaterHistoryStuck
+        expr: tidewater_gateway_history_stuck == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is storing no blocks of {{ $labels.ledger }}"
+          action: "`tidewater doctor --api URL` gives the cause. Check its disk first."
+      - alert: TidewaterHistoryNearLoss
+        expr: tidewater_gateway_history_behind_seconds > 60 and tidewater_gateway_history_behind_seconds > on (ledger) group_left max by (ledger) (tidewater_history_kept_seconds) / 4
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind {{ $labels.ledger }}, over a quarter of what the replicas keep"
+          action: "Give it a faster disk, or give the replicas more room with --summaries-mib."
+      - alert: TidewaterHistoryKeptBriefly
+        expr: max by (ledger) (tidewater_history_kept_seconds) < 3600 and min by (ledger) (tidewater_summary_bytes / tidewater_summary_bytes_max) > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A history that is down for {{ $value | humanizeDuration }} loses blocks of {{ $labels.ledger }}"
+          action: "Free space on the replicas' disks, or raise --summaries-mib."
+      - alert: TidewaterHistoryGap
+        expr: tidewater_gateway_history_gaps > min_over_time(tidewater_gateway_history_gaps[1d])
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has lost blocks of {{ $labels.ledger }}"
+          action: "Its statements are incomplete. Serve them from another gateway, or copy that one's history."
+      - alert: TidewaterHistoryDamaged
+        expr: increase(tidewater_gateway_history_damaged_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The history at {{ $labels.instance }} is damaged"
+          action: "Check its disk, and replace its history with a copy of another gateway's."

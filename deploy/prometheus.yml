@@ -1,4 +1,4 @@
-# An example. List each ledger's five `metrics_address`es under its name.
+# An example. List each ledger's five `metrics_address`es under its name, and every gateway.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -9,4 +9,8 @@ scrape_configs:
   - job_name: tidewater
     static_configs:
       - labels: { ledger: tidewater }
-        targets: [venue-0:7003, venue-1:7003, venue-2:7003, venue-3:7003, venue-4:7003]
+        targets: [venue-0:7102, venue-1:7102, venue-2:7102, venue-3:7102, venue-4:7102]
+  - job_name: tidewater-gateway
+    scheme: https
+    static_configs:
+      - targets: [gateway-0:8443]

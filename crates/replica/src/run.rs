@@ -99,6 +99,7 @@ async fn start<R: Rules>(
     let diverged = outputs.diverged.clone();
     let machine = Machine::<R>::new(&host, &config, outputs);
     let (rechecks, copier) = (machine.rechecks(), machine.copier());
+    let monitors = monitors.map(|listener| (listener, machine.copier()));
     let exports = serve::Exports::new(machine.exporter());
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
     let status = consensus.status();
@@ -125,8 +126,8 @@ async fn start<R: Rules>(
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));
     tasks.spawn(notices::find_peers(node.clone()));
     tasks.spawn(follow_replacements(node.clone(), replicas));
-    if let Some(listener) = monitors {
-        tasks.spawn(monitor::serve(listener, node.clone()));
+    if let Some((listener, copier)) = monitors {
+        tasks.spawn(monitor::serve(listener, node.clone(), copier));
     }
     Ok((node, archive))
 }

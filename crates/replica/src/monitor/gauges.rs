@@ -5,28 +5,42 @@ use std::sync::atomic::AtomicU64;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use wire::{LinkView, Role, Span};
+use wire::*;
 
 use super::metrics::metric;
+use crate::execute::StateCopy;
 use crate::node::Node;
 
 type Reading = Gauge<f64, AtomicU64>;
-type ByPeer = Family<[(&'static str, String); 1], Reading>;
-/// A name, its help, and how to read it off a link.
-type LinkGauge = (&'static str, &'static str, fn(&LinkView) -> Option<f64>);
+type Labelled = Family<[(&'static str, String); 1], Reading>;
+/// A name, its help, and how to read it.
+type Definition<Read> = (&'static str, &'static str, Read);
+type ReadLink = fn(&LinkView, &Protocol) -> Option<f64>;
+type ReadAsset = fn(&AssetRisk) -> Amount;
 
-const LINK_GAUGES: [LinkGauge; 4] = [
-    ("link_backlog", "Messages sent and not acknowledged", |link| {
-        Some(link.outbound.iter().map(|lane| lane.sent - lane.acknowledged).sum::<u64>() as f64)
+const LINK_GAUGES: [Definition<ReadLink>; 5] = [
+    ("link_backlog", "Messages sent and not acknowledged", |link, _| Some(link.backlog() as f64)),
+    ("link_oldest_seconds", "How long the oldest of them has waited", |link, _| {
+        Some(seconds(link.oldest_age()))
     }),
-    ("link_lag_seconds", "At the venue: the age of the newest echo", |link| link.lag.map(seconds)),
-    ("link_fresh", "At the venue: 1 while the link is fresh", |link| {
-        link.bound.map(|bound| bound.fresh.into())
+    ("link_lag_seconds", "The age of the newest echo", |link, _| link.lag.map(seconds)),
+    ("link_fresh", "1 while the link is fresh", |link, protocol| {
+        let is_echoed = || link.lag.is_some_and(|lag| lag <= protocol.stale_after);
+        Some(link.bound.map_or_else(is_echoed, |bound| bound.fresh).into())
     }),
-    ("link_frozen", "1 while the link is frozen", |link| Some(link.frozen.is_some().into())),
+    ("link_frozen", "1 while the link is frozen", |link, _| Some(link.frozen.is_some().into())),
 ];
 
-pub fn read(node: &Node) -> Registry {
+const ASSET_GAUGES: [Definition<ReadAsset>; 5] = [
+    ("supply_cap", "The most units that the venue counts", |it| it.supply_cap),
+    ("supply_room", "The units left under that cap", |it| it.room),
+    ("pool", "The units in the pool", |it| it.pool),
+    ("outflow_limit", "The units that may be paid out in an hour", |it| it.outflow_limit),
+    ("outflow_available", "The units that may be paid out now", |it| it.outflow_available),
+];
+
+/// `state` is a copy of the venue's, on its replicas.
+pub fn read(node: &Node, state: Option<&dyn StateCopy>) -> Registry {
     let mut registry = Registry::with_prefix("tidewater");
     let (status, progress) = (node.describe(), node.consensus.progress());
     let head = node.head.borrow().clone();
@@ -36,6 +50,7 @@ pub fn read(node: &Node) -> Registry {
         ("sound", "1 while it may sign and answer", node.require_sound().is_ok().into()),
         ("is_leader", "1 while it leads", (status.role == Role::Leader).into()),
         ("has_leader", "1 while it knows a leader", status.leader.is_some().into()),
+        ("lost_data", "1 until it has replaced data that it lost", status.lost_data.into()),
         ("term", "The highest term seen", status.term as f64),
         ("height", "The height of the last block executed", status.executed.height.0 as f64),
         ("log_index", "The last entry in the log", progress.last_index as f64),
@@ -47,16 +62,56 @@ pub fn read(node: &Node) -> Registry {
     for (name, help, value) in readings {
         metric::<Reading>(&mut registry, name, help).set(value);
     }
-    let links = head.iter().flat_map(|head| head.links.iter().map(|link| link.view(&head.block)));
-    let links: Vec<_> = links.collect();
+    if let Some((head, age)) = head.zip(age) {
+        // As of its last block, a replica that is cut off would call its links fresh for ever.
+        let now = BlockInfo { stamp: head.block.stamp.after(age), ..head.block };
+        read_links(&mut registry, node, &Vec::from_iter(head.links.iter().map(|it| it.view(&now))));
+    }
+    state.and_then(|state| read_venue(&mut registry, state));
+    registry
+}
+
+fn read_links(registry: &mut Registry, node: &Node, links: &[LinkView]) {
     for (name, help, read) in LINK_GAUGES {
-        let family: ByPeer = metric(&mut registry, name, help);
-        for (link, value) in links.iter().filter_map(|link| Some((link, read(link)?))) {
+        let family: Labelled = metric(registry, name, help);
+        for link in links {
+            let Some(value) = read(link, node.protocol()) else { continue };
             let peer = node.config.deployment.ledgers[link.peer.index()].name.clone();
             family.get_or_create(&[("peer", peer)]).set(value);
         }
     }
-    registry
+}
+
+fn read_venue(registry: &mut Registry, state: &dyn StateCopy) -> Option<()> {
+    let (View::Risk(risk), View::Listings(listings)) =
+        (state.answer(&Query::Risk).ok()?, state.answer(&Query::Listings).ok()?)
+    else {
+        return None;
+    };
+    let dollars = |value: Usd| value.0 as f64 / 1e6;
+    let trades =
+        |it: &&ListedMarket| matches!(it.status, MarketStatus::Open | MarketStatus::ReduceOnly);
+    let markets = listings.markets.iter().filter(trades).map(|it| it.fresh);
+    let doubted = markets.chain(listings.assets.iter().map(|it| it.fresh)).filter(|fresh| !fresh);
+    let readings = [
+        ("prices_in_doubt", "Prices that are too old or suspect", doubted.count() as f64),
+        ("paused", "1 while the venue fills nothing", risk.pause.is_some().into()),
+        ("accounts_in_breach", "Accounts waiting for liquidation", risk.in_breach as f64),
+        ("fund_value_dollars", "What the insurance fund is worth", dollars(risk.fund_value)),
+        ("deficit_dollars", "Gains that nothing backs", dollars(risk.deficit)),
+        ("written_down_dollars", "Gains taken and not repaid", dollars(risk.written_down)),
+    ];
+    for (name, help, value) in readings {
+        metric::<Reading>(registry, name, help).set(value);
+    }
+    for (name, help, read) in ASSET_GAUGES {
+        let family: Labelled = metric(registry, name, help);
+        for (asset, listed) in risk.assets.iter().zip(&listings.assets) {
+            let units = read(asset).0 as f64 / 1e6;
+            family.get_or_create(&[("asset", listed.asset.name.clone())]).set(units);
+        }
+    }
+    Some(())
 }
 
 fn seconds(span: Span) -> f64 {

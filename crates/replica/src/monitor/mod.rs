@@ -18,20 +18,23 @@ use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::Refusal;
+use wire::{LedgerId, Refusal};
 
 pub use metrics::{Metrics, Stage};
 
+use crate::execute::Copier;
 use crate::limits::{MONITOR_TIME_MAX, MONITORS_MAX};
 use crate::node::Node;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// A scrape goes without the venue's figures rather than wait longer for a block to end.
+const COPY_WAIT: Duration = Duration::from_secs(1);
 const ACCEPT_REST: Duration = Duration::from_millis(100);
 
 /// Holds few connections and none for long, because the log needs file descriptors too.
-pub async fn serve(mut listener: Box<dyn Listener>, node: Arc<Node>) {
+pub async fn serve(mut listener: Box<dyn Listener>, node: Arc<Node>, copier: Copier) {
     let routes = axum::Router::new()
-        .route("/metrics", get(scrape))
+        .route("/metrics", get(scrape).with_state((node.clone(), Arc::new(copier))))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readiness))
         .with_state(node);
@@ -49,10 +52,14 @@ pub async fn serve(mut listener: Box<dyn Listener>, node: Arc<Node>) {
     }
 }
 
-async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
+async fn scrape(State((node, copier)): State<(Arc<Node>, Arc<Copier>)>) -> impl IntoResponse {
+    let state = match node.config.ledger {
+        LedgerId::VENUE => timeout(COPY_WAIT, copier()).await.ok().flatten(),
+        _ => None,
+    };
     let mut text = String::new();
     encode_registry(&mut text, &node.metrics.registry)
-        .and_then(|()| encode(&mut text, &gauges::read(&node)))
+        .and_then(|()| encode(&mut text, &gauges::read(&node, state.as_deref())))
         .expect("writing to memory cannot fail");
     ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
 }
