@@ -18,6 +18,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub fn routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
         .routes(routes!(status))
+        .routes(routes!(findings))
         .routes(routes!(health))
         .routes(routes!(ready))
         .routes(routes!(metrics))
@@ -39,6 +40,19 @@ async fn status(State(gateway): State<Gateway>) -> Json<Status> {
     let (mut survey, history) = (Survey::clone(&*gateway.survey().await), gateway.history_status());
     survey.healthy &= history.iter().flatten().all(|it| it.state != HistoryState::Stuck);
     Json(Status { survey, history })
+}
+
+#[derive(Serialize, ToSchema)]
+struct Findings {
+    findings: Vec<doctor::Finding>,
+}
+
+/// What is wrong with the deployment, and how to fix each thing
+///
+/// These are the findings of `tidewater doctor`, errors first, but for its comparison of all liens.
+#[utoipa::path(get, path = "/v1/findings", responses((status = OK, body = Findings)))]
+async fn findings(State(gateway): State<Gateway>) -> Json<Findings> {
+    Json(Findings { findings: gateway.findings().await })
 }
 
 /// Whether this process is serving

@@ -227,6 +227,11 @@ impl Drop for Subscription {
     }
 }
 
+/// How a server of version 1 refuses a greeting in any other.
+const ONLY_VERSION_1: &str = "this server speaks version 1 of the stream";
+/// How the error of a connection to such a server ends.
+pub const NOT_UPGRADED: &str = "it still runs version 1, and must be upgraded";
+
 async fn greet(
     host: &Host,
     endpoint: &Endpoint,
@@ -247,6 +252,9 @@ async fn greet(
     let answer = reader.next().await.map_err(|why| failed(&why))?;
     match answer.map(|frame| decode::<Answer>(&frame).map(|answer| answer.response)) {
         Some(Ok(Response::Welcome { now, .. })) => Ok((reader, writer, now)),
+        Some(Ok(Response::Refused(Refusal::Invalid { cause }))) if cause == ONLY_VERSION_1 => {
+            Err(failed(&NOT_UPGRADED))
+        }
         Some(Ok(Response::Refused(refusal))) => Err(failed(&refusal)),
         _ => Err(failed(&"it did not greet as a Tidewater server does")),
     }

@@ -50,7 +50,7 @@ use parking_lot::Mutex;
 use wire::{Deployment, Key, LedgerId, Refusal, SecretKey, Span};
 
 pub use account::{AccountChange, AccountFollower};
-pub use connection::{Connection, Endpoint, Overflow, Subscription};
+pub use connection::{Connection, Endpoint, NOT_UPGRADED, Overflow, Subscription};
 pub use error::{Error, Result};
 pub use export::Export;
 pub use feed::{Feed, FeedItem, Feeds};
@@ -58,7 +58,9 @@ pub use ledger::Ledger;
 pub use proofs::Proofs;
 pub use queries::At;
 pub use records::{Records, Summaries, Summary};
-pub use survey::{LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, survey};
+pub use survey::{
+    LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, is_stuck, survey,
+};
 pub use trader::{Placed, Released, Trader};
 pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts};
 

@@ -57,6 +57,9 @@ pub struct LinkSurvey {
     /// Messages that their sender has not yet seen applied.
     pub backlog_to_venue: Option<u64>,
     pub backlog_from_venue: Option<u64>,
+    /// How long the oldest of those has waited.
+    pub oldest_to_venue_ms: Option<u64>,
+    pub oldest_from_venue_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -69,6 +72,36 @@ pub enum LinkState {
     Frozen,
     /// The venue did not answer.
     Unknown,
+    /// Its collateral backs new risk, but some messages, such as releases, are not getting through.
+    Stuck,
+}
+
+/// A message is stuck once it has waited this many times `stale_after`. On a sound link it is
+/// acknowledged within one, and an election on each side adds less than that again.
+const STUCK_AFTER_STALE: u64 = 5;
+
+/// Whether a message from this end has waited far longer than any does on a sound link.
+pub fn is_stuck(link: &LinkView, protocol: &Protocol) -> bool {
+    link.oldest_age().0 > STUCK_AFTER_STALE * protocol.stale_after.0
+}
+
+impl LinkState {
+    /// From what each end says, if its ledger answered.
+    pub fn of(
+        at_venue: Option<&LinkView>,
+        at_home: Option<&LinkView>,
+        protocol: &Protocol,
+    ) -> Self {
+        let any_end =
+            |holds: &dyn Fn(&LinkView) -> bool| at_venue.into_iter().chain(at_home).any(holds);
+        match at_venue {
+            _ if any_end(&|link| link.frozen.is_some()) => Self::Frozen,
+            None => Self::Unknown,
+            Some(link) if link.restating || !link.bound.is_some_and(|it| it.fresh) => Self::Stale,
+            Some(_) if any_end(&|link| is_stuck(link, protocol)) => Self::Stuck,
+            Some(_) => Self::Fresh,
+        }
+    }
 }
 
 /// Asks every replica and ledger at once, and waits at most `within` for them.
@@ -79,7 +112,8 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
         |from: LedgerId, to| views[from.index()].as_deref().and_then(|view| link_to(view, to));
     let links: Vec<_> = (client.ledgers().iter().skip(1))
         .map(|home| {
-            survey_link(home, link(LedgerId::VENUE, home.id()), link(home.id(), LedgerId::VENUE))
+            let ends = (link(LedgerId::VENUE, home.id()), link(home.id(), LedgerId::VENUE));
+            survey_link(home, ends, &client.deployment().protocol)
         })
         .collect();
     let healthy = views.iter().all(Option::is_some)
@@ -106,13 +140,31 @@ pub(crate) fn link_to(view: &LedgerView, peer: LedgerId) -> Option<&LinkView> {
     view.links.iter().find(|link| link.peer == peer)
 }
 
+impl Ledger {
+    /// What each replica says of itself, asked during `work`. If that finds that replicas have been
+    /// replaced, their successors are asked instead.
+    pub async fn statuses_beside<T>(
+        &self,
+        within: Duration,
+        work: impl Future<Output = T>,
+    ) -> (T, Vec<(Endpoint, Result<ReplicaStatus>)>) {
+        let asked = self.endpoints();
+        let (done, mut statuses) = join(work, self.statuses(within)).await;
+        let current = self.endpoints();
+        if current != asked {
+            statuses = self.statuses(within).await;
+        }
+        (done, current.into_iter().zip(statuses).collect())
+    }
+}
+
 async fn survey_ledger(
     ledger: &Ledger,
     within: Duration,
 ) -> (LedgerSurvey, Option<Box<LedgerView>>) {
-    let endpoints = ledger.endpoints();
-    let ((reading, view), statuses) =
-        join(read(ledger, within, ledger.overview()), ledger.statuses(within)).await;
+    let ((reading, view), replicas) =
+        ledger.statuses_beside(within, read(ledger, within, ledger.overview())).await;
+    let (endpoints, statuses): (Vec<_>, Vec<_>) = replicas.into_iter().unzip();
     let leaders = statuses.iter().flatten().filter(|status| status.role == Role::Leader);
     let leader = leaders.max_by_key(|status| status.term).map(|status| status.replica);
     let replicas =
@@ -125,26 +177,19 @@ async fn survey_ledger(
 
 fn survey_link(
     home: &Ledger,
-    at_venue: Option<&LinkView>,
-    at_home: Option<&LinkView>,
+    (at_venue, at_home): (Option<&LinkView>, Option<&LinkView>),
+    protocol: &Protocol,
 ) -> LinkSurvey {
-    let bound = at_venue.and_then(|link| link.bound);
-    let state = match at_venue {
-        _ if at_venue.iter().chain(&at_home).any(|link| link.frozen.is_some()) => LinkState::Frozen,
-        Some(_) if bound.is_some_and(|bound| bound.fresh) => LinkState::Fresh,
-        Some(_) => LinkState::Stale,
-        None => LinkState::Unknown,
-    };
-    let backlog = |link: &LinkView| {
-        link.outbound.iter().map(|lane| lane.sent.saturating_sub(lane.acknowledged)).sum()
-    };
+    let oldest_ms = |link: &LinkView| link.oldest_age().0 / 1_000;
     LinkSurvey {
         ledger: home.id(),
         name: home.name().to_owned(),
-        state,
+        state: LinkState::of(at_venue, at_home, protocol),
         lag_ms: at_venue.and_then(|link| link.lag).map(|lag| lag.0 / 1_000),
-        bound,
-        backlog_to_venue: at_home.map(backlog),
-        backlog_from_venue: at_venue.map(backlog),
+        bound: at_venue.and_then(|link| link.bound),
+        backlog_to_venue: at_home.map(LinkView::backlog),
+        backlog_from_venue: at_venue.map(LinkView::backlog),
+        oldest_to_venue_ms: at_home.map(oldest_ms),
+        oldest_from_venue_ms: at_venue.map(oldest_ms),
     }
 }

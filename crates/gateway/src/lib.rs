@@ -10,6 +10,7 @@ mod accept;
 mod allowance;
 pub mod archive;
 mod feed;
+mod findings;
 pub mod limits;
 mod metrics;
 mod proofs;
@@ -49,6 +50,7 @@ struct Inner {
     followers: Client,
     upstreams: Vec<Arc<Upstream>>,
     surveys: Recent<(), Arc<Survey>>,
+    findings: Recent<(), Arc<Vec<doctor::Finding>>>,
     seats: Arc<Semaphore>,
     unsent: Unsent,
     /// Turns to ask every ledger about one trader. They are no one ledger's, which may be down.
@@ -79,6 +81,7 @@ impl Gateway {
             followers,
             upstreams,
             surveys,
+            findings: Recent::new(SURVEY_KEPT),
             seats,
             unsent,
             whereabouts,

@@ -5,10 +5,10 @@
 
 pub mod backup;
 mod card;
-pub mod doctor;
 mod error;
 pub mod files;
 pub mod founding;
+pub mod machine;
 pub mod proposal;
 pub mod repair;
 

@@ -1,5 +1,7 @@
 //! The one binary. Each subcommand is a file in `commands`.
 
+mod api_address;
+mod build_check;
 mod commands;
 mod failure;
 mod output;
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command, output: Output) -> Outcome {
+    build_check::require_overflow_checks()?;
     cluster::die_with_supervisor()?;
     service::allow_many_connections()?;
     service::start_logging(output);

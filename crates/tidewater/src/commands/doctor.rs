@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use cluster::keys;
-use operations::doctor::{Facts, Finding, Severity, check_data, check_keys};
+use doctor::{Facts, Finding, Severity, check_backing};
+use operations::machine::{check_data, check_keys};
 use serde_json::json;
 use wire::Span;
 
+use crate::api_address::ApiAddress;
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, word};
 use crate::target::DeploymentFile;
@@ -30,13 +32,19 @@ pub struct Doctor {
     #[arg(long, value_name = "DURATION", default_value = "2s")]
     wait: Span,
     #[command(flatten)]
+    api: ApiAddress,
+    #[command(flatten)]
     deployment: DeploymentFile,
 }
 
 impl Doctor {
     pub async fn run(self, output: Output) -> Outcome {
-        let facts = Facts::gather(&self.deployment.connect()?, self.wait.into()).await;
+        let (client, wait) = (self.deployment.connect()?, self.wait.into());
+        let history = self.api.check_history(&self.deployment, wait);
+        let (facts, history) = tokio::join!(Facts::gather(&client, wait), history);
         let mut findings = facts.diagnose();
+        findings.extend(history?);
+        findings.extend(check_backing(&client, &facts, wait).await);
         findings.extend(self.keys.into_iter().flat_map(|it| check_keys(&facts, &keys::Folder(it))));
         findings.extend(self.data.iter().flat_map(|folder| check_data(folder)));
         findings.sort_by_key(|finding| finding.severity);

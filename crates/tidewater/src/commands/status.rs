@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use client::{LedgerSurvey, LinkSurvey, ReplicaSurvey};
+use client::{LedgerSurvey, LinkSurvey, ReplicaSurvey, Survey};
+use doctor::{Finding, Severity};
+use serde::Serialize;
 use wire::{KEYS, LedgerId, Role, Span};
 
+use crate::api_address::ApiAddress;
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, or_dash, table, word};
 use crate::target::Target;
@@ -12,7 +15,7 @@ use crate::target::Target;
 /// Show each ledger's leader and height, and each link's lag and backlog
 #[derive(clap::Args)]
 #[command(after_help = "\
-It exits with 1 unless every ledger answers and every link is fresh.
+It exits with 1 unless every ledger answers, every link is fresh, and no message or history is stuck.
 
 Example:
   tidewater status")]
@@ -21,23 +24,38 @@ pub struct Status {
     #[arg(long, value_name = "DURATION", default_value = "2s")]
     wait: Span,
     #[command(flatten)]
+    api: ApiAddress,
+    #[command(flatten)]
     target: Target,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    survey: Survey,
+    history_findings: Vec<Finding>,
 }
 
 impl Status {
     pub async fn run(self, output: Output) -> Outcome {
-        let survey = client::survey(&self.target.connect()?, Duration::from(self.wait)).await;
+        let (client, wait) = (self.target.connect()?, Duration::from(self.wait));
+        let history = self.api.check_history(&self.target.deployment, wait);
+        let (mut survey, history) = tokio::join!(client::survey(&client, wait), history);
+        let history_findings = history?;
+        survey.healthy &= history_findings.iter().all(|it| it.severity != Severity::Error);
         let ledgers = survey.ledgers.iter().map(ledger_cells);
         let links = survey.links.iter().map(link_cells);
         let mut sections = vec![
             table(["LEDGER", "LEADER", "TERM", "BLOCK", "HEIGHT", "REPLICAS"], ledgers),
             table(["LINK", "STATE", "LAG", "BACKLOG TO VENUE", "BACKLOG FROM VENUE"], links),
         ];
-        let notes: Vec<_> = survey.ledgers.iter().flat_map(notes).collect();
+        let mut notes: Vec<_> = survey.ledgers.iter().flat_map(notes).collect();
+        notes.extend(history_findings.iter().map(|it| it.problem.clone()));
         sections.extend((!notes.is_empty()).then(|| notes.join("\n")));
-        output.show(&survey, sections.join("\n\n"))?;
-        let why = "a ledger is silent or a link is not fresh; `tidewater doctor` names the fix";
-        if survey.healthy { Ok(()) } else { Err(Failure::new("unhealthy", why)) }
+        let healthy = survey.healthy;
+        output.show(&Report { survey, history_findings }, sections.join("\n\n"))?;
+        let why = "a ledger, link or history is in trouble; `tidewater doctor` names the fix";
+        if healthy { Ok(()) } else { Err(Failure::new("unhealthy", why)) }
     }
 }
 
@@ -61,9 +79,16 @@ fn link_cells(link: &LinkSurvey) -> [String; 5] {
         link.name.clone(),
         word(&link.state),
         or_dash(link.lag_ms.map(Span::millis)),
-        or_dash(link.backlog_to_venue),
-        or_dash(link.backlog_from_venue),
+        or_dash(link.backlog_to_venue.zip(link.oldest_to_venue_ms).map(backlog)),
+        or_dash(link.backlog_from_venue.zip(link.oldest_from_venue_ms).map(backlog)),
     ]
+}
+
+fn backlog((messages, oldest_ms): (u64, u64)) -> String {
+    match oldest_ms / 1_000 {
+        0 => messages.to_string(),
+        seconds => format!("{messages}, the oldest for {}", Span::seconds(seconds)),
+    }
 }
 
 /// A line for each replica that is not serving, or one for a ledger that has none in reach.
@@ -80,9 +105,16 @@ fn notes(ledger: &LedgerSurvey) -> Vec<String> {
 fn trouble(replica: &ReplicaSurvey) -> Option<String> {
     let Some(status) = &replica.status else { return replica.error.clone() };
     let seats: Vec<_> = status.waiting_for.iter().map(ToString::to_string).collect();
-    match status.role {
-        Role::Leader | Role::Follower => status.lacks_link_key.then(|| "lacks its link key".into()),
-        _ if seats.is_empty() => Some(word(&status.role)),
-        _ => Some(format!("{}, waiting for replicas {}", word(&status.role), seats.join(", "))),
-    }
+    let role = match status.role {
+        Role::Leader | Role::Follower => {
+            return status.lacks_link_key.then(|| "lacks its link key".into());
+        }
+        _ if seats.is_empty() => word(&status.role),
+        _ => format!("{}, waiting for replicas {}", word(&status.role), seats.join(", ")),
+    };
+    Some(match (status.lost_data, &status.damaged_files[..]) {
+        (false, _) => role,
+        (true, []) => format!("{role}; it has lost data"),
+        (true, files) => format!("{role}; it has lost data, and set aside {}", files.join(", ")),
+    })
 }

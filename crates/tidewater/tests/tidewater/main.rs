@@ -6,6 +6,7 @@ mod cli;
 mod drills;
 mod gateway;
 mod harness;
+mod health;
 mod operating;
 mod overnight;
 mod planted;

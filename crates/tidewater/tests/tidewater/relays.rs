@@ -15,7 +15,7 @@ use wire::*;
 use crate::harness::*;
 
 /// Runs a relay in this process that carries only the routes that are `open`, until dropped.
-fn partial_relay(rig: &Rig, open: fn(Route) -> bool) -> JoinSet<client::Result<()>> {
+pub fn partial_relay(rig: &Rig, open: fn(Route) -> bool) -> JoinSet<client::Result<()>> {
     let mut config = relay::Config::new(rig.site().deployment().clone());
     config.passage = Arc::new(move |route, proofs| -> ProofStream {
         if open(route) { proofs } else { stream::pending().boxed() }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use cluster::keys;
-use operations::doctor::{LedgerFacts, blockers_to_stopping};
+use doctor::{LedgerFacts, blockers_to_stopping};
 use operations::{Card, files};
 use serde_json::json;
 use tokio::time::{Instant, sleep};

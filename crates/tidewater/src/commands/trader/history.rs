@@ -6,12 +6,12 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
-use cluster::Site;
 use history::{Page, ProofFile, Proven};
 use serde_json::json;
 use wire::{Amount, Asset, KEYS, Key, KeySet, LienId, Message, Refusal};
 
 use super::KeyFile;
+use crate::api_address::ApiAddress;
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, print, table};
 use crate::target::DeploymentFile;
@@ -21,13 +21,9 @@ const PROOF_BYTES_MAX: u64 = 8 << 20;
 
 /// Which gateway to ask.
 #[derive(clap::Args)]
-pub struct Api {
-    /// A gateway that keeps history [default: the local cluster's]
-    #[arg(long, env = "TIDEWATER_API", value_name = "URL")]
-    api: Option<String>,
-    /// Trust this PEM certificate for it, instead of the public authorities
-    #[arg(long, value_name = "FILE")]
-    api_ca: Option<PathBuf>,
+struct Api {
+    #[command(flatten)]
+    address: ApiAddress,
     #[command(flatten)]
     deployment: DeploymentFile,
 }
@@ -96,15 +92,8 @@ struct Verify {
 }
 
 impl Api {
-    pub fn connect(&self) -> Outcome<Remote> {
-        let local = || {
-            let site = Site::open(self.deployment.path.parent()?).ok()?;
-            Some(format!("http://{}", site.gateway().ok()?.http))
-        };
-        let why = "there is no local cluster here; name a gateway with --api URL";
-        let url =
-            self.api.clone().or_else(local).ok_or_else(|| Failure::bad_input("no_gateway", why))?;
-        Ok(Remote::new(&url, self.api_ca.as_deref())?)
+    fn connect(&self) -> Outcome<Remote> {
+        self.address.connect(&self.deployment)
     }
 }
 

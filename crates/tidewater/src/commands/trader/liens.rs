@@ -11,7 +11,7 @@ use wire::{Action, Amount, Lien, LienId, Span, Usd};
 
 use super::preview::preview;
 use super::{Labels, READ_WAIT, Signer, names, show};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -120,11 +120,28 @@ impl Release {
         }
         if self.at_home {
             trader.release_at_home(lien, amount, seize_max, within).await?;
-            let text = "Asked. `tidewater collateral` shows what comes back.";
+            let text = match find(&trader, lien).await {
+                (true, _) => "Asked. `tidewater collateral` shows what comes back.".to_owned(),
+                (false, found) => format!(
+                    "Asked, but the venue does not answer. Nothing comes back unless it hears of \
+                     this before the request's deadline.{}",
+                    expiry_note(found)
+                ),
+            };
             return output.show(&json!({ "lien": lien, "asked": amount }), text);
         }
-        let Released { amount, seizures } =
-            trader.release_with_limit(lien, amount, seize_max).await?;
+        let Released { amount, seizures } = match trader
+            .release_with_limit(lien, amount, seize_max)
+            .await
+        {
+            Ok(released) => released,
+            Err(error @ client::Error::Refused(_)) => return Err(error.into()),
+            Err(error) => {
+                let (failure, note) =
+                    (Failure::from(error), expiry_note(find(&trader, lien).await.1));
+                return Err(Failure { message: format!("{}.{note}", failure.message), ..failure });
+            }
+        };
         let settled = timeout(READ_WAIT, settled(&trader, lien));
         let (settled, labels) = tokio::join!(settled, Labels::read(trader.client()));
         let arrived = settled.is_ok();
@@ -141,6 +158,20 @@ impl Release {
     }
 }
 
+/// Whether the venue answers, and what is known of a lien.
+async fn find(trader: &Trader, id: LienId) -> (bool, Option<LienWhereabouts>) {
+    let all = client::whereabouts(trader.client(), trader.key(), READ_WAIT).await;
+    (all.margin.is_some(), all.liens.into_iter().find(|lien| lien.id == id))
+}
+
+/// Expiry is the only way out that does not need the venue.
+fn expiry_note(lien: Option<LienWhereabouts>) -> String {
+    let note = |it: LienWhereabouts| {
+        Some(format!(" Lien {} returns by itself in {}.", it.id, show::roughly(it.time_left?)))
+    };
+    lien.and_then(note).unwrap_or_default()
+}
+
 async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
     let settled = timeout(READ_WAIT, settled(trader, lien.id));
     let (settled, labels) = tokio::join!(settled, Labels::read(trader.client()));
@@ -155,7 +186,8 @@ async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
         ),
         (Some(claim), _) => format!("The venue gives ${} of credit for it", claim.credit),
         (None, Ok(None)) => {
-            "The venue has returned or seized all of it; `tidewater statement` says why".to_owned()
+            "The venue has returned or seized all of it; `tidewater collateral` shows what is free"
+                .to_owned()
         }
         (None, _) => "The venue has not heard yet; `tidewater status` shows the link".to_owned(),
     };

@@ -1,6 +1,6 @@
 //! Commands that read the markets: `markets`, `book` and `trades`.
 
-use wire::{Level, ListedAsset, ListedMarket, Price, Trade};
+use wire::{Doubt, Level, ListedAsset, ListedMarket, MarketStatus, Price, Trade};
 
 use super::Labels;
 use super::show::{percent, word};
@@ -20,14 +20,17 @@ impl Markets {
     pub async fn run(self, output: Output) -> Outcome {
         let client = self.target.connect()?;
         let listings = client.venue().listings().await?.value;
-        let price = |price: Option<Price>, fresh: bool| match price {
-            Some(price) if !fresh => format!("{price} (stale)"),
-            _ => or_dash(price),
+        let price = |price: Option<Price>, doubt: Option<Doubt>| match doubt {
+            Some(doubt) => format!("{} ({doubt})", or_dash(price)),
+            None => or_dash(price),
         };
-        let market = |ListedMarket { market, mark, fresh, open_interest, funding_rate, .. }: &_| {
+        let market = |listed: &ListedMarket| {
+            let ListedMarket { market, mark, open_interest, funding_rate, status, doubt, .. } =
+                listed;
             [
                 market.name.clone(),
-                price(*mark, *fresh),
+                word(status),
+                price(*mark, doubt.filter(|_| *status != MarketStatus::Delisted)),
                 market.tick.to_string(),
                 market.lot.to_string(),
                 format!(
@@ -40,11 +43,11 @@ impl Markets {
                 open_interest.to_string(),
             ]
         };
-        let asset = |ListedAsset { asset, price: dollars, fresh, .. }: &_| {
+        let asset = |ListedAsset { asset, price: dollars, doubt, .. }: &_| {
             let ledger = or_dash(client.ledger(asset.ledger).ok().map(|it| it.name()));
             [
                 asset.name.clone(),
-                price(*dollars, *fresh),
+                price(*dollars, *doubt),
                 ledger,
                 percent(asset.haircut),
                 percent(asset.conversion_fee),
@@ -53,13 +56,14 @@ impl Markets {
         let markets = table(
             [
                 "MARKET",
+                "STATUS",
                 "MARK",
                 "TICK",
                 "LOT",
                 "INITIAL / MAINT.",
                 "TAKER / MAKER",
-                "FUNDING",
-                "OPEN",
+                "FUNDING, 8H",
+                "OPEN INTEREST",
             ],
             listings.markets.iter().map(market),
         );

@@ -44,6 +44,13 @@ pub fn account(account: &Account, labels: &Labels) -> String {
     sections.extend(
         account.cancel_at.map(|at| format!("All orders will be cancelled at {}.", time(at))),
     );
+    if account.margin.equity < account.margin.maintenance {
+        sections.push("The account is in breach. Add collateral, or it is liquidated.".to_owned());
+    }
+    if account.written_down > Usd::ZERO {
+        let owed = account.written_down;
+        sections.push(format!("${owed} has been written down. The fund repays it when it can."));
+    }
     if account.claims.iter().any(|claim| claim.stage >= Stage::Expiring) {
         sections.push("A lien is about to stop counting. See `tidewater collateral`.".to_owned());
     }

@@ -1,27 +1,30 @@
 //! Looks a deployment over, and names the fix for everything that it finds.
 //!
-//! [`Facts`] are gathered once, and every check is a plain function of them.
+//! [`Facts`] are gathered once, and every check is a plain function of them. Only
+//! [`check_backing`] asks for more, since it reads every lien.
 
+mod backing;
 mod ledgers;
 mod links;
-mod machine;
 #[cfg(test)]
 mod tests;
 mod venue;
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Ledger};
-use futures::future::{join_all, join3};
+use client::{At, Client, Ledger};
+use futures::future::{join, join_all, join4};
 use serde::Serialize;
 use tokio::time::timeout;
+use utoipa::ToSchema;
 use wire::*;
 
+pub use backing::check_backing;
 pub use ledgers::blockers_to_stopping;
-pub use machine::{check_data, check_keys};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Severity {
     /// Traders are affected now, or one more fault would affect them.
@@ -29,7 +32,7 @@ pub enum Severity {
     Warning,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Finding {
     pub severity: Severity,
     /// The stable name of the kind of trouble.
@@ -39,11 +42,11 @@ pub struct Finding {
 }
 
 impl Finding {
-    fn error(code: &'static str, problem: impl ToString, fix: impl ToString) -> Self {
+    pub fn error(code: &'static str, problem: impl ToString, fix: impl ToString) -> Self {
         Self { severity: Severity::Error, code, problem: problem.to_string(), fix: fix.to_string() }
     }
 
-    fn warning(code: &'static str, problem: impl ToString, fix: impl ToString) -> Self {
+    pub fn warning(code: &'static str, problem: impl ToString, fix: impl ToString) -> Self {
         Self { severity: Severity::Warning, ..Self::error(code, problem, fix) }
     }
 }
@@ -65,6 +68,24 @@ pub struct LedgerFacts {
     pub clock_error: Option<Span>,
     /// On a collateral ledger, the assets that it holds.
     pub assets: Option<Vec<Asset>>,
+    /// On a collateral ledger, what the venue made of its last repair.
+    pub statement: Option<At<Statement>>,
+}
+
+/// How many items a finding lists before it counts the rest.
+const LISTED_MAX: usize = 8;
+
+/// The first few of `items` and a count of the rest, or `None` if there are none.
+fn listed(items: &[impl Borrow<str>]) -> Option<String> {
+    let named = items.chunks(LISTED_MAX).next()?.join(", ");
+    Some(match items.len().saturating_sub(LISTED_MAX) {
+        0 => named,
+        rest => format!("{named} and {rest} more"),
+    })
+}
+
+fn whole_seconds(span: Span) -> Span {
+    Span::seconds(span.0 / Span::seconds(1).0)
 }
 
 async fn within<T>(wait: Duration, query: impl Future<Output = client::Result<T>>) -> Option<T> {
@@ -76,8 +97,13 @@ impl Facts {
     pub async fn gather(client: &Client, wait: Duration) -> Self {
         let ledgers = join_all(client.ledgers().iter().map(|it| LedgerFacts::gather(it, wait)));
         let (listings, risk) = (client.venue().listings(), client.venue().risk());
-        let (ledgers, listings, risk) =
-            join3(ledgers, within(wait, listings), within(wait, risk)).await;
+        let statement = |home| within(wait, client.venue().statement(home, u64::MAX));
+        let statements = join_all(client.deployment().peers_of(LedgerId::VENUE).map(statement));
+        let (mut ledgers, listings, risk, statements) =
+            join4(ledgers, within(wait, listings), within(wait, risk), statements).await;
+        for (home, page) in ledgers[1..].iter_mut().zip(statements) {
+            home.statement = page.and_then(|it| Some(At { at: it.at, value: it.value.statement? }));
+        }
         let (listings, risk) = (listings.map(|it| it.value), risk.map(|it| it.value));
         Self { deployment: client.deployment().clone(), ledgers, listings, risk }
     }
@@ -86,7 +112,7 @@ impl Facts {
     pub fn diagnose(&self) -> Vec<Finding> {
         let mut findings = vec![];
         for (ledger, listed) in self.ledgers.iter().zip(&self.deployment.ledgers) {
-            findings.extend(ledgers::check(ledger, listed));
+            findings.extend(ledgers::check(ledger, listed, &self.deployment.protocol));
         }
         for home in self.deployment.peers_of(LedgerId::VENUE) {
             findings.extend(links::check(self, home));
@@ -110,24 +136,18 @@ impl LedgerFacts {
         };
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
-        let asked_at = ledger.endpoints();
-        let (overview, supply, mut statuses) =
-            join3(within(wait, timed), supply, ledger.statuses(wait)).await;
-        // The deployment file may name a replica that has been replaced since.
-        let current =
-            overview.as_ref().map(|(it, _)| it.value.replicas.iter().map(Into::into).collect());
-        if current.is_some_and(|current: Vec<client::Endpoint>| current != asked_at) {
-            statuses = ledger.statuses(wait).await;
-        }
+        let ((overview, supply), statuses) =
+            ledger.statuses_beside(wait, join(within(wait, timed), supply)).await;
         Self {
             name: ledger.name().to_owned(),
             replicas: statuses
                 .into_iter()
-                .map(|it| it.map_err(|error| error.to_string()))
+                .map(|(_, status)| status.map_err(|error| error.to_string()))
                 .collect(),
             clock_error: overview
                 .as_ref()
                 .map(|(it, now)| now.since(it.at.stamp).max(it.at.stamp.since(*now))),
+            statement: None,
             view: overview.map(|(overview, _)| overview.value),
             assets: supply.map(|supply| supply.value.into_iter().map(|it| it.asset).collect()),
         }

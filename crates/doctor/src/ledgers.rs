@@ -2,15 +2,28 @@
 
 use wire::*;
 
-use super::{Finding, LedgerFacts};
+use super::{Finding, LedgerFacts, whole_seconds};
 
 /// A follower whose newest block is this much older than another's is not keeping up.
 const LAG_MAX: Span = Span::seconds(2);
 /// Deadlines are seconds long, so clocks further apart than this make commands fail.
 const CLOCK_ERROR_MAX: Span = Span::seconds(3);
 
-pub(super) fn check(ledger: &LedgerFacts, listed: &LedgerInfo) -> Vec<Finding> {
+pub(super) fn check(
+    ledger: &LedgerFacts,
+    listed: &LedgerInfo,
+    protocol: &Protocol,
+) -> Vec<Finding> {
     let name = &ledger.name;
+    let is_old =
+        |it: &&Result<_, String>| it.as_ref().is_err_and(|it| it.ends_with(client::NOT_UPGRADED));
+    if ledger.replicas.iter().filter(is_old).count() >= QUORUM {
+        return vec![Finding::error(
+            "ledger_not_upgraded",
+            format!("{name} still runs version 1, so its links to upgraded ledgers are stale"),
+            "have its operators upgrade its five replicas",
+        )];
+    }
     if ledger.replicas.iter().all(Result::is_err) {
         let cause = ledger.replicas.iter().find_map(|it| it.as_ref().err()).cloned();
         return vec![Finding::error(
@@ -45,6 +58,13 @@ pub(super) fn check(ledger: &LedgerFacts, listed: &LedgerInfo) -> Vec<Finding> {
             "run `tidewater operator refresh` wherever the file is kept",
         ));
     }
+    if ledger.view.as_ref().is_some_and(|view| view.protocol != *protocol) {
+        findings.push(Finding::error(
+            "deployment_damaged",
+            format!("`[protocol]` in this deployment file is not what {name} was founded with"),
+            "replace the file with another party's copy",
+        ));
+    }
     if let Some(error) = ledger.clock_error.filter(|error| *error > CLOCK_ERROR_MAX) {
         findings.push(Finding::warning(
             "clock_skew",
@@ -73,16 +93,26 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
     let newest = ledger.replicas.iter().flatten().map(|it| it.executed.stamp).max()?;
     let lag = newest.since(status.executed.stamp);
     let has_leader = ledger.view.is_some();
+    let lost = ledger.replicas.iter().flatten().filter(|it| it.lost_data).count();
+    let set_aside =
+        crate::listed(&status.damaged_files).map(|it| format!("; it has set aside {it}"));
+    let set_aside = set_aside.unwrap_or_default();
     Some(match status.role {
         Role::Diverged => Finding::error(
             "replica_diverged",
             format!("the state of {who} differs from its peers'"),
             "it is fetching theirs. Test its memory and disk, and check that all five run one version",
         ),
+        Role::InDoubt | Role::CatchingUp if !has_leader && lost >= QUORUM => Finding::error(
+            "replica_waiting",
+            format!("{who} waits, because {lost} of the five have lost data{set_aside}"),
+            "keep every data folder as it is, and follow the runbook's \"Restore a ledger\" with \
+             `tidewater operator restore`, from the newest backup",
+        ),
         Role::InDoubt | Role::CatchingUp if !has_leader && !absent.is_empty() => Finding::error(
             "replica_waiting",
             format!(
-                "{who} cannot vouch for its disk, and waits for replicas {}",
+                "{who} cannot vouch for its disk, and waits for replicas {}{set_aside}",
                 absent.join(", ")
             ),
             "start those, with empty folders if their disks are lost. Only if they cannot be \
@@ -90,7 +120,7 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
         ),
         Role::InDoubt | Role::CatchingUp => Finding::warning(
             "replica_rejoining",
-            format!("{who} is starting or rejoining"),
+            format!("{who} is starting or rejoining{set_aside}"),
             "wait. If it lasts, check that its peers can reach its peer port, that it was founded \
              or has been seated, and that its deployment file is current",
         ),
@@ -120,8 +150,4 @@ pub fn blockers_to_stopping(ledger: &LedgerFacts, seat: ReplicaId) -> Vec<String
     let mut blockers: Vec<_> = others.filter_map(|it| Some(replica(ledger, it)?.problem)).collect();
     blockers.extend(ledger.view.is_none().then(|| format!("{} has no leader", ledger.name)));
     blockers
-}
-
-fn whole_seconds(span: Span) -> Span {
-    Span::seconds(span.0 / Span::seconds(1).0)
 }

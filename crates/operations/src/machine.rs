@@ -1,12 +1,11 @@
-//! Checks that can be made only on a replica's own machine.
+//! The doctor's checks that can be made only on a replica's own machine.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use cluster::keys;
+use doctor::{Facts, Finding};
 use wire::Key;
-
-use super::{Facts, Finding};
 
 /// Less than this cannot hold a full-size snapshot beside the one that it replaces, and the log.
 const FREE_BYTES_MIN: u64 = 2 << 30;

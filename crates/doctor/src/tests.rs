@@ -36,6 +36,7 @@ fn healthy() -> Facts {
             name: info.name.clone(),
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
             view: Some(Box::new(view)),
+            statement: None,
             clock_error: Some(Span::millis(100)),
             assets: (id != LedgerId::VENUE).then(|| deployment.assets.clone()),
         }
@@ -134,10 +135,92 @@ fn the_override_is_suggested_only_when_there_is_no_leader() {
 fn links_prices_listings_and_the_fund_are_checked() {
     check(|facts| view(facts, 0).links[0].bound = Some(Bound::default()), &["link_stale"]);
     check(|facts| view(facts, HOME).links[0].outbound[0].sent = 1_000_000, &["link_backlog"]);
-    check(|facts| facts.listings.as_mut().unwrap().assets[0].fresh = false, &["prices_stale"]);
+    check(
+        |facts| facts.listings.as_mut().unwrap().assets[0].doubt = Some(Doubt::Old),
+        &["prices_stale"],
+    );
     check(|facts| facts.ledgers[HOME].assets = Some(vec![]), &["asset_half_listed"]);
     check(|facts| facts.risk.as_mut().unwrap().deficit = Usd(1), &["deficit"]);
     check(|facts| facts.risk.as_mut().unwrap().fund_value = Usd(-1), &["fund_negative"]);
+}
+
+#[test]
+fn three_lost_disks_call_for_a_restore() {
+    let mut facts = healthy();
+    facts.ledgers[HOME].view = None;
+    for seat in 0..3 {
+        (replica(&mut facts, seat).role, replica(&mut facts, seat).lost_data) =
+            (Role::InDoubt, true);
+    }
+    replica(&mut facts, 0).damaged_files = vec!["damaged-log-7".into()];
+    let Finding { problem, fix, .. } = facts.diagnose().swap_remove(1);
+    assert!(problem.ends_with("3 of the five have lost data; it has set aside damaged-log-7"));
+    assert!(fix.contains("operator restore"), "{fix}");
+}
+
+#[test]
+fn a_ledger_that_is_not_upgraded_says_why_its_link_is_stale() {
+    let old = |facts: &mut Facts| {
+        facts.ledgers[HOME].replicas.fill(Err(format!("host:7101: {}", client::NOT_UPGRADED)));
+        facts.ledgers[HOME].view = None;
+        view(facts, 0).links[0].bound = Some(Bound::default());
+    };
+    check(old, &["ledger_not_upgraded"]);
+}
+
+#[test]
+fn a_message_that_has_waited_long_on_either_side_is_stuck() {
+    for (ledger, lane) in [(0, 1), (HOME, 0)] {
+        for (age, expected) in [(10_000, &[][..]), (10_001, &["link_stuck"])] {
+            let age = Some(Span::millis(age));
+            check(|facts| view(facts, ledger).links[0].outbound[lane].oldest_age = age, expected);
+        }
+    }
+}
+
+#[test]
+fn a_freeze_and_each_end_of_a_repair_are_reported() {
+    let freeze = Some(Freeze { cause: FreezeCause::Suspended, evidence: None });
+    check(|facts| view(facts, HOME).links[0].frozen = freeze, &["link_frozen"]);
+    check(|facts| view(facts, 0).links[0].restating = true, &["repair_unfinished"]);
+    for (agreed, applied, hours_ago, expected) in [
+        (true, true, 0, &[][..]),
+        (false, true, 23, &["repair_differences"]),
+        (false, true, 24, &[]),
+        (false, false, 24, &["repair_past_limit"]),
+    ] {
+        let (stamp, height, cash_moved, cash_max) = (Stamp(0), Height(0), Usd(5), Usd(9));
+        let value =
+            Statement { stamp, height, agreed, applied, cash_moved, cash_max, differences: 1 };
+        let at = BlockInfo { stamp: stamp.after(Span::hours(hours_ago)), ..BlockInfo::default() };
+        check(|facts| facts.ledgers[HOME].statement = Some(At { at, value }), expected);
+    }
+}
+
+#[test]
+fn each_guard_of_the_venues_is_reported_while_it_acts() {
+    let suspect = Some(Doubt::Suspect { reported: Price::whole(7) });
+    check(|facts| facts.listings.as_mut().unwrap().assets[0].doubt = suspect, &["price_suspect"]);
+    check(|facts| facts.risk.as_mut().unwrap().pause = Some(Pause::Sweep), &["venue_paused"]);
+    check(|facts| facts.risk.as_mut().unwrap().written_down = Usd(1), &["written_down"]);
+    for (room, outflow, expected) in
+        [(1, 5, &[][..]), (0, 5, &["supply_cap_reached"]), (1, 4, &["outflow_exhausted"])]
+    {
+        let asset = AssetRisk {
+            asset: AssetId(0),
+            claimed: Amount::ZERO,
+            credit: Usd::ZERO,
+            pool: Amount::ZERO,
+            seizures_in_flight: Amount::ZERO,
+            expiries: vec![],
+            supply_cap: Amount(100),
+            room: Amount(room),
+            deposits_waiting: Amount::ZERO,
+            outflow_limit: Amount(100),
+            outflow_available: Amount(outflow),
+        };
+        check(|facts| facts.risk.as_mut().unwrap().assets = vec![asset], expected);
+    }
 }
 
 #[test]

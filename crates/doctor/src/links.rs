@@ -1,0 +1,149 @@
+//! Checks of the link between the venue and one collateral ledger.
+
+use client::{At, LinkState};
+use wire::*;
+
+use super::{Facts, Finding};
+
+/// For how long a repair's differences are reported.
+const DIFFERENCES_SHOWN: Span = Span::hours(24);
+const REPAIR: &str = "the runbook's \"Repair a link\"";
+
+/// A link's two ends. One whose ledger does not answer is absent.
+struct Ends<'a> {
+    venue: &'a str,
+    home: &'a str,
+    at_venue: Option<&'a LinkView>,
+    at_home: Option<&'a LinkView>,
+    protocol: Protocol,
+}
+
+pub(super) fn check(facts: &Facts, home: LedgerId) -> Vec<Finding> {
+    let ends = Ends {
+        venue: &facts.ledgers[LedgerId::VENUE.index()].name,
+        home: &facts.ledgers[home.index()].name,
+        at_venue: facts.link(LedgerId::VENUE, home),
+        at_home: facts.link(home, LedgerId::VENUE),
+        protocol: facts.deployment.protocol,
+    };
+    let state = match LinkState::of(ends.at_venue, ends.at_home, &ends.protocol) {
+        LinkState::Frozen => Some(ends.frozen()),
+        LinkState::Stale => ends.stale(),
+        LinkState::Stuck => Some(ends.stuck()),
+        LinkState::Fresh | LinkState::Unknown => None,
+    };
+    state.into_iter().chain(ends.backlogs()).chain(differences(facts, home)).collect()
+}
+
+impl Ends<'_> {
+    /// Each end that answered, with the names of its ledger and of the other.
+    fn each(&self) -> impl Iterator<Item = (&LinkView, &str, &str)> {
+        let ends = [(self.at_venue, self.venue, self.home), (self.at_home, self.home, self.venue)];
+        ends.into_iter().filter_map(|(link, own, peer)| Some((link?, own, peer)))
+    }
+
+    fn frozen(&self) -> Finding {
+        let causes = self.each().filter_map(|(link, own, peer)| {
+            Some(match link.frozen.as_ref()?.cause {
+                FreezeCause::Contradiction => format!("{own} holds evidence against {peer}"),
+                FreezeCause::Peer => format!("{own} has heard that {peer} froze it"),
+                FreezeCause::Suspended => format!("the operators of {own} suspended it"),
+                FreezeCause::Restored => format!("{own} was restored or overridden"),
+                FreezeCause::PastLimit => format!("{peer} stated more than the repair allowed"),
+            })
+        });
+        let (home, causes) = (self.home, causes.collect::<Vec<_>>().join(", and "));
+        Finding::error(
+            "link_frozen",
+            format!(
+                "the link with {home} is frozen, so its collateral backs no new risk: {causes}"
+            ),
+            format!(
+                "read `tidewater operator evidence {home}`, then have both parties follow {REPAIR}"
+            ),
+        )
+    }
+
+    /// `None` if the collateral ledger does not answer, since its own finding explains the link.
+    fn stale(&self) -> Option<Finding> {
+        let (at_venue, at_home, home) = (self.at_venue?, self.at_home?, self.home);
+        if at_venue.restating || at_venue.lane_epoch != at_home.lane_epoch {
+            return Some(Finding::error(
+                "repair_unfinished",
+                format!("the link with {home} is being repaired, and backs no new risk until then"),
+                "submit both ledgers' halves of the same plan, and keep a relay running",
+            ));
+        }
+        let keys_agree =
+            at_venue.own_epoch == at_home.peer_epoch && at_home.own_epoch == at_venue.peer_epoch;
+        let then = match keys_agree {
+            true => format!(
+                "If one runs, use `tidewater doctor --keys DIR` on the replicas to find a missing \
+                 link key. After the loss of three keys, follow {REPAIR}"
+            ),
+            false => "The two ends are on different keys, and a relay carries that across".into(),
+        };
+        Some(Finding::error(
+            "link_stale",
+            format!("the link with {home} is stale, so its collateral backs no new risk"),
+            format!("start `tidewater relay`, of this version. {then}"),
+        ))
+    }
+
+    fn stuck(&self) -> Finding {
+        let stuck = self.each().filter(|(link, ..)| client::is_stuck(link, &self.protocol));
+        let waits = stuck.map(|(link, own, peer)| {
+            format!(
+                "a message from {own} to {peer} has waited {}",
+                crate::whole_seconds(link.oldest_age())
+            )
+        });
+        Finding::error(
+            "link_stuck",
+            waits.collect::<Vec<_>>().join(", and "),
+            "start a `tidewater relay` of your own, near the two ledgers. Those that run skip a \
+             lane, or cannot keep up",
+        )
+    }
+
+    fn backlogs(&self) -> impl Iterator<Item = Finding> {
+        let limit = self.protocol.backlog_max;
+        let full = self.each().filter(move |(link, ..)| link.backlog() >= limit.div_ceil(2));
+        full.map(move |(link, own, peer)| {
+            let backlog = link.backlog();
+            Finding::warning(
+                "link_backlog",
+                format!("{backlog} messages from {own} to {peer} wait; at {limit}, locks and releases are refused"),
+                "start another `tidewater relay`, near the two ledgers",
+            )
+        })
+    }
+}
+
+fn differences(facts: &Facts, home: LedgerId) -> Option<Finding> {
+    let ledger = &facts.ledgers[home.index()];
+    let At { at, value: statement } = ledger.statement.as_ref()?;
+    let Statement { stamp, agreed, applied, cash_moved, cash_max, differences, .. } = *statement;
+    let name = &ledger.name;
+    let list = format!("`tidewater operator differences {name}` lists each account and amount");
+    if !applied {
+        Some(Finding::error(
+            "repair_past_limit",
+            format!(
+                "the repair with {name} found {differences} differences that would move \
+                 ${cash_moved}, and its limit was ${cash_max}, so none was booked"
+            ),
+            format!("{list}. If they are true, repair the link again with a higher limit"),
+        ))
+    } else if !agreed && at.stamp.since(stamp) < DIFFERENCES_SHOWN {
+        Some(Finding::warning(
+            "repair_differences",
+            format!(
+                "the repair with {name} booked {differences} differences, moving ${cash_moved}"
+            ),
+            format!("{list}. Tell their owners. This warning ends a day after the repair"),
+        ))
+    } else {
+        None
+    }
+}
