@@ -79,10 +79,8 @@ class Cluster:
         listings = reporters[0].listings()
         assets = [{"asset": it.asset.id, "price": "1"} for it in listings.assets]
         while not self.stopping.wait(0.2):
-            markets = [
-                {"market": it.market.id, "price": self.marks.get(it.market.name, "100")}
-                for it in listings.markets
-            ]
+            marks = {it.market.id: self.marks.get(it.market.name, "100") for it in listings.markets}
+            markets = [{"market": id, "price": mark} for id, mark in marks.items() if mark]
             for reporter in reporters:
                 with suppress(TidewaterError):
                     reporter.execute(0, {"type": "report", "markets": markets, "assets": assets})
@@ -110,6 +108,11 @@ class Cluster:
     def replicas(self, ledger):
         """Words for `paused` that match the five replicas of `ledger`."""
         return "\0replica\0", f"\0--ledger={ledger}\0"
+
+    def wait_for_mark(self, name, price):
+        reader = self.client()
+        market = reader.market(name).id
+        eventually(lambda: reader.listings().markets[market].mark == price)
 
     def wait_until_healthy(self):
         def is_healthy():

@@ -1,5 +1,6 @@
 """The dashboard, in a real browser."""
 
+import csv
 import os
 import re
 import shutil
@@ -9,7 +10,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from conftest import eventually, patiently
-from tidewater import orders
+from tidewater import SecretKey, orders
 
 expect.set_options(timeout=120_000)
 
@@ -34,6 +35,38 @@ def panel(page, title):
     return page.get_by_role("region", name=title, exact=True)
 
 
+def rows(page, title):
+    """Each row of a panel by heading, with sums of dollars exact."""
+    read = """rows => rows.map(row => Object.fromEntries([...row.cells].map(cell =>
+        [cell.dataset.label, cell.querySelector("[title^='$'], [title^='-$']")?.title ?? cell.textContent])))"""
+    return panel(page, title).locator("tbody tr").evaluate_all(read)
+
+
+def number(text):
+    return Decimal(re.sub("[$,]", "", text)) if text else None
+
+
+def show_account(cluster, page, key):
+    page.goto(f"{cluster.url}/#{key.public}")
+
+
+def assert_history_equals_the_statement(page, client):
+    def stated():
+        lines = csv.DictReader(client.statement().splitlines())
+        moves = [it for it in lines if it["change"] and not it["kind"].startswith("un")]
+        return [
+            (it["kind"], *map(number, (it["realised"], it["fee"], it["change"]))) for it in moves
+        ]
+
+    def shown():
+        moves = [it for it in reversed(rows(page, "History")) if it["Change of cash"]]
+        sums = ("Realised", "Fee", "Change of cash")
+        return [(it["Event"], *(number(it[name]) for name in sums)) for it in moves]
+
+    eventually(lambda: shown() == stated())
+    return shown()
+
+
 def test_every_panel_draws_and_a_liquidation_leads_to_its_account(cluster, page):
     (key, loser), (_, winner) = cluster.trader(locked=120), cluster.trader(locked=1_000)
     sol = loser.market("SOL")
@@ -51,9 +84,10 @@ def test_every_panel_draws_and_a_liquidation_leads_to_its_account(cluster, page)
 
     panel(page, "Liquidations").get_by_title(key.public).first.click()
     expect(panel(page, "Liens")).to_contain_text(re.compile(r"SALT19\.5519\.55\$19\.16backing"))
+    assert_history_equals_the_statement(page, loser)
     opening, *closing = reversed([it.event["fill"] for it in loser.history("fill")])
     assert (opening["size"], sum(Decimal(it["size"]) for it in closing)) == ("10", -10)
-    expect(panel(page, "History")).to_contain_text(f"{closing[-1]['size']} SOL at $90.00")
+    expect(panel(page, "History")).to_contain_text(f"sold {closing[-1]['size'][1:]} SOL at $90.00")
     expect(page.locator("section.stale")).to_have_count(0)
 
 
@@ -63,6 +97,7 @@ def test_stale_and_unreachable_data_say_so_and_recover(cluster, page):
         expect(links.get_by_text("stale", exact=True)).to_have_count(2)
     with cluster.paused("\0replica\0", "ferrow"):
         expect(panel(page, "Ledgers").get_by_text(re.compile(r"\d unreachable"))).to_have_count(5)
+        expect(panel(page, "Ledgers")).to_contain_text(re.compile("ferrow replica 4: .* is silent"))
         expect(panel(page, "Credit against locked collateral")).to_contain_text("unknown")
     with cluster.paused("\0gateway\0"):
         expect(page.get_by_role("status")).to_have_text("gateway unreachable")
@@ -71,8 +106,170 @@ def test_stale_and_unreachable_data_say_so_and_recover(cluster, page):
     expect(page.locator("section.stale")).to_have_count(0)
 
 
-def test_what_a_user_types_stays_text(page):
-    page.get_by_label("Account").fill("<b>bold")
-    page.get_by_role("button", name="Show").click()
-    expect(panel(page, "Margin")).to_contain_text("Unavailable")
+def test_the_page_says_what_the_doctor_says(cluster, page):
+    status, findings = page.get_by_role("status"), page.get_by_role("list", name="Findings")
+    cluster.marks["ETH"] = None
+    expect(findings).to_contain_text("there is no current price for ETH")
+    expect(status).to_have_text("degraded")
+    del cluster.marks["ETH"]
+    with cluster.paused(*cluster.replicas("tidewater"), at_most=2):
+        expect(findings).to_contain_text("tidewater has 3 replicas in good order")
+        expect(status).to_have_text("degraded")
+    expect(status).to_have_text("healthy")
+    expect(findings).to_be_hidden()
+
+
+def test_a_liquidation_and_its_seizures_show_as_in_the_statement(cluster, page):
+    (key, loser), (_, maker) = cluster.trader(), cluster.trader(locked=10_000)
+    cluster.mint("FERRO", key, 160)
+    for amount in (20, 140):
+        loser.wait_for_credit(loser.lock("FERRO", amount, "24h"))
+    eth = loser.market("ETH")
+    patiently(maker.order, orders.place(eth, "sell", 10, 100))
+    patiently(loser.order, orders.place(eth, "buy", 10))
+    patiently(maker.order, orders.place(eth, "buy", 10, 90))
+    show_account(cluster, page, key)
+    expect(panel(page, "Positions")).to_contain_text("ETH10$100.00$100.00")
+
+    cluster.marks["ETH"] = "90"
+    eventually(lambda: not loser.account().positions and loser.margin().balance == 0)
+    del cluster.marks["ETH"]
+    shown = assert_history_equals_the_statement(page, loser)
+    closes = [(realised, fee) for kind, realised, fee, _ in shown if kind == "liquidation"]
+    assert [sum(column) for column in zip(*closes, strict=True)] == [-100, 9]
+
+    # The first lien has been emptied, and its seizure is still there.
+    expect(panel(page, "Seizures")).to_contain_text("$109.45 of debt was paid in all")
+    stated = [
+        it for it in csv.DictReader(loser.statement().splitlines()) if it["kind"] == "seizure"
+    ]
+    assert [
+        (it["Lien"], it["Taken"], number(it["Conversion fee"]), number(it["Debt paid"]))
+        for it in reversed(rows(page, "Seizures"))
+    ] == [
+        (it["lien"], f"{it['units']} FERRO", number(it["fee"]), number(it["change"]))
+        for it in stated
+    ]
+    assert (stated[0]["units"], stated[0]["fee"]) == ("20", "0.5")
+    cluster.wait_for_mark("ETH", 100)
+
+
+def test_a_payout_an_extension_and_a_refusal_have_their_details(cluster, page):
+    (key, winner), (_, loser) = cluster.trader(locked=200), cluster.trader(locked=1_000)
+    for buyer, seller, price in [(winner, loser, 99), (loser, winner, 103)]:
+        patiently(seller.order, orders.place(0, "sell", 10, price))
+        patiently(buyer.order, orders.place(0, "buy", 10, price))
+    patiently(loser.release, loser.account().claims[0].lien)
+    eventually(lambda: not loser.collateral().liens)
+    patiently(winner.payout, "SALT", 25)
+    lien = winner.extend(winner.account().claims[0].lien, "48h")
+    patiently(winner.order, orders.place(0, "buy", 1, 96, kind="post_only"))
+    winner.release_at_home(lien.id, 200, within="5m")
+    winner.approve_agent(agent := SecretKey.generate().public, "1h")
+
+    show_account(cluster, page, key)
+    history, time = panel(page, "History"), r"\d{4}-\d\d-\d\d \d\d:\d\d"
+    expect(history).to_contain_text(re.compile(f"{time}:\\d\\d UTCpayout25 SALT"))
+    expect(history).to_contain_text("payout arrived25 SALT")
+    until = rf"{lien.id}, until height {lien.expiry:,} \(about {time} UTC\)"
+    expect(history).to_contain_text(re.compile(f"lien extended{until}"))
+    expect(history).to_contain_text(re.compile(f"release refused{lien.id}: ."))
+    expect(panel(page, "Open orders")).to_contain_text("post-only")
+    expect(panel(page, "Agents")).to_contain_text(agent)
+    assert assert_history_equals_the_statement(page, winner)[-1] == ("payout", None, None, -25)
+    winner.order(orders.cancel_all())
+
+
+def test_liens_and_history_show_while_the_venue_is_down(cluster, page):
+    key, _ = cluster.trader(free=7, locked=120)
+    with cluster.paused(*cluster.replicas("tidewater"), at_most=3):
+        show_account(cluster, page, key)
+        expect(panel(page, "Liens")).to_contain_text(re.compile("SALT120.*23h 5"))
+        expect(panel(page, "Liens")).to_contain_text("tidewater did not answer")
+        expect(panel(page, "Free funds")).to_contain_text("SALT7")
+        expect(panel(page, "History")).to_contain_text("120 SALT")
+    cluster.wait_until_healthy()
+
+
+def test_long_lists_can_be_read_to_their_end(cluster, page):
+    key, client = cluster.trader(free=600, locked=10_000)
+    for _ in range(60):
+        client.lock("SALT", 10, "2h")
+    patiently(client.trade, *[orders.place(0, "buy", 1, 96)] * 60)
+    show_account(cluster, page, key)
+    panel(page, "Open orders").get_by_role("button", name="Show all 60").click()
+    expect(panel(page, "Open orders").locator("tbody tr")).to_have_count(60)
+
+    history = panel(page, "History")
+    for _ in range(2):
+        newest = history.locator("tbody tr").first.get_attribute("data-key")
+        history.get_by_role("button", name="Older").click()
+        expect(history.locator(f"tr[data-key='{newest}']")).to_have_count(0)
+    expect(history).to_contain_text("10,000 SALT")
+    expect(history.get_by_role("button", name="Older")).to_have_count(0)
+    client.order(orders.cancel_all())
+
+
+def test_a_breach_a_small_price_and_a_gap_are_shown(cluster, page):
+    """No venue stays in these states for long, so its answers are altered on their way."""
+    key, _ = cluster.trader(locked=100)
+
+    def alter(change):
+        def handle(route):
+            change(answer := route.fetch().json())
+            route.fulfill(json=answer)
+
+        return handle
+
+    def breach(answer):
+        sums = {"unrealised": "0", "funding": "0", "liquidation_price": None}
+        answer["value"]["positions"] = [{"market": 0, "size": "5000", "cost": "20.01", **sums}]
+        answer["value"]["margin"]["maintenance"] = "98.000001"
+
+    def gap(answer):
+        answer["coverage"][0]["gaps"] = [{"after": 10, "through": 2_000}]
+
+    page.route(f"**/accounts/{key.public}", alter(breach))
+    page.route("**/history?*", alter(gap))
+    show_account(cluster, page, key)
+    expect(panel(page, "Margin")).to_contain_text("This account is in breach")
+    expect(panel(page, "Positions")).to_contain_text("BTC5,000$0.004002$100.00")
+    expect(panel(page, "Positions")).to_contain_text("not by this mark alone")
+    expect(panel(page, "History")).to_contain_text("Blocks 11 to 2,000 of tidewater were not")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+@pytest.mark.parametrize("width", [390, 1_024, 1_280])
+def test_no_column_is_cut_off_in_a_narrow_window(cluster, page, width):
+    page.set_viewport_size({"width": width, "height": 800})
+    overflowing = """() => [document.documentElement, ...document.querySelectorAll(".content")]
+        .filter(it => it.scrollWidth > it.clientWidth).map(it => it.parentNode?.ariaLabel)"""
+    for address in (cluster.url, f"{cluster.url}/#{cluster.trader(locked=100)[0].public}"):
+        page.goto(address)
+        expect(page.locator("tbody tr").first).to_be_visible()
+        expect(page.get_by_text("Loading…")).to_have_count(0)
+        assert page.evaluate(overflowing) == []
+
+
+def test_a_redraw_keeps_the_focus_and_the_selection(cluster, page):
+    key, client = cluster.trader(free=10, locked=100)
+    show_account(cluster, page, key)
+    link = page.get_by_role("link", name="Statement (CSV)")
+    link.focus()
+    cell = panel(page, "History").locator("td[data-label=Detail]").first
+    cell.evaluate("it => getSelection().setBaseAndExtent(it, 0, it, 1)")
+    selected = page.evaluate("getSelection().toString()")
+    client.lock("SALT", 10, "2h")
+    expect(panel(page, "History")).to_contain_text(": 10 SALT")
+    expect(link).to_be_focused()
+    assert ": 100 SALT" in selected
+    assert page.evaluate("getSelection().toString()").startswith(selected.partition(" (")[0])
+
+
+@pytest.mark.parametrize("typed", ["<b>bold", "ab" * 31 + "c", "ab" * 32])
+def test_a_wrong_key_is_called_that_and_stays_text(page, typed):
+    page.get_by_role("textbox", name="Account").fill(typed)
+    page.get_by_role("button", name="Show", exact=True).click()
+    expect(panel(page, "Account")).to_contain_text("No account has this key")
+    expect(page.get_by_role("region")).to_have_count(1)
     expect(page.locator("main b")).to_have_count(0)

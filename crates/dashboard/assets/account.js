@@ -1,48 +1,66 @@
 // One trader's page, which answers "where is my collateral?".
 
-import { get, panel, read } from "./panel.js";
+import { get, names, read } from "./api.js";
+import { history, seizures } from "./history.js";
+import { panel } from "./panel.js";
 import {
-  amount, badge, dollars, duration, element, figures, names, price, quiet, table, time, words,
+  amount, badge, dollars, duration, element, figures, millionths, note, price, priced, quiet, stack,
+  table, time, warning, words,
 } from "./parts.js";
 
 const STAGE_TONES = { backing: "good", expiring: "warn", lapsed: "bad" };
+const wide = { wide: true };
 
 export function accountPanels(key) {
-  const path = `accounts/${encodeURIComponent(key)}`;
-  const named = (load, draw) => async () => {
-    const [value, listings] = await Promise.all([load(), read("listings")]);
-    return draw(value, names(listings));
-  };
-  // Liens must still show while the venue is down, so their names come from the deployment file.
-  const ofCollateral = (draw) => async () => {
-    const [collateral, founding] = await Promise.all([get(`${path}/collateral`), get("deployment")]);
-    const listings = { markets: [], assets: founding.asset.map((asset) => ({ asset })) };
-    return draw(collateral, names(await read("listings?consistency=committed").catch(() => listings)));
-  };
-  const account = () => read(path);
+  if (!/^[0-9a-f]{64}$/i.test(key)) {
+    return [panel("Account", () => noAccount("A key is 64 digits from 0 to 9 and a to f."), wide)];
+  }
+  const path = `accounts/${key}`;
+  const named = (load, draw) => async (view) => draw(...(await Promise.all([load(), names()])), view);
+  const [account, collateral] = [() => read(path), () => get(`${path}/collateral`)];
   return [
-    panel("Margin", async () => margin(key, await account()), { wide: true }),
-    panel("Liens", ofCollateral(liens), { wide: true }),
-    panel("Positions", named(account, positions)),
-    panel("Free funds", ofCollateral(free)),
-    panel("Open orders", named(account, orders)),
-    panel("History", named(() => get(`${path}/history?limit=10`), (...page) => history(path, ...page))),
+    panel("Account", () => identity(key, path), wide),
+    panel("Margin", async () => margin(await account()), wide),
+    panel("Liens", named(collateral, liens), wide),
+    panel("Positions", async () => positions(...(await Promise.all([account(), read("listings")]))), wide),
+    panel("Open orders", named(account, orders), wide),
+    panel("Free funds", named(collateral, free)),
+    panel("Agents", async () => agents(await account())),
+    panel("Seizures", (view) => seizures(path, view), wide),
+    panel("History", (view) => history(path, view), wide),
   ];
 }
 
-function margin(key, { margin }) {
+/** While this is on the page, the style sheet hides the other panels. */
+const noAccount = (why) =>
+  element("div", { class: "no-account" }, warning("No account has this key."), note(why));
+
+async function identity(key, path) {
+  const [collateral, past] = await Promise.all([get(`${path}/collateral`), get(`${path}/history?limit=1`).catch(() => null)]);
+  const { ledgers, liens, free, margin } = collateral;
+  const isUnused =
+    ledgers.every((it) => it.at) && Object.values(margin).every((it) => it === "0") &&
+    liens.length + free.length + (past?.items.length ?? 0) === 0;
+  return isUnused ? noAccount("No ledger holds anything for it. Check every digit.") : element("code", {}, key);
+}
+
+function margin({ margin, written_down }) {
   const values = figures({
-    "Credit": dollars(margin.credit),
+    "Cash": dollars(margin.cash),
     "Balance": dollars(margin.balance),
+    "Credit": dollars(margin.credit),
     "Equity": dollars(margin.equity),
     "Maintenance margin": dollars(margin.maintenance),
     "Initial margin": dollars(margin.initial),
     "Free for new risk": dollars(margin.free),
+    ...(written_down !== "0" && { "Written down, not yet repaid": dollars(written_down) }),
   });
-  return element("div", {}, values, element("p", { class: "quiet" }, element("code", {}, key)));
+  const isInBreach = millionths(margin.equity) < millionths(margin.maintenance);
+  const breach = "This account is in breach: its equity is below maintenance margin. Add collateral, or it is liquidated.";
+  return stack(isInBreach ? warning(breach) : "", values);
 }
 
-function liens(collateral, name) {
+function liens(collateral, name, view) {
   const answered = (ledger) => collateral.ledgers.some((it) => it.ledger === ledger && it.at);
   const orZeroIf = (known, value) => value ?? (known ? "0" : null);
   const stage = ({ claim, link_fresh }) => {
@@ -57,11 +75,10 @@ function liens(collateral, name) {
     "Claim": (it) => amount(orZeroIf(answered(0), it.claim?.amount)),
     "Credit": (it) => dollars(orZeroIf(answered(0), it.claim?.credit)),
     "Stage": stage,
-    "Time left": (it) => duration(it.time_left),
+    "Returns by itself in": (it) => duration(it.time_left),
     "Renew within": (it) => (it.claim || !answered(0) ? duration(it.renew_within) : ""),
     "In flight": (it) => it.in_flight && inFlight(it.in_flight),
-    "Seized so far": (it) => amount(it.lien?.seized),
-  });
+  }, { view, key: (it) => it.id });
   return withSilentLedgers(collateral, lines);
 }
 
@@ -79,50 +96,50 @@ function free(collateral, name) {
   const columns = { Asset: (it) => name.asset(it.asset), Free: (it) => amount(it.free) };
   const payouts = collateral.payouts.map((it) =>
     element("p", {}, `A payout of ${amount(it.amount)} ${name.asset(it.asset)} is on its way.`));
-  return withSilentLedgers(collateral, element("div", {}, table(collateral.free, columns), ...payouts));
+  return withSilentLedgers(collateral, stack(table(collateral.free, columns), ...payouts));
 }
 
 function withSilentLedgers(collateral, content) {
-  const warn = (it) => element("p", { class: "notice" }, `${it.name} did not answer, so this is incomplete.`);
-  return element("div", {}, ...collateral.ledgers.filter((it) => !it.at).map(warn), content);
+  const silent = collateral.ledgers.filter((it) => !it.at);
+  return stack(stack(...silent.map((it) => warning(`${it.name} did not answer, so this is incomplete.`))), content);
 }
 
-function positions(account, name) {
-  return table(account.positions, {
-    "Market": (it) => name.market(it.market),
+function positions(account, listings) {
+  const listed = (it) => listings.markets[it.market];
+  const lines = table(account.positions, {
+    "Market": (it) => listed(it)?.market.name,
     "Size": (it) => amount(it.size),
-    "Entry": (it) => dollars(it.cost / it.size),
+    "Entry": (it) => price(it.cost / it.size),
+    "Mark": (it) => priced(listed(it)?.mark, listed(it)?.doubt),
     "Unrealised": (it) => dollars(it.unrealised),
-    "Liquidated at": (it) => price(it.liquidation_price) ?? quiet("never"),
-  });
+    "Unpaid funding": (it) => dollars(it.funding),
+    "In breach at": (it) => price(it.liquidation_price) ?? quiet("not by this mark alone"),
+  }, { key: (it) => it.market });
+  const caveat = "Another mark, a fall in the price of collateral, or a lien that lapses can also cause a breach.";
+  return stack(lines, account.positions.length ? note(caveat) : "");
 }
 
-function orders(account, name) {
-  return table(account.orders, {
+function orders(account, name, view) {
+  const terms = ({ id, order: { kind, reduce_only, trigger } }) => [
+    words(kind.type).replace("post only", "post-only"),
+    reduce_only && "reduce-only",
+    trigger && `${words(trigger.type)} at ${price(trigger.mark)}`,
+    account.fired.includes(id) && "fired",
+  ];
+  const lines = table(account.orders, {
     Order: (it) => it.id,
     Market: ({ order }) => name.market(order.market),
     Side: ({ order }) => order.side,
     Size: ({ order }) => amount(order.size),
     Price: ({ order }) => price(order.kind.price) ?? "market",
-    Trigger: ({ order: { trigger } }) => (trigger ? `${words(trigger.type)} ${price(trigger.mark)}` : ""),
-  });
+    Terms: (it) => element("span", { class: "prose" }, terms(it).filter(Boolean).join(", ")),
+  }, { view, key: (it) => it.id });
+  return stack(lines, account.cancel_at ? note(`All will be cancelled at ${time(account.cancel_at)}.`) : "");
 }
 
-function history(path, page, name) {
-  const detail = ({ fill, seizure, payout, lien, claim, change, amount: moved }) => {
-    if (fill) return `${amount(fill.size)} ${name.market(fill.market)} at ${price(fill.price)}`;
-    if (lien?.id) return `${lien.id} ${words(change)}: ${amount(moved)} ${name.asset(lien.asset)}`;
-    if (change === "stage") return `${claim.lien} is ${claim.stage}`;
-    if (claim) return `${claim.lien} ${words(change)}: ${amount(moved)} ${name.asset(claim.asset)}`;
-    const taken = seizure ?? payout;
-    if (taken?.amount) return `${amount(taken.amount)} ${name.asset(taken.asset)}`;
-    return Number.isNaN(Number(change)) ? "" : dollars(change);
-  };
-  const lines = table(page.items, {
-    Time: (it) => time(it.stamp),
-    Event: (it) => words(it.event.reason?.type ?? it.event.type),
-    Detail: (it) => detail(it.event),
+function agents(account) {
+  return table(account.agents, {
+    "Key": (it) => element("code", {}, it.key),
+    "May trade until": (it) => time(it.until),
   });
-  const link = element("a", { href: `v1/${path}/statement`, download: "statement.csv" }, "Statement (CSV)");
-  return element("div", {}, lines, element("p", {}, link));
 }

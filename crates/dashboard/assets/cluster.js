@@ -1,31 +1,40 @@
 // The operator's page: ledgers, links, collateral and risk.
 
-import { get, panel, read } from "./panel.js";
+import { get, names, read } from "./api.js";
+import { liquidations } from "./history.js";
+import { panel } from "./panel.js";
 import {
-  accountLink, amount, badge, count, dollars, element, figures, names, price, table, time, total,
-  words,
+  amount, badge, count, dollars, element, figures, note, priced, stack, table, total, warning, words,
 } from "./parts.js";
 
 const ROLE_TONES = { leader: "good", follower: "", diverged: "bad" };
-const LINK_TONES = { fresh: "good", stale: "warn" };
+const LINK_TONES = { fresh: "good", stale: "warn", stuck: "warn" };
+const PAUSES = {
+  sweep: "while it closes bankrupt accounts",
+  write_down: "while it writes down a deficit",
+  restored: "until its links are repaired after a restore",
+};
 
 export const clusterPanels = () => [
   panel("Venue", venue, { wide: true }),
   panel("Ledgers", ledgers),
   panel("Links", links),
   panel("Credit against locked collateral", collateral, { wide: true }),
-  panel("Expiries ahead", expiries),
   panel("Markets", markets),
+  panel("Supply and outflow", limits),
+  panel("Expiries ahead", expiries, { wide: true }),
   panel("Liquidations", liquidations, { wide: true }),
+  panel("Start trading", start, { wide: true }),
 ];
 
 async function venue() {
   const risk = await read("risk");
   const badUnlessZero = (value, show) =>
     element("span", { class: Number(value) === 0 ? "" : "bad" }, show(value));
-  return figures({
+  const values = figures({
     "Insurance fund": dollars(risk.fund_value),
     "Deficit": badUnlessZero(risk.deficit, dollars),
+    "Written down": badUnlessZero(risk.written_down, dollars),
     "Accounts": count(risk.accounts),
     "Positions": count(risk.positions),
     "Open orders": count(risk.open_orders),
@@ -34,29 +43,35 @@ async function venue() {
     "Seizures": count(risk.seizures),
     "Late seizures": badUnlessZero(risk.late_seizures, count),
   });
+  return stack(risk.pause ? warning(`The venue is paused ${PAUSES[risk.pause]}.`) : "", values);
 }
 
 async function ledgers() {
-  const replica = ({ replica, address, status, error }) =>
+  const { ledgers } = await get("status");
+  const replica = ({ replica, address, status }) =>
     status
       ? badge(`${replica} ${words(status.role)}`, ROLE_TONES[status.role] ?? "warn", address)
-      : badge(`${replica} unreachable`, "bad", `${address}: ${error?.message ?? error}`);
-  return table((await get("status")).ledgers, {
+      : badge(`${replica} unreachable`, "bad", address);
+  const errors = ledgers.flatMap(({ name, replicas }) =>
+    replicas.filter((it) => it.error).map((it) => warning(`${name} replica ${it.replica}: ${it.error}`)));
+  const lines = table(ledgers, {
     Ledger: (it) => it.name,
     Block: (it) => count(it.at?.number),
     Height: (it) => (it.ledger === 0 ? "" : count(it.at?.height)),
-    Replicas: (it) => element("span", {}, ...it.replicas.map(replica)),
+    Replicas: (it) => element("span", { class: "prose" }, ...it.replicas.map(replica)),
   });
+  return stack(lines, ...errors);
 }
 
 async function links() {
+  const backlog = (messages, oldest) =>
+    oldest >= 1000 ? `${count(messages)}, the oldest for ${count(Math.floor(oldest / 1000))} s` : count(messages);
   return table((await get("status")).links, {
     "With": (it) => it.name,
     "State": (it) => badge(it.state, LINK_TONES[it.state] ?? "bad"),
     "Lag": (it) => (it.lag_ms == null ? null : `${count(it.lag_ms)} ms`),
-    "Backlog in": (it) => count(it.backlog_to_venue),
-    "Backlog out": (it) => count(it.backlog_from_venue),
-    "Height, at most": (it) => count(it.bound?.upper),
+    "Backlog in": (it) => backlog(it.backlog_to_venue, it.oldest_to_venue_ms),
+    "Backlog out": (it) => backlog(it.backlog_from_venue, it.oldest_from_venue_ms),
   });
 }
 
@@ -71,7 +86,7 @@ async function collateral() {
   };
   return table(await Promise.all(listings.assets.map(row)), {
     "Asset": (it) => it.listed.asset.name,
-    "Price": (it) => priced(it.listed.price, it.listed.fresh),
+    "Price": (it) => priced(it.listed.price, it.listed.doubt),
     "Locked": (it) => total(it.supply?.locked),
     "Claimed": (it) => total(it.claimed),
     "Locked, in dollars": (it) => dollars(it.worth),
@@ -83,8 +98,7 @@ async function collateral() {
 }
 
 async function expiries() {
-  const [risk, listings] = await Promise.all([read("risk"), read("listings")]);
-  const name = names(listings);
+  const [risk, name] = await Promise.all([read("risk"), names()]);
   const horizons = (risk.assets[0]?.expiries ?? []).map(({ within }, index) => [
     `Within ${within}`,
     (it) => total(it.expiries[index].amount),
@@ -93,31 +107,35 @@ async function expiries() {
   return table(risk.assets, columns);
 }
 
-async function markets() {
+async function markets(view) {
   return table((await read("listings")).markets, {
-    "Market": (it) => it.market.name,
-    "Mark": (it) => priced(it.mark, it.fresh),
+    "Market": (it) => element("span", {}, it.market.name, it.status === "open" ? "" : badge(words(it.status), "warn")),
+    "Mark": (it) => priced(it.mark, ["halted", "delisted"].includes(it.status) ? null : it.doubt),
     "Open interest": (it) => amount(it.open_interest),
-    "Funding rate": (it) => `${amount(it.funding_rate * 100)}%`,
+    "Funding for 8 hours": (it) => `${amount(it.funding_rate * 100)}%`,
+  }, { view });
+}
+
+async function limits() {
+  const [risk, name] = await Promise.all([read("risk"), names()]);
+  return table(risk.assets, {
+    "Asset": (it) => name.asset(it.asset),
+    "Supply cap": (it) => total(it.supply_cap),
+    "Room": (it) => total(it.room),
+    "Outflow an hour": (it) => total(it.outflow_limit),
+    "May leave now": (it) => total(it.outflow_available),
   });
 }
 
-async function liquidations() {
-  const [page, listings] = await Promise.all([get("liquidations?limit=8"), read("listings")]);
-  const name = names(listings);
-  const ofFill = (show) => (it) => (it.event.fill ? show(it.event.fill) : "");
-  return table(page.items, {
-    Time: (it) => time(it.stamp),
-    Account: (it) => accountLink(it.event.account),
-    Event: (it) => badge(words(it.event.fill?.kind ?? it.event.type), it.event.fill ? "" : "warn"),
-    Market: ofFill((fill) => name.market(fill.market)),
-    Size: ofFill((fill) => amount(fill.size)),
-    Price: ofFill((fill) => price(fill.price)),
-    Result: ofFill((fill) => dollars(fill.realised)),
-  }, "None so far");
+async function start() {
+  const name = await names();
+  const commands = ["keys new", `lock ${name.asset(0)} 1000`, `order buy ${name.market(0)} 0.01`];
+  return stack(
+    note("This page only reads. With funds on a collateral ledger, lock them and trade from a terminal:"),
+    element("pre", {}, commands.map((it) => `tidewater ${it}`).join("\n")),
+    note("On a local cluster, ", element("code", {}, "tidewater faucet"), " gives play money."),
+  );
 }
-
-const priced = (value, fresh) => element("span", {}, price(value), fresh ? "" : badge("stale", "warn"));
 
 const share = (value) =>
   element("span", {}, element("meter", { value }), ` ${Math.round(100 * value)}%`);

@@ -11,17 +11,36 @@ export const unknown = () => quiet("unknown");
 export const quiet = (text) => element("span", { class: "quiet" }, text);
 export const badge = (text, tone = "", title = "") =>
   element("span", { class: `badge ${tone}`, title }, text);
+export const stack = (...children) => element("div", {}, ...children);
+export const note = (...text) => element("p", { class: "quiet" }, ...text);
+export const warning = (text) => element("p", { class: "notice" }, text);
 
-const ROWS_MAX = 200;
+export function button(text, onclick, attributes = {}) {
+  return Object.assign(element("button", attributes, text), { onclick });
+}
 
-/** `columns` maps each heading to what it shows of a row. A null cell is shown as unknown. */
-export function table(rows, columns, whenEmpty = "None") {
+const ROWS_AT_FIRST = 50;
+/** A table with more columns than this needs a wide panel, and otherwise becomes a list. */
+const COLUMNS_FEW = 5;
+
+/**
+ * `columns` maps each heading to what it shows of a row. A null cell is shown as unknown. With a
+ * panel's `view`, a long table starts short. `key` names a row, so that it survives new ones above.
+ */
+export function table(rows, columns, { whenEmpty = "None", view, key } = {}) {
   if (rows.length === 0) return quiet(whenEmpty);
-  const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
-  const shown = rows.slice(0, ROWS_MAX);
-  const lines = shown.map((row) => line("td", Object.values(columns).map((show) => show(row))));
-  const rest = rows.length > ROWS_MAX ? quiet(`and ${count(rows.length - ROWS_MAX)} more`) : "";
-  return element("div", {}, element("table", {}, line("th", Object.keys(columns)), ...lines), rest);
+  const entries = Object.entries(columns);
+  const line = (row) =>
+    element("tr", key ? { "data-key": key(row) } : {},
+      ...entries.map(([heading, show]) => element("td", { "data-label": heading }, show(row))));
+  const shown = view && !view.all ? rows.slice(0, ROWS_AT_FIRST) : rows;
+  const headings = element("tr", {}, ...entries.map(([heading]) => element("th", {}, heading)));
+  const size = entries.length > COLUMNS_FEW ? "many" : "few";
+  const more = shown.length < rows.length;
+  return stack(
+    element("table", { class: size }, element("thead", {}, headings), element("tbody", {}, ...shown.map(line))),
+    more ? button(`Show all ${count(rows.length)}`, () => view.set({ all: true })) : "",
+  );
 }
 
 export function figures(values) {
@@ -39,9 +58,26 @@ function formatter(options) {
 export const count = formatter({});
 export const amount = formatter({ maximumFractionDigits: 6 });
 export const total = formatter({ maximumFractionDigits: 2 });
-export const dollars = formatter({ style: "currency", currency: "USD", signDisplay: "negative" });
 export const price = formatter({ style: "currency", currency: "USD", maximumFractionDigits: 6 });
-export const time = (stamp) => new Date(stamp / 1000).toLocaleTimeString();
+const cents = formatter({ style: "currency", currency: "USD", signDisplay: "negative" });
+
+/** In cents, unless that would show a small sum as nothing. Its title is exact. */
+export function dollars(value) {
+  if (value == null) return null;
+  const isSmall = Number(value) !== 0 && Math.abs(value) < 0.01;
+  return element("span", { title: price(value) }, isSmall ? price(value) : cents(value));
+}
+
+/** A decimal string as whole millionths, for sums that must be exact. */
+export function millionths(text) {
+  const [whole, fraction = ""] = text.split(".");
+  return BigInt(whole + fraction.padEnd(6, "0"));
+}
+
+/** Whole millionths as a string that the formats above read exactly. */
+export const decimal = (value) => `${value}e-6`;
+
+export const time = (stamp) => `${new Date(stamp / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 export const words = (code) => code.replaceAll("_", " ");
 
 /** Keeps a duration's two largest units. */
@@ -50,14 +86,8 @@ export const duration = (text) => text?.split(" ").slice(0, 2).join(" ");
 export const accountLink = (key) =>
   element("a", { href: `#${key}`, title: key }, element("code", {}, `${key.slice(0, 10)}…`));
 
-/** Looks markets and assets up by id. */
-export function names(listings) {
-  const byId = (items) => {
-    const known = new Map(items.map((item) => [item.id, item.name]));
-    return (id) => known.get(id) ?? `#${id}`;
-  };
-  return {
-    market: byId(listings.markets.map((listed) => listed.market)),
-    asset: byId(listings.assets.map((listed) => listed.asset)),
-  };
+/** A price, and why nothing can trade at it if that is so. */
+export function priced(value, doubt) {
+  const why = { old: "stale", suspect: `suspect at ${price(doubt?.reported)}` }[doubt?.type];
+  return element("span", {}, price(value), doubt ? badge(why ?? doubt.type, "warn") : "");
 }

@@ -11,14 +11,18 @@ const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's route, media type and content.
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/dashboard/main.js", SCRIPT, include_str!("../assets/main.js")),
+    ("/dashboard/api.js", SCRIPT, include_str!("../assets/api.js")),
+    ("/dashboard/morph.js", SCRIPT, include_str!("../assets/morph.js")),
     ("/dashboard/panel.js", SCRIPT, include_str!("../assets/panel.js")),
     ("/dashboard/parts.js", SCRIPT, include_str!("../assets/parts.js")),
     ("/dashboard/cluster.js", SCRIPT, include_str!("../assets/cluster.js")),
     ("/dashboard/account.js", SCRIPT, include_str!("../assets/account.js")),
+    ("/dashboard/history.js", SCRIPT, include_str!("../assets/history.js")),
+    ("/dashboard/events.js", SCRIPT, include_str!("../assets/events.js")),
 ];
 
 /// The dashboard's routes: `/`, and its files under `/dashboard/`.

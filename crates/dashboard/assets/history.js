@@ -1,0 +1,103 @@
+// The panels that read a gateway's history, a page at a time.
+
+import { deployment, get, names } from "./api.js";
+import { describe, seizureTerms } from "./events.js";
+import {
+  accountLink, amount, badge, button, count, decimal, dollars, element, millionths, note, price,
+  stack, table, time, warning, words,
+} from "./parts.js";
+
+const KINDS = {
+  "All": null, "Fills": "fill", "Funding": "funding", "Payouts": "payout", "Liens": "lien",
+  "Breaches": "breach", "Other cash": "cash",
+};
+const key = (entry) => entry.id;
+
+/** The page of a list that the reader has turned to, its buttons, and what the history lacks. */
+async function turnTo(path, query, view) {
+  const trail = view.trail ?? [];
+  const given = Object.entries({ ...query, before: trail.at(-1) }).filter(([, value]) => value != null);
+  const [page, name] = await Promise.all([get(`${path}?${new URLSearchParams(given)}`), names()]);
+  const buttons = element("p", { class: "buttons" },
+    trail.length > 0 ? button("Newer", () => view.set({ trail: trail.slice(0, -1) }), { "data-key": "newer" }) : "",
+    page.next ? button("Older", () => view.set({ trail: [...trail, page.next] }), { "data-key": "older" }) : "",
+  );
+  const gaps = page.coverage.flatMap(({ ledger, gaps }) => gaps.map(({ after, through }) =>
+    warning(`Blocks ${count(after + 1)} to ${count(through)} of ${name.ledger(ledger)} were not recorded, so entries may be missing.`)));
+  const isWhole = trail.length === 0 && !page.next;
+  return { items: page.items, name, isWhole, framed: (...content) => stack(stack(...gaps), ...content, buttons) };
+}
+
+const sum = (value) => (value === undefined ? "" : dollars(value));
+
+/** An entry that a restore undid has no amounts, so that none is counted. */
+const rowsOf = (items, name, expiry) =>
+  items.flatMap((entry) => {
+    const row = describe(entry.event, name, expiry);
+    if (!row) return [];
+    return { ...entry, ...(entry.undone ? { kind: `undone ${row.kind}`, detail: row.detail } : row) };
+  });
+
+/** Words a lien's expiry, as a time if its ledger answers. */
+async function expiries(path) {
+  const [{ protocol }, collateral] = await Promise.all([deployment(), get(`${path}/collateral`).catch(() => null)]);
+  const units = { s: 1e6, ms: 1e3, us: 1 };
+  const pace = [...protocol.pace.matchAll(/(\d+)(\w+)/g)].reduce((all, [, n, unit]) => all + n * units[unit], 0);
+  return ({ id, expiry }) => {
+    const now = collateral?.ledgers[parseInt(id)].at;
+    const about = now ? ` (about ${time(now.stamp + (expiry - now.height) * pace).replace(/:\d\d UTC/, " UTC")})` : "";
+    return `height ${count(expiry)}${about}`;
+  };
+}
+
+export async function history(path, view) {
+  const kind = view.kind ?? null;
+  const [page, expiry] = await Promise.all([turnTo(`${path}/history`, { limit: 50, kind }, view), expiries(path)]);
+  const filters = Object.entries(KINDS).map(([text, it]) =>
+    button(text, () => view.set({ kind: it, trail: [] }), { "aria-pressed": it === kind }));
+  const statement = element("a", { href: `v1/${path}/statement`, download: "statement.csv" }, "Statement (CSV)");
+  return page.framed(
+    element("p", { class: "buttons" }, ...filters, statement),
+    table(rowsOf(page.items, page.name, expiry), {
+      "Time": (it) => time(it.stamp),
+      "Event": (it) => it.kind,
+      "Detail": (it) => element("span", { class: "prose" }, it.detail),
+      "Realised": (it) => sum(it.realised),
+      "Fee": (it) => sum(it.fee),
+      "Change of cash": (it) => sum(it.change),
+    }, { key }),
+  );
+}
+
+export async function seizures(path, view) {
+  const page = await turnTo(`${path}/history`, { limit: 150, kind: "seizure" }, view);
+  const late = page.items.filter((it) => it.event.executed === false && !it.undone).map((it) => it.event.seizure.id);
+  const rows = page.items.filter((it) => it.event.type === "seizure").map((entry) => {
+    const cancelled = entry.undone ? "undone" : late.includes(entry.event.seizure.id) && "reversed";
+    return { ...entry.event.seizure, ...seizureTerms(entry.event), entry, cancelled };
+  });
+  const counted = rows.filter((it) => !it.cancelled);
+  const paid = decimal(counted.reduce((all, it) => all + millionths(it.value), 0n));
+  const lines = table(rows, {
+    "Time": (it) => time(it.entry.stamp),
+    "Lien": (it) => it.lien,
+    "Taken": (it) => `${amount(it.amount)} ${page.name.asset(it.asset)}`,
+    "Price": (it) => price(it.at),
+    "Conversion fee": (it) => dollars(it.fee),
+    "Debt paid": (it) => dollars(it.value),
+    "Reason": (it) => element("span", {}, words(it.reason), it.cancelled ? badge(it.cancelled, "warn") : ""),
+  }, { key: (it) => it.entry.id });
+  return page.framed(lines, rows.length ? note(dollars(paid), ` of debt was paid ${page.isWhole ? "in all" : "on this page"}.`) : "");
+}
+
+export async function liquidations(view) {
+  const page = await turnTo("liquidations", { limit: 10 }, view);
+  return page.framed(table(rowsOf(page.items, page.name), {
+    Time: (it) => time(it.stamp),
+    Account: (it) => accountLink(it.event.account),
+    Event: (it) => badge(it.kind, it.event.fill ? "" : "warn"),
+    Detail: (it) => element("span", { class: "prose" }, it.detail),
+    Realised: (it) => sum(it.realised),
+    Fee: (it) => sum(it.fee),
+  }, { key, whenEmpty: "None so far" }));
+}
