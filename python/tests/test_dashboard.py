@@ -37,8 +37,9 @@ def panel(page, title):
 
 def rows(page, title):
     """Each row of a panel by heading, with sums of dollars exact."""
-    read = """rows => rows.map(row => Object.fromEntries([...row.cells].map(cell =>
-        [cell.dataset.label, cell.querySelector("[title^='$'], [title^='-$']")?.title ?? cell.textContent])))"""
+    read = """rows => rows.map(row => Object.fromEntries([...row.cells].map(cell => [
+        cell.dataset.label, cell.querySelector("[title*='$']")?.title ?? cell.textContent,
+    ])))"""
     return panel(page, title).locator("tbody tr").evaluate_all(read)
 
 

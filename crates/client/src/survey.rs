@@ -140,31 +140,13 @@ pub(crate) fn link_to(view: &LedgerView, peer: LedgerId) -> Option<&LinkView> {
     view.links.iter().find(|link| link.peer == peer)
 }
 
-impl Ledger {
-    /// What each replica says of itself, asked during `work`. If that finds that replicas have been
-    /// replaced, their successors are asked instead.
-    pub async fn statuses_beside<T>(
-        &self,
-        within: Duration,
-        work: impl Future<Output = T>,
-    ) -> (T, Vec<(Endpoint, Result<ReplicaStatus>)>) {
-        let asked = self.endpoints();
-        let (done, mut statuses) = join(work, self.statuses(within)).await;
-        let current = self.endpoints();
-        if current != asked {
-            statuses = self.statuses(within).await;
-        }
-        (done, current.into_iter().zip(statuses).collect())
-    }
-}
-
 async fn survey_ledger(
     ledger: &Ledger,
     within: Duration,
 ) -> (LedgerSurvey, Option<Box<LedgerView>>) {
-    let ((reading, view), replicas) =
-        ledger.statuses_beside(within, read(ledger, within, ledger.overview())).await;
-    let (endpoints, statuses): (Vec<_>, Vec<_>) = replicas.into_iter().unzip();
+    let ((reading, view), statuses) =
+        join(read(ledger, within, ledger.overview()), ledger.current_statuses(within)).await;
+    let (endpoints, statuses): (Vec<_>, Vec<_>) = statuses.into_iter().unzip();
     let leaders = statuses.iter().flatten().filter(|status| status.role == Role::Leader);
     let leader = leaders.max_by_key(|status| status.term).map(|status| status.replica);
     let replicas =

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{At, Client, Ledger};
-use futures::future::{join, join_all, join4};
+use futures::future::{join_all, join3, join4};
 use serde::Serialize;
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -136,13 +136,13 @@ impl LedgerFacts {
         };
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
-        let ((overview, supply), statuses) =
-            ledger.statuses_beside(wait, join(within(wait, timed), supply)).await;
+        let (overview, supply, statuses) =
+            join3(within(wait, timed), supply, ledger.current_statuses(wait)).await;
         Self {
             name: ledger.name().to_owned(),
             replicas: statuses
                 .into_iter()
-                .map(|(_, status)| status.map_err(|error| error.to_string()))
+                .map(|(_, it)| it.map_err(|error| error.to_string()))
                 .collect(),
             clock_error: overview
                 .as_ref()

@@ -4,9 +4,11 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Command, Deployment, Event, Height, LedgerId, Message, Outcome, Query,
-    Refusal, Version, View,
+    BlockInfo, Bound, Command, Deployment, Event, FreezeCause, Height, LedgerId, Message, Outcome,
+    Query, Refusal, Repair, Version, View,
 };
+
+use crate::recovery::survives_repair;
 
 /// The business of one kind of ledger.
 ///
@@ -67,6 +69,8 @@ pub struct Context {
     pub held: bool,
     /// The links, after this block's proofs, in order of ledger.
     pub peers: Vec<Peer>,
+    /// The halves of repairs that have run in this block, before its proofs.
+    pub repairs: Vec<Repair>,
     pub events: Vec<Event>,
     pub sent: Vec<(LedgerId, Message)>,
 }
@@ -78,7 +82,7 @@ pub struct Work {
     pub commands: u32,
     /// Newly proven messages.
     pub messages: u32,
-    /// The resting orders that instructions met or removed.
+    /// The resting orders that instructions met or removed, and the claims that releases seized.
     pub matching: u32,
     /// What nobody sent a command for. The block's allowance limits it.
     pub background: u32,
@@ -88,6 +92,8 @@ pub struct Work {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Peer {
     pub ledger: LedgerId,
+    pub state: LinkState,
+    /// It is fresh only if the link was open as the block began.
     pub bound: Bound,
     /// Whether so much is waiting on the link that new locks and releases must be refused.
     pub backlogged: bool,
@@ -95,6 +101,15 @@ pub struct Peer {
     pub backlog: u64,
     /// The greatest height that the peer has signed for, even if earlier messages still wait.
     pub seen: Height,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LinkState {
+    #[default]
+    Open,
+    Frozen,
+    /// At the venue: its half of a repair has run, and the peer's statement has yet to end.
+    Restating,
 }
 
 impl Context {
@@ -106,8 +121,33 @@ impl Context {
         self.events.push(event);
     }
 
-    /// Queues `message` for `destination`, which must be a peer.
+    /// Queues `message` for `destination`, which must be a peer. On a link that is not open it is
+    /// dropped, since the repair's statement will make up for it.
     pub fn send(&mut self, destination: LedgerId, message: Message) {
-        self.sent.push((destination, message));
+        if self.require_open(destination).is_ok() || survives_repair(&message) {
+            self.sent.push((destination, message));
+        }
+    }
+
+    pub fn require_open(&self, ledger: LedgerId) -> Result<(), Refusal> {
+        match self.peer(ledger) {
+            Some(peer) if peer.state != LinkState::Open => Err(Refusal::LinkFrozen { ledger }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Opens the link with `ledger`, whose statement is being applied.
+    pub fn accept_statement(&mut self, ledger: LedgerId) {
+        self.set_state(ledger, LinkState::Open);
+    }
+
+    /// Freezes the link with `ledger` again, because its statement would move too much cash.
+    pub fn refuse_statement(&mut self, ledger: LedgerId) {
+        self.set_state(ledger, LinkState::Frozen);
+        self.emit(Event::Frozen { peer: ledger, cause: FreezeCause::PastLimit });
+    }
+
+    fn set_state(&mut self, ledger: LedgerId, state: LinkState) {
+        self.peers.iter_mut().filter(|it| it.ledger == ledger).for_each(|it| it.state = state);
     }
 }

@@ -10,6 +10,7 @@ pub mod files;
 pub mod founding;
 pub mod machine;
 pub mod proposal;
+pub mod rehearsal;
 pub mod repair;
 
 pub use card::Card;

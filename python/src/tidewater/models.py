@@ -182,6 +182,8 @@ class Account(Model):
     positions: list[Position]
     claims: list[Claim]
     orders: list[OpenOrder]
+    fired: list[int] = []
+    """The ids of the stops and take-profits that have fired, and are still trying to fill."""
     cancel_at: int | None
     written_down: Decimal = Decimal(0)
     """What write-downs have taken from it, and the insurance fund has not yet repaid."""
