@@ -122,25 +122,25 @@ def test_the_page_says_what_the_doctor_says(cluster, page):
 
 def test_a_liquidation_and_its_seizures_show_as_in_the_statement(cluster, page):
     (key, loser), (_, maker) = cluster.trader(), cluster.trader(locked=10_000)
-    cluster.mint("FERRO", key, 160)
-    for amount in (20, 140):
+    cluster.mint("FERRO", key, 140)
+    for amount in (20, 120):
         loser.wait_for_credit(loser.lock("FERRO", amount, "24h"))
     eth = loser.market("ETH")
     patiently(maker.order, orders.place(eth, "sell", 10, 100))
     patiently(loser.order, orders.place(eth, "buy", 10))
-    patiently(maker.order, orders.place(eth, "buy", 10, 90))
+    patiently(maker.order, orders.place(eth, "buy", 10, 88))
     show_account(cluster, page, key)
     expect(panel(page, "Positions")).to_contain_text("ETH10$100.00$100.00")
 
-    cluster.marks["ETH"] = "90"
-    eventually(lambda: not loser.account().positions and loser.margin().balance == 0)
+    cluster.marks["ETH"] = "88"
+    eventually(lambda: not loser.account().positions)
     del cluster.marks["ETH"]
     shown = assert_history_equals_the_statement(page, loser)
     closes = [(realised, fee) for kind, realised, fee, _ in shown if kind == "liquidation"]
-    assert [sum(column) for column in zip(*closes, strict=True)] == [-100, 9]
+    assert [sum(column) for column in zip(*closes, strict=True)] == [-120, Decimal("8.8")]
 
     # The first lien has been emptied, and its seizure is still there.
-    expect(panel(page, "Seizures")).to_contain_text("$109.45 of debt was paid in all")
+    expect(panel(page, "Seizures")).to_contain_text("$120.45 of debt was paid in all")
     stated = [
         it for it in csv.DictReader(loser.statement().splitlines()) if it["kind"] == "seizure"
     ]
@@ -164,7 +164,7 @@ def test_a_payout_an_extension_and_a_refusal_have_their_details(cluster, page):
     eventually(lambda: not loser.collateral().liens)
     patiently(winner.payout, "SALT", 25)
     lien = winner.extend(winner.account().claims[0].lien, "48h")
-    patiently(winner.order, orders.place(0, "buy", 1, 96, kind="post_only"))
+    patiently(winner.order, orders.place(0, "buy", 15, 96, kind="post_only"))
     winner.release_at_home(lien.id, 200, within="5m")
     winner.approve_agent(agent := SecretKey.generate().public, "1h")
 
@@ -174,7 +174,7 @@ def test_a_payout_an_extension_and_a_refusal_have_their_details(cluster, page):
     expect(history).to_contain_text("payout arrived25 SALT")
     until = rf"{lien.id}, until height {lien.expiry:,} \(about {time} UTC\)"
     expect(history).to_contain_text(re.compile(f"lien extended{until}"))
-    expect(history).to_contain_text(re.compile(f"release refused{lien.id}: ."))
+    expect(history).to_contain_text(re.compile(f"release refused{lien.id}: .* of margin is needed"))
     expect(panel(page, "Open orders")).to_contain_text("post-only")
     expect(panel(page, "Agents")).to_contain_text(agent)
     assert assert_history_equals_the_statement(page, winner)[-1] == ("payout", None, None, -25)
