@@ -1,7 +1,7 @@
 //! The one binary. Each subcommand is a file in `commands`.
 
 mod api_address;
-mod build_check;
+mod arithmetic;
 mod commands;
 mod failure;
 mod output;
@@ -54,10 +54,9 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command, output: Output) -> Outcome {
-    build_check::require_overflow_checks()?;
     cluster::die_with_supervisor()?;
     service::allow_many_connections()?;
-    service::start_logging(output);
+    let _flushes_logs = service::start_logging(output, command.is_server());
     let runtime = match command.threads() {
         1 => tokio::runtime::Builder::new_current_thread().enable_all().build()?,
         threads => tokio::runtime::Builder::new_multi_thread()
@@ -65,5 +64,10 @@ fn run(command: Command, output: Output) -> Outcome {
             .enable_all()
             .build()?,
     };
-    runtime.block_on(command.run(output))
+    runtime.block_on(async {
+        if command.is_server() {
+            service::ignore_hangups()?;
+        }
+        command.run(output).await
+    })
 }

@@ -91,7 +91,10 @@ impl Evidence {
 fn describe(end: &End, peer: &End) -> String {
     let (name, peer_name) = (end.ledger.name(), peer.ledger.name());
     let Some(freeze) = &end.link.frozen else {
-        return if end.link.lane_epoch > peer.link.lane_epoch {
+        // A restore can take the peer back to before a repair that ended long ago.
+        let went_back =
+            peer.link.frozen.as_ref().is_some_and(|it| it.cause == FreezeCause::Restored);
+        return if end.link.lane_epoch > peer.link.lane_epoch && (end.link.restating || !went_back) {
             format!("{name} has run its half of a repair, and {peer_name} has not.")
         } else if end.link.restating {
             format!(
