@@ -15,7 +15,7 @@ pub enum Error {
     /// A gateway's clock would have given the command a late deadline, so nothing was signed.
     #[error(
         "the gateway says that the clock of {ledger} is {ahead} ahead of this machine's, so nothing \
-         was signed; set this machine's clock, or use another gateway or none"
+         was signed; set this machine's clock, or allow more skew if the ledger truly runs ahead"
     )]
     ClockAhead { ledger: String, ahead: Span },
     /// The command may have run, or may yet. Submit `signed` again to find out: it cannot run twice.

@@ -86,7 +86,7 @@ impl Ends<'_> {
         Some(Finding::error(
             "link_stale",
             format!("the link with {home} is stale, so its collateral backs no new risk"),
-            format!("start `tidewater relay`, of this version. {then}"),
+            format!("start `tidewater relay`. It must be of this version. {then}"),
         ))
     }
 

@@ -29,6 +29,10 @@ pub struct Target {
     /// Go through a gateway's binary stream. Off loopback, its key is needed too
     #[arg(long, env = "TIDEWATER_GATEWAY", value_name = "[KEY@]HOST:PORT", display_order = 801)]
     pub gateway: Option<Endpoint>,
+    /// Through a gateway: sign nothing if a ledger's clock is said to be further ahead of this one
+    #[arg(long, env = "TIDEWATER_CLOCK_SKEW_MAX", value_name = "DURATION", display_order = 802)]
+    #[arg(default_value_t = Options::default().clock_skew_max)]
+    clock_skew_max: Span,
 }
 
 impl DeploymentFile {
@@ -58,19 +62,19 @@ impl DeploymentFile {
 
     /// A client that talks to the replicas themselves.
     pub fn connect(&self) -> Outcome<Client> {
-        self.connect_through(None)
+        self.connect_with(Options::default())
     }
 
-    fn connect_through(&self, gateway: Option<Endpoint>) -> Outcome<Client> {
-        let options =
-            Options { gateway, deadline: DEADLINE, patience: PATIENCE, ..Options::default() };
+    fn connect_with(&self, options: Options) -> Outcome<Client> {
+        let options = Options { deadline: DEADLINE, patience: PATIENCE, ..options };
         Ok(Client::with_options(Host::real(), self.read()?, options))
     }
 }
 
 impl Target {
     pub fn connect(&self) -> Outcome<Client> {
-        self.deployment.connect_through(self.gateway.clone())
+        let (gateway, clock_skew_max) = (self.gateway.clone(), self.clock_skew_max);
+        self.deployment.connect_with(Options { gateway, clock_skew_max, ..Options::default() })
     }
 }
 

@@ -336,7 +336,7 @@ class AsyncClient:
         if self._clock_skew_max is not None and ahead > self._clock_skew_max:
             raise FalseAnswer(
                 f"the gateway says that the clock of ledger {ledger} is {ahead / 1e6:.1f} s ahead"
-                " of this machine's; set this machine's clock, or use another gateway"
+                " of this machine's; set this clock, or raise `clock_skew_max` if that is true"
             )
 
     async def _move(self, asset: str | int, kind: str, amount: Number, **fields: str) -> Json:

@@ -127,6 +127,9 @@ async fn a_later_listing_reaches_the_file_and_moves_while_the_venue_is_down() {
         rig.shell.text(&format!("transfer GOLD 3 --to {} {file}", bob.key())).await;
     }
     assert_eq!(bob.free(gold).await, Ok(Amount::whole(6)));
+    rig.shell.text("lock GOLD 10 --life 3h").await;
+    let asked = rig.shell.text("release 1-1 --at-home").await;
+    assert!(asked.contains("Lien 1-1 returns by itself in 2h 5"), "{asked}");
     let message = rig.shell.fails("cancel --all --market DOGE", 1, "unreachable").await;
     assert!(message.contains("operator refresh"), "{message}");
 }
@@ -146,7 +149,11 @@ async fn a_clock_that_is_far_ahead_gets_nothing_signed() {
         let error = alice.transfer(SALT, Key::FUND, Amount::whole(1)).await.unwrap_err();
         assert_eq!(error.code(), "clock_ahead");
     }
+    rig.shell.text("keys new").await;
+    let cancel = format!("cancel --all --gateway {}", liar.address);
+    rig.shell.fails(&cancel, 1, "clock_ahead").await;
     assert_eq!(*liar.commands.lock().unwrap(), []);
+    rig.shell.fails(&format!("{cancel} --clock-skew-max 31days"), 1, "deadline_too_far").await;
 }
 
 #[tokio::test]

@@ -169,7 +169,10 @@ async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
         printed.lines().any(|it| it.starts_with("issuer of SALT") && it.contains(&issuer)),
         "{printed}"
     );
-    becomes(vec!["link_frozen".to_owned()], || findings(&rig.shell, "")).await;
+    let expected = ["link_frozen", "claim_unbacked"].map(String::from).to_vec();
+    becomes(expected, || findings(&rig.shell, "")).await;
+    let unbacked = format!("on {lost} of {} (9 claimed, 0 locked", cyd.key());
+    assert!(String::from_utf8(rig.shell.run("doctor").await.stdout).unwrap().contains(&unbacked));
     let refused = bob.lock(SALT, Amount::whole(69), DAY).await.unwrap_err();
     assert_eq!(refused.code(), "link_frozen");
     rig.shell.fails("audit", 1, "awaiting_repair").await;
@@ -182,6 +185,7 @@ async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
     assert!(bob.lock(SALT, Amount::whole(69), DAY).await.unwrap().id.serial > lost.serial);
     becomes(Amount::whole(69), || claimed(&bob)).await;
     rig.link_becomes_fresh(true).await;
+    becomes(vec!["repair_differences".to_owned()], || findings(&rig.shell, "")).await;
     let audit = rig.shell.text("audit").await;
     let loss = format!("{}'s claim on lien {lost} was 9 of asset 0, and is 0.", cyd.key());
     assert!(audit.contains(&loss) && audit.ends_with("The audit is clean."), "{audit}");
