@@ -1,5 +1,6 @@
 //! The one binary. Each subcommand is a file in `commands`.
 
+mod api_address;
 mod arithmetic;
 mod commands;
 mod failure;
