@@ -26,6 +26,7 @@ pub struct Auditor {
     money: Option<Money>,
     findings: Findings,
     causes: Vec<SeizureCause>,
+    is_finishing: bool,
 }
 
 /// One ledger, apart from its money.
@@ -102,6 +103,7 @@ impl Auditor {
             money: Some(Money::new(deployment)),
             findings: Findings::new(deployment.ledgers.iter().map(|it| it.name.clone()).collect()),
             causes: vec![],
+            is_finishing: false,
         }
     }
 
@@ -164,6 +166,8 @@ impl Auditor {
     /// Ends the audit. Each ledger's records must have been given up to a block that was read
     /// linearizably after the last acknowledgement: one that names a later block is lost.
     pub fn finish(mut self) -> Report {
+        self.is_finishing = true;
+        self.advance();
         let awaited: Vec<_> = self
             .deployment
             .ledger_ids()
@@ -292,7 +296,8 @@ impl Auditor {
         let (record, _) = self.ledgers[id.index()].queue.front()?;
         let is_ahead = |checkpoint: &&Checkpoint| {
             let source = self.ledgers.get(checkpoint.source.index());
-            source.is_some_and(|it| it.executed < it.chain.last_kept_of(checkpoint))
+            source
+                .is_some_and(|it| it.executed < it.chain.needed_for(checkpoint, !self.is_finishing))
         };
         let awaited = checkpoints(record).find(is_ahead)?;
         Some((awaited.source, awaited.block))

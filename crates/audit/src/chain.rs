@@ -13,6 +13,8 @@ use crate::{Check, Moment, Reading};
 /// Blocks are remembered for at least this long, and so are this many.
 const KEPT_FOR: Duration = Duration::from_secs(120);
 const KEPT_BLOCKS_MIN: usize = 1 << 15;
+/// Far more blocks than a log holds beyond those that have committed.
+const UNCOMMITTED_BLOCKS_MAX: u64 = 4_096;
 
 /// A restore or an override skips about a million terms, which elections never do.
 pub fn is_restore_between(earlier_term: u64, later_term: u64) -> bool {
@@ -75,7 +77,7 @@ pub struct Chain {
     /// After a gap nothing can be modelled, so later records are only counted.
     broken: bool,
     /// For each restore: the last block that it surely kept, and a block that came after it.
-    restores: Vec<(u64, BlockInfo)>,
+    restores: Vec<(BlockInfo, BlockInfo)>,
     /// The block of the exported state that it starts from, or zero.
     exported: u64,
 }
@@ -107,7 +109,7 @@ impl Chain {
         *self = Self {
             blocks: [Summary { info: at, seen, echo: None, fingerprint }].into(),
             forgotten_through: at.number,
-            restores: vec![(at.number, at)],
+            restores: vec![(at, at)],
             exported: at.number,
             ..Self::new(self.ledger, self.pace)
         };
@@ -115,17 +117,25 @@ impl Chain {
 
     /// Whether a checkpoint is of a block that a restore lost, or that an exported state includes.
     pub fn is_out_of_sight(&self, checkpoint: &Checkpoint) -> bool {
-        let kept = self.last_kept_of(checkpoint);
-        kept < checkpoint.block || kept <= self.exported && self.exported > 0
+        self.last_kept_before(checkpoint).is_some()
+            || (1..=self.exported).contains(&checkpoint.block)
     }
 
-    /// A checkpoint's block, or if a restore lost that, the last block before it that was kept.
-    pub fn last_kept_of(&self, checkpoint: &Checkpoint) -> u64 {
-        let later = self
-            .restores
-            .iter()
-            .filter(|(_, after)| precedes(checkpoint.term, checkpoint.stamp, *after));
-        later.map(|(kept, _)| *kept).fold(checkpoint.block, u64::min)
+    /// If a restore lost a checkpoint's block, the last block that it kept. A backup may end in
+    /// blocks that a later term overwrote, so a lost block need not have a higher number.
+    fn last_kept_before(&self, &Checkpoint { block, term, stamp, .. }: &Checkpoint) -> Option<u64> {
+        let lost_it = |(kept, after): &&(BlockInfo, BlockInfo)| {
+            precedes(term, stamp, *after) && (block > kept.number || term > kept.term)
+        };
+        self.restores.iter().filter(lost_it).map(|(kept, _)| kept.number).min()
+    }
+
+    /// The block that must be executed before a checkpoint can be judged. One from a later term than
+    /// any block so far may yet turn out to be lost, and is waited for while there is `patience`.
+    pub fn needed_for(&self, checkpoint: &Checkpoint, patience: bool) -> u64 {
+        let is_early = self.newest().is_some_and(|newest| newest.term < checkpoint.term);
+        let wait = if is_early && patience { UNCOMMITTED_BLOCKS_MAX } else { 0 };
+        self.last_kept_before(checkpoint).unwrap_or(checkpoint.block.saturating_add(wait))
     }
 
     pub fn newest(&self) -> Option<BlockInfo> {
@@ -237,7 +247,7 @@ impl Chain {
         }
         let (last, last_seen) = last.unwrap_or((info, at));
         if is_restore_between(last.term, info.term) {
-            self.restores.push((last.number, info));
+            self.restores.push((last, info));
             out.report.restores.push(out.place(self.ledger, last.number));
         }
         self.check_time(last, info, out);

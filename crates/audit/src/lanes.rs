@@ -196,10 +196,8 @@ impl Lanes {
             };
             match (lane.waiting.pop_front_if(is_true), applied) {
                 (Some((_, message)), _) => arrived.push((source, message)),
-                (None, Ok(message))
-                    if cursor <= position && position < first
-                        || unseen && lane.at(position).is_none() =>
-                {
+                (None, Ok(message)) if unseen || (cursor..first).contains(&position) => {
+                    lane.waiting.pop_front_if(|_| position == first);
                     arrived.push((source, message))
                 }
                 (None, applied) => out.violate(

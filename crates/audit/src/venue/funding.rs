@@ -134,8 +134,11 @@ impl Venue {
         if self.is_v1() || self.block.follows_outage || self.sweep.pause == Some(Pause::Restored) {
             return;
         }
+        // A change of terms does not move the settlement that is next.
         let interval = self.world.terms.settlement_interval.min(RATE_PERIOD);
-        let longest = interval.0.saturating_mul(2) + self.world.protocol.stale_after.0;
+        let before = if self.block.settles { interval } else { self.longest_interval };
+        self.longest_interval = interval.max(before);
+        let longest = self.longest_interval.0 * 2 + self.world.protocol.stale_after.0;
         for market in self.world.markets() {
             let priced = Priced::Market { market };
             let is_open = self.world.scene.mark(market) > Price::ZERO

@@ -84,6 +84,8 @@ pub struct Venue {
     booked: Wide,
     /// The most that rounding may have taken from payments of funding, and not yet given the fund.
     funding_dust: Wide,
+    /// The longest settlement interval that has been in force since the last settlement.
+    longest_interval: Span,
     doubts: Doubts,
     reduce_only: BTreeSet<MarketId>,
     /// Liquidations are free until this stamp.
@@ -179,6 +181,7 @@ impl Venue {
             deposits: BTreeMap::new(),
             wanted: BTreeMap::new(),
             funding_dust: ZERO,
+            longest_interval: Span(0),
             doubts: Doubts::default(),
             reduce_only: BTreeSet::new(),
             free_until: Stamp(0),

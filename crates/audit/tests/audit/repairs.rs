@@ -201,3 +201,28 @@ fn a_link_may_be_suspended_in_the_block_of_its_repair() {
     world.submit(signed.into()).unwrap();
     assert_eq!(world.tape.audit().violations, []);
 }
+
+/// The backup ends in a lock that had not committed, and that a later leader overwrote with another.
+#[test]
+fn a_restore_may_keep_a_block_that_the_lost_history_had_overwritten() {
+    let mut world = World::found(Span::hours(1));
+    world.mint(DOLLARS, &trader("owner"), 100);
+    let lock =
+        |units| Action::Lock { asset: DOLLARS, amount: Amount::whole(units), life: Span::hours(1) };
+    let committed = world.collateral[0].clone();
+    world.run(FIRST, &trader("owner"), lock(30)).unwrap();
+    let (backup, tail) = (world.back_up(FIRST), world.tape.records.pop().unwrap());
+
+    world.collateral[0] = committed;
+    world.collateral[0].now.term += 1;
+    world.run(FIRST, &trader("owner"), lock(70)).unwrap();
+    *world.tape.records.last_mut().unwrap() = tail;
+    let proofs = world.collateral[0].proofs_for(&world.venue, URGENT_LANE);
+    world.commit_at_venue(proofs, vec![]);
+    world.restore(&backup);
+    world.repair(FIRST, NO_LIMIT);
+    let report = world.tape.audit();
+    assert_eq!(report.violations, []);
+    let cut: Vec<_> = differences(&report).iter().map(|it| (it.booked, it.stated)).collect();
+    assert_eq!(cut, [(Amount::whole(70), Amount::whole(30))]);
+}

@@ -117,7 +117,7 @@ impl World {
         }
     }
 
-    fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) {
+    pub fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) {
         let block = Block { allowance: self.allowance, ..self.venue.block(proofs, commands) };
         commit(&mut self.venue, block, &mut self.moment, &mut self.tape);
     }
