@@ -3,6 +3,7 @@
 mod abuse;
 mod amendments;
 mod caps;
+mod crashes;
 mod desk;
 mod examples;
 mod faults;
@@ -22,6 +23,7 @@ mod releases;
 mod shadow;
 mod stops;
 mod sweeps;
+mod upgraded_orders;
 mod usual;
 mod work;
 mod write_downs;
