@@ -50,6 +50,10 @@ impl Venue {
         }
         if was_v1 && !self.is_v1() {
             self.premiums = Premiums::default();
+            // At the upgrade every price is old until an event says otherwise.
+            for priced in self.world.priced() {
+                self.doubts.declare(priced, Some(Doubt::Old), block.stamp);
+            }
         }
     }
 

@@ -117,6 +117,11 @@ impl World {
         self.markets.iter().flatten().map(|listed| listed.terms.id)
     }
 
+    pub fn priced(&self) -> impl Iterator<Item = Priced> {
+        let assets = self.assets.keys().map(|&asset| Priced::Asset { asset });
+        self.markets().map(|market| Priced::Market { market }).chain(assets)
+    }
+
     pub fn asset(&self, asset: AssetId) -> Option<&Asset> {
         self.assets.get(&asset)
     }

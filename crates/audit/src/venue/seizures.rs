@@ -166,7 +166,7 @@ impl Venue {
         {
             out.violate(
                 Check::SeizedTooMuch,
-                format_args!("{lien} was seized before {earlier}, which expires first"),
+                format_args!("{lien} was seized before {earlier}, whose turn comes first"),
             );
         }
     }

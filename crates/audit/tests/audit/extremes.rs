@@ -83,6 +83,31 @@ fn a_payout_is_cut_when_cash_and_pool_are_in_the_trillions() {
     assert_eq!(world.tape.audit().violations, []);
 }
 
+/// No event says that the upgrade has put every price in doubt.
+#[test]
+fn a_lapse_seizes_at_old_prices_just_after_an_upgrade() {
+    let mut world = World::found_with(Version::V1, |it| it.markets[0].taker_fee = Rate(10_000));
+    let [debtor, other] = ["debtor", "other"].map(trader);
+    world.lock(&debtor, DOLLARS, 5_000, Span::hours(1));
+    world.lock(&debtor, COINS, 100, Span::seconds(8));
+    world.lock(&other, DOLLARS, 5_000, Span::hours(1));
+    world.pass(2);
+    world.trade(&debtor, &other, 100);
+    world.trade(&other, &debtor, 100);
+    world.reporting = false;
+    world.pass(25);
+    [VENUE, FIRST, SECOND].into_iter().for_each(|ledger| world.upgrade(ledger));
+    world.pass(25);
+    assert_eq!(
+        count(
+            &mut world,
+            |it| matches!(it, Event::Seizure { seizure, .. } if seizure.asset == COINS)
+        ),
+        1
+    );
+    assert_eq!(world.tape.audit().violations, []);
+}
+
 #[test]
 fn a_debtors_worthless_dust_lapses() {
     for version in BOTH {

@@ -11,7 +11,7 @@ use crate::tape::audit;
 use crate::world::*;
 
 const STEPS: usize = 1_200;
-const THREADS: usize = 8;
+const THREADS: usize = 4;
 
 struct Chaos {
     world: World,
@@ -232,7 +232,6 @@ fn audit_seed(seed: u64) -> Result<Coverage, String> {
             chaos.world.read_all(&keys);
         }
     }
-    dump(&chaos);
     let (whole, resumed) = (chaos.world.tape.audit(), chaos.world.tape.audit_from(&states));
     require_clean(seed, &whole, "its founding")?;
     require_clean(seed, &resumed, "exported states")?;
@@ -272,8 +271,6 @@ fn audit_disasters(seed: u64) -> Result<Coverage, String> {
     let world = &mut chaos.world;
     (world.relayed, world.allowance) = ([(true, true); 2], Block::ALLOWANCE_USUAL);
     world.pass(5);
-    dump(&chaos);
-    let world = &chaos.world;
     let (whole, followed) =
         (world.tape.audit(), audit(&world.tape.deployment, world.as_followed()));
     require_clean(seed, &whole, "its founding")?;
@@ -286,43 +283,6 @@ fn require_clean(seed: u64, report: &Report, start: &str) -> Result<(), String> 
         Some(first) => Err(format!("seed {seed}, from {start}: {first}")),
         None if report.is_whole() => Ok(()),
         None => Err(format!("seed {seed}, from {start}: {report}")),
-    }
-}
-
-fn dump(chaos: &Chaos) {
-    if let Ok(blocks) = std::env::var("DUMP") {
-        let (from, to) = blocks.split_once('-').unwrap();
-        for (id, _, r) in chaos
-            .world
-            .tape
-            .records
-            .iter()
-            .filter(|it| it.0.0 == std::env::var("L").map_or(0, |it| it.parse().unwrap()))
-        {
-            if (from.parse().unwrap()..=to.parse().unwrap()).contains(&r.number) {
-                eprintln!(
-                    "== {id} {} {:?} {:?} allowance {}",
-                    r.number, r.block.version, r.block.stamp, r.block.allowance
-                );
-                r.block
-                    .commands
-                    .iter()
-                    .zip(&r.effects.receipts)
-                    .filter(|it| !matches!(it.0.command.action, Action::Report { .. }))
-                    .for_each(|it| {
-                        eprintln!(
-                            "  > {} {:?} {:?}",
-                            it.0.command.signer, it.0.command.action, it.1.outcome
-                        )
-                    });
-                r.effects
-                    .events
-                    .iter()
-                    .filter(|it| !matches!(it, Event::Level { .. }))
-                    .for_each(|it| eprintln!("  {it:?}"));
-                r.effects.sent.iter().for_each(|it| eprintln!("  {it:?}"));
-            }
-        }
     }
 }
 
@@ -339,15 +299,8 @@ fn random_histories_are_clean_through_restores_and_repairs() {
 /// `AUDIT_SEEDS=500` runs more.
 fn audit_seeds(audit_seed: fn(u64) -> Result<Coverage, String>) {
     let seeds = std::env::var("AUDIT_SEEDS").map_or(24, |count| count.parse().unwrap());
-    let only: Option<u64> = std::env::var("SEED").ok().map(|it| it.parse().unwrap());
     let results: Vec<_> = std::thread::scope(|scope| {
-        let share = |first| {
-            (first..seeds)
-                .step_by(THREADS)
-                .filter(|it| only.is_none_or(|o| o == *it))
-                .map(audit_seed)
-                .collect::<Vec<_>>()
-        };
+        let share = |first| (first..seeds).step_by(THREADS).map(audit_seed).collect::<Vec<_>>();
         let threads: Vec<_> =
             (0..THREADS as u64).map(|it| scope.spawn(move || share(it))).collect();
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()

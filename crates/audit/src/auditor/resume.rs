@@ -1,0 +1,108 @@
+//! Starting after the founding: from a model that an earlier audit saved, or from an exported state.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::*;
+
+use super::{ANY_ECHO, Auditor, Followed};
+use crate::bounds::Knowledge;
+use crate::chain::Chain;
+use crate::commands::Commands;
+use crate::money::Money;
+use crate::{Check, Moment};
+
+/// What [`Auditor::model`] encodes.
+#[derive(BorshDeserialize)]
+pub(crate) struct Model(Vec<Followed>, Money);
+
+impl Model {
+    /// Reads the model that version 1 saved.
+    pub(crate) fn read_v1(deployment: &Deployment, bytes: &mut &[u8]) -> io::Result<Self> {
+        let mut ledgers = vec![];
+        for _ in 0..u32::deserialize(bytes)? {
+            let chain = Chain::read_v1(bytes)?;
+            let (signers, knowledge, echo, queue, executed) = BorshDeserialize::deserialize(bytes)?;
+            let (commands, importing, early) = Default::default();
+            ledgers.push(Followed {
+                chain,
+                commands,
+                signers,
+                knowledge,
+                echo,
+                queue,
+                executed,
+                importing,
+                early,
+            });
+        }
+        Ok(Self(ledgers, Money::read_v1(deployment, bytes)?))
+    }
+}
+
+impl Auditor {
+    /// The model, for a later audit to go on from. There is none once a promise is broken or money
+    /// has gone unchecked, so an audit that resumes and is clean speaks for all that came before.
+    pub(crate) fn model(&self) -> Option<impl BorshSerialize> {
+        let is_sound = self.report().is_clean()
+            && self.report().partial.is_empty()
+            && self.ledgers.iter().all(|ledger| ledger.importing.is_none());
+        let money = self.money.as_ref().filter(|_| is_sound)?;
+        Some((&self.ledgers, money))
+    }
+
+    pub(crate) fn resume(deployment: &Deployment, Model(mut ledgers, money): Model) -> Self {
+        let waiting = ledgers.iter_mut().flat_map(|ledger| &mut ledger.queue);
+        waiting.for_each(|(_, seen)| *seen = Moment::default());
+        Self { ledgers, money: Some(money), ..Self::new(deployment) }
+    }
+
+    /// Takes a page of an exported state.
+    pub(super) fn import(&mut self, id: LedgerId, at: BlockInfo, mut page: &[u8]) {
+        let (ledger, out) = (&mut self.ledgers[id.index()], self.findings.at(id, at.number));
+        if ledger.importing.replace(at) != Some(at) {
+            out.count().unchecked += (ledger.queue.len() + ledger.early.len()) as u64;
+            ledger.chain.restart(at);
+            (ledger.queue, ledger.early) = Default::default();
+            ledger.commands = Commands::after(at.number);
+            (ledger.executed, ledger.echo) = (at.number, Some(ANY_ECHO));
+            self.money.iter_mut().for_each(|money| money.restart(&self.deployment, id));
+        }
+        if page.is_empty() {
+            ledger.importing = None;
+            out.report.states.push(out.place(id, at.number));
+            if let Some(money) = &mut self.money {
+                money.finish_import(id);
+                let name = out.name(id);
+                out.report.partial.retain(|partial| *partial != name);
+            }
+            return self.advance();
+        }
+        while !page.is_empty() {
+            let Ok((query, view)) = BorshDeserialize::deserialize(&mut page) else {
+                return self.findings.violate(Check::MalformedRecord, "its state cannot be read");
+            };
+            if let View::Ledger(overview) = &view {
+                self.import_overview(id, at, overview);
+            }
+            if let Some(money) = &mut self.money {
+                money.import(id, at, query, view, &mut self.findings);
+            }
+        }
+    }
+
+    fn import_overview(&mut self, id: LedgerId, at: BlockInfo, overview: &LedgerView) {
+        self.ledgers[id.index()].signers.import(overview);
+        for link in overview.links.iter().filter(|_| id == LedgerId::VENUE) {
+            if let Some(peer) = self.ledgers.get_mut(link.peer.index()) {
+                peer.knowledge = Knowledge::import(link, at);
+            }
+        }
+        for restore in &overview.restores {
+            let place = self.findings.place(id, restore.kept);
+            if !self.findings.report.restores.contains(&place) {
+                self.findings.report.restores.push(place);
+            }
+        }
+    }
+}
