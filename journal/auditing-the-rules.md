@@ -23,7 +23,7 @@ was the hardest, because a mild breach seldom lasts. At first any change to an a
 Only a close does now.
 
 What failed: a bankruptcy price rounds by a micro-dollar a contract, and the error falls on the last small fill, so a tolerance
-taken from what was left raised 8 false alarms in the first 150 seeds. It is taken when the close begins.
+taken from what was left raised at least 8 false alarms in the first 150 seeds. It is taken when the close begins.
 
 ## Starting again from a state
 
