@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use cluster::keys;
+use doctor::{LedgerFacts, blockers_to_stopping};
 use futures::future::join_all;
-use operations::doctor::{LedgerFacts, blockers_to_stopping};
 use operations::{Card, files};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
