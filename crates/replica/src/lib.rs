@@ -11,18 +11,26 @@
 //! | `sign` | Signs checkpoints, gathers certificates, and compares states with the peers |
 //! | `records` | Keeps what each block did, for the audit and the history |
 //!
+//! `execute` publishes its progress and knows no reader, and `routes` passes that and the peers'
+//! notes on. `tests/replica/imports.rs` says which module may import which.
+//!
 //! Everything runs on a [`host::Host`], so the simulator runs this very code.
 
 mod config;
+mod connection;
 mod error;
 mod execute;
 mod fair;
+mod fingerprint;
 mod lead;
 pub mod limits;
+mod metrics;
 mod monitor;
 mod node;
 mod notices;
+mod peers;
 mod records;
+mod routes;
 mod run;
 mod serve;
 mod sign;

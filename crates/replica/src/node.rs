@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use wire::{Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Stamp};
 
 use crate::execute::Head;
-use crate::monitor::Metrics;
+use crate::metrics::Metrics;
 use crate::{Config, config};
 
 /// How long a [barrier](Node::barrier) may wait for a leader and for execution.

@@ -11,9 +11,10 @@ use tokio::task::JoinSet;
 use wire::ReplicaInfo;
 
 use crate::execute::{Machine, Outputs};
-use crate::monitor::Metrics;
+use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::records::Archive;
+use crate::routes::Routes;
 use crate::serve::Services;
 use crate::{Config, Error, lead, monitor, notices, serve, sign};
 
@@ -83,16 +84,23 @@ async fn start<R: Rules>(
     let (to_lead, for_lead) = mpsc::unbounded_channel();
     let (to_sign, for_sign) = mpsc::unbounded_channel();
     let (to_feeds, for_feeds) = mpsc::unbounded_channel();
-    let archive = Arc::new(Archive::new(&host, &config, metrics.clone(), to_sign.clone()));
-    let outputs = Outputs {
-        head: watch::Sender::new(None),
-        replicas: watch::Sender::new(vec![]),
-        diverged: Arc::default(),
-        strained: Arc::default(),
+    let signer = to_sign.clone();
+    let fingerprints = Arc::new(move |own| _ = signer.send(sign::News::Fingerprint(own)));
+    let archive = Arc::new(Archive::new(&host, &config, metrics.clone(), fingerprints));
+    let routes = Routes {
         lead: to_lead.clone(),
         sign: to_sign,
         feeds: to_feeds.clone(),
         archive: archive.clone(),
+    };
+    let readers = routes.clone();
+    let outputs = Outputs {
+        publish: Arc::new(move |progress| readers.publish(progress)),
+        head: watch::Sender::new(None),
+        replicas: watch::Sender::new(vec![]),
+        diverged: Arc::default(),
+        strained: Arc::default(),
+        history: archive.clone(),
         metrics: metrics.clone(),
     };
     let (head, replicas) = (outputs.head.subscribe(), outputs.replicas.subscribe());
@@ -107,7 +115,7 @@ async fn start<R: Rules>(
 
     let services = Services {
         lead: lead::start(&node, rechecks, for_lead, tasks),
-        finals: sign::start(&node, notes, for_sign, to_lead, tasks),
+        finals: sign::start(&node, for_sign, to_lead, tasks),
         reads: serve::start_reads(
             &node,
             copier,
@@ -122,6 +130,7 @@ async fn start<R: Rules>(
         node: node.clone(),
     };
     tasks.spawn(serve::listen(clients, Arc::new(services)));
+    tasks.spawn(routes.deliver(node.clone(), notes));
     tasks.spawn(archive.clone().keep());
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));
     tasks.spawn(notices::find_peers(node.clone()));

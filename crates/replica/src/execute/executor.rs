@@ -8,18 +8,16 @@ use bytes::Bytes;
 use consensus::Position;
 use host::{Clock, Host};
 use ledger::{CheckedBlock, Ledger, Rules};
-use planted::Bug;
 use tokio::sync::OwnedSemaphorePermit;
 use wire::{Deployment, Event, Key, LedgerId, Query, View};
 
 use super::agreement::require_agreement;
 use super::exports::Awaited;
 use super::strain::Strain;
-use super::{Executed, Head, Outputs};
-use crate::monitor::Stage;
-use crate::serve::FeedNews;
-use crate::sign::StateHasher;
-use crate::{Config, lead, sign};
+use super::{Executed, Head, Outputs, Progress};
+use crate::Config;
+use crate::fingerprint::StateHasher;
+use crate::metrics::Stage;
 
 /// A committed block whose signatures have been checked.
 pub struct Committed {
@@ -50,11 +48,12 @@ struct State<R> {
 
 impl<R: Rules> Executor<R> {
     pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
+        let publish = outputs.publish.clone();
         Self {
             clock: host.clock.clone(),
             file: (config.deployment.clone(), config.ledger),
             state: None,
-            hasher: StateHasher::new(host, outputs.sign.clone()),
+            hasher: StateHasher::new(host, Arc::new(move |hash| publish(Progress::Hashed(hash)))),
             strain: Strain::new(outputs.strained.clone(), host.clock.boot_micros()),
             outputs,
             exports: Awaited::default(),
@@ -69,9 +68,8 @@ impl<R: Rules> Executor<R> {
     pub fn restore(&mut self, position: Position, ledger: Ledger<R>) -> io::Result<()> {
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let outputs = &self.outputs;
-        outputs.archive.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
-        _ = outputs.feeds.send(FeedNews::Restored(ledger.last().number));
-        _ = outputs.sign.send(sign::News::Restored);
+        outputs.history.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
+        (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         let state = State { privileged: privileged(&ledger), ledger };
         outputs.head.send_replace(Some(state.head(position, 0)));
@@ -94,9 +92,7 @@ impl<R: Rules> Executor<R> {
 
         let outputs = &self.outputs;
         outputs.head.send_replace(Some(executed.head.clone()));
-        _ = outputs.feeds.send(FeedNews::Block(executed.clone()));
-        _ = outputs.sign.send(sign::News::Block(executed.clone()));
-        _ = outputs.lead.send(lead::News::Executed(executed.clone()));
+        (outputs.publish)(Progress::Executed(executed.clone()));
         if !executed.operations.is_empty() {
             outputs.replicas.send_replace(state.ledger.replicas().to_vec());
         }
@@ -109,7 +105,6 @@ impl<R: Rules> Executor<R> {
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
         self.strain.executed(executed.took, executed.head.executed_at);
-        outputs.archive.add(executed);
         self.exports.after_block(previous, &state.ledger);
         self.hasher.after_block(previous, &state.ledger);
     }
@@ -123,11 +118,7 @@ impl<R: Rules> Executor<R> {
         let block = wire::decode(&bytes).expect("a leader logs only blocks");
         let block = CheckedBlock::check(block, state.ledger.links());
         let executed = Arc::new(state.apply(position, bytes, &block, &*self.clock));
-        if Bug::SignBeforeCommit.planted() {
-            _ = self.outputs.sign.send(sign::News::Block(executed));
-        } else {
-            _ = self.outputs.lead.send(lead::News::Uncommitted(executed));
-        }
+        (self.outputs.publish)(Progress::Uncommitted(executed));
         self.ahead = Some(state);
     }
 }

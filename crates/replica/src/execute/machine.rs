@@ -13,8 +13,8 @@ use tokio::sync::Semaphore;
 use wire::{BlockInfo, Query, Refusal, View};
 
 use super::executor::{Committed, Executor};
-use super::{Outputs, Rechecks};
-use crate::{Config, lead};
+use super::{Outputs, Progress, Rechecks};
+use crate::Config;
 
 /// Committed blocks that have not yet been executed, signed, fed and recorded.
 const UNFINISHED_BYTES_MAX: usize = 32 << 20;
@@ -93,7 +93,7 @@ impl<R: Rules> Machine<R> {
             };
             let weight = (bytes.len() + BLOCK_OVERHEAD_BYTES) as u32;
             if self.room.available_permits() < weight as usize {
-                _ = self.outputs.lead.send(lead::News::Clogged);
+                (self.outputs.publish)(Progress::Clogged);
             }
             let room = self.room.clone().acquire_many_owned(weight).await.ok();
             let block = checking.finish().await;
@@ -108,7 +108,7 @@ impl<R: Rules> StateMachine for Machine<R> {
         Box::pin(async move {
             let now = self.host.clock.boot_micros();
             for entry in entries.iter().filter(|entry| entry.block.is_some()) {
-                _ = self.outputs.lead.send(lead::News::Committed(entry.position));
+                (self.outputs.publish)(Progress::Committed(entry.position));
             }
             for entries in entries.chunks(BLOCKS_CHECKED_AHEAD) {
                 self.queue(entries, now).await;
@@ -129,7 +129,7 @@ impl<R: Rules> StateMachine for Machine<R> {
     }
 
     fn save_history(&self) -> BoxFuture<'static, ()> {
-        Box::pin(self.outputs.archive.clone().save())
+        Box::pin(self.outputs.history.clone().save())
     }
 
     fn restore(&mut self, position: Position, state: Thawing) -> BoxFuture<'_, io::Result<()>> {
@@ -142,7 +142,7 @@ impl<R: Rules> StateMachine for Machine<R> {
     }
 
     fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
-        Box::pin(self.outputs.archive.last_on_disk())
+        Box::pin(self.outputs.history.last_on_disk())
     }
 
     fn strained(&self) -> Arc<AtomicBool> {

@@ -12,9 +12,9 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use consensus::Position;
+use futures::future::BoxFuture;
 use ledger::Gate;
 use link::{Link, Unsigned};
-use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::{BlockInfo, Effects, Key, Operation, Protocol, ReplicaInfo, Restore, Span, Stamp};
 
@@ -22,9 +22,8 @@ pub use exports::Exporter;
 pub use machine::{Copier, Machine, StateCopy};
 pub use recheck::Rechecks;
 
-use crate::monitor::Metrics;
-use crate::records::Archive;
-use crate::{lead, serve, sign};
+use crate::fingerprint::Fingerprint;
+use crate::metrics::Metrics;
 
 /// The small parts of a ledger's state that other threads need, after some entry.
 #[derive(Clone)]
@@ -80,16 +79,43 @@ pub struct Executed {
     _room: Option<OwnedSemaphorePermit>,
 }
 
-/// Everyone who hears of executed blocks.
+/// All that execution tells the rest of the replica, in the order in which it happens.
+pub enum Progress {
+    /// The entry there, which has a block, has committed.
+    Committed(Position),
+    Executed(Arc<Executed>),
+    /// The state has been replaced with the one after this block.
+    Restored(u64),
+    /// A hash of the state, which may come some blocks late.
+    Hashed(Fingerprint),
+    /// Execution has to wait for those who hold its blocks, such as a slow disk for the records.
+    Clogged,
+    /// For planted bugs only.
+    Uncommitted(Arc<Executed>),
+}
+
+/// What is kept about past blocks. Snapshots must stay in step with it.
+pub trait History: Send + Sync {
+    /// Continues from a state that was loaded at block `last`, with what is kept up to there if
+    /// that is to be `trusted`. It blocks.
+    fn reopen(&self, last: u64, trusted: bool);
+
+    /// The newest block that is kept on disk, whether or not this has been opened.
+    fn last_on_disk(&self) -> BoxFuture<'static, Option<u64>>;
+
+    /// Makes every block so far durable.
+    fn save(self: Arc<Self>) -> BoxFuture<'static, ()>;
+}
+
+/// Where execution's results go. It does not know who reads them.
 #[derive(Clone)]
 pub struct Outputs {
+    /// It is called from any thread, and must return at once.
+    pub publish: Arc<dyn Fn(Progress) + Send + Sync>,
     pub head: watch::Sender<Option<Head>>,
     pub replicas: watch::Sender<Vec<ReplicaInfo>>,
     pub diverged: Arc<AtomicBool>,
     pub strained: Arc<AtomicBool>,
-    pub lead: UnboundedSender<lead::News>,
-    pub sign: UnboundedSender<sign::News>,
-    pub feeds: UnboundedSender<serve::FeedNews>,
-    pub archive: Arc<Archive>,
+    pub history: Arc<dyn History>,
     pub metrics: Arc<Metrics>,
 }

@@ -20,12 +20,12 @@ use ledger::Gate;
 use wire::{Action, Key, LedgerId, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
+use crate::connection::Reply;
 use crate::execute::Head;
 use crate::fair::{self, Fifo, Line, Turns};
 use crate::limits::{BLOCK_COMMAND_STEPS_MAX, SIDE_WAITING_BYTES_MAX, WAITING_BYTES_MAX};
-use crate::monitor::Stage;
+use crate::metrics::Stage;
 use crate::node::Node;
-use crate::serve::Reply;
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;

@@ -22,14 +22,14 @@ use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Stamp};
 
 use clock::LedgerClock;
-pub use laggards::REPORT_EVERY;
+use laggards::REPORT_EVERY;
 use pacing::Pacing;
 use term::Term;
 
+use crate::connection::Reply;
 use crate::execute::{Executed, Rechecks};
 use crate::node::Node;
-use crate::serve::Reply;
-use crate::sign::Note;
+use crate::peers::Note;
 
 /// Calls on their way from connections to the leader's task.
 const CHANNEL_CALLS_MAX: usize = 1_024;
@@ -109,7 +109,7 @@ pub fn start(
 }
 
 async fn lead_when_elected(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs: Inputs) {
-    let (mut status, mut ended) = (node.status.clone(), None);
+    let (mut status, mut ended, mut reported) = (node.status.clone(), None, Stamp(0));
     loop {
         let leading = status.borrow_and_update().leading;
         if let Some(number) = leading.filter(|_| leading != ended) {
@@ -129,12 +129,23 @@ async fn lead_when_elected(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs:
         tokio::select! {
             biased;
             changed = status.changed() => if changed.is_err() { return },
-            Some(_) = inputs.news.recv() => {}
+            Some(news) = inputs.news.recv() => if let News::Executed(block) = news {
+                report(&node, block.head.block.stamp, &mut reported);
+            },
             Some(call) = inputs.relays.recv(), if !elected => {
                 _ = call.verdict.send(Verdict { cursor: Err(node.not_leader()), wasted: None });
             }
             Some(call) = inputs.commands.recv(), if !elected => call.reply.refuse(node.not_leader()),
         }
+    }
+}
+
+/// Tells the leader how far this follower has executed, unless it did so just now.
+fn report(node: &Node, reached: Stamp, reported: &mut Stamp) {
+    let leader = node.leader().filter(|leader| *leader != node.config.replica);
+    if let Some(leader) = leader.filter(|_| reached.since(*reported) >= REPORT_EVERY) {
+        *reported = reached;
+        Note::Reached(reached).send(node, leader.0);
     }
 }
 

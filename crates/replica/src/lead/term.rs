@@ -24,12 +24,12 @@ use super::laggards::Laggards;
 use super::pacing::Pacing;
 use super::spacing::Spacing;
 use super::{Inputs, News, RelayCall, Verdict};
+use crate::connection::Reply;
 use crate::execute::{Executed, Head, Rechecks};
 use crate::limits::BLOCK_COMMAND_STEPS_MAX;
-use crate::monitor::Stage;
+use crate::metrics::Stage;
 use crate::node::Node;
-use crate::serve::Reply;
-use crate::sign::Note;
+use crate::peers::Note;
 
 /// Bounds on what awaits its commit.
 const UNCOMMITTED_BLOCKS_MAX: usize = 256;

@@ -7,8 +7,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use wire::*;
 
-use super::metrics::metric;
 use crate::execute::StateCopy;
+use crate::metrics::metric;
 use crate::node::Node;
 
 type Reading = Gauge<f64, AtomicU64>;

@@ -1,7 +1,6 @@
 //! `/metrics`, `/healthz` and `/readyz`, over plain HTTP. They show nothing that is not public.
 
 mod gauges;
-mod metrics;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,8 +18,6 @@ use prometheus_client::encoding::text::{encode, encode_registry};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::{LedgerId, Refusal};
-
-pub use metrics::{Metrics, Stage};
 
 use crate::execute::Copier;
 use crate::limits::{MONITOR_TIME_MAX, MONITORS_MAX};

@@ -6,7 +6,7 @@ use host::simulated::World;
 
 use super::segment::{self, MAGIC};
 use super::shelf::{Bookmark, Shelf};
-use crate::sign::Note;
+use crate::peers::Note;
 
 const LAST: u64 = 3;
 

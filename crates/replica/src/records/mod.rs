@@ -19,9 +19,9 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use host::{Disk, Host, Pending, Worker};
+use futures::future::BoxFuture;
+use host::{Disk, Host, Worker};
 use parking_lot::Mutex;
-use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use wire::{Refusal, Stamp};
@@ -31,10 +31,10 @@ pub use shelf::Bookmark;
 use shelf::{Contents, Shelf};
 use summaries::{Held, Summaries};
 
-use crate::execute::Executed;
-use crate::monitor::Metrics;
-use crate::sign::EffectsHasher;
-use crate::{Config, sign};
+use crate::Config;
+use crate::execute::{Executed, History};
+use crate::fingerprint::{self, EffectsHasher};
+use crate::metrics::Metrics;
 
 /// The rest between two writes, so that a busy ledger's blocks share one.
 const WRITE_REST: Duration = Duration::from_millis(10);
@@ -95,9 +95,9 @@ impl Archive {
         host: &Host,
         config: &Config,
         metrics: Arc<Metrics>,
-        sign: UnboundedSender<sign::News>,
+        fingerprints: fingerprint::Sink,
     ) -> Self {
-        let hasher = EffectsHasher::new(sign);
+        let hasher = EffectsHasher::new(fingerprints);
         let (disk, path) = (host.disk.clone(), config.folder.join("records"));
         let summaries = Summaries::new(
             disk.clone(),
@@ -150,7 +150,7 @@ impl Archive {
     }
 
     /// Makes every block added so far durable, unless that fails for all of [`SAVE_PATIENCE`].
-    pub async fn save(self: Arc<Self>) {
+    async fn save_patiently(self: Arc<Self>) {
         let deadline = Instant::now() + SAVE_PATIENCE;
         loop {
             let archive = self.clone();
@@ -166,27 +166,6 @@ impl Archive {
     /// Makes every block added so far durable. It blocks.
     fn sync(&self) -> io::Result<()> {
         self.write(Shelf::sync)
-    }
-
-    /// Continues from a state that was loaded at block `last`, with the records up to there if
-    /// they are to be `trusted`. It blocks.
-    pub fn reopen(&self, last: u64, trusted: bool) {
-        drop(self.sync());
-        let mut scribe = self.scribe.lock();
-        scribe.buffered = None;
-        scribe.hasher.forget();
-        scribe.last = Some(last);
-        scribe.tainted |= !trusted;
-        if !scribe.closed {
-            let opened = self.open(last, &mut scribe.tainted);
-            drop(self.publish(&mut scribe, opened));
-        }
-    }
-
-    /// The newest block whose record is in the folder, whether or not that has been opened.
-    pub fn last_on_disk(&self) -> Pending<Option<u64>> {
-        let (disk, path) = (self.disk.clone(), self.path.clone());
-        self.reader.run(move |_| shelf::last_in(&*disk.folder(&path).ok()?))
     }
 
     /// Waits until the folder will not be written again.
@@ -301,6 +280,30 @@ impl Archive {
         let kept = shelf.map(|shelf| scribe.shelf = Some(shelf));
         self.contents.send_replace(scribe.shelf.as_ref().map(|shelf| Arc::new(shelf.contents())));
         kept
+    }
+}
+
+impl History for Archive {
+    fn reopen(&self, last: u64, trusted: bool) {
+        drop(self.sync());
+        let mut scribe = self.scribe.lock();
+        scribe.buffered = None;
+        scribe.hasher.forget();
+        scribe.last = Some(last);
+        scribe.tainted |= !trusted;
+        if !scribe.closed {
+            let opened = self.open(last, &mut scribe.tainted);
+            drop(self.publish(&mut scribe, opened));
+        }
+    }
+
+    fn last_on_disk(&self) -> BoxFuture<'static, Option<u64>> {
+        let (disk, path) = (self.disk.clone(), self.path.clone());
+        Box::pin(self.reader.run(move |_| shelf::last_in(&*disk.folder(&path).ok()?)))
+    }
+
+    fn save(self: Arc<Self>) -> BoxFuture<'static, ()> {
+        Box::pin(self.save_patiently())
     }
 }
 

@@ -26,7 +26,7 @@ use super::recent::Recent;
 use super::subscribers::{FeedId, Subscriber, Subscribers, id_of};
 use crate::execute::{Executed, Head};
 use crate::limits::{FEEDS_MAX, HEAVY_FEED_WEIGHT, LIGHT_FEEDS_MAX};
-use crate::monitor::Stage;
+use crate::metrics::Stage;
 use crate::node::Node;
 use crate::records::Archive;
 

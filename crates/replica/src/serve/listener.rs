@@ -9,9 +9,8 @@ use host::Listener;
 use tokio::task::JoinSet;
 use wire::stream::is_loopback;
 
-use super::connection::Connection;
-use super::outbox::Outbox;
 use super::{Services, session};
+use crate::connection::{Connection, Outbox};
 use crate::fair::Share;
 use crate::limits::*;
 

@@ -1,12 +1,10 @@
 //! Serves the binary stream of [`wire::stream`].
 
 mod catch_up;
-mod connection;
 mod deliveries;
 mod exports;
 mod feeds;
 mod listener;
-mod outbox;
 mod reads;
 mod recent;
 mod session;
@@ -18,12 +16,12 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc::UnboundedSender;
 
-pub use connection::Reply;
 pub use exports::Exports;
 pub use feeds::FeedNews;
 pub use listener::listen;
 pub use reads::start_reads;
 
+use crate::connection::Reply;
 use crate::node::Node;
 use crate::notices::Noticeboard;
 use crate::records::Archive;

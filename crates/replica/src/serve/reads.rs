@@ -17,7 +17,7 @@ use super::feeds::{self, FeedNews};
 use super::subscribers::Subscriber;
 use crate::execute::{Copier, StateCopy};
 use crate::fair::{Fifo, Line, Turns};
-use crate::monitor::Stage;
+use crate::metrics::Stage;
 use crate::node::Node;
 use crate::records::Archive;
 

@@ -16,11 +16,11 @@ use tokio::time::timeout;
 use wire::stream::{CALL_BYTES_MAX, Call, Request, Response, Resume};
 use wire::{Refusal, Topic};
 
-use super::connection::{Connection, Reply};
 use super::deliveries::Deliveries;
 use super::feeds::Opening;
 use super::waste::WasteBudget;
 use super::{FeedNews, Services, streams};
+use crate::connection::{Connection, Reply};
 use crate::lead::Submission;
 use crate::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX, QUESTIONS_MAX};
 

@@ -6,28 +6,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Outbox, Unsigned};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
-use wire::{Attestation, Certificate, LedgerId, ReplicaId, Signature, Stamp};
+use wire::{Attestation, Certificate, LedgerId, ReplicaId, Stamp};
 
-use super::Note;
 use super::keys::Keys;
 use super::tally::{Name, Tally, name_of};
 use crate::execute::Executed;
 use crate::lead;
-use crate::monitor::Stage;
+use crate::metrics::Stage;
 use crate::node::Node;
-
-/// One signature, as it is sent to peers.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Signing {
-    destination: LedgerId,
-    hands_over: bool,
-    name: Name,
-    signature: Signature,
-}
+use crate::peers::{Note, Signing};
 
 /// A link's newest final checkpoint, and the messages that it proves.
 pub struct Final {

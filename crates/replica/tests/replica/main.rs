@@ -6,6 +6,7 @@ mod cutting;
 mod feeds;
 mod group;
 mod held;
+mod imports;
 mod links;
 mod notebook;
 mod operations;

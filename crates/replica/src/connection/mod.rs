@@ -1,15 +1,18 @@
 //! What the rest of a replica knows of a client, and how it answers one.
 
+mod outbox;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use wire::Refusal;
 use wire::stream::Response;
 
-use super::outbox::Outbox;
+pub use outbox::Outbox;
+
 use crate::fair::Share;
 use crate::limits::SUSPICION;
-use crate::monitor::Metrics;
+use crate::metrics::Metrics;
 
 /// Times are on the boot-time clock.
 pub struct Connection {

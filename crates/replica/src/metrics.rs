@@ -51,7 +51,7 @@ pub struct Metrics {
     pub feeds: Gauge,
     pub waiting_bytes: Gauge,
     pub missing_keys: Gauge,
-    pub(super) registry: Registry,
+    pub registry: Registry,
 }
 
 impl Metrics {
@@ -98,7 +98,7 @@ impl Metrics {
 }
 
 /// A new metric, registered.
-pub(super) fn metric<M>(registry: &mut Registry, name: &str, help: &str) -> M
+pub fn metric<M>(registry: &mut Registry, name: &str, help: &str) -> M
 where
     M: prometheus_client::registry::Metric + Clone + Default,
 {

@@ -1,0 +1,48 @@
+//! What a ledger's replicas tell each other outside the log: signatures, hashes and clocks.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use consensus::Seat;
+use wire::{Hash, LedgerId, Signature, Stamp};
+
+use crate::fingerprint::Fingerprint;
+use crate::node::Node;
+
+/// A message between replicas. New kinds go last, and a replica ignores those it does not know.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Note {
+    Signed(Vec<Signing>),
+    Fingerprint(Fingerprint),
+    /// From the leader of `term`, at its start and then every `pace`.
+    AskClock {
+        term: u64,
+        /// On its boot-time clock. The answer repeats it.
+        asked_at: u64,
+    },
+    Clock {
+        term: u64,
+        wall: Stamp,
+        asked_at: u64,
+    },
+    /// To the leader: the stamp of the newest block that the sender has executed.
+    Reached(Stamp),
+}
+
+/// One replica's signature on a checkpoint.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Signing {
+    pub destination: LedgerId,
+    pub hands_over: bool,
+    /// The checkpoint's block and hash.
+    pub name: (u64, Hash),
+    pub signature: Signature,
+}
+
+impl Note {
+    pub fn send(&self, node: &Node, to: Seat) {
+        node.consensus.send(to, wire::encode(self).into());
+    }
+
+    pub fn broadcast(&self, node: &Node) {
+        node.consensus.broadcast(wire::encode(self).into());
+    }
+}

@@ -1,0 +1,69 @@
+//! Who hears what: the one place that knows every reader of execution's progress and of notes.
+
+use std::sync::Arc;
+
+use planted::Bug;
+use tokio::sync::mpsc::{Receiver, UnboundedSender};
+use wire::{ReplicaId, Stamp};
+
+use crate::execute::Progress;
+use crate::node::Node;
+use crate::peers::Note;
+use crate::records::Archive;
+use crate::serve::FeedNews;
+use crate::{lead, sign};
+
+#[derive(Clone)]
+pub struct Routes {
+    pub lead: UnboundedSender<lead::News>,
+    pub sign: UnboundedSender<sign::News>,
+    pub feeds: UnboundedSender<FeedNews>,
+    pub archive: Arc<Archive>,
+}
+
+impl Routes {
+    pub fn publish(&self, progress: Progress) {
+        match progress {
+            Progress::Committed(position) => _ = self.lead.send(lead::News::Committed(position)),
+            Progress::Executed(block) => {
+                _ = self.feeds.send(FeedNews::Block(block.clone()));
+                _ = self.sign.send(sign::News::Block(block.clone()));
+                _ = self.lead.send(lead::News::Executed(block.clone()));
+                self.archive.add(block);
+            }
+            Progress::Restored(block) => {
+                _ = self.feeds.send(FeedNews::Restored(block));
+                _ = self.sign.send(sign::News::Restored);
+            }
+            Progress::Hashed(own) => _ = self.sign.send(sign::News::Fingerprint(own)),
+            Progress::Clogged => _ = self.lead.send(lead::News::Clogged),
+            Progress::Uncommitted(block) if Bug::SignBeforeCommit.planted() => {
+                _ = self.sign.send(sign::News::Block(block));
+            }
+            Progress::Uncommitted(block) => _ = self.lead.send(lead::News::Uncommitted(block)),
+        }
+    }
+
+    /// Passes on the peers' notes until replication ends.
+    pub async fn deliver(self, node: Arc<Node>, mut notes: Receiver<consensus::Note>) {
+        while let Some(consensus::Note { from, bytes }) = notes.recv().await {
+            match wire::decode(&bytes) {
+                Ok(Note::Signed(signings)) => {
+                    _ = self.sign.send(sign::News::Signed(ReplicaId(from), signings));
+                }
+                Ok(Note::Fingerprint(theirs)) => {
+                    _ = self.sign.send(sign::News::PeerFingerprint(ReplicaId(from), theirs));
+                }
+                Ok(Note::AskClock { term, asked_at }) => {
+                    let wall = Stamp(node.host.clock.wall_micros());
+                    Note::Clock { term, wall, asked_at }.send(&node, from);
+                }
+                Ok(Note::Clock { term, wall, asked_at }) => {
+                    _ = self.lead.send(lead::News::Clock { term, from, wall, asked_at });
+                }
+                Ok(Note::Reached(stamp)) => _ = self.lead.send(lead::News::Reached { from, stamp }),
+                Err(error) => tracing::debug!(from, %error, "ignoring a note"),
+            }
+        }
+    }
+}
