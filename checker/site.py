@@ -81,7 +81,7 @@ class Site:
         """Has three of the venue's operators list a market, as docs/runbook.md describes."""
         keys = [f"--key=cluster/keys/operator-tidewater-{n}.key" for n in range(3)]
         for arguments in (
-            ["propose", "--ledger=tidewater", keys[0], "--out=change.json", "market", name],
+            ["propose", "--ledger=tidewater", keys[0], "--out=change.json", "list-market", name],
             ["sign", "change.json", keys[1]],
             ["sign", "change.json", keys[2]],
             ["submit", "change.json"],
