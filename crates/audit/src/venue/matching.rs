@@ -148,6 +148,13 @@ impl Venue {
             }
             None => match open.filter(|_| is_held) {
                 Some(it) => {
+                    let mark = self.world.scene.mark(it.market);
+                    require!(
+                        out,
+                        it.is_due(mark),
+                        WrongMatch,
+                        "order {id} fired at a mark of {mark}"
+                    );
                     let order = NewOrder::new(it.market, it.side, it.size, it.kind);
                     (
                         it.account,
@@ -165,15 +172,16 @@ impl Venue {
                 }
             },
         };
-        let honoured = asked.is_none_or(|order| self.allows(&order, fill));
-        require!(
-            out,
-            honoured && owner == account,
-            WrongMatch,
-            "{account} filled {} at {} for {asked:?}",
-            fill.size,
-            fill.price
-        );
+        require!(out, owner == account, WrongMatch, "{account} filled an order of {owner}");
+        if let Some(NewOrder { side, size, kind, .. }) = asked.filter(|it| !self.allows(it, fill)) {
+            out.violate(
+                Check::WrongMatch,
+                format_args!(
+                    "{account} filled {} at {} for an order to {side:?} {size} as {kind:?}",
+                    fill.size, fill.price
+                ),
+            );
+        }
     }
 
     /// Whether an incoming order allows a fill.

@@ -1,10 +1,13 @@
 //! The audit against the real ledgers: honest histories are clean, and each doctored one is caught.
 
 mod doctored;
+mod extremes;
 mod honest;
 mod proposals;
 mod random;
+mod repairs;
 mod saved;
 mod story;
 mod tape;
 mod world;
+mod wrong_venues;

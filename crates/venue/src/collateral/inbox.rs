@@ -14,6 +14,9 @@ use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN, Venue};
 impl Venue {
     /// Applies any message but a request for a release, which runs later in the block.
     pub(crate) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
+        if self.collect_statement(context, source, message) {
+            return;
+        }
         match *message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == source => {
                 self.lock(context, lien, owner, asset, added, expiry);

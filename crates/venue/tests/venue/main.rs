@@ -1,6 +1,7 @@
 //! The venue, driven block by block through its public interface.
 
 mod abuse;
+mod amendments;
 mod caps;
 mod desk;
 mod examples;
@@ -15,9 +16,12 @@ mod operators;
 mod orders;
 mod outages;
 mod payouts;
+mod phantoms;
 mod prices;
 mod releases;
 mod shadow;
+mod stops;
 mod sweeps;
 mod usual;
+mod work;
 mod write_downs;

@@ -1,0 +1,121 @@
+//! Freezing a link, and restarting it with new keys and empty lanes.
+//!
+//! Only a repair ends a freeze. A frozen end signs that it is frozen, so that its peer freezes too.
+//! A restored end signs nothing at all, because it may be a copy of a ledger that still runs.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{Certificate, Freeze, FreezeCause, KeySet, LedgerId, Refusal, Repair};
+
+use crate::lane::Lane;
+use crate::link::Link;
+
+/// A repair may not name an epoch so high that counting on from it could overflow.
+const EPOCH_MAX: u32 = u32::MAX / 2;
+/// Stands for the block that follows a statement's end, until that has arrived.
+const AFTER_THE_STATEMENT: u64 = u64::MAX;
+
+/// Where a link stands with its restores and repairs.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Recovery {
+    /// The epoch of the last repair, or 0.
+    pub lane_epoch: u32,
+    /// The first block in which the link can be fresh.
+    open_from: u64,
+    /// The ledger was restored, and this link has not been repaired since.
+    is_silent: bool,
+    /// The ledger was restored, and this link has been neither reopened nor suspended since.
+    is_held: bool,
+}
+
+impl Link {
+    pub fn is_frozen(&self) -> bool {
+        self.frozen.is_some()
+    }
+
+    /// Whether this is the venue's end, and it waits for the statement that ends a repair.
+    pub fn is_restating(&self) -> bool {
+        !self.is_frozen() && self.recovery.open_from == AFTER_THE_STATEMENT
+    }
+
+    /// Whether the link keys may sign nothing, because the ledger was restored.
+    pub fn is_silent(&self) -> bool {
+        self.recovery.is_silent
+    }
+
+    /// Whether a restored ledger still waits for this link to be repaired or suspended.
+    pub fn is_held(&self) -> bool {
+        self.recovery.is_held
+    }
+
+    pub(crate) fn is_open_in(&self, block: u64) -> bool {
+        !self.is_frozen() && block >= self.recovery.open_from
+    }
+
+    /// Any earlier evidence is kept, unless there is new.
+    pub fn freeze(&mut self, cause: FreezeCause, evidence: Option<Certificate>) {
+        let evidence = evidence.or_else(|| self.frozen.as_ref()?.evidence.clone());
+        self.frozen = Some(Arc::new(Freeze { cause, evidence }));
+    }
+
+    pub fn suspend(&mut self) {
+        self.freeze(FreezeCause::Suspended, None);
+        self.recovery.is_held = false;
+    }
+
+    /// Notes that the ledger was restored from a backup, or overridden.
+    pub fn restore(&mut self) {
+        self.freeze(FreezeCause::Restored, None);
+        self.outbox.unsigned_handovers.clear();
+        (self.recovery.is_silent, self.recovery.is_held) = (true, true);
+    }
+
+    /// Gives both directions new keys and empty lanes, and returns the old lanes to the peer. The
+    /// venue's end then waits for [`reopen`](Self::reopen).
+    pub fn repair(&mut self, repair: &Repair) -> Result<Vec<Lane>, Refusal> {
+        let Repair { epoch, own_keys, peer_keys, .. } = *repair;
+        self.check_restart(epoch, &own_keys, &peer_keys)?;
+        self.outbox.require_unretired(&own_keys)?;
+        let shares = |old: &KeySet, new: &KeySet| old.0.iter().any(|key| new.0.contains(key));
+        let is_reused = shares(&self.outbox.keys, &own_keys)
+            || self.inbox.retired.iter().chain([&self.inbox.keys]).any(|it| shares(it, &peer_keys));
+        Refusal::unless(!is_reused, "a repair needs ten link keys that this link has never used")?;
+        let old_lanes = self.outbox.restart(epoch, own_keys);
+        self.inbox.restart(epoch, peer_keys);
+        self.bound.forget_proven();
+        self.frozen = None;
+        let at_venue = self.inbox.destination == LedgerId::VENUE;
+        self.recovery = Recovery {
+            lane_epoch: epoch,
+            open_from: if at_venue { AFTER_THE_STATEMENT } else { 0 },
+            is_silent: false,
+            is_held: self.recovery.is_held && at_venue,
+        };
+        Ok(old_lanes)
+    }
+
+    /// Ends the venue's wait, in the block that applied the statement.
+    pub fn reopen(&mut self, block: u64) {
+        (self.recovery.open_from, self.recovery.is_held) = (block + 1, false);
+    }
+
+    pub(crate) fn check_restart(
+        &self,
+        epoch: u32,
+        own_keys: &KeySet,
+        peer_keys: &KeySet,
+    ) -> Result<(), Refusal> {
+        own_keys.check()?;
+        peer_keys.check()?;
+        let used = self.outbox.epoch.max(self.inbox.epoch);
+        Refusal::unless(
+            used < epoch && epoch <= EPOCH_MAX,
+            format_args!("the epoch must be above {used}"),
+        )?;
+        Refusal::unless(
+            *own_keys != self.outbox.keys && *peer_keys != self.inbox.keys,
+            "both directions need new keys",
+        )
+    }
+}
