@@ -95,7 +95,7 @@ pub(crate) fn venue_actions() -> Vec<Action> {
     actions
 }
 
-fn operations() -> [Operation; 8] {
+fn operations() -> [Operation; 10] {
     let keys = key_set("spare", HOME);
     let start = Frontier { size: 0, roots: vec![] };
     let lane = LaneRewind { agreed: start.clone(), pruned: vec![] };
@@ -118,6 +118,16 @@ fn operations() -> [Operation; 8] {
         Operation::ReplaceReplica { replica: ReplicaId(1), with },
         Operation::HandOver { to: ReplicaId(2) },
         Operation::RewindLink { rewind: Box::new(repair) },
+        Operation::SuspendLink { peer: HOME },
+        Operation::RepairLink {
+            repair: Box::new(Repair {
+                peer: HOME,
+                epoch: 4,
+                own_keys: key_set("third", HOME),
+                peer_keys: key_set("fourth", HOME),
+                cash_max: Usd::whole(100),
+            }),
+        },
     ]
 }
 

@@ -61,14 +61,21 @@ async fn until<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -> F) -> T {
 async fn lock_trade_and_leave(user: &User, asset: &Asset) {
     let (home, key) = (asset.ledger, &key("newcomer", asset.ledger, 0));
     until(|| mint(user, asset, key.public())).await;
+    // The venue returns a lock that arrives before its asset's first price.
+    until(|| async {
+        let listed = user.ledger(LedgerId::VENUE).listings().await.ok()?.value.assets;
+        listed[asset.id.index()].price
+    })
+    .await;
     let lock =
         Action::Lock { asset: asset.id, amount: Amount::whole(50_000), life: Span::hours(24) };
     let Done::Lien { lien } = until(|| user.act(home, key, lock.clone())).await else {
         return user.stage.logbook.fail("a lock did not return its lien");
     };
     until(|| rest_and_cancel_an_order(user, key)).await;
-    until(|| user.act(LedgerId::VENUE, key, Action::Release { lien: lien.id, amount: None })).await;
     until(|| async {
+        // A repair loses a release that is in flight.
+        user.act(LedgerId::VENUE, key, Action::Release { lien: lien.id, amount: None }).await;
         let holdings =
             user.read(user.ledger(home), Query::Holdings { owner: key.public() }).await?;
         let View::Holdings(Holdings { liens, .. }) = holdings.value else { return None };
@@ -90,6 +97,9 @@ async fn rest_and_cancel_an_order(user: &User, key: &SecretKey) -> Option<()> {
     let done =
         user.act(LedgerId::VENUE, key, Action::Trade { account: None, instructions }).await?;
     let Done::Traded { results } = done else { return None };
+    if let InstructionResult::Refused { refusal } = &results[0] {
+        tracing::debug!(%refusal, "the newcomer's order is refused");
+    }
     matches!(results[0], InstructionResult::Placed { .. }).then_some(())
 }
 

@@ -71,6 +71,15 @@ async fn orders_take_every_option_and_a_preview_sends_nothing() {
     shell.text("order sell BTC 30 --take-profit 110 --price 109 --reduce-only").await;
     let shown = shell.text("account").await;
     assert!(shown.contains("market within 2%, stop at 90, reduce-only"), "{shown}");
+    assert_eq!(shell.text("amend 5 --total 3").await, "Order 5: 3 waiting.");
+    let stop =
+        account().await["orders"].as_array().unwrap().iter().find_map(|it| {
+            (it["order"]["trigger"]["type"] == "stop").then(|| it["id"].to_string())
+        });
+    let stop = stop.unwrap();
+    shell.fails(&format!("amend {stop} --price 95 --size 30"), 1, "invalid").await;
+    shell.text(&format!("amend {stop} --trigger 95")).await;
+    assert!(shell.text("account").await.contains("stop at 95, reduce-only"));
     assert_eq!(shell.text("cancel 5").await, "Cancelled 1 order.");
 
     let agent = shell.json("keys new --key bot.key").await["key"].as_str().unwrap().to_owned();
@@ -80,6 +89,35 @@ async fn orders_take_every_option_and_a_preview_sends_nothing() {
     assert_eq!(shell.text(&as_agent).await, "Cancelled 2 orders.");
     shell.text(&format!("agent {agent} --revoke")).await;
     shell.fails(&as_agent, 1, "not_allowed").await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_lock_says_what_was_returned_and_a_release_what_was_seized() {
+    let rig = Rig::start().await;
+    let shell = Shell::for_site(rig.site()).patient();
+    let (maker, _) = rig.margined("maker", 10_000).await;
+    let cap = Amount::whole(21_000);
+    rig.operate(VENUE, Operation::SetSupplyCap { asset: SALT, cap }).await.unwrap();
+    shell.text("keys new").await;
+    shell.text("faucet SALT 1500").await;
+    assert_eq!(
+        shell.text("lock SALT 1500").await,
+        "Lien 1-2 holds 1000 SALT. The venue returned 500 for want of room under the asset's \
+         supply cap, and gives $980 of credit for the rest."
+    );
+
+    persist(|| maker.place(limit(Side::Sell, 20, 100))).await.unwrap();
+    shell.text("order buy BTC 20").await;
+    shell.fails("release 1-2 100 --seize-max 0.89", 1, "seizure_too_large").await;
+    for line in ["release 1-2 100 --preview", "release 1-2 100 --seize-max 0.9"] {
+        let said = shell.text(line).await;
+        let row: Vec<_> = said.lines().last().unwrap().split_whitespace().collect();
+        assert!(said.contains("seized first") && row == ["1-2", "SALT", "0.9", "0.9"], "{said}");
+    }
+    shell.text("release 1-2 50 --at-home --within 5m --seize-max 0").await;
+    let claim = async || shell.json("account").await["account"]["claims"][0]["amount"].take();
+    becomes(json!("849.1"), claim).await;
     rig.finish().await;
 }
 
