@@ -6,6 +6,7 @@ use tidewater_sim::{REPEATABLE, command_to_repeat, run, run_many};
 const ONCE_FAILED: &[u64] = &[
     25, 45, 47, 52, 69, 87, 92, 96, 236, 46, 98, 174, 175, 190, 212, 215, 228, 258, 263, 275, 3842,
     4519, 5035, 5816, 5857, 8393, 3939, 6844, 7250, 1839, 2532, 8428, 7337, 3, 5957, 6493, 4954,
+    148, 249,
 ];
 
 #[test]
@@ -19,7 +20,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let kinds = |prefix| summary.counts.keys().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
-        (21, 12, 10),
+        (21, 12, 11),
         "{:#?}",
         summary.counts
     );

@@ -3,8 +3,10 @@
 use std::os::unix::fs::{PermissionsExt, symlink};
 
 use host::Host;
+use serde_json::{Value, json};
 
 use super::*;
+use crate::gateway::web::start_gateway;
 
 /// Kills all five replicas and erases their witnesses, as a power cut would.
 fn cut_power(rig: &Rig, ledger: LedgerId) {
@@ -169,7 +171,10 @@ async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
         printed.lines().any(|it| it.starts_with("issuer of SALT") && it.contains(&issuer)),
         "{printed}"
     );
-    becomes(vec!["link_frozen".to_owned()], || findings(&rig.shell, "")).await;
+    let expected = ["link_frozen", "claim_unbacked"].map(String::from).to_vec();
+    becomes(expected, || findings(&rig.shell, "")).await;
+    let unbacked = format!("on {lost} of {} (9 claimed, 0 locked", cyd.key());
+    assert!(String::from_utf8(rig.shell.run("doctor").await.stdout).unwrap().contains(&unbacked));
     let refused = bob.lock(SALT, Amount::whole(69), DAY).await.unwrap_err();
     assert_eq!(refused.code(), "link_frozen");
     rig.shell.fails("audit", 1, "awaiting_repair").await;
@@ -182,6 +187,7 @@ async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
     assert!(bob.lock(SALT, Amount::whole(69), DAY).await.unwrap().id.serial > lost.serial);
     becomes(Amount::whole(69), || claimed(&bob)).await;
     rig.link_becomes_fresh(true).await;
+    becomes(vec!["repair_differences".to_owned()], || findings(&rig.shell, "")).await;
     let audit = rig.shell.text("audit").await;
     let loss = format!("{}'s claim on lien {lost} was 9 of asset 0, and is 0.", cyd.key());
     assert!(audit.contains(&loss) && audit.ends_with("The audit is clean."), "{audit}");
@@ -229,6 +235,50 @@ async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
         assert_eq!([&losses[0]["booked"], &losses[1]["cash"]], ["100", "25"], "{losses}");
     }
     rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
+    let rig = Rig::start().await;
+    let web = start_gateway(&rig).await;
+    let ((ann, _), (bob, _)) = (rig.margined("ann", 500).await, rig.margined("bob", 500).await);
+    let subscribe = |resume| {
+        let topic = json!({"type": "account", "account": ann.key()});
+        web.socket(json!({"type": "subscribe", "id": 1, "topic": topic, "resume": resume}))
+    };
+    let lines = async || {
+        let csv = rig.shell.text(&format!("statement {}", ann.key())).await;
+        let cells = csv.lines().map(|line| Vec::from_iter(line.split(',')));
+        let fills = cells.skip(1).take_while(|cells| cells[2] != "cash");
+        fills.map(|cells| format!("{} {}", cells[2], cells[4])).collect::<Vec<_>>()
+    };
+    trade(&ann, &bob, limit(Side::Buy, 1, 100)).await;
+    back_up(&rig, VENUE).await;
+    trade(&ann, &bob, limit(Side::Buy, 2, 100)).await;
+    assert_eq!(lines().await, ["fill 1", "fill 2"]);
+    let mut open = subscribe(json!(null)).await;
+    let at = open.next().await["at"].take();
+
+    destroy_disks(&rig, VENUE);
+    restore_and_start(&rig, VENUE).await;
+    let restored = |message: &Value| message["at"]["term"].as_u64() > Some(1_000_000);
+    let first = loop {
+        let message = open.next().await;
+        if restored(&message) || message["type"] == "snapshot" {
+            break message;
+        }
+    };
+    assert_eq!(first["view"]["value"]["positions"][0]["size"], "1");
+    Repairing::begin(&rig, 0).await.end(&rig).await;
+    trade(&ann, &bob, limit(Side::Sell, 3, 100)).await;
+    assert_eq!(lines().await, ["fill 1", "undone_fill 2", "fill -3"]);
+
+    // By now the undone block's number has been used again.
+    let newest = async || rig.client.venue().overview().await.unwrap().at.number;
+    becomes(true, async || Some(newest().await) > at["number"].as_u64()).await;
+    let from = json!({"sequence": 0, "block": at["number"], "stamp": at["stamp"]});
+    let resumed = subscribe(from).await.next().await;
+    assert_eq!(resumed["view"]["value"]["positions"][0]["size"], "-2");
 }
 
 #[tokio::test]
