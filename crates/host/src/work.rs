@@ -5,6 +5,8 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
@@ -44,18 +46,32 @@ pub trait Threads: Send + Sync + 'static {
 /// The queue is unbounded. The thread ends once every clone is dropped and the queue is empty.
 pub struct Worker<S> {
     executor: Arc<dyn Executor>,
-    state: Arc<Mutex<S>>,
+    state: Arc<Owned<S>>,
+}
+
+struct Owned<S> {
+    value: Mutex<S>,
+    /// How many jobs are queued or running.
+    jobs: AtomicUsize,
 }
 
 impl<S: Send + 'static> Worker<S> {
     pub(crate) fn new(executor: Arc<dyn Executor>, state: S) -> Self {
-        Self { executor, state: Arc::new(Mutex::new(state)) }
+        Self { executor, state: Arc::new(Owned { value: Mutex::new(state), jobs: 0.into() }) }
     }
 
     /// Queues `work`.
     pub fn submit(&self, work: impl FnOnce(&mut S) + Send + 'static) {
-        let state = self.state.clone();
-        self.executor.execute(Box::new(move || work(&mut state.lock())));
+        self.executor.execute(Box::new(self.counted(work)));
+    }
+
+    /// Does `work` on the caller's thread if the worker is idle, and otherwise queues it. Waking
+    /// the worker and being woken by it cost more than a short job does. `work` must not block.
+    pub fn submit_short(&self, work: impl FnOnce(&mut S) + Send + 'static) {
+        match self.state.jobs.load(Acquire) {
+            0 => work(&mut self.state.value.lock()),
+            _ => self.submit(work),
+        }
     }
 
     /// Queues `work` at once, whether or not its result is awaited.
@@ -64,10 +80,19 @@ impl<S: Send + 'static> Worker<S> {
         T: Send + 'static,
         F: FnOnce(&mut S) -> T + Send + 'static,
     {
-        let state = self.state.clone();
-        let (job, pending) = with_result(move || work(&mut state.lock()));
+        let (job, pending) = with_result(self.counted(work));
         self.executor.execute(job);
         pending
+    }
+
+    fn counted<T, F: FnOnce(&mut S) -> T>(&self, work: F) -> impl FnOnce() -> T + use<S, T, F> {
+        let state = self.state.clone();
+        state.jobs.fetch_add(1, Release);
+        move || {
+            let result = work(&mut state.value.lock());
+            state.jobs.fetch_sub(1, Release);
+            result
+        }
     }
 }
 

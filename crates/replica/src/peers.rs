@@ -11,6 +11,8 @@ use crate::node::Node;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Note {
     Signed(Vec<Signing>),
+    /// The sender has readers of proofs, and asks for every signature.
+    Gathering,
     Fingerprint(Fingerprint),
     /// From the leader of `term`, at its start and then every `pace`.
     AskClock {

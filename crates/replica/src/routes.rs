@@ -51,6 +51,7 @@ impl Routes {
                 Ok(Note::Signed(signings)) => {
                     _ = self.sign.send(sign::News::Signed(ReplicaId(from), signings));
                 }
+                Ok(Note::Gathering) => _ = self.sign.send(sign::News::Gathering(ReplicaId(from))),
                 Ok(Note::Fingerprint(theirs)) => {
                     _ = self.sign.send(sign::News::PeerFingerprint(ReplicaId(from), theirs));
                 }

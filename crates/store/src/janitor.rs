@@ -1,11 +1,12 @@
 //! Makes log segments ready and clears old ones away, off the path of any acknowledgement.
 //!
 //! A sync is about twice as fast when it changes no file metadata, so segments are written in full
-//! beforehand: filled with zeros, or recycled.
+//! beforehand: filled with zeros, or recycled. The filling keeps step with the log. All at once, it
+//! would hold up the log's syncs, and on all five replicas at the same moment.
 
 use std::sync::Arc;
 
-use host::{Folder, Random};
+use host::{File, Folder, Random};
 
 use crate::segment::Segment;
 use crate::{Options, Result};
@@ -14,7 +15,7 @@ use crate::{Options, Result};
 pub(crate) const BLANK_PREFIX: &str = "blank-";
 const BLANKS_MAX: usize = 8;
 /// Zeros are synced this often, so that a sync of the log never queues behind many.
-const FILL_BYTES: u64 = 2 << 20;
+pub(crate) const FILL_BYTES: u64 = 256 << 10;
 /// Linux caches a file in units as large as the writes that first filled it, and every later sync
 /// walks the whole of each unit that it touches.
 const FILL_WRITE_BYTES: u64 = 32 << 10;
@@ -24,20 +25,26 @@ pub(crate) struct Janitor {
     random: Random,
     options: Options,
     blanks: Vec<String>,
+    filling: Option<Filling>,
+}
+
+/// A blank file that is partly filled with zeros.
+struct Filling {
+    name: String,
+    file: Arc<dyn File>,
+    filled: u64,
 }
 
 impl Janitor {
     pub(crate) fn new(folder: Arc<dyn Folder>, random: Random, options: Options) -> Self {
-        Self { folder, random, options, blanks: Vec::new() }
+        Self { folder, random, options, blanks: Vec::new(), filling: None }
     }
 
-    /// An empty segment of about `bytes`.
+    /// An empty segment of at least `bytes`.
     pub(crate) fn prepare(&mut self, number: u64, bytes: u64) -> Result<Segment> {
-        let bytes = bytes.min(self.options.segment_bytes_max).max(self.options.segment_bytes_min);
-        let blank = match self.blanks.pop() {
-            Some(blank) => blank,
-            None => self.fill(number, bytes)?,
-        };
+        self.fill(number, bytes)?;
+        let filled = self.filling.take().map(|filling| filling.name);
+        let blank = filled.or_else(|| self.blanks.pop()).expect("there is a blank, or one is filled");
         Segment::create(&*self.folder, &blank, number, self.random.bytes())
     }
 
@@ -56,18 +63,24 @@ impl Janitor {
         Ok(self.folder.sync()?)
     }
 
-    fn fill(&self, number: u64, bytes: u64) -> Result<String> {
-        let blank = blank_name(number);
-        let file = self.folder.create(&blank)?;
+    /// Fills the first `bytes` of the blank for segment `number`, unless one can be recycled.
+    pub(crate) fn fill(&mut self, number: u64, bytes: u64) -> Result<()> {
+        if self.filling.is_none() && self.blanks.is_empty() {
+            let name = blank_name(number);
+            self.filling = Some(Filling { file: self.folder.create(&name)?, name, filled: 0 });
+        }
+        let Some(Filling { file, filled, .. }) = &mut self.filling else { return Ok(()) };
         let zeros = vec![0; bytes.min(FILL_WRITE_BYTES) as usize];
-        for offset in (0..bytes).step_by(FILL_WRITE_BYTES as usize) {
-            let end = bytes.min(offset + FILL_WRITE_BYTES);
-            file.write_at(offset, &zeros[..(end - offset) as usize])?;
+        while *filled < bytes {
+            let end = bytes.min(*filled + FILL_WRITE_BYTES);
+            file.write_at(*filled, &zeros[..(end - *filled) as usize])?;
+            *filled = end;
+            if !host::exp("fill") { if end == bytes || end.is_multiple_of(2 << 20) { file.sync()?; } continue; } // EXP
             if end == bytes || end.is_multiple_of(FILL_BYTES) {
                 file.sync()?;
             }
         }
-        Ok(blank)
+        Ok(())
     }
 }
 

@@ -89,6 +89,13 @@ pub struct Options {
     pub cache_bytes: u64,
 }
 
+impl Options {
+    /// The size of a segment that should have about `bytes`.
+    fn segment_bytes(&self, bytes: u64) -> u64 {
+        bytes.min(self.segment_bytes_max).max(self.segment_bytes_min)
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
         Self { segment_bytes_min: 128 << 10, segment_bytes_max: 32 << 20, cache_bytes: 32 << 20 }

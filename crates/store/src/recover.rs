@@ -56,7 +56,7 @@ pub(crate) fn recover(
 
     let mut janitor = Janitor::new(folder.clone(), host.random.clone(), options);
     let Found { replay: Replay { index, state, mut segments, mark, .. }, snapshot, .. } = found;
-    let segment = janitor.prepare(number, 0)?;
+    let segment = janitor.prepare(number, options.segment_bytes_min)?;
     let offset = segment.start;
     segments.push_back(Used::new(segment));
 
@@ -71,7 +71,7 @@ pub(crate) fn recover(
         lock: Mutex::new(Some(lock)),
     });
     let (janitor, mark) = (host.worker("log-janitor", janitor), mark.unwrap_or_default());
-    let mut writer = Writer { shared, janitor, witness, segments, offset, mark, state };
+    let mut writer = Writer { shared, janitor, witness, segments, offset, ordered: 0, mark, state };
     writer.start(first_write)?;
     Ok((writer, recovery))
 }

@@ -12,7 +12,7 @@ use planted::Bug;
 use crate::Result;
 use crate::batch::{Batch, Mark, Record, State};
 use crate::index::Ticket;
-use crate::janitor::Janitor;
+use crate::janitor::{FILL_BYTES, Janitor};
 use crate::segment::{Place, Segment, Used};
 use crate::shared::{Change, Shared};
 use crate::witness::Witness;
@@ -27,6 +27,8 @@ pub(crate) struct Writer {
     /// Oldest first. Writes go to the last.
     pub(crate) segments: VecDeque<Used>,
     pub(crate) offset: u64,
+    /// How much of the next segment the janitor has been asked for.
+    pub(crate) ordered: u64,
     pub(crate) mark: Mark,
     pub(crate) state: State,
 }
@@ -40,9 +42,7 @@ struct Draft {
 impl Writer {
     /// The first write of this start, after which no earlier copy of the disk passes as current.
     pub(crate) fn start(&mut self, changes: Vec<Change>) -> Result<()> {
-        self.write(changes)?;
-        self.order_spare();
-        Ok(())
+        self.write(changes)
     }
 
     /// Writes and completes every waiting change.
@@ -76,6 +76,7 @@ impl Writer {
         view.index.evict(self.shared.options.cache_bytes);
         drop(view);
         self.retire_unneeded();
+        self.order_spare();
         Ok(())
     }
 
@@ -138,15 +139,28 @@ impl Writer {
         let Some(spare) = self.shared.spare.lock().take() else { return };
         self.offset = spare.start;
         self.segments.push_back(Used::new(spare));
-        self.order_spare();
+        self.ordered = 0;
     }
 
-    fn order_spare(&self) {
-        let (number, bytes) = (self.segment().number + 1, 2 * self.segment().capacity);
+    /// Has the next segment filled piece by piece, to be ready when this one is three quarters full.
+    fn order_spare(&mut self) {
+        let (number, capacity) = (self.segment().number + 1, self.segment().capacity);
+        let size = self.shared.options.segment_bytes(2 * capacity);
+        let ready_at = (capacity / 4 * 3).max(1);
+        let due = (size * self.offset.min(ready_at) / ready_at + 1).next_multiple_of(FILL_BYTES);
+        let due = if host::exp("fill") { due } else { size }; // EXP
+        let bytes = due.min(size);
+        if bytes <= self.ordered {
+            return;
+        }
+        self.ordered = bytes;
         let shared = self.shared.clone();
-        self.janitor.submit(move |janitor| {
-            let spare = shared.guard(|| janitor.prepare(number, bytes));
-            *shared.spare.lock() = spare.ok();
+        self.janitor.submit(move |janitor| match bytes < size {
+            true => drop(shared.guard(|| janitor.fill(number, bytes))),
+            false => {
+                let spare = shared.guard(|| janitor.prepare(number, size));
+                *shared.spare.lock() = spare.ok();
+            }
         });
     }
 

@@ -83,15 +83,18 @@ impl RaftLogStorage<Types> for Log {
         I: IntoIterator<Item = Entry> + Send,
         I::IntoIter: Send,
     {
+        let mut blocks = vec![];
         let stored = entries.into_iter().map(|entry| {
             if let EntryPayload::Normal(block) = &entry.payload {
-                (self.preview)(entry.log_id.into(), &block.bytes());
+                blocks.push((entry.log_id.into(), block.bytes()));
             }
             let Record { position, payload } = entry.into();
             store::Entry { id: position.stored(), payload }
         });
         self.store
             .append(stored.collect(), |result| synced.io_completed(result.map_err(Into::into)));
+        // The write has begun, so the time that this takes overlaps the sync.
+        blocks.iter().for_each(|(position, block)| (self.preview)(*position, block));
         Ok(())
     }
 

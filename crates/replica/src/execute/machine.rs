@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use wire::{BlockInfo, Query, Refusal, View};
 
 use super::executor::{Committed, Executor};
+use super::short::{SHORT_BLOCKS_MAX, is_short};
 use super::{Outputs, Progress, Rechecks};
 use crate::Config;
 
@@ -97,8 +98,17 @@ impl<R: Rules> Machine<R> {
             }
             let room = self.room.clone().acquire_many_owned(weight).await.ok();
             let block = checking.finish().await;
+            let head = self.outputs.head.borrow();
+            let is_short = entries.len() <= SHORT_BLOCKS_MAX
+                && host::exp("inline") // EXP
+                && head.as_ref().is_some_and(|head| is_short(&block, position, head));
+            drop(head);
             let committed = Committed { position, bytes, block, committed_at, room };
-            self.executor.submit(|executor| executor.execute(committed));
+            let execute = |executor: &mut Executor<R>| executor.execute(committed);
+            match is_short {
+                true => self.executor.submit_short(execute),
+                false => self.executor.submit(execute),
+            }
         }
     }
 }

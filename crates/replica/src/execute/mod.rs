@@ -5,6 +5,7 @@ mod executor;
 mod exports;
 mod machine;
 mod recheck;
+mod short;
 mod strain;
 
 use std::sync::Arc;

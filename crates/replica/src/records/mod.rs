@@ -145,7 +145,7 @@ impl Archive {
             self.added.notified().await;
             let archive = self.clone();
             self.writer.run(move |()| drop(archive.write(|_| Ok(())))).await;
-            sleep(WRITE_REST).await;
+            sleep(if host::exp("rec") { 5 * WRITE_REST } else { WRITE_REST }).await;
         }
     }
 

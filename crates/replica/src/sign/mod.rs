@@ -1,5 +1,6 @@
 //! Signs checkpoints, gathers certificates, and compares this replica's state with its peers'.
 
+mod audience;
 mod comparison;
 mod keys;
 mod notary;
@@ -30,6 +31,8 @@ pub enum News {
     Restored,
     Signed(ReplicaId, Vec<Signing>),
     PeerFingerprint(ReplicaId, Fingerprint),
+    /// This peer has readers of proofs.
+    Gathering(ReplicaId),
 }
 
 /// Starts the task that signs and compares, and returns where its certificates appear.
@@ -64,6 +67,7 @@ impl Signer {
             News::Signed(from, signings) => {
                 signings.into_iter().for_each(|signing| self.notary.count(from, signing));
             }
+            News::Gathering(peer) => self.notary.audience.add(peer, self.node.now()),
             News::PeerFingerprint(from, theirs) => self.compare(from, theirs),
             News::Fingerprint(own) if self.node.require_sound().is_ok() => {
                 Note::Fingerprint(own).broadcast(&self.node);

@@ -1,7 +1,7 @@
 //! Signs the checkpoints of executed blocks, and gathers three signatures into certificates.
 //!
-//! Every replica gathers for itself, so any of them can serve proofs. A key handover is signed again
-//! every `pace` until its certificate has committed, so no crash can lose it.
+//! Any replica can gather them and serve proofs, and [`Audience`] says which do. A key handover is
+//! signed again every `pace` until its certificate has committed, so no crash can lose it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,8 +9,9 @@ use std::sync::Arc;
 use link::{Link, Outbox, Unsigned};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
-use wire::{Attestation, Certificate, LedgerId, ReplicaId, Stamp};
+use wire::{Attestation, Certificate, KEYS, LedgerId, ReplicaId, Stamp};
 
+use super::audience::{Audience, Round, round_of};
 use super::keys::Keys;
 use super::tally::{Name, Tally, name_of};
 use crate::execute::Executed;
@@ -39,6 +40,7 @@ pub type Finals = BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>;
 pub struct Notary {
     node: Arc<Node>,
     keys: Keys,
+    pub audience: Audience,
     links: BTreeMap<LedgerId, Gathering>,
     handovers: Tally<()>,
     handovers_signed_at: Stamp,
@@ -51,6 +53,8 @@ type Made = (Arc<[Link]>, u64);
 #[derive(Default)]
 struct Gathering {
     tally: Tally<Made>,
+    /// That of the last checkpoint.
+    round: Option<Round>,
     newest: watch::Sender<Option<Arc<Final>>>,
 }
 
@@ -59,6 +63,7 @@ impl Notary {
         let peers = node.config.deployment.peers_of(node.config.ledger);
         Self {
             keys: Keys::new(&node),
+            audience: Audience::new(node.protocol().pace),
             links: peers.map(|peer| (peer, Gathering::default())).collect(),
             handovers: Tally::default(),
             handovers_signed_at: Stamp::default(),
@@ -86,10 +91,12 @@ impl Notary {
         if self.node.require_sound().is_err() || head.block.term < self.node.status.borrow().term {
             return;
         }
-        let mut signings = vec![];
+        let (mut signings, mut for_all) = (vec![], false);
         for unsigned in &block.checkpoints {
             let (checkpoint, name) = (&unsigned.checkpoint, name_of(&unsigned.checkpoint));
             let Some(link) = self.links.get_mut(&checkpoint.destination) else { continue };
+            let round = round_of(checkpoint, self.node.protocol().pace);
+            for_all |= link.round.replace(round) != Some(round);
             let made = (head.links.clone(), head.executed_at);
             match link.tally.made(name, checkpoint.clone(), made) {
                 Some(certified) => link.publish(&self.node, certified),
@@ -102,7 +109,7 @@ impl Notary {
         if waiting.is_empty() {
             self.handovers_signed_at = Stamp::default();
         } else if head.block.stamp.since(self.handovers_signed_at) >= self.node.protocol().pace {
-            self.handovers_signed_at = head.block.stamp;
+            (self.handovers_signed_at, for_all) = (head.block.stamp, true);
             for unsigned in waiting {
                 let name = name_of(&unsigned.checkpoint);
                 let certified = self.handovers.made(name, unsigned.checkpoint.clone(), ());
@@ -110,9 +117,29 @@ impl Notary {
                 signings.extend(self.signing(unsigned, name).await);
             }
         }
+        self.ask_for_signatures();
         if !signings.is_empty() {
-            Note::Signed(signings.clone()).broadcast(&self.node);
+            self.share(Note::Signed(signings.clone()), for_all);
             signings.into_iter().for_each(|signing| self.count(self.node.config.replica, signing));
+        }
+    }
+
+    fn share(&self, note: Note, for_all: bool) {
+        let for_all = for_all || !host::exp("gather"); // EXP
+        let (leader, now) = (self.node.leader(), self.node.now());
+        let peers = (0..KEYS as u8).map(ReplicaId).filter(|it| *it != self.node.config.replica);
+        for peer in peers.filter(|peer| for_all || self.audience.includes(*peer, leader, now)) {
+            note.send(&self.node, peer.0);
+        }
+    }
+
+    fn ask_for_signatures(&mut self) {
+        // One receiver is in `Finals`, and each stream of proofs has another.
+        let has_readers = self.links.values().any(|link| link.newest.receiver_count() > 1);
+        let follows = self.node.leader() != Some(self.node.config.replica);
+        let follows = follows && host::exp("gather"); // EXP
+        if has_readers && follows && self.audience.should_ask(self.node.now()) {
+            Note::Gathering.broadcast(&self.node);
         }
     }
 

@@ -1,0 +1,25 @@
+//! Which blocks are executed on the runtime's thread, where they hold up every connection.
+
+use consensus::Position;
+use ledger::CheckedBlock;
+
+use super::Head;
+
+/// A step takes 2 to 3 µs, so these take about as long as two threads take to wake each other.
+const SHORT_STEPS_MAX: usize = 64;
+/// When more than this commit at once, the replica is catching up and has other work to overlap.
+pub const SHORT_BLOCKS_MAX: usize = 4;
+
+/// Whether `block`, which follows `head`, is expected to take very little time.
+///
+/// A block that meets unexpected work is still bounded by the rules' budgets. A term's first block
+/// and an operation are not: they may convert or repair the whole state.
+pub fn is_short(block: &CheckedBlock, position: Position, head: &Head) -> bool {
+    let mut actions = block.commands.iter().flatten().map(|it| &it.command().action);
+    let commands: usize = actions.clone().map(|action| action.steps()).sum();
+    let messages: usize = block.proofs.iter().map(|it| it.proof().run.messages.len()).sum();
+    let background = if head.has_work { block.allowance as usize } else { 0 };
+    commands + messages + background <= SHORT_STEPS_MAX
+        && position.term == head.block.term
+        && actions.all(|action| action.operation().is_none())
+}
