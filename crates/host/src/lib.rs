@@ -78,4 +78,3 @@ impl std::fmt::Debug for Host {
         f.debug_struct("Host").finish_non_exhaustive()
     }
 }
-pub fn exp(name: &str) -> bool { static ON: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| std::env::var("EXP").unwrap_or_default().split(',').map(String::from).collect()); ON.iter().any(|it| it == name) } // EXP

@@ -17,6 +17,12 @@ pub type Job = Box<dyn FnOnce() + Send>;
 /// Runs jobs, later than the call that hands them over.
 pub trait Executor: Send + Sync + 'static {
     fn execute(&self, job: Job);
+
+    /// Whether a short job may run on its caller's thread. A simulated job that is to take time may
+    /// not, because time can pass only between tasks.
+    fn allows_shortcut(&self) -> bool {
+        true
+    }
 }
 
 /// Which of a process's two pools a job is for.
@@ -68,9 +74,9 @@ impl<S: Send + 'static> Worker<S> {
     /// Does `work` on the caller's thread if the worker is idle, and otherwise queues it. Waking
     /// the worker and being woken by it cost more than a short job does. `work` must not block.
     pub fn submit_short(&self, work: impl FnOnce(&mut S) + Send + 'static) {
-        match self.state.jobs.load(Acquire) {
-            0 => work(&mut self.state.value.lock()),
-            _ => self.submit(work),
+        match self.state.jobs.load(Acquire) == 0 && self.executor.allows_shortcut() {
+            true => work(&mut self.state.value.lock()),
+            false => self.submit(work),
         }
     }
 

@@ -56,7 +56,6 @@ enum Setback {
 impl Carrier {
     pub fn new(client: &Client, route: Route, passage: Passage) -> client::Result<Self> {
         let source = client.ledger(route.source)?.separate();
-        let source = if std::env::var("EXP").unwrap_or_default().contains("lead") { source } else { source.follower() }; // EXP
         let destination = client.ledger(route.destination)?.separate();
         Ok(Self { route, source, destination, passage, pause: Duration::ZERO })
     }

@@ -44,7 +44,8 @@ impl Janitor {
     pub(crate) fn prepare(&mut self, number: u64, bytes: u64) -> Result<Segment> {
         self.fill(number, bytes)?;
         let filled = self.filling.take().map(|filling| filling.name);
-        let blank = filled.or_else(|| self.blanks.pop()).expect("there is a blank, or one is filled");
+        let blank =
+            filled.or_else(|| self.blanks.pop()).expect("there is a blank, or one is filled");
         Segment::create(&*self.folder, &blank, number, self.random.bytes())
     }
 
@@ -75,7 +76,6 @@ impl Janitor {
             let end = bytes.min(*filled + FILL_WRITE_BYTES);
             file.write_at(*filled, &zeros[..(end - *filled) as usize])?;
             *filled = end;
-            if !host::exp("fill") { if end == bytes || end.is_multiple_of(2 << 20) { file.sync()?; } continue; } // EXP
             if end == bytes || end.is_multiple_of(FILL_BYTES) {
                 file.sync()?;
             }

@@ -148,7 +148,6 @@ impl Writer {
         let size = self.shared.options.segment_bytes(2 * capacity);
         let ready_at = (capacity / 4 * 3).max(1);
         let due = (size * self.offset.min(ready_at) / ready_at + 1).next_multiple_of(FILL_BYTES);
-        let due = if host::exp("fill") { due } else { size }; // EXP
         let bytes = due.min(size);
         if bytes <= self.ordered {
             return;

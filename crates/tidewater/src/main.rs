@@ -58,7 +58,6 @@ fn run(command: Command, output: Output) -> Outcome {
     service::allow_many_connections()?;
     let _flushes_logs = service::start_logging(output, command.is_server());
     let runtime = match command.threads() {
-        1 if host::exp("ev") => tokio::runtime::Builder::new_current_thread().event_interval(5).global_queue_interval(2).enable_all().build()?, // EXP
         1 => tokio::runtime::Builder::new_current_thread().enable_all().build()?,
         threads => tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads)

@@ -10,7 +10,6 @@ use futures::{FutureExt, StreamExt};
 use host::frame::{self, FrameReader, FrameWriter};
 use host::tls::PublicKey;
 use host::{Listener, Stream};
-use tokio::io::BufReader;
 use tokio::task::{JoinSet, coop};
 use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 
@@ -23,8 +22,6 @@ use crate::service::{Caller, Service};
 /// and say nothing cannot keep a peer out.
 const HANDSHAKES_MAX: usize = 64;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
-/// TLS asks for 4 KiB at a time, which would be a system call for every 25 commands of a block.
-const READ_BYTES: usize = 64 << 10;
 
 struct Connection {
     caller: Caller,
@@ -64,8 +61,6 @@ pub(crate) async fn serve(listener: &mut dyn Listener, service: &Arc<Service>) {
 
 async fn admit(stream: Stream, service: Arc<Service>) -> io::Result<Connection> {
     let (host, roster) = (&service.node.host, &service.node.roster);
-    let plain = !host::exp("buf"); // EXP
-    let stream = Box::new(BufReader::with_capacity(if plain { 1 } else { READ_BYTES }, stream));
     let (stream, key) = host.tls.accept(stream, roster.identity()).await?;
     let key = key.ok_or(io::ErrorKind::PermissionDenied)?;
     let (mut reader, mut writer) = frame::split(stream, FRAME_BYTES_MAX);

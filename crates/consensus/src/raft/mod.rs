@@ -56,8 +56,6 @@ pub(crate) fn settings(tuning: &Tuning) -> Arc<openraft::Config> {
     let lease_ms = silence_ms * LEASE_SILENCES;
     let config = openraft::Config {
         heartbeat_interval: heartbeat_ms,
-        heartbeat_min_interval: host::exp("hb").then_some(heartbeat_ms), // EXP
-        broadcast_submitted_on_append: host::exp("early").then_some(true), // EXP
         // A range of one value, so that `openraft` draws no randomness that matters.
         election_timeout_min: lease_ms - 1,
         election_timeout_max: lease_ms,

@@ -36,7 +36,7 @@ impl Threads for Tasks {
                 run(&machine, job).await;
             }
         });
-        Arc::new(Serial(sender))
+        Arc::new(Serial(sender, self.0.clone()))
     }
 }
 
@@ -47,11 +47,16 @@ impl Executor for Tasks {
     }
 }
 
-struct Serial(mpsc::UnboundedSender<Job>);
+struct Serial(mpsc::UnboundedSender<Job>, Machine);
 
 impl Executor for Serial {
     fn execute(&self, job: Job) {
         // The task is gone only when its runtime is, and the job goes with it.
         drop(self.0.send(job));
+    }
+
+    fn allows_shortcut(&self) -> bool {
+        let hardware = &self.1.0;
+        draw(&hardware.random, &hardware.job_delay.lock()) < Duration::from_millis(1)
     }
 }

@@ -111,6 +111,22 @@ async fn a_worker_runs_jobs_in_order() {
 }
 
 #[tokio::test]
+async fn a_short_job_runs_at_once_unless_it_would_overtake_another() {
+    let worker = Host::real().worker("test", Vec::new());
+    let note = |job| move |seen: &mut Vec<_>| seen.push((job, std::thread::current().id()));
+    let (release, held) = std::sync::mpsc::channel();
+    worker.submit_short(note(1));
+    worker.submit(move |_| held.recv().unwrap());
+    worker.submit_short(note(2));
+    release.send(()).unwrap();
+    worker.run(|_| ()).await;
+    worker.submit_short(note(3));
+    let seen = worker.run(std::mem::take).await.into_iter();
+    let ran_here = seen.map(|(job, thread)| (job, thread == std::thread::current().id()));
+    assert_eq!(Vec::from_iter(ran_here), [(1, true), (2, false), (3, true)]);
+}
+
+#[tokio::test]
 async fn folders_lock_rename_and_keep_open_files_readable() {
     let temporary = tempfile::tempdir().unwrap();
     for host in hosts() {

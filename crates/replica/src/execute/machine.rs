@@ -100,7 +100,6 @@ impl<R: Rules> Machine<R> {
             let block = checking.finish().await;
             let head = self.outputs.head.borrow();
             let is_short = entries.len() <= SHORT_BLOCKS_MAX
-                && host::exp("inline") // EXP
                 && head.as_ref().is_some_and(|head| is_short(&block, position, head));
             drop(head);
             let committed = Committed { position, bytes, block, committed_at, room };

@@ -109,7 +109,6 @@ impl Rechecks {
         if block.commands.is_empty() && block.proofs.is_empty() {
             return Checking::Done(CheckedBlock::check(block, &[]));
         }
-        if host::exp("icheck") && block.commands.len() + 3 * block.proofs.len() <= 12 && bytes.len() < 8192 { let links = self.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default(); return Checking::Done(CheckedBlock::check(block, &links)); } // EXP
         let count = block.commands.len();
         let jobs = (count / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);
         let mut rest: Vec<_> = ((1..jobs).rev())

@@ -5,7 +5,8 @@ use ledger::CheckedBlock;
 
 use super::Head;
 
-/// A step takes 2 to 3 µs, so these take about as long as two threads take to wake each other.
+/// These take 150 to 500 µs, which is less than one commit. Larger blocks gain little, because
+/// handing one to the execution thread costs about 60 µs whatever its size.
 const SHORT_STEPS_MAX: usize = 64;
 /// When more than this commit at once, the replica is catching up and has other work to overlap.
 pub const SHORT_BLOCKS_MAX: usize = 4;

@@ -38,6 +38,10 @@ use crate::metrics::Metrics;
 
 /// The rest between two writes, so that a busy ledger's blocks share one.
 const WRITE_REST: Duration = Duration::from_millis(10);
+/// A write of fewer bytes of blocks costs mostly its wake-ups, so the next waits longer. Under heavy
+/// load that would make writes large enough to hold up the log's syncs.
+const LIGHT_WRITE_BYTES: usize = 64 << 10;
+const LIGHT_WRITE_REST: Duration = Duration::from_millis(50);
 /// How much is held back for another try while writes fail. Past that, the chain starts again.
 const RETRY_BYTES_MAX: usize = 64 << 20;
 /// How long a snapshot waits for records that cannot be written, and the rest between tries.
@@ -144,8 +148,9 @@ impl Archive {
         loop {
             self.added.notified().await;
             let archive = self.clone();
+            let bytes: usize = self.unwritten.lock().iter().map(|block| block.bytes.len()).sum();
             self.writer.run(move |()| drop(archive.write(|_| Ok(())))).await;
-            sleep(if host::exp("rec") { 5 * WRITE_REST } else { WRITE_REST }).await;
+            sleep(if bytes < LIGHT_WRITE_BYTES { LIGHT_WRITE_REST } else { WRITE_REST }).await;
         }
     }
 

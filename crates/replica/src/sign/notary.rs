@@ -125,7 +125,6 @@ impl Notary {
     }
 
     fn share(&self, note: Note, for_all: bool) {
-        let for_all = for_all || !host::exp("gather"); // EXP
         let (leader, now) = (self.node.leader(), self.node.now());
         let peers = (0..KEYS as u8).map(ReplicaId).filter(|it| *it != self.node.config.replica);
         for peer in peers.filter(|peer| for_all || self.audience.includes(*peer, leader, now)) {
@@ -137,7 +136,6 @@ impl Notary {
         // One receiver is in `Finals`, and each stream of proofs has another.
         let has_readers = self.links.values().any(|link| link.newest.receiver_count() > 1);
         let follows = self.node.leader() != Some(self.node.config.replica);
-        let follows = follows && host::exp("gather"); // EXP
         if has_readers && follows && self.audience.should_ask(self.node.now()) {
             Note::Gathering.broadcast(&self.node);
         }

@@ -57,6 +57,27 @@ async fn three_relays_put_each_message_in_the_log_once_and_few_empty_proofs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_certificate_is_gathered_by_the_leader_and_by_followers_that_have_readers() {
+    let home = Group::home().await;
+    let [leader, read, unread, ..] = home.ranks().await;
+    let request = Request::Proofs { destination: VENUE, lane: 0, from: Cursor::default() };
+    let _stream = home.subscribe(read, request).await;
+    pass(200).await;
+    let count = async |seat| home.metric(seat, "certificates_total").await as u128;
+    let before = [count(leader).await, count(read).await, count(unread).await];
+    let began = tokio::time::Instant::now();
+    for _ in 0..100 {
+        home.run(&alice(), send_urgent(1)).await;
+        pass(10).await;
+    }
+    let after = [count(leader).await, count(read).await, count(unread).await];
+    let paces = began.elapsed().as_millis() / 100;
+    let [by_leader, by_read, by_unread] = [0, 1, 2].map(|it| after[it] - before[it]);
+    assert!(by_leader >= 100 && by_read >= 100, "{by_leader} and {by_read}");
+    assert!(by_unread.abs_diff(paces) <= 1, "{by_unread} in {paces} paces");
+}
+
+#[tokio::test(start_paused = true)]
 async fn forged_early_and_repeated_proofs_stay_out_of_the_log() {
     let (venue, home) = pair().await;
     home.run(&alice(), send_urgent(1_500)).await;

@@ -146,3 +146,23 @@ async fn a_full_disk_or_a_failed_sync_stops_acknowledgements_for_good() {
         assert_eq!(read_all(&open(&machine).await.0).await, held, "what it showed was not synced");
     }
 }
+
+#[tokio::test]
+async fn the_next_segment_is_filled_in_step_with_the_log() {
+    const MIB: u64 = 1 << 20;
+    let machine = machine(1);
+    let options =
+        Options { segment_bytes_min: 3 * MIB, segment_bytes_max: 3 * MIB, cache_bytes: 0 };
+    let (store, _) = Store::open(&machine.start(), "data".as_ref(), options).await.unwrap();
+    let mut seen = vec![];
+    for index in 0..4 {
+        let payload = vec![7; 640 << 10].into();
+        append(&store, vec![tidewater_store::Entry { id: id(1, index), payload }]).await.unwrap();
+        // This queues behind the filling.
+        save_snapshot(&store, id(1, index), b"state").await.unwrap();
+        let mut files = machine.disk_image().into_iter();
+        let next = files.find(|(path, _)| path.to_str().unwrap().ends_with('2')).unwrap();
+        seen.push((next.0.ends_with("blank-2"), next.1.len() >> 10));
+    }
+    assert_eq!(seen, [(true, 1_024), (true, 1_792), (true, 2_816), (false, 3_072)]);
+}
