@@ -30,6 +30,8 @@ struct Accrual {
     highest: Wide,
     /// For how long its price has not been in doubt.
     open: Span,
+    /// The part of that time in which blocks had room for samples.
+    sampled: Span,
 }
 
 fn rate_for(premium: Wide) -> Wide {
@@ -118,7 +120,7 @@ impl Venue {
         let known = seen.filter(|_| self.orders.untold.reserved.is_empty());
         let (lowest, highest) = known.map_or((-ONE, ONE), |it| (it.lowest, it.highest));
         let (least, most) = (rate_for(lowest - Wide(1)), rate_for(highest + Wide(1)));
-        let unsampled = rate == Rate::ZERO && seen.is_none_or(|it| it.open < SAMPLE_TIME_MAX);
+        let unsampled = rate == Rate::ZERO && seen.is_none_or(|it| it.sampled < SAMPLE_TIME_MAX);
         require!(
             out,
             (least..=most).contains(&wide(rate)) || unsampled,
@@ -147,6 +149,7 @@ impl Venue {
             };
             let overdue = accrual.open.0 <= longest && accrual.open.0 + passed.0 > longest;
             accrual.open.0 += passed.0;
+            accrual.sampled.0 += passed.0 * u64::from(self.block.has_room);
             require!(
                 out,
                 !overdue || self.sweep.pause.is_some(),

@@ -180,7 +180,8 @@ impl Venue {
     pub(super) fn check_counterparty(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
         match fill.kind {
             FillKind::Takeover => self.check_takeover(account, fill, out),
-            _ if account == Key::FUND || !self.is_v1() => {}
+            _ if account == Key::FUND => {}
+            _ if !self.is_v1() => self.note_deleveraged(account),
             _ => self.check_deleveraged(account, fill, out),
         }
     }

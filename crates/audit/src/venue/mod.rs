@@ -140,6 +140,8 @@ struct Open {
     /// Whether the block began a settlement.
     settles: bool,
     follows_outage: bool,
+    /// The accounts that were short already when its sweep began, and that it has deleveraged.
+    began_short: BTreeSet<Key>,
     /// Whether it ended a pause.
     resumed: bool,
     /// Whether its leader allowed it enough background work to attend to an account.

@@ -118,18 +118,31 @@ impl Venue {
         }
     }
 
+    /// The least solvency that an account's present positions would have had where the sweep began.
+    fn solvency_at_start(&self, book: &Book) -> Wide {
+        let gains = book
+            .positions()
+            .map(|it| self.beyond_mark(it.market, it.size, self.anchor_start(it.market)));
+        self.world.now().solvency(book).0 + gains.sum::<Wide>()
+    }
+
+    /// Once one leg of a hedge is gone, the rest no longer shows how the account began the sweep.
+    pub(super) fn note_deleveraged(&mut self, account: Key) {
+        if self.sweep.is_under_way() && self.solvency_at_start(self.book(account)) < ZERO {
+            self.block.began_short.insert(account);
+        }
+    }
+
     fn check_ran_out(&self, account: Key, anchors: &[Anchor], out: &mut Findings) {
         let book = self.book(account);
         let ((least, most), rounding) =
             (self.world.now().solvency(book), book.rounding() * Wide(2));
         require!(out, least < rounding, FalseBreach, "{account} is not bankrupt: it has ${least}");
-        let gain_at = |price: &dyn Fn(MarketId) -> Option<Wide>| -> Wide {
-            let priced = book.positions().filter_map(|it| Some((it, price(it.market)?)));
-            priced.map(|(it, price)| self.beyond_mark(it.market, it.size, price)).sum()
+        let gain = |it: &Anchor| {
+            let position = book.positions().find(|held| held.market == it.market)?;
+            Some(self.beyond_mark(it.market, position.size, Wide(it.price.0)))
         };
-        let anchor =
-            |market| anchors.iter().find(|it| it.market == market).map(|it| Wide(it.price.0));
-        let (at_anchors, at_start) = (gain_at(&anchor), gain_at(&|it| Some(self.anchor_start(it))));
+        let at_anchors: Wide = anchors.iter().filter_map(gain).sum();
         require!(
             out,
             least + at_anchors <= rounding,
@@ -138,7 +151,9 @@ impl Venue {
             least + at_anchors
         );
         // In a sweep that spans blocks, a late seizure may ruin an account part of the way.
-        let began_solvent = self.sweep.pause.is_none() && least + at_start >= ZERO;
+        let began_solvent = self.sweep.pause.is_none()
+            && self.solvency_at_start(book) >= ZERO
+            && !self.block.began_short.contains(&account);
         require!(
             out,
             !began_solvent || most + at_anchors >= -rounding,

@@ -131,3 +131,28 @@ fn a_lien_with_only_an_unconfirmed_seizure_left_is_extended() {
         assert_eq!(world.tape.audit().violations, []);
     }
 }
+
+#[test]
+fn a_hedger_that_was_short_before_a_sweep_loses_one_leg_and_is_closed() {
+    let mut world = World::found(Span::hours(1));
+    let [hedger, long, short] = ["hedger", "long", "short"].map(trader);
+    world.lock(&hedger, COINS, 300, Span::hours(1));
+    world.lock(&long, DOLLARS, 1_100, Span::hours(1));
+    world.lock(&short, DOLLARS, 9_000, Span::hours(1));
+    world.pass(3);
+    world.trade(&long, &hedger, 100);
+    for (owner, side, price) in [(&short, Side::Sell, 102), (&hedger, Side::Buy, 102)] {
+        let kind = OrderKind::Limit { price: Price::whole(price) };
+        _ = world.place(owner, NewOrder::new(MarketId(1), side, Size::whole(100), kind));
+    }
+    // The hedger's collateral goes in the very block in which both marks fall.
+    world.coin_price = Price(100_000);
+    world.pass(1);
+    let confirm =
+        Operation::ConfirmPrice { of: Priced::Asset { asset: COINS }, price: world.coin_price };
+    world.operate(VENUE, confirm).unwrap();
+    world.marks = [Price::whole(80); 2];
+    world.pass(2);
+    assert_eq!(count(&mut world, |it| matches!(it, Event::Bankruptcy { .. })), 2);
+    assert_eq!(world.tape.audit().violations, []);
+}
