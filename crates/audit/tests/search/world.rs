@@ -1,0 +1,232 @@
+//! The three ledgers, their relays and one reporter, with every block audited and judged.
+//!
+//! Signatures take most of the time, so the pace is slow, and a checkpoint is signed only when a
+//! relay carries it.
+
+use ledger::testing::{Solo, key};
+use ledger::{CheckedBlock, Rules};
+use tidewater_audit::{Auditor, Moment, Observation};
+use wire::*;
+
+use crate::books::Books;
+use crate::bounds::Bounds;
+
+pub const VENUE: LedgerId = LedgerId::VENUE;
+pub const PACE: Span = Span::seconds(5);
+/// A link with no messages is relayed once in this many paces, which keeps it fresh.
+const IDLE_PACES: u64 = 4;
+
+pub struct World {
+    pub venue: Solo<venue::Versioned>,
+    pub homes: [Home; 2],
+    pub traders: Vec<SecretKey>,
+    /// What the reporter says of each market and then each asset, and whether it is silent.
+    pub feeds: Vec<(Priced, Price, bool)>,
+    pub allowance: u32,
+    pub bounds: Bounds,
+    reporter: SecretKey,
+    paces: u64,
+    recorder: Recorder,
+}
+
+/// A collateral ledger and its link.
+pub struct Home {
+    pub solo: Solo<collateral::Collateral>,
+    pub hears: bool,
+    pub sends: bool,
+    pub stalled: bool,
+    /// The newest checkpoint to it and from it, until a relay carries that.
+    inbound: Option<link::Unsigned>,
+    outbound: Option<link::Unsigned>,
+    has_mail: bool,
+}
+
+struct Recorder {
+    auditor: Auditor,
+    moment: Moment,
+    verbose: bool,
+}
+
+impl World {
+    pub fn found(deployment: &Deployment, prices: Vec<Price>, verbose: bool) -> Self {
+        let markets = deployment.markets.iter().map(|it| Priced::Market { market: it.id });
+        let assets = deployment.assets.iter().map(|it| Priced::Asset { asset: it.id });
+        let home = |id| Home {
+            solo: Solo::found(deployment, LedgerId(id)),
+            hears: true,
+            sends: true,
+            stalled: false,
+            inbound: None,
+            outbound: None,
+            has_mail: true,
+        };
+        let venue = Solo::found(deployment, VENUE);
+        Self {
+            bounds: Bounds::new(deployment.protocol, Books::read(&venue, &[])),
+            venue,
+            homes: [1, 2].map(home),
+            traders: vec![],
+            feeds: markets.chain(assets).zip(prices).map(|(of, it)| (of, it, false)).collect(),
+            allowance: Block::ALLOWANCE_USUAL,
+            reporter: key("reporter", VENUE, 0),
+            paces: 0,
+            recorder: Recorder { auditor: Auditor::new(deployment), moment: Moment(0), verbose },
+        }
+    }
+
+    pub fn books(&self) -> &Books {
+        &self.bounds.books
+    }
+
+    /// Lets `paces` pass, with a block on each running ledger in each.
+    pub fn pass(&mut self, paces: u64) {
+        for _ in 0..paces {
+            self.pass_without_venue(1);
+            let is_due = self.paces.is_multiple_of(IDLE_PACES) || self.books().in_grace;
+            let mut proofs = vec![];
+            for index in 0..self.homes.len() {
+                if is_due || self.homes[index].has_mail {
+                    self.relay_to(index);
+                    proofs.extend(self.relay_from(index));
+                }
+            }
+            let report = self.report().map(|it| self.venue.sign(&self.reporter, it));
+            self.commit_at_venue(proofs, report.into_iter().collect());
+        }
+    }
+
+    /// Lets `paces` pass in which the venue makes no block.
+    pub fn pass_without_venue(&mut self, paces: u64) {
+        for _ in 0..paces {
+            self.paces += 1;
+            self.recorder.moment.0 += PACE.0;
+            self.venue.now.stamp = self.venue.now.stamp.after(PACE);
+            for index in 0..self.homes.len() {
+                let home = &mut self.homes[index];
+                if home.stalled {
+                    home.solo.now.stamp = home.solo.now.stamp.after(PACE);
+                } else {
+                    home.solo.wait(PACE);
+                    self.commit_at_home(index, vec![], vec![]);
+                }
+            }
+        }
+    }
+
+    fn relay_to(&mut self, index: usize) {
+        let home = &mut self.homes[index];
+        if let Some(unsigned) = home.inbound.take_if(|_| home.hears && !home.stalled) {
+            self.venue.certificates = Vec::from_iter(self.venue.certify(&unsigned));
+            let proofs =
+                [URGENT_LANE, ORDINARY_LANE].map(|it| self.venue.proofs_for(&home.solo, it));
+            home.has_mail = false;
+            self.commit_at_home(index, proofs.concat(), vec![]);
+        }
+    }
+
+    fn relay_from(&mut self, index: usize) -> Vec<Proof> {
+        let home = &mut self.homes[index];
+        let Some(unsigned) = home.outbound.take_if(|_| home.sends) else { return vec![] };
+        home.solo.certificates = Vec::from_iter(home.solo.certify(&unsigned));
+        home.solo.proofs_for(&self.venue, URGENT_LANE)
+    }
+
+    /// Carries what a ledger has sent to the venue, without waiting for the next pace.
+    pub fn deliver(&mut self, ledger: LedgerId) {
+        let proofs = self.relay_from(ledger.index() - 1);
+        self.commit_at_venue(proofs, vec![]);
+    }
+
+    fn report(&self) -> Option<Action> {
+        let (mut markets, mut assets) = (vec![], vec![]);
+        for &(of, price, _) in self.feeds.iter().filter(|(.., silent)| !silent) {
+            match of {
+                Priced::Market { market } => markets.push(MarketPrice { market, price }),
+                Priced::Asset { asset } => assets.push(AssetPrice { asset, price }),
+            }
+        }
+        (markets.len() + assets.len() > 0).then_some(Action::Report { markets, assets })
+    }
+
+    /// Runs traders' commands in one block of the venue.
+    pub fn act(&mut self, actions: Vec<(usize, Action)>) {
+        let sign = |(trader, action): (usize, _)| self.venue.sign(&self.traders[trader], action);
+        let commands = actions.into_iter().map(sign).collect();
+        self.commit_at_venue(vec![], commands);
+    }
+
+    pub fn operate(&mut self, operation: Operation) {
+        let signed = self.venue.sign_operation(operation);
+        self.commit_at_venue(vec![], vec![signed]);
+    }
+
+    /// Runs one key's commands in one block of a collateral ledger, unless that is stalled.
+    pub fn act_at_home(&mut self, ledger: LedgerId, actions: Vec<(SecretKey, Action)>) {
+        let home = &mut self.homes[ledger.index() - 1];
+        if !home.stalled {
+            let commands = actions.into_iter().map(|(key, it)| home.solo.sign(&key, it)).collect();
+            self.commit_at_home(ledger.index() - 1, vec![], commands);
+        }
+    }
+
+    fn commit_at_home(&mut self, index: usize, proofs: Vec<Proof>, commands: Vec<Signed>) {
+        let home = &mut self.homes[index];
+        let block = home.solo.block(proofs, commands);
+        let (record, checkpoints) = self.recorder.commit(&mut home.solo, block);
+        home.outbound = checkpoints.into_iter().next_back().or(home.outbound.take());
+        home.has_mail |= !record.block.commands.is_empty() && !record.effects.sent.is_empty();
+        self.bounds.note_home_block(home.solo.id(), &record);
+    }
+
+    fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) {
+        let block = Block { allowance: self.allowance, ..self.venue.block(proofs, commands) };
+        let (record, checkpoints) = self.recorder.commit(&mut self.venue, block);
+        for unsigned in checkpoints {
+            let index = unsigned.checkpoint.destination.index() - 1;
+            self.homes[index].inbound = Some(unsigned);
+        }
+        for sent in &record.effects.sent {
+            self.homes[sent.destination.index() - 1].has_mail = true;
+        }
+        let keys = Vec::from_iter(self.traders.iter().map(SecretKey::public));
+        self.bounds.judge(&record, Books::read(&self.venue, &keys));
+    }
+
+    /// The first bound that was passed, or else the audit's first finding.
+    pub fn fault(&self) -> Option<String> {
+        let found = self.recorder.auditor.report().violations.first();
+        let found = found.map(|it| format!("audit {}: {it}", it.check.code()));
+        self.bounds.fault.clone().or(found)
+    }
+}
+
+impl Recorder {
+    fn commit<R: Rules>(
+        &mut self,
+        solo: &mut Solo<R>,
+        block: Block,
+    ) -> (Record, Vec<link::Unsigned>) {
+        solo.now.number += 1;
+        let BlockInfo { number, term, .. } = solo.now;
+        let checked = CheckedBlock::check(block.clone(), solo.ledger.links());
+        let executed = solo.ledger.apply(number, term, &checked);
+        let record = Record { number, term, block, effects: executed.effects };
+        if self.verbose && (solo.id() == VENUE || !record.effects.events.is_empty()) {
+            print(solo.id(), &record);
+        }
+        self.moment.0 += 1;
+        self.auditor.observe(Observation::record(solo.id(), self.moment, &record));
+        (record, executed.checkpoints)
+    }
+}
+
+fn print(ledger: LedgerId, Record { number, block, effects, .. }: &Record) {
+    println!("ledger {ledger}, block {number}, {:?}, allowance {}", block.stamp, block.allowance);
+    for (signed, receipt) in block.commands.iter().zip(&effects.receipts) {
+        println!(
+            "  {} > {:?}: {:?}",
+            signed.command.signer, signed.command.action, receipt.outcome
+        );
+    }
+    effects.events.iter().for_each(|event| println!("  {event:?}"));
+}
