@@ -280,7 +280,14 @@ impl Lanes {
             !matches!(sent.message, ReleaseRefused { .. } | CountSeizures | CountPayouts)
         };
         let is_heard = |peer| record.block.version == Version::V1 || !self.end(source, peer).silent;
-        let sent = record.effects.sent.iter().filter(moves_money);
+        // A repair carries unacknowledged results to its new lane, even if that freezes at once.
+        let is_repair = |event: &Event| matches!(event, Event::Operated { operation } if matches!(**operation, Operation::RepairLink { .. }));
+        let is_carried = |sent: &Sent| {
+            matches!(sent.message, Message::SeizureResult { .. })
+                && !is_heard(sent.destination)
+                && record.effects.events.iter().any(is_repair)
+        };
+        let sent = record.effects.sent.iter().filter(moves_money).filter(|it| !is_carried(it));
         let mut sent: Vec<_> = sent.map(|it| (it.destination, &it.message)).collect();
         let due = due.iter().filter(|(to, _)| is_heard(*to));
         let mut due: Vec<_> = due.map(|(to, message)| (*to, message)).collect();

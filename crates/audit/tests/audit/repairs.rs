@@ -194,11 +194,18 @@ fn an_audit_from_exported_states_names_every_claim_that_has_no_lien() {
 #[test]
 fn a_link_may_be_suspended_in_the_block_of_its_repair() {
     let mut world = World::found(Span::hours(1));
-    world.lock(&trader("owner"), DOLLARS, 100, Span::hours(1));
+    let [loser, winner] = ["loser", "winner"].map(trader);
+    world.lock(&loser, DOLLARS, 1_100, Span::hours(1));
+    world.lock(&winner, COINS, 1_000, Span::hours(1));
+    world.pass(2);
+    world.trade(&loser, &winner, 100);
+    (world.marks[0], world.relayed[0]) = (Price::whole(92), (true, false));
+    world.pass(3);
     let [_, (_, half)] = world.plan_repair(FIRST, NO_LIMIT);
     let operations = [half, Operation::SuspendLink { peer: VENUE }];
     let signed = operations.map(|operation| world.collateral[0].sign_operation(operation));
     world.submit(signed.into()).unwrap();
+    assert_eq!(world.tape.of(FIRST).next_back().unwrap().effects.sent.len(), 1);
     assert_eq!(world.tape.audit().violations, []);
 }
 
