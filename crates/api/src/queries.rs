@@ -35,6 +35,7 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(ledger))
         .routes(routes!(holdings))
         .routes(routes!(supply))
+        .routes(routes!(minimum_balance))
         .routes(routes!(handovers))
         .routes(routes!(last_repair))
 }
@@ -211,6 +212,17 @@ async fn holdings(reader: Reader, Path((ledger, owner)): Path<(LedgerId, Key)>) 
     responses((status = OK, body = Read<Vec<Supply>>)))]
 async fn supply(reader: Reader, Path(ledger): Path<LedgerId>) -> Rendered {
     reader.ask(ledger, Query::Supply).await
+}
+
+/// An asset's minimum balance on its own ledger
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/minimum-balances/{asset}",
+    params(("ledger" = LedgerId, Path), ("asset" = AssetId, Path), Freshness),
+    responses((status = OK, body = Read<Amount>)))]
+async fn minimum_balance(
+    reader: Reader,
+    Path((ledger, asset)): Path<(LedgerId, AssetId)>,
+) -> Rendered {
+    reader.ask(ledger, Query::MinimumBalance { asset }).await
 }
 
 /// The signed checkpoints that handed a ledger's keys over, oldest first

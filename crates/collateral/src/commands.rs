@@ -82,6 +82,8 @@ impl Collateral {
                     Operation::SetAsset { ref asset } => self.set_asset(context, asset, command)?,
                     Operation::SetMinimumBalance { asset, amount } => {
                         self.funds.supply(asset)?;
+                        Basis::of(&self.funds.holders.minimum(asset), &amount)
+                            .require_unchanged(command)?;
                         self.funds.holders.set_minimum(asset, amount);
                     }
                     _ => return Err(Refusal::WrongLedger),

@@ -61,7 +61,7 @@ impl Holders {
         self.minimums.insert(asset, amount);
     }
 
-    fn minimum(&self, asset: AssetId) -> Amount {
+    pub fn minimum(&self, asset: AssetId) -> Amount {
         self.minimums.get(&asset).copied().unwrap_or(MINIMUM_BALANCE_USUAL)
     }
 

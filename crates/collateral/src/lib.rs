@@ -90,6 +90,10 @@ impl Rules for Collateral {
             })),
             Query::Liens { from } => Ok(View::Liens(self.liens.page(*from))),
             Query::Supply => Ok(View::Supply(self.funds.supplies().cloned().collect())),
+            &Query::MinimumBalance { asset } => self
+                .funds
+                .supply(asset)
+                .map(|_| View::MinimumBalance(self.funds.holders.minimum(asset))),
             Query::Totals { after, .. } => Ok(View::Totals(self.totals.by_owner.page(*after))),
             _ => Err(Refusal::WrongLedger),
         }

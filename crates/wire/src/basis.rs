@@ -66,6 +66,7 @@ impl Operation {
             | Self::SetMarketStatus { .. }
             | Self::SetFundCap { .. } => Some(Query::Listings),
             Self::SetSupplyCap { .. } => Some(Query::Risk),
+            &Self::SetMinimumBalance { asset, .. } => Some(Query::MinimumBalance { asset }),
             Self::RotateKeys { .. } | Self::SetOperators { .. } => Some(Query::Ledger),
             _ => None,
         }
@@ -103,6 +104,9 @@ impl Operation {
             }
             (Self::SetFundCap { total }, View::Listings(listed)) => {
                 Basis::of(&listed.fund_total_cap, total)
+            }
+            (Self::SetMinimumBalance { amount, .. }, View::MinimumBalance(current)) => {
+                Basis::of(current, amount)
             }
             (Self::RotateKeys { keys }, View::Ledger(ledger)) => {
                 Basis::of(&latest_keys(&ledger.links), keys)

@@ -41,6 +41,8 @@ pub enum Query {
     Liens { from: u64 },
     /// Venue: a page of every account's claims. The first is `from` 0.
     Claims { from: u64 },
+    /// Collateral ledger: an asset's minimum balance.
+    MinimumBalance { asset: AssetId },
 }
 
 /// The answer to a [`Query`].
@@ -65,6 +67,7 @@ pub enum View {
     Statement(StatementPage),
     Liens(LienScan),
     Claims(ClaimScan),
+    MinimumBalance(Amount),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

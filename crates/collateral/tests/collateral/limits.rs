@@ -101,6 +101,18 @@ fn transfers_leave_only_so_many_balances_below_the_minimum() {
 }
 
 #[test]
+fn a_minimum_balance_can_be_read_and_an_outdated_proposal_does_not_undo_a_change() {
+    let mut world = World::new();
+    let set = |amount| Operation::SetMinimumBalance { asset: USD, amount: Amount(amount) };
+    let read = |world: &World| world.home.ledger.query(&Query::MinimumBalance { asset: USD });
+    assert_eq!(read(&world), Ok(View::MinimumBalance(Amount(1_000))));
+    let outdated = world.home.sign_operation(set(5_000));
+    world.home.operate(set(10)).unwrap();
+    assert_eq!(world.home.submit(outdated), Err(Refusal::ProposalOutdated));
+    assert_eq!(read(&world), Ok(View::MinimumBalance(Amount(10))));
+}
+
+#[test]
 fn a_hundredth_of_a_unit_pays_for_a_hundred_commands_an_hour() {
     let (mut world, bob) = (World::new(), stranger(0));
     world.ask(transfer(&bob, Amount(10_000))).unwrap();
