@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Venue;
 use crate::account::Accounts;
+use crate::collateral::stages::Ageing;
 use crate::collateral::statement::Repairs;
 use crate::links::Links;
 use crate::listings::Listings;
@@ -22,7 +23,7 @@ impl Venue {
             accounts: Accounts::upgraded(old),
             claims: same(&old.claims),
             repairs: Repairs::upgraded(old.links.bounds.len()),
-            ageing: same(&old.sweeps),
+            ageing: Ageing::upgraded(&old.sweeps),
             orders: Default::default(),
             timers: Default::default(),
             trouble: Trouble::upgraded(&old.trouble),

@@ -14,6 +14,7 @@ use crate::Venue;
 use crate::account::AccountId;
 use crate::budget::Budget;
 use crate::listings::AssetState;
+use crate::upgrade::same;
 
 /// A point in one ledger's liens, ordered by expiry and serial. Those before it have been aged.
 type Cursor = Date;
@@ -21,16 +22,27 @@ type Cursor = Date;
 /// What each ledger's liens are searched for, most urgent first.
 const LINES: usize = 5;
 const EXPIRED: usize = 2;
+/// Adding up this many of an account's claims takes about as long as one fill.
+const SUMMED_PER_STEP: usize = 64;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Ageing {
     cursors: Vec<[Cursor; LINES]>,
+    /// How far back each cursor must go before it goes on. Accounts may have been restaged for a
+    /// bound that fell, so their liens must be passed again even if it has risen since.
+    floors: Vec<[Cursor; LINES]>,
     behind: bool,
 }
 
 impl Ageing {
     pub fn new(collateral_ledgers: usize) -> Self {
-        Self { cursors: vec![Default::default(); collateral_ledgers], behind: false }
+        let cursors = vec![Default::default(); collateral_ledgers];
+        Self { floors: cursors.clone(), cursors, behind: false }
+    }
+
+    pub fn upgraded(old: &venue_v1::collateral::stages::Sweeps) -> Self {
+        let (cursors, behind): (Vec<_>, _) = same(old);
+        Self { floors: cursors.clone(), cursors, behind }
     }
 
     pub fn is_behind(&self) -> bool {
@@ -45,18 +57,19 @@ impl Ageing {
 }
 
 impl Venue {
-    /// Brings an account's tallies up to this block's bounds.
+    /// Brings an account's tallies up to this block's bounds, and returns how many claims that took.
     #[inline]
-    pub(crate) fn restage(&mut self, id: AccountId) {
+    pub(crate) fn restage(&mut self, id: AccountId) -> usize {
         if self.accounts[id].holdings.iter().all(|holding| self.is_staged(holding)) {
-            return;
+            return 0;
         }
         let mut holdings = std::mem::take(&mut self.accounts[id].holdings);
-        let moved = self.restage_holdings(id, &mut holdings);
+        let (moved, summed) = self.restage_holdings(id, &mut holdings);
         self.accounts[id].holdings = holdings;
         if moved {
             self.touch(id);
         }
+        summed
     }
 
     fn upper_for(&self, holding: &Holding) -> Option<Height> {
@@ -67,25 +80,29 @@ impl Venue {
         holding.is_staged_for(self.upper_for(holding), &self.links)
     }
 
-    /// Returns whether anything changed its stage.
-    pub(crate) fn restage_holdings(&self, id: AccountId, holdings: &mut [Holding]) -> bool {
-        let mut moved = false;
+    /// Returns whether anything changed its stage, and how many claims it added up.
+    pub(crate) fn restage_holdings(
+        &self,
+        id: AccountId,
+        holdings: &mut [Holding],
+    ) -> (bool, usize) {
+        let (mut moved, mut summed) = (false, 0);
         for holding in holdings.iter_mut().filter(|holding| !self.is_staged(holding)) {
             let before = (holding.is_pending(), holding.tallies);
-            self.restage_holding(id, holding);
+            summed += self.restage_holding(id, holding);
             moved |= before != (holding.is_pending(), holding.tallies);
         }
-        moved
+        (moved, summed)
     }
 
-    fn restage_holding(&self, id: AccountId, holding: &mut Holding) {
+    fn restage_holding(&self, id: AccountId, holding: &mut Holding) -> usize {
         let (asset, upper) = (holding.asset, self.upper_for(holding));
         let (old, new) = (self.links.thresholds(holding.staged_at), self.links.thresholds(upper));
-        let forwards = upper > holding.staged_at;
+        let (forwards, mut summed) = (upper > holding.staged_at, 0);
         for line in if forwards { [0, 1, 2] } else { [2, 1, 0] } {
             let crossed = old[line].min(new[line])..old[line].max(new[line]);
-            let mut sum =
-                Tally::claim(self.claims.of(id, asset, crossed.clone()).map(|it| it.1).sum());
+            let claims = self.claims.of(id, asset, crossed.clone()).inspect(|_| summed += 1);
+            let mut sum = Tally::claim(claims.map(|it| it.1).sum());
             self.claims.seizures_of(id, asset, crossed).for_each(|it| sum += Tally::seizure(&it.1));
             let (from, to) = if forwards { (line, line + 1) } else { (line + 1, line) };
             holding.tallies[from] -= sum;
@@ -95,6 +112,7 @@ impl Venue {
         let claim = self.claims.of(id, asset, ..).next().map(|(place, _)| place.expiry);
         let seizure = self.claims.seizures_of(id, asset, ..).next().map(|(place, _)| place.expiry);
         holding.soonest = claim.into_iter().chain(seizure).min().unwrap_or_default();
+        summed
     }
 
     pub(crate) fn age_claims(&mut self, context: &mut Context, budget: &mut Budget) {
@@ -102,10 +120,17 @@ impl Venue {
         for line in 0..LINES {
             for ledger in self.links.ledgers() {
                 let target = (self.ageing_targets(ledger)[line], 0);
-                let mut cursor = self.ageing.cursors[ledger.index() - 1][line];
-                self.age_toward(context, ledger, &mut cursor, target, budget);
-                self.ageing.cursors[ledger.index() - 1][line] = cursor;
-                self.ageing.behind |= cursor != target;
+                let index = ledger.index() - 1;
+                let mut cursor = self.ageing.cursors[index][line];
+                let mut floor = self.ageing.floors[index][line].min(cursor).min(target);
+                self.age_toward(context, ledger, &mut cursor, floor, budget);
+                if cursor == floor {
+                    self.age_toward(context, ledger, &mut cursor, target, budget);
+                    floor = cursor;
+                }
+                (self.ageing.cursors[index][line], self.ageing.floors[index][line]) =
+                    (cursor, floor);
+                self.ageing.behind |= (cursor, floor) != (target, target);
             }
         }
     }
@@ -152,13 +177,13 @@ impl Venue {
                 Some(serial) => (expiry, serial),
                 None => (expiry.plus(1), 0),
             };
-            self.age_claim(context, LienId { ledger, serial });
+            self.age_claim(context, LienId { ledger, serial }, budget);
         }
     }
 
-    fn age_claim(&mut self, context: &mut Context, lien: LienId) {
+    fn age_claim(&mut self, context: &mut Context, lien: LienId, budget: &mut Budget) {
         let place = self.claims.place(lien).expect("every lien with an expiry has a place");
-        self.restage(place.account);
+        budget.spend(self.restage(place.account) / SUMMED_PER_STEP);
         let Some(claimed) = self.claims.get(&place) else { return };
         if place.expiry <= self.links.bound(lien.ledger).proven {
             self.count_write_off(place.account, place.asset, claimed.amount);

@@ -143,3 +143,28 @@ fn a_lien_that_runs_out_while_its_price_is_suspect_still_pays_its_debt() {
     assert_eq!((seized(&desk), desk.margin('A').cash), (vec![(lien, n("1025.641026"))], n("0")));
     assert_eq!(desk.dropped(lien), n("8974.358974"));
 }
+
+#[test]
+fn a_lapse_is_not_missed_when_the_bound_goes_back_and_returns_before_the_pass_has_followed() {
+    let mut desk = usual();
+    let life = Span::seconds(50 * 60);
+    for name in "AYYYYY".chars() {
+        desk.queue_lock(key(name), USD, n("10000"), life);
+    }
+    desk.join(&[('B', USD, "100000")]);
+    "AY".chars().for_each(|name| desk.cross(name, 'B', "10"));
+    desk.queue_lock(key('A'), QUILL, n("10000"), DAY);
+    desk.mark("99");
+    // Their seizures stay unconfirmed, so both keep their lapsed claims.
+    desk.wait(minutes(20));
+    let lien = desk.account('A').claims[0].lien;
+    let from_a = |desk: &Desk| Vec::from_iter(seized(desk).into_iter().filter(|it| it.0 == lien));
+    assert_eq!(from_a(&desk), [(lien, n("10"))]);
+
+    (desk.stalled, desk.allowance) = (Span::seconds(2), 1);
+    (0..3).for_each(|_| desk.tick());
+    (desk.stalled, desk.allowance) = (Span(0), 512);
+    desk.tick();
+    desk.mark("97");
+    assert_eq!(from_a(&desk), [(lien, n("10")), (lien, n("20"))]);
+}

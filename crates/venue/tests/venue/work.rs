@@ -100,3 +100,17 @@ fn matching_is_bounded_for_an_order_an_account_and_a_block_and_every_order_meets
     assert_eq!(desk.order_changes('H'), [OrderChange::MatchLimit; 3]);
     assert_eq!(desk.place('H', market_order(Buy, "5000")).unwrap().1, n("1000"));
 }
+
+#[test]
+fn accounts_with_thousands_of_claims_that_change_stage_together_take_a_block_each() {
+    let mut desk = Desk::new();
+    desk.shadow = None;
+    for name in "ABC".chars().cycle().take(3 * 12_800) {
+        desk.queue_lock(key(name), USD, n("1"), Span::seconds(45 * 60 + 1));
+    }
+    desk.tick();
+    desk.allowance = 100;
+    desk.block_after(Span::seconds(1), vec![]);
+    let told = desk.events.iter().filter(|it| matches!(it, Event::Claim { .. }));
+    assert_eq!((told.count(), desk.work.background), (1, 201));
+}
