@@ -60,6 +60,7 @@ const BEHIND_FACTOR: u64 = 16;
 
 /// Bankruptcies get this many steps before they draw on the allowance. Trading waits until all are
 /// closed, so an ordinary move in prices must be dealt with in its own block, whatever the leader allows.
+/// Once a pause is certain they get none, so that locks and cancels do not wait for long blocks.
 const BANKRUPTCY_STEPS: u32 = 4_096;
 
 /// The makers that one account's orders may meet in a block, beyond those that each is assured...
@@ -155,7 +156,9 @@ impl Venue {
     /// Runs `work` on `task`'s share of the allowance.
     pub(crate) fn run_task(&mut self, task: Task, work: impl FnOnce(&mut Self, &mut Budget)) {
         let share = self.allowance.share(task);
-        let extra = if task == Task::Bankruptcies { BANKRUPTCY_STEPS } else { 0 };
+        let can_avoid_pause = self.pause.is_none() && !self.sweep.is_searching();
+        let extra =
+            if task == Task::Bankruptcies && can_avoid_pause { BANKRUPTCY_STEPS } else { 0 };
         let mut budget = Budget::new(share.steps.saturating_add(extra));
         work(self, &mut budget);
         self.allowance.beyond += budget.spent.min(extra);

@@ -555,11 +555,21 @@ impl Bounds {
         if forced.is_empty() || was_swept {
             return;
         }
-        let breached = old.margin.equity < old.margin.maintenance
-            || change.has(|it| matches!(it, Event::Breach { account, .. } if *account == key));
         let margin = |market, size: Size, rate: Rate| {
             real(size.wide().abs()) * books.mark(market) * real(rate.wide())
         };
+        // How it stood at this block's prices, lapsed claims included, before anything was done.
+        let (mut equity, mut maintenance) = (real(old.margin.balance.0), 0.0);
+        for it in &old.positions {
+            equity +=
+                real(it.size.wide()) * (books.mark(it.market) - change.before.mark(it.market));
+            maintenance +=
+                margin(it.market, it.size, change.before.market(it.market).maintenance_margin);
+        }
+        equity += old.claims.iter().map(|it| books.credit(it.asset, it.amount)).sum::<f64>();
+        let breached = old.margin.equity < old.margin.maintenance
+            || equity < maintenance
+            || change.has(|it| matches!(it, Event::Breach { account, .. } if *account == key));
         if !breached {
             let initial = |it: &&Fill| {
                 margin(it.market, it.size, change.before.market(it.market).initial_margin)
@@ -584,14 +594,6 @@ impl Bounds {
             && change.claims(key).all(|it| it.1 != ClaimChange::WrittenOff)
             && old.seizures.is_empty();
         if !self.graces.is_empty() && self.now.since(self.came_back) < wait && is_undisturbed {
-            let (mut equity, mut maintenance) = (real(old.margin.balance.0), 0.0);
-            for it in &old.positions {
-                equity +=
-                    real(it.size.wide()) * (books.mark(it.market) - change.before.mark(it.market));
-                maintenance +=
-                    margin(it.market, it.size, books.market(it.market).maintenance_margin);
-            }
-            equity += old.claims.iter().map(|it| books.credit(it.asset, it.amount)).sum::<f64>();
             let is_deep = equity < maintenance * 2.0 / 3.0 + CENT;
             require!(self, is_deep, "close after an outage: {key} had {equity} for {maintenance}");
         }

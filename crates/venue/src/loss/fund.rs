@@ -181,8 +181,12 @@ impl Venue {
     /// Brings an account's part of the running totals up to date.
     pub(super) fn count_bad_debt(&mut self, id: AccountId, standing: &Standing) {
         let mut solvency = standing.solvency();
-        if solvency < Usd::ZERO {
-            solvency -= self.gain_from_anchors(&self.accounts[id]);
+        if solvency < Usd::ZERO || self.accounts[id].bad_debt.is_certain() {
+            let gain = self.gain_from_anchors(&self.accounts[id]);
+            if gain > Usd::ZERO {
+                self.sweep.recovering.add(id);
+            }
+            solvency -= gain;
         }
         let unpaid_without = |lost: Usd| (lost - solvency).max(Usd::ZERO);
         let certain = unpaid_without(Usd::ZERO);

@@ -43,6 +43,8 @@ pub(crate) struct Sweep {
     closing: Option<(AccountId, Vec<MarketId>)>,
     /// For each side of a market: the holders before this place have given up all their gains.
     pub(super) payers: Sorted<(MarketId, Side), Place>,
+    /// The debtors that gain by this move. Their debts count at the anchors until it ends.
+    pub(super) recovering: Sorted<AccountId>,
 }
 
 /// A share of what is left of the way: `part` ÷ `whole`, from 0 to 1.
@@ -156,7 +158,9 @@ impl Venue {
         if !self.sweep.unfinished && self.sweep.moved {
             self.listings.markets.iter_mut().for_each(|it| it.anchor = fine(it.mark()));
             self.listings.feeds().for_each(|feed| feed.before = feed.price);
-            self.sweep = Sweep::default();
+            let recovering = std::mem::take(&mut self.sweep).recovering;
+            recovering.keys().for_each(|id| self.touch(*id));
+            self.review_touched(context);
         }
         if !self.sweep.unfinished {
             self.sweep.progress = 0;

@@ -266,8 +266,13 @@ fn only_a_jump_in_what_very_many_hold_is_searched_across_blocks() {
     let mut restarted = desk.clone();
     restarted.venue = decode(&encode(&desk.venue)).unwrap();
     for desk in [&mut desk, &mut restarted] {
-        desk.block_after(Span::millis(1), vec![]);
-        assert_eq!(desk.trades(), [(Deleverage, n("10"), n("107")); 10]);
+        let mut trades = vec![];
+        while desk.risk().pause.is_some() {
+            assert!(desk.work.background <= desk.allowance + 16, "{}", desk.work.background);
+            trades.extend(desk.trades());
+            desk.block_after(Span::millis(1), vec![]);
+        }
+        assert_eq!(trades, [(Deleverage, n("10"), n("107")); 10]);
     }
     assert!(encode(&desk.venue) == encode(&restarted.venue));
 }
@@ -313,4 +318,36 @@ fn liquidations_are_free_for_an_hour_after_stricter_terms() {
     desk.place('M', limit(Buy, "1000", "94")).unwrap();
     desk.mark("94");
     assert_eq!(desk.risk().fund_balance, n("940"));
+}
+
+#[test]
+fn a_debt_that_only_the_rest_of_the_move_would_clear_still_lowers_the_funds_cap() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "10000");
+    desk.join(&[('H', FERRO, "10000"), ('S', USD, "1100"), ('W', USD, "100000")]);
+    (0..5).for_each(|_| hand_over(&mut desk, 'H', 'W', 1_000));
+    desk.cross('H', 'S', "100");
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.price(FERRO, "0.1");
+    assert_eq!(desk.risk().fund_value, n("5975"));
+
+    // `H` would be solvent at 150, but `S` runs out at 111.
+    desk.operate(Operation::Delist { market: BTC, price: n("150") }).unwrap();
+    desk.tick();
+    assert_eq!(desk.trades()[0], (Takeover, n("5.382"), n("111")));
+}
+
+#[test]
+fn a_debt_that_a_move_clears_is_gone_when_its_sweep_ends() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "10000");
+    desk.join(&[('H', FERRO, "10000"), ('W', USD, "100000")]);
+    (0..5).for_each(|_| hand_over(&mut desk, 'H', 'W', 1_000));
+    desk.cross('H', 'W', "100");
+    desk.report_marks(&["1000"]);
+    desk.price(FERRO, "0.1");
+    let before = desk.risk().fund_value;
+    desk.allowance = 1;
+    desk.report_marks(&["199"]);
+    assert_eq!(desk.risk().fund_value - before, n("4025"));
 }
