@@ -99,6 +99,11 @@ pub async fn skip_terms(host: &Host, path: &Path, terms: u64) -> Result<(), Star
     Ok(store.close().await?)
 }
 
+/// Whether [`skip_terms`] has marked this folder, and its replica has not entered a term since.
+pub(crate) fn is_restored(store: &Store) -> io::Result<bool> {
+    Ok(ballot(store)?.is_some_and(|ballot| ballot.seat == NOBODY))
+}
+
 /// An open folder, and what it held.
 pub(crate) struct Opened {
     pub store: Store,
@@ -128,8 +133,8 @@ pub(crate) async fn open(
         tracing::warn!(damage, ?set_aside, "the disk is damaged, and must be healed from peers");
     }
     // A restored folder is older than its witness because an operator chose that.
-    let is_restored = ballot(&store)?.is_some_and(|ballot| ballot.seat == NOBODY);
-    if is_restored && recovery.standing == store::Standing::InDoubt(store::Doubt::OldDisk) {
+    if is_restored(&store)? && recovery.standing == store::Standing::InDoubt(store::Doubt::OldDisk)
+    {
         store.clear_loss().await?;
     }
     let (disk, path) = (host.disk.clone(), path.to_owned());

@@ -108,7 +108,7 @@ async fn from_leader(node: &Node) -> Floor {
 ///
 /// One round is not enough: a report may be overtaken by a commit that counts this replica's
 /// forgotten acknowledgement, and the committer then be wiped before it reports.
-async fn from_reports(service: &Service) -> Result<Floor, Vec<Seat>> {
+async fn from_reports(service: &Service, is_restored: bool) -> Result<Floor, Vec<Seat>> {
     let node = &service.node;
     let require = |held: &dyn Fn(&Seat) -> bool| {
         let missing: Vec<_> = node.peers.seats().filter(|seat| !held(seat)).collect();
@@ -119,7 +119,22 @@ async fn from_reports(service: &Service) -> Result<Floor, Vec<Seat>> {
     let second = round(node).await;
     require(&|seat| second.get(seat).is_some_and(|report| report.start == first[seat].start))?;
     require_survivors(service, &second)?;
-    Ok(highest(&second))
+    let floor = highest(&second);
+    Ok(if is_restored { skip_past_survivors(floor, &second) } else { floor })
+}
+
+/// A restore skips terms from its backup's, but a survivor's log may end in any later term. The
+/// group goes on from that log, so the skip must count from there, or the restore would pass
+/// unnoticed. If three intact disks have reached that term, none of this is needed: they have lost
+/// nothing, or have already gone on from the restore.
+fn skip_past_survivors(floor: Floor, reports: &Round) -> Floor {
+    let term_of = |last: Option<Position>| last.unwrap_or_default().term;
+    let newest = term_of(floor.last);
+    let holders = reports.values().filter(|it| !it.has_lost_writes && term_of(it.last) == newest);
+    if holders.count() > SEATS / 2 {
+        return floor;
+    }
+    Floor { term: floor.term.max(newest + TERMS_SKIPPED_BY_OVERRIDE), ..floor }
 }
 
 /// Refuses, naming the others among them, if a majority of the disks are empty or known to have
@@ -138,7 +153,8 @@ fn require_survivors(service: &Service, reports: &Round) -> Result<(), Vec<Seat>
 /// Source 2, or what an operator's override makes do with: the reports of any two others. Raft
 /// could elect nobody with fewer, so waiting for them costs nothing.
 async fn from_reports_or_override(service: &Service) -> io::Result<Result<Floor, Vec<Seat>>> {
-    let (node, outcome) = (&service.node, from_reports(service).await);
+    let is_restored = folder::is_restored(&service.store)?;
+    let (node, outcome) = (&service.node, from_reports(service, is_restored).await);
     if outcome.is_err() && folder::is_overridden(node).await? {
         let reports = round(node).await;
         if reports.len() >= 2 {

@@ -163,6 +163,29 @@ async fn four_restored_disks_yield_to_one_that_survived() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_skips_terms_from_the_survivors_however_old_its_backup_is() {
+    const SKIP: u64 = 1_000_000;
+    let mut group = Group::new(12).await;
+    let backup = group.machine(0).disk_image();
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+    // The second time, the survivors are a whole restore ahead of the backup.
+    for _ in 0..2 {
+        let term = group.status(2).term;
+        ALL.into_iter().for_each(|seat| group.power_off(seat));
+        for seat in others(&[2, 3]) {
+            group.machine(seat).restore_disk(&backup);
+            skip_terms(&group.machine(seat).start(), FOLDER.as_ref(), SKIP).await.unwrap();
+        }
+        for seat in ALL {
+            group.start(seat).await;
+        }
+        group.settle(&["first", "second"]).await;
+        assert_eq!((group.status(2).term - term - 1) / SKIP, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn three_restarted_processes_need_no_others() {
     let mut group = Group::new(5).await;
     ALL.into_iter().for_each(|seat| group.kill(seat));
