@@ -29,7 +29,8 @@ pub(super) fn check(
         return vec![Finding::error(
             "ledger_unreachable",
             format!("no replica of {name} answers ({})", cause.unwrap_or_default()),
-            "start its replicas, or open their client ports to this machine",
+            "start its replicas, or open their client ports to this machine. If their disks are \
+             lost, follow the runbook's \"Restore a ledger\"",
         )];
     }
     let mut findings: Vec<_> =
@@ -106,8 +107,8 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
         Role::InDoubt | Role::CatchingUp if !has_leader && lost >= QUORUM => Finding::error(
             "replica_waiting",
             format!("{who} waits, because {lost} of the five have lost data{set_aside}"),
-            "keep every data folder as it is, and follow the runbook's \"Restore a ledger\" with \
-             `tidewater operator restore`, from the newest backup",
+            "delete nothing, and follow the runbook's \"Restore a ledger\": stop this replica if it \
+             is one of those, move its files elsewhere, and run `tidewater operator restore`",
         ),
         Role::InDoubt | Role::CatchingUp if !has_leader && !absent.is_empty() => Finding::error(
             "replica_waiting",

@@ -101,7 +101,7 @@ fn require_empty(data: &Path) -> Result<()> {
     let mut entries = fs::read_dir(data).into_iter().flatten().flatten();
     match entries.all(|entry| is_ignored(&entry.file_name())) {
         true => Ok(()),
-        false => Err(Error::Exists(data.to_owned())),
+        false => Err(Error::NotEmpty(data.to_owned())),
     }
 }
 

@@ -19,6 +19,11 @@ pub enum Error {
     Invalid(#[from] Refusal),
     #[error("{} already exists, and is never overwritten; move it, or choose another name", .0.display())]
     Exists(PathBuf),
+    #[error(
+        "nothing was restored, because {} is not empty. Stop its replica and move its files elsewhere. Keep them, since they may hold writes that the backup lacks",
+        .0.display()
+    )]
+    NotEmpty(PathBuf),
     #[error("the key {key} is not one of the operators of {ledger}")]
     NotOperator { key: Key, ledger: String },
     #[error("the deployment does not carry {0} as it was written; do not found it")]
@@ -43,7 +48,7 @@ impl Error {
             Self::Ledger(error) => error.code(),
             Self::Folder(error) => error.code(),
             Self::Invalid(refusal) => refusal.code(),
-            Self::Exists(_) => "file_exists",
+            Self::Exists(_) | Self::NotEmpty(_) => "file_exists",
             Self::NotOperator { .. } => "not_operator",
             Self::Altered(_) | Self::Uninvited(_) => "deployment_altered",
             Self::BadBackup { .. } => "bad_backup",

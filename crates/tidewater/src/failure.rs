@@ -86,7 +86,9 @@ impl From<operations::Error> for Failure {
         match error {
             File(error) => error.into(),
             Ledger(error) => error.into(),
-            Invalid(_) | Exists(_) | NotOperator { .. } => Self::bad_input(error.code(), error),
+            Invalid(_) | Exists(_) | NotEmpty(_) | NotOperator { .. } => {
+                Self::bad_input(error.code(), error)
+            }
             _ => Self::new(error.code(), error),
         }
     }

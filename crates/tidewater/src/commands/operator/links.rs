@@ -183,7 +183,9 @@ fn summarise(statement: &Statement) -> String {
             "The statement was not applied: it would move ${cash_moved}, and the limit was \
              ${cash_max}. If these differences are true, repair the link again with a higher limit."
         ),
-        (true, true) => "The statement agreed with the venue's books. Nothing was lost.".to_owned(),
+        (true, true) => {
+            "The statement agreed with the venue's books, so nothing was corrected.".to_owned()
+        }
         (true, false) => format!("The statement was applied, and moved ${cash_moved} of cash."),
     }
 }

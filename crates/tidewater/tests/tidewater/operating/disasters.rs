@@ -107,7 +107,8 @@ async fn only_a_sound_backup_of_a_stopped_ledger_is_restored_and_only_into_an_em
     back_up(&rig, SALTMARSH).await;
     let data = text(&rig.site().data(replica(SALTMARSH, 0)));
     let onto_a_used_folder = format!("operator restore backup --ledger saltmarsh --data {data}");
-    rig.shell.fails(&onto_a_used_folder, 2, "file_exists").await;
+    let refusal = rig.shell.fails(&onto_a_used_folder, 2, "file_exists").await;
+    assert!(refusal.contains("Stop its replica and move its files elsewhere"), "{refusal}");
     rig.shell
         .fails("operator restore backup --ledger tidewater --data other", 1, "bad_backup")
         .await;
@@ -191,6 +192,35 @@ async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
     let audit = rig.shell.text("audit").await;
     let loss = format!("{}'s claim on lien {lost} was 9 of asset 0, and is 0.", cyd.key());
     assert!(audit.contains(&loss) && audit.ends_with("The audit is clean."), "{audit}");
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn two_survivors_go_on_as_restored_from_a_backup_of_an_earlier_term() {
+    let rig = Rig::start().await;
+    back_up(&rig, SALTMARSH).await;
+    let all = || (0..5).map(|seat| replica(SALTMARSH, seat));
+    for _ in 0..3 {
+        let seat = rig.cluster.leader(SALTMARSH).await.unwrap().0;
+        let leader = replica(SALTMARSH, seat);
+        rig.cluster.kill(leader);
+        rig.shell.text(&format!("operator may-stop --ledger saltmarsh --replica {seat}")).await;
+        rig.cluster.start(leader).unwrap();
+    }
+
+    cut_power(&rig, SALTMARSH);
+    let block = runbook("Restore a ledger").next();
+    for seat in 0..3 {
+        fs::remove_dir_all(rig.site().data(replica(SALTMARSH, seat))).unwrap();
+        run(&rig.shell, block, &machine(&rig, SALTMARSH, seat)).await;
+    }
+    all().for_each(|process| rig.cluster.start(process).unwrap());
+    becomes(true, async || findings(&rig.shell, "").await.contains(&"link_frozen".to_owned()))
+        .await;
+    let repair = Repairing::begin(&rig, 0).await;
+    assert!(repair.evidence.contains("saltmarsh froze the link, because it was restored"));
+    repair.end(&rig).await;
+    rig.link_becomes_fresh(true).await;
     rig.finish().await;
 }
 
@@ -297,7 +327,7 @@ async fn a_suspension_reaches_the_venue_past_a_rotation_and_its_repair_loses_not
     ann.top_up(lien, Amount::whole(5), None).await.unwrap();
 
     let lines = Repairing::begin(&rig, 0).await.end(&rig).await;
-    assert_eq!(lines, ["The statement agreed with the venue's books. Nothing was lost."]);
+    assert_eq!(lines, ["The statement agreed with the venue's books, so nothing was corrected."]);
     assert_eq!(claimed(&ann).await, Amount::whole(105));
     rig.link_becomes_fresh(true).await;
     rig.finish().await;
