@@ -54,3 +54,50 @@ On a real cluster with 180,000 traders and 400,000 liens, in a development build
 
 The slowest block took under 1.7 s at the venue and 0.3 s on the collateral ledger. Neither ledger held an election, and the audit was clean.
 No orders were running.
+
+## An independent check
+
+A checker who wrote none of this followed the runbook on real processes, under `tidewater load`. Twenty more traders each locked, topped up,
+traded, released and took a payout after the backup, and noted what they were told. A script compared every claim with its lien, in states
+exported before and after each repair.
+
+These runs had 180,000 traders and 2.4 million positions, in a release build on a shared 32-core machine. Both repairs of the collateral ledger
+were interrupted twice: its five replicas and the relays were killed between the halves, and two of the venue's, with its leader, during the statement.
+
+| Restored | Collateral ledger | Venue | Collateral ledger |
+| --- | --- | --- | --- |
+| Orders and lien operations a second, as offered | 10,000 and 750 | 10,000 and 750 | 40,000 and 3,000 |
+| Backup | 5 s | 25 s | 4 s |
+| Restore and start | 12 s | 44 s | 10 s |
+| To a fresh link, from the restart or the second half | 1.5 s | 1.6 to 4.0 s for each of three | 4.9 s |
+| Differences listed | 1,488 | 8,164 | 9,386 |
+| Cash moved | $61,980 | $115,511 | $136,062 |
+| The twenty traders' losses that were listed exactly | 40 of 40 | 40 of 40 | 40 of 40 |
+| Claims afterwards | 360,533 | 376,795 | 364,404 |
+| Claims that did not fit their liens | 0 | 0 | 0 |
+| Statements that added up | 20 of 20 | 20 of 20 | 20 of 20 |
+| The audit | Clean for 5 s from an exported state | The same | Clean, following throughout: 7.0 million commands |
+
+Liens are topped up and seizures booked between the export and the repair, so the list differed from the export on 17, 65 and 451 claims. The
+history explained each of the 451. The other 82 differed in the same ways, but most were not traced one by one.
+
+The backups were seconds old, not an hour. The host served about 27,000 of the 40,000 orders a second, and the venue was not restored at that rate.
+
+With at most 1,800 traders, these also ended with every claim fitting and a clean audit: a suspension, a statement past its limit, a rehearsal of each
+kind of ledger, an override, a restore between the halves, both ledgers restored together, and a backup from before earlier repairs. A finished
+plan that was run again after a restore froze the link.
+
+### What it found
+
+**A restore onto three disks could pass unnoticed.** The million terms were counted from the backup's term, but the ledger goes on from the survivors' log.
+With a backup from term 1 and survivors in term 4, the jump was 999,998. No link froze and `status` was healthy, though the survivors may lack saved writes.
+
+| Fix | Why not |
+| --- | --- |
+| Skip twice as many terms | Fails if the backup is from before an earlier restore |
+| Have `restore` ask the survivors for their term | They may be down while it runs |
+| Take the term from the clock | A clock that once ran ahead would hide later restores |
+| **A restored replica skips from the highest log in its peers' reports** | Chosen. It must hear all four before it starts anyway |
+
+Two messages also misled. `doctor` said to keep every folder and restore, which `restore` refused with "choose another name". And `differences`
+said "Nothing was lost" whenever the statement agreed, though trades and transfers may have been.
