@@ -32,6 +32,8 @@ struct Accepted {
 #[derive(Serialize, ToSchema)]
 struct Clock {
     now: Stamp,
+    /// The identities of its five replicas, for making authenticators.
+    identities: Vec<Key>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -49,7 +51,8 @@ async fn deployment(State(gateway): State<Gateway>) -> Json<Deployment> {
 /// A ledger's clock, for choosing a deadline
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/clock", params(("ledger" = LedgerId, Path)), responses((status = OK, body = Clock)))]
 async fn clock(State(gateway): State<Gateway>, Path(ledger): Path<LedgerId>) -> Answer<Clock> {
-    Ok(Json(Clock { now: gateway.upstream(ledger)?.now().await? }))
+    let upstream = gateway.upstream(ledger)?;
+    Ok(Json(Clock { now: upstream.now().await?, identities: upstream.identities().to_vec() }))
 }
 
 /// Run a signed command

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use host::Host;
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use wire::stream::{Request, Response};
 use wire::*;
@@ -14,6 +15,7 @@ use crate::backoff::Backoff;
 use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
 use crate::line::{Line, Route, Wanted};
+use crate::roster::identities_of;
 use crate::unsent::Unsent;
 use crate::{Connection, Endpoint, Error, Options, Result};
 
@@ -31,6 +33,8 @@ struct Inner {
     options: Options,
     clock_reading: tokio::sync::Mutex<()>,
     unsent: Arc<Unsent>,
+    /// The deployment file's, and then what the gateway listed with the last reading of the clock.
+    identities_at_gateway: Mutex<[Key; KEYS]>,
 }
 
 fn is_out_of_time(refusal: &Refusal) -> bool {
@@ -72,12 +76,12 @@ impl Ledger {
             ),
         };
         let (line, pace) = (Line::new(dialer, route), deployment.protocol.pace);
-        Self::on(line, info.name.clone(), pace, options, Arc::default())
+        Self::on(line, info.name.clone(), pace, options, Arc::default(), identities_of(&info.replicas))
     }
 
-    fn on(line: Line, name: String, pace: Span, options: Options, unsent: Arc<Unsent>) -> Self {
-        let clock_reading = Default::default();
-        Self(Arc::new(Inner { name, pace, line, options, clock_reading, unsent }))
+    fn on(line: Line, name: String, pace: Span, options: Options, unsent: Arc<Unsent>, identities: [Key; KEYS]) -> Self {
+        let (clock_reading, identities_at_gateway) = (Default::default(), identities.into());
+        Self(Arc::new(Inner { name, pace, line, options, clock_reading, unsent, identities_at_gateway }))
     }
 
     pub fn id(&self) -> LedgerId {
@@ -114,7 +118,7 @@ impl Ledger {
     fn by_route(&self, route: Route) -> Self {
         let line = Line::new(self.line().dialer().clone(), route);
         let Inner { name, pace, options, unsent, .. } = &*self.0;
-        Self::on(line, name.clone(), *pace, options.clone(), unsent.clone())
+        Self::on(line, name.clone(), *pace, options.clone(), unsent.clone(), self.identities())
     }
 
     /// The connection to the leader or gateway, however long it takes to have one. It is closed
@@ -135,7 +139,9 @@ impl Ledger {
         if clock.is_stale() {
             let _one_at_a_time = self.0.clock_reading.lock().await;
             if clock.is_stale() {
-                clock.set(self.overview().await?.at.stamp);
+                let overview = self.overview().await?;
+                clock.set(overview.at.stamp);
+                *self.0.identities_at_gateway.lock() = identities_of(&overview.value.replicas);
             }
         }
         if clock.now().is_none() {
@@ -183,7 +189,16 @@ impl Ledger {
     async fn sign_as_of(&self, called: Instant, key: &SecretKey, action: Action) -> Result<Signed> {
         let now = self.now().await?;
         let called_at = Stamp(now.0.saturating_sub(Span::from(called.elapsed()).0));
-        Ok(self.command(key.public(), action, called_at).sign(key))
+        let signed = self.command(key.public(), action, called_at).sign(key);
+        Ok(signed.authenticate(key, &self.identities()))
+    }
+
+    /// The identities of the replicas, by the latest news. A wrong one only spoils its MAC.
+    pub fn identities(&self) -> [Key; KEYS] {
+        match self.line().route() {
+            Route::Replicas(finder, _) => finder.identities(),
+            Route::Gateway(_) => *self.0.identities_at_gateway.lock(),
+        }
     }
 
     /// Sends a command until the ledger gives its final word, which may be a refusal.
@@ -195,7 +210,7 @@ impl Ledger {
 
     async fn settle(&self, signed: Signed, holder: Holder) -> Result<Receipt> {
         self.0.unsent.begin(&signed.command);
-        let request = Request::Submit(signed);
+        let request = Request::submit(signed);
         let answer = self.call(&request).await;
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
@@ -203,7 +218,7 @@ impl Ledger {
         {
             self.line().clock().doubt();
         }
-        let Request::Submit(signed) = request else { unreachable!("it was made above") };
+        let signed = request.into_command().expect("it was made above");
         let left_nothing = matches!(&answer, Err(Failure { refusal, in_doubt: false })
             if *refusal != Some(Refusal::OutcomeForgotten));
         let is_alone = self.0.unsent.end(&signed.command, left_nothing && holder == Holder::Caller);

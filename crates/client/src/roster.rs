@@ -3,10 +3,16 @@
 //! A machine that has been replaced keeps its key and its address, and an old deployment file still
 //! lists it. Alone it can change no seat, and is not taken for a leader or a follower.
 
-use wire::{KEYS, QUORUM, ReplicaInfo};
+use wire::{KEYS, Key, QUORUM, ReplicaInfo};
 
 /// A seat, and who holds it.
 pub(crate) type Holder = (usize, ReplicaInfo);
+
+/// The identity in each seat. A list from a gateway may be short, and a missing seat gets a key
+/// that no MAC is made for.
+pub(crate) fn identities_of(holders: &[ReplicaInfo]) -> [Key; KEYS] {
+    std::array::from_fn(|seat| holders.get(seat).map_or(Key::FUND, |holder| holder.identity))
+}
 
 pub(crate) struct Roster {
     pub holders: Vec<ReplicaInfo>,

@@ -80,7 +80,7 @@ impl Upstream {
         let _room =
             self.command_bytes.try_acquire_many(bytes as u32).map_err(|_| Refusal::Overloaded)?;
         let start = Instant::now();
-        let response = self.leader.forward(&Request::Submit(command.into_signed())).await;
+        let response = self.leader.forward(&Request::submit(command.into_signed())).await;
         self.metrics.commands.observe(start.elapsed().as_secs_f64());
         match response {
             Response::Receipt(receipt) => Ok(receipt),

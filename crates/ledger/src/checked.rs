@@ -1,7 +1,7 @@
 //! A block with its signatures checked, which is the only kind that a ledger executes.
 
 use link::{CheckedProof, Link};
-use wire::{Block, Certificate, Height, Refusal, Span, Stamp, Verified, Version};
+use wire::{Block, Certificate, Height, LogEntry, Refusal, Span, Stamp, Verified, Version};
 
 /// The costly part of a block's checking needs no state, so it can be done early and in parallel.
 #[derive(Clone, Debug, Default)]
@@ -42,5 +42,20 @@ impl CheckedBlock {
             proofs,
             commands,
         }
+    }
+
+    /// The entry that proposes this block, made without copying its parts.
+    pub fn to_entry(&self) -> LogEntry {
+        let Self { version, stamp, height, allowance, clock_offset, .. } = *self;
+        LogEntry::new(&Block {
+            version,
+            stamp,
+            height,
+            allowance,
+            clock_offset,
+            handovers: self.handovers.clone(),
+            proofs: self.proofs.iter().map(CheckedProof::proof).collect(),
+            commands: self.commands.iter().flatten().map(Verified::signed).collect(),
+        })
     }
 }

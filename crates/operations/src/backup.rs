@@ -15,7 +15,7 @@ use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules, TERMS_SKIPPED_BY_RESTORE};
 use serde::Serialize;
 use tempfile::TempDir;
-use wire::{Block, BlockInfo, DeploymentId, Key, LedgerId, Query, Role, View, decode};
+use wire::{BlockInfo, DeploymentId, Key, LedgerId, LogEntry, Query, Role, View};
 
 use crate::{Error, Result, files};
 
@@ -151,7 +151,7 @@ impl<R: Rules> Copy<R> {
         let mut state = state.ok_or_else(|| bad("it is of another ledger or deployment".into()))?;
         for entry in contents.entries {
             let Some(bytes) = entry.block else { continue };
-            let block = CheckedBlock::check(decode::<Block>(&bytes)?, state.links());
+            let block = CheckedBlock::check(LogEntry::read(bytes)?.1, state.links());
             state.apply(entry.position.index, entry.position.term, &block);
         }
         Ok(Self { folder, state })

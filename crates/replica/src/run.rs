@@ -101,10 +101,12 @@ async fn start<R: Rules>(
     let (rechecks, copier) = (machine.rechecks(), machine.copier());
     let monitors = monitors.map(|listener| (listener, machine.copier()));
     let exports = serve::Exports::new(machine.exporter());
+    rechecks.recall().await;
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
     let status = consensus.status();
     let node = Arc::new(Node { host, config, consensus, status, head, diverged, metrics });
 
+    tasks.spawn(rechecks.clone().keep());
     let services = Services {
         lead: lead::start(&node, rechecks, for_lead, tasks),
         finals: sign::start(&node, notes, for_sign, to_lead, tasks),

@@ -124,7 +124,8 @@ impl Command {
 
     /// Signs the command. `key` must be the secret of `self.signer`.
     pub fn sign(self, key: &SecretKey) -> Signed {
-        Signed { signature: key.sign(&self.signing_bytes()), cosignatures: vec![], command: self }
+        let signature = key.sign(&self.signing_bytes());
+        Signed { command: self, signature, cosignatures: vec![], authenticator: None }
     }
 }
 

@@ -3,10 +3,13 @@
 //! Every Ed25519 check in Tidewater goes through this file and follows ZIP-215, under which a
 //! signature gets the same verdict alone as in a batch.
 
+use std::sync::Arc;
+
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
-use sha2::{Digest, Sha256};
+use sha2::{Digest, Sha256, Sha512};
 
+use crate::authenticator::MacKeys;
 use crate::text::hex_bytes;
 
 hex_bytes! {
@@ -53,12 +56,15 @@ impl Key {
 pub struct SecretKey {
     signing: SigningKey,
     public: Key,
+    /// Shared with its clones.
+    mac_keys: Arc<MacKeys>,
 }
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let signing = SigningKey::from(seed);
-        Self { public: Key(VerificationKeyBytes::from(&signing).into()), signing }
+        let public = Key(VerificationKeyBytes::from(&signing).into());
+        Self { signing, public, mac_keys: Arc::default() }
     }
 
     /// The key that `phrase` stands for. Anyone who guesses the phrase has the key, so this is
@@ -78,6 +84,17 @@ impl SecretKey {
     pub fn sign(&self, message: &[u8]) -> Signature {
         Signature(self.signing.sign(message).into())
     }
+
+    /// The X25519 secret that this key shares with the holder of `other`, unless that is weak.
+    pub(crate) fn exchange(&self, other: Key) -> Option<[u8; 32]> {
+        let point = CompressedEdwardsY(other.0).decompress().filter(|it| !it.is_small_order())?;
+        let scalar = *Sha512::digest(self.seed()).first_chunk().expect("it has 64 bytes");
+        Some(point.mul_clamped(scalar).to_montgomery().0)
+    }
+
+    pub(crate) fn mac_keys(&self) -> &MacKeys {
+        &self.mac_keys
+    }
 }
 
 impl std::fmt::Debug for SecretKey {
@@ -89,8 +106,8 @@ impl std::fmt::Debug for SecretKey {
 /// Whether every signature is good. In bulk this costs about half as much as one by one.
 pub fn all_verify<'a>(items: impl IntoIterator<Item = (Key, &'a [u8], Signature)>) -> bool {
     let items: Vec<_> = items.into_iter().collect();
-    if let [(key, message, signature)] = items.as_slice() {
-        return key.verifies(message, signature);
+    if items.len() <= 1 {
+        return items.iter().all(|(key, message, signature)| key.verifies(message, signature));
     }
     let mut verifier = batch::Verifier::new();
     for (key, message, signature) in items {

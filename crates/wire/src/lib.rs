@@ -6,6 +6,7 @@
 //! old layout. What is signed never gains one.
 //! The JSON form has decimal strings for quantities and hex for keys and hashes.
 
+mod authenticator;
 mod basis;
 mod block;
 mod checkpoint;
@@ -16,6 +17,7 @@ mod deployment;
 mod event;
 mod id;
 mod listing;
+mod log_entry;
 mod message;
 mod names;
 mod notice;
@@ -37,6 +39,7 @@ mod vectors;
 mod version;
 mod view;
 
+pub use authenticator::*;
 pub use basis::*;
 pub use block::*;
 pub use checkpoint::*;
@@ -47,6 +50,7 @@ pub use deployment::*;
 pub use event::*;
 pub use id::*;
 pub use listing::*;
+pub use log_entry::*;
 pub use message::*;
 pub use names::*;
 pub use notice::*;

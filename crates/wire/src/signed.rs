@@ -12,6 +12,11 @@ pub struct Signed {
     pub signature: Signature,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cosignatures: Vec<Cosignature>,
+    /// Optional. It spares followers the check of the signature, and changes no result. The binary
+    /// stream and the log carry it beside the command, and records leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub authenticator: Option<Authenticator>,
 }
 
 /// Another operator's signature on the same bytes.
@@ -46,7 +51,7 @@ impl Signed {
     }
 }
 
-/// A command within the size limits whose every signature is good. Only this module makes one.
+/// A command within the size limits that its signers are known to have sent. Only this module makes one.
 #[derive(Clone, Debug)]
 pub struct Verified {
     signed: Signed,
@@ -71,14 +76,35 @@ impl Verified {
                     return Err(Refusal::BadSignature);
                 }
                 let (bytes, signed) = item;
-                let request = Hash::of(&[&signed.command.signer.0, &signed.command.request.0]);
-                Ok(Verified { digest: Hash::of(&[&bytes]), request, signed })
+                Ok(Self::new(signed, &bytes))
             })
             .collect()
     }
 
     pub fn check(signed: Signed) -> Result<Verified, Refusal> {
         Self::check_all(vec![signed]).remove(0)
+    }
+
+    /// Takes `replica`'s MAC in place of the signature, or gives the command back. `key` is the one
+    /// that it shares with the signer.
+    pub fn check_mac(signed: Signed, key: &MacKey, replica: ReplicaId) -> Result<Self, Box<Signed>> {
+        let claimed = Self::checked_before(signed);
+        let Self { signed, digest, .. } = &claimed;
+        let is_good = signed.command.action.may_be_authenticated()
+            && signed.check_size().is_ok()
+            && key.accepts(signed, *digest, replica);
+        if is_good { Ok(claimed) } else { Err(Box::new(claimed.signed)) }
+    }
+
+    /// Checks nothing. It is only for a replica that has stored its own verdict on these very bytes.
+    pub fn checked_before(signed: Signed) -> Self {
+        let bytes = signed.command.signing_bytes();
+        Self::new(signed, &bytes)
+    }
+
+    fn new(signed: Signed, signing_bytes: &[u8]) -> Self {
+        let request = Hash::of(&[&signed.command.signer.0, &signed.command.request.0]);
+        Self { digest: Hash::of(&[signing_bytes]), request, signed }
     }
 
     pub fn signed(&self) -> &Signed {

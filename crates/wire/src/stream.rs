@@ -86,6 +86,8 @@ pub enum Request {
     Summaries { after: u64, restored: Option<Stamp> },
     /// `Subscribe`, from a position that can be told from one that a restore has undone.
     Resume { topic: Topic, from: Resume },
+    /// `Submit`, with the command's authenticator.
+    SubmitAuthenticated(Signed, Authenticator),
 }
 
 /// What a connection's first call asked for.
@@ -104,6 +106,25 @@ pub enum Dialect {
 }
 
 impl Request {
+    /// Submits a command, with its authenticator if it has one.
+    pub fn submit(mut signed: Signed) -> Self {
+        match signed.authenticator.take() {
+            Some(authenticator) => Self::SubmitAuthenticated(signed, authenticator),
+            None => Self::Submit(signed),
+        }
+    }
+
+    /// The command that this submits, with its authenticator in place.
+    pub fn into_command(self) -> Option<Signed> {
+        match self {
+            Self::Submit(signed) => Some(signed),
+            Self::SubmitAuthenticated(signed, authenticator) => {
+                Some(Signed { authenticator: Some(authenticator), ..signed })
+            }
+            _ => None,
+        }
+    }
+
     /// Reads a connection's first call, if a server of `own` may welcome it.
     pub fn greeting(&self, own: DeploymentId) -> Result<Greeting, Refusal> {
         let Request::Hello { version, deployment, ledger } = *self else {

@@ -148,9 +148,9 @@ impl Session {
         let (mut commands, mut next) = (vec![], Some(first));
         while let Some(frame) = next {
             match decode(&frame) {
-                Ok(Call { id, request: Request::Submit(signed) }) => {
+                Ok(Call { id, request: request @ (Request::Submit(_) | Request::SubmitAuthenticated(..)) }) => {
                     self.load.command_bytes += frame.len();
-                    commands.push(((id, frame.len()), signed));
+                    commands.extend(request.into_command().map(|it| ((id, frame.len()), it)));
                 }
                 Ok(Call { id, request }) => {
                     let started =
@@ -173,7 +173,7 @@ impl Session {
     fn start(&mut self, id: u64, request: Request) -> Result<(), Refusal> {
         let upstream = self.upstream.clone();
         match request {
-            Request::Hello { .. } | Request::Submit(_) => {
+            Request::Hello { .. } | Request::Submit(_) | Request::SubmitAuthenticated(..) => {
                 return Err(Refusal::invalid("Hello comes once, and first"));
             }
             Request::Status => {

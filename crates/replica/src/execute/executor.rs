@@ -120,9 +120,9 @@ impl<R: Rules> Executor<R> {
         let same_term = |state: &State<R>| state.ledger.last().term == position.term;
         let base = self.state.clone().filter(follows).or(self.ahead.take().filter(follows));
         let Some(mut state) = base.filter(same_term) else { return };
-        let block = wire::decode(&bytes).expect("a leader logs only blocks");
+        let (entry, block) = wire::LogEntry::read(bytes).expect("a leader logs only blocks");
         let block = CheckedBlock::check(block, state.ledger.links());
-        let executed = Arc::new(state.apply(position, bytes, &block, &*self.clock));
+        let executed = Arc::new(state.apply(position, entry.block(), &block, &*self.clock));
         if Bug::SignBeforeCommit.planted() {
             _ = self.outputs.sign.send(sign::News::Block(executed));
         } else {

@@ -56,7 +56,7 @@ impl<R: Rules> Machine<R> {
         Self {
             host: host.clone(),
             executor: host.worker("execute", Executor::new(host, config, outputs.clone())),
-            rechecks: Arc::new(Rechecks::new(host.clone(), outputs.head.subscribe())),
+            rechecks: Arc::new(Rechecks::new(host, config, outputs.head.subscribe(), outputs.metrics.clone())),
             outputs,
             room: Arc::new(Semaphore::new(UNFINISHED_BYTES_MAX)),
         }
@@ -96,7 +96,7 @@ impl<R: Rules> Machine<R> {
                 _ = self.outputs.lead.send(lead::News::Clogged);
             }
             let room = self.room.clone().acquire_many_owned(weight).await.ok();
-            let block = checking.finish().await;
+            let (bytes, block) = checking.finish().await;
             let committed = Committed { position, bytes, block, committed_at, room };
             self.executor.submit(|executor| executor.execute(committed));
         }

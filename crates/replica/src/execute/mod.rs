@@ -68,7 +68,7 @@ impl Head {
 /// A committed block and all that it produced.
 pub struct Executed {
     pub head: Head,
-    /// The block as it is in the log.
+    /// The block's encoding.
     pub bytes: Bytes,
     pub effects: Arc<Effects>,
     pub checkpoints: Vec<Unsigned>,

@@ -7,14 +7,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use consensus::Seat;
 use ledger::CheckedBlock;
-use link::CheckedProof;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
 use wire::{
-    Block, Certificate, Height, LedgerId, Operation, Refusal, Span, Stamp, Verified, Version,
+    Certificate, Height, LedgerId, Operation, Refusal, Span, Stamp, Version,
 };
 
 use super::allowance::Allowance;
@@ -220,7 +218,7 @@ impl Term {
             proofs,
             commands,
         };
-        let bytes = encode(&block);
+        let bytes = self.rechecks.expect_own(block);
         let (proposed_at, round_trip) = (now, Span(0));
         self.flights.push_back(Flight {
             replies,
@@ -232,7 +230,6 @@ impl Term {
             round_trip,
         });
         self.spacing.cut(now);
-        self.rechecks.expect_own(bytes.clone(), block);
         self.node.consensus.propose(self.number, bytes)
     }
 
@@ -331,23 +328,4 @@ fn send_receipts(replies: Vec<Reply>, block: &Executed) {
             _ => reply.send(Response::Receipt(receipt.clone())),
         }
     }
-}
-
-/// The encoding of the [`Block`] that `block` stands for, made without copying its parts.
-fn encode(block: &CheckedBlock) -> Bytes {
-    let proofs: Vec<_> = block.proofs.iter().map(CheckedProof::proof).collect();
-    let commands: Vec<_> = block.commands.iter().flatten().map(Verified::signed).collect();
-    let CheckedBlock { version, stamp, height, allowance, clock_offset, .. } = *block;
-    let handovers = block.handovers.clone();
-    wire::encode(&Block {
-        version,
-        stamp,
-        height,
-        allowance,
-        clock_offset,
-        handovers,
-        proofs,
-        commands,
-    })
-    .into()
 }

@@ -149,7 +149,8 @@ impl Session {
         match request {
             Request::Hello { .. } => reply.answer(self.greet(&request)),
             Request::Status => reply.send(Response::Status(node.describe())),
-            Request::Submit(signed) => {
+            Request::Submit(_) | Request::SubmitAuthenticated(..) => {
+                let signed = request.into_command().expect("it is a command");
                 _ = services
                     .lead
                     .commands

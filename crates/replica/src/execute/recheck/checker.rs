@@ -1,0 +1,180 @@
+//! Checks one block. A command is good if this replica's MAC in its authenticator is, and
+//! otherwise its signature decides. An honest leader logs only good signatures, so whatever the
+//! MACs are, every replica comes to the same verdict.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{self, Either, Ready};
+use host::{Host, Pending};
+use ledger::CheckedBlock;
+use tokio::sync::watch;
+use wire::{Block, LedgerId, LogEntry, QUORUM, Refusal, ReplicaId, Signed, Verified};
+
+use super::mac_keys::MacKeys;
+use super::verdicts::Verdicts;
+use crate::Config;
+use crate::execute::Head;
+use crate::monitor::Metrics;
+
+/// An entry up to this long has its MACs checked in place, which takes less than waking a thread.
+const INLINE_BYTES_MAX: usize = 8 << 10;
+/// So do this many signatures at a collateral ledger, whose runtime has little else to do while the
+/// log is being synced.
+const INLINE_SIGNATURES_MAX: usize = 16;
+/// A batch of this size costs little more for each signature than a larger one.
+const BATCH_COMMANDS_MIN: usize = 96;
+/// The most jobs for one block.
+const JOBS_MAX: usize = 6;
+
+type Verdict = Result<Verified, Refusal>;
+
+pub struct Checker {
+    host: Host,
+    replica: ReplicaId,
+    inline_signatures_max: usize,
+    head: watch::Receiver<Option<Head>>,
+    metrics: Arc<Metrics>,
+    pub keys: MacKeys,
+    pub verdicts: Verdicts,
+}
+
+/// A block whose checks are under way.
+pub struct Checking {
+    checker: Arc<Checker>,
+    first_job: Either<Ready<Partial>, Pending<Partial>>,
+}
+
+/// A block whose commands have been taken out, and sorted by whether their signatures are needed.
+struct Sifted {
+    entry: LogEntry,
+    block: Block,
+    /// A command counts as badly signed until it is shown not to be.
+    verdicts: Vec<Verdict>,
+    /// Each with its place in the block.
+    unproven: Vec<(usize, Signed)>,
+}
+
+/// A block that is checked, but for the signatures that other jobs have.
+struct Partial {
+    entry: LogEntry,
+    block: CheckedBlock,
+    other_jobs: Vec<Pending<Vec<(usize, Verdict)>>>,
+}
+
+impl Checking {
+    /// The block's encoding, and the block. Call it only for one that has committed.
+    pub async fn finish(self) -> (Bytes, CheckedBlock) {
+        let Partial { entry, mut block, other_jobs } = self.first_job.await;
+        for job in other_jobs {
+            job.await.into_iter().for_each(|(place, verdict)| block.commands[place] = verdict);
+        }
+        let forged = block.commands.iter().filter(|verdict| verdict.is_err()).count();
+        if forged > 0 {
+            // If replicas disagree about a command then one of them has refused it, and says so here.
+            tracing::error!(forged, stamp = %block.stamp, "a leader has logged forged commands");
+            self.checker.metrics.forged_commands.inc_by(forged as u64);
+        } else if !block.commands.is_empty() {
+            self.checker.verdicts.add(entry.bytes.clone());
+        }
+        (entry.block(), block)
+    }
+}
+
+impl Checker {
+    pub fn new(
+        host: &Host,
+        config: &Config,
+        head: watch::Receiver<Option<Head>>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        let at_venue = config.ledger == LedgerId::VENUE;
+        Self {
+            host: host.clone(),
+            replica: config.replica,
+            inline_signatures_max: if at_venue { 0 } else { INLINE_SIGNATURES_MAX },
+            head,
+            keys: MacKeys::new(host, config.identity.clone(), metrics.key_exchanges.clone()),
+            verdicts: Verdicts::new(host, config),
+            metrics,
+        }
+    }
+
+    /// Takes a block that this replica checked as leader.
+    pub fn adopt(self: &Arc<Self>, entry: LogEntry, block: CheckedBlock) -> Checking {
+        self.in_place(Partial { entry, block, other_jobs: vec![] })
+    }
+
+    /// Starts on an entry that is new to this replica.
+    pub fn start(self: &Arc<Self>, bytes: Bytes) -> Checking {
+        if bytes.len() > INLINE_BYTES_MAX {
+            return self.on_pool(|checker| checker.check(checker.sift(bytes, false)));
+        }
+        let sifted = self.sift(bytes, false);
+        if sifted.unproven.len() + QUORUM * sifted.block.proofs.len() > self.inline_signatures_max {
+            return self.on_pool(|checker| checker.check(sifted));
+        }
+        self.in_place(self.check(sifted))
+    }
+
+    /// Starts on an entry that this replica may have checked before it was restarted.
+    pub fn replay(self: &Arc<Self>, bytes: Bytes) -> Checking {
+        self.on_pool(|checker| {
+            let is_known_good = checker.verdicts.is_known_good(&bytes);
+            checker.check(checker.sift(bytes, is_known_good))
+        })
+    }
+
+    fn in_place(self: &Arc<Self>, partial: Partial) -> Checking {
+        Checking { checker: self.clone(), first_job: Either::Left(future::ready(partial)) }
+    }
+
+    fn on_pool(self: &Arc<Self>, job: impl FnOnce(&Self) -> Partial + Send + 'static) -> Checking {
+        let checker = self.clone();
+        let first_job = Either::Right(self.host.compute(move || job(&checker)));
+        Checking { checker: self.clone(), first_job }
+    }
+
+    fn sift(&self, bytes: Bytes, is_known_good: bool) -> Sifted {
+        let (entry, mut block) = LogEntry::read(bytes)
+            .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"));
+        let mut unproven = vec![];
+        let judge = |(place, signed): (usize, Signed)| {
+            if is_known_good {
+                return Ok(Verified::checked_before(signed));
+            }
+            let signed = match self.keys.find(&signed) {
+                Some(key) => match Verified::check_mac(signed, &key, self.replica) {
+                    Ok(verified) => return Ok(verified),
+                    Err(signed) => *signed,
+                },
+                None => signed,
+            };
+            unproven.push((place, signed));
+            Err(Refusal::BadSignature)
+        };
+        let verdicts = std::mem::take(&mut block.commands).into_iter().enumerate().map(judge);
+        let verdicts = verdicts.collect();
+        Sifted { entry, block, verdicts, unproven }
+    }
+
+    /// Checks the proofs and one batch of signatures, and starts a job for each other batch.
+    fn check(&self, Sifted { entry, block, mut verdicts, mut unproven }: Sifted) -> Partial {
+        let count = unproven.len();
+        self.metrics.signature_rechecks.inc_by(count as u64);
+        let jobs = (count / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);
+        let other_jobs = ((1..jobs).rev())
+            .map(|job| unproven.split_off(job * count / jobs))
+            .map(|batch| self.host.compute(|| check_signatures(batch)))
+            .collect();
+        check_signatures(unproven).into_iter().for_each(|(place, it)| verdicts[place] = it);
+        let links = self.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default();
+        let block = CheckedBlock { commands: verdicts, ..CheckedBlock::check(block, &links) };
+        Partial { entry, block, other_jobs }
+    }
+}
+
+fn check_signatures(batch: Vec<(usize, Signed)>) -> Vec<(usize, Verdict)> {
+    let (places, commands): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    places.into_iter().zip(Verified::check_all(commands)).collect()
+}

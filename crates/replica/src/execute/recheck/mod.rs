@@ -1,0 +1,109 @@
+//! Every replica makes sure for itself who sent each command, so that no one replica can forge one.
+//!
+//! The checks start when a block enters the log, so that they overlap its sync and commit. A leader
+//! has checked the signatures of its own blocks already.
+
+mod checker;
+mod mac_keys;
+mod verdicts;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use consensus::Position;
+use host::Host;
+use ledger::CheckedBlock;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use wire::LogEntry;
+
+use checker::{Checker, Checking};
+
+use super::Head;
+use crate::Config;
+use crate::monitor::Metrics;
+
+/// Blocks that are further ahead of execution than this are checked when their turn comes.
+const EARLY_BYTES_MAX: usize = 8 << 20;
+
+pub struct Rechecks {
+    checker: Arc<Checker>,
+    early: Mutex<Early>,
+}
+
+#[derive(Default)]
+struct Early {
+    /// What this replica has proposed and not yet seen in its log, oldest first.
+    own: VecDeque<(LogEntry, CheckedBlock)>,
+    /// By index.
+    started: BTreeMap<u64, (Position, usize, Checking)>,
+    started_bytes: usize,
+}
+
+impl Rechecks {
+    pub fn new(
+        host: &Host,
+        config: &Config,
+        head: watch::Receiver<Option<Head>>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self { checker: Arc::new(Checker::new(host, config, head, metrics)), early: Mutex::default() }
+    }
+
+    /// Reads the verdicts of earlier runs. Call it before the log is replayed.
+    pub async fn recall(&self) {
+        self.checker.verdicts.recall().await;
+    }
+
+    /// Derives the keys of new signers and stores verdicts, for ever.
+    pub async fn keep(self: Arc<Self>) {
+        tokio::join!(self.checker.keys.derive(), self.checker.verdicts.store());
+    }
+
+    /// The bytes for this replica to propose `block` with, which it will not check again.
+    pub fn expect_own(&self, block: CheckedBlock) -> Bytes {
+        let entry = block.to_entry();
+        let bytes = entry.bytes.clone();
+        self.early.lock().own.push_back((entry, block));
+        bytes
+    }
+
+    /// Forgets the proposals of a term that has ended.
+    pub fn forget_own(&self) {
+        self.early.lock().own.clear();
+    }
+
+    /// Starts on a block that has entered the log.
+    pub fn preview(&self, position: Position, bytes: &Bytes) {
+        if self.early.lock().started_bytes > EARLY_BYTES_MAX {
+            return;
+        }
+        let checking = self.take_own(bytes).unwrap_or_else(|| self.checker.start(bytes.clone()));
+        let mut early = self.early.lock();
+        let replaced = early.started.insert(position.index, (position, bytes.len(), checking));
+        early.started_bytes += bytes.len();
+        early.started_bytes -= replaced.map_or(0, |(_, length, _)| length);
+    }
+
+    /// The checks of a committed block, whether or not they began early.
+    pub fn claim(&self, position: Position, bytes: &Bytes) -> Checking {
+        let mut early = self.early.lock();
+        while let Some(first) = early.started.first_entry().filter(|it| *it.key() <= position.index)
+        {
+            let (previewed, length, checking) = first.remove();
+            early.started_bytes -= length;
+            if previewed == position {
+                return checking;
+            }
+        }
+        drop(early);
+        self.take_own(bytes).unwrap_or_else(|| self.checker.replay(bytes.clone()))
+    }
+
+    fn take_own(&self, bytes: &Bytes) -> Option<Checking> {
+        let own = &mut self.early.lock().own;
+        let place = own.iter().position(|(proposed, _)| proposed.bytes == bytes)?;
+        own.remove(place).map(|(entry, block)| self.checker.adopt(entry, block))
+    }
+}
