@@ -196,7 +196,7 @@ impl Ledger {
     /// The identities of the replicas, by the latest news. A wrong one only spoils its MAC.
     pub fn identities(&self) -> [Key; KEYS] {
         match self.line().route() {
-            Route::Replicas(finder, _) => finder.identities(),
+            Route::Replicas(finder, _) => identities_of(&finder.roster().borrow().holders),
             Route::Gateway(_) => *self.0.identities_at_gateway.lock(),
         }
     }

@@ -136,6 +136,11 @@ impl Upstream {
         Ok(status.executed.stamp.after(since.elapsed().into()))
     }
 
+    /// The identities of the ledger's replicas.
+    pub fn identities(&self) -> [Key; KEYS] {
+        self.leader.identities()
+    }
+
     /// What the follower last said of itself. Waits until it has said something.
     pub(crate) async fn status(&self) -> ReplicaStatus {
         self.pulse().await.status

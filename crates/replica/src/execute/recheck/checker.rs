@@ -15,7 +15,7 @@ use super::mac_keys::MacKeys;
 use super::verdicts::Verdicts;
 use crate::Config;
 use crate::execute::Head;
-use crate::monitor::Metrics;
+use crate::metrics::Metrics;
 
 /// An entry up to this long has its MACs checked in place, which takes less than waking a thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;

@@ -22,7 +22,7 @@ use checker::{Checker, Checking};
 
 use super::Head;
 use crate::Config;
-use crate::monitor::Metrics;
+use crate::metrics::Metrics;
 
 /// Blocks that are further ahead of execution than this are checked when their turn comes.
 const EARLY_BYTES_MAX: usize = 8 << 20;
