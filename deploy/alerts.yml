@@ -84,6 +84,12 @@ groups:
         annotations:
           summary: "The state of {{ $labels.instance }} differed from its peers'"
           action: "It rebuilds itself. Check that it runs the same version, test its memory, and run `tidewater audit`."
+      - alert: TidewaterForgedCommand
+        expr: increase(tidewater_forged_commands_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refused a committed command with a bad signature"
+          action: "The leader that logged it is faulty or has been broken into. Replace it, and run `tidewater audit --all-signatures` to see whether other replicas ran the command."
       - alert: TidewaterLinkKeyMissing
         expr: tidewater_missing_keys > 0
         for: 1m

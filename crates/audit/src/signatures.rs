@@ -1,5 +1,6 @@
 //! Who signed what. Checking every signature would cost the audit as many cores as a replica, so
-//! it checks every operator command and a steady sample of the other commands and certificates.
+//! unless asked to, it checks every operator command and a steady sample of the other commands and
+//! certificates.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -20,6 +21,8 @@ pub struct Signers {
     link_keys: Vec<KeySet>,
     commands: Sample,
     certificates: Sample,
+    #[borsh(skip)]
+    pub checks_all: bool,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -49,6 +52,7 @@ impl Signers {
             link_keys: vec![info.link_keys],
             commands: Sample::default(),
             certificates: Sample::default(),
+            checks_all: false,
         }
     }
 
@@ -60,8 +64,9 @@ impl Signers {
 
     /// Checks that a block's commands were meant for this ledger, and signed.
     pub fn check_commands(&mut self, accepted: &[Accepted], stamp: Stamp, out: &mut Findings) {
+        let mut taken = vec![];
         for (signed, _) in accepted {
-            let Command { deployment, ledger, signer, request, action, .. } = &signed.command;
+            let Command { deployment, ledger, request, action, .. } = &signed.command;
             let addressed = (*deployment, *ledger) == (self.deployment, self.ledger);
             require!(
                 out,
@@ -69,13 +74,21 @@ impl Signers {
                 Unauthorised,
                 "request {request} was meant for another ledger"
             );
-            if action.operation().is_some() || self.commands.takes(stamp) {
-                let bytes = signed.command.signing_bytes();
-                let good =
-                    signed.signers().all(|(key, signature)| key.verifies(&bytes, &signature));
-                require!(out, good, Unauthorised, "{signer} did not sign request {request}");
-                out.count().signatures += 1;
+            if self.checks_all || action.operation().is_some() || self.commands.takes(stamp) {
+                taken.push((signed, signed.command.signing_bytes()));
             }
+        }
+        let are_good = |commands: &[(&&Signed, Vec<u8>)]| {
+            all_verify(commands.iter().flat_map(|(signed, bytes)| {
+                signed.signers().map(|(key, signature)| (key, &bytes[..], signature))
+            }))
+        };
+        let are_all_good = are_good(&taken);
+        for command in taken.chunks(1) {
+            let Command { signer, request, .. } = &command[0].0.command;
+            let good = are_all_good || are_good(command);
+            require!(out, good, Unauthorised, "{signer} did not sign request {request}");
+            out.count().signatures += 1;
         }
     }
 
@@ -99,7 +112,7 @@ impl Signers {
     /// Checks that three keys of one of this ledger's sets signed.
     pub fn check_certificate(&mut self, certificate: &Certificate, out: &mut Findings) {
         let Certificate { checkpoint, attestations } = certificate;
-        if !self.certificates.takes(checkpoint.stamp) {
+        if !self.checks_all && !self.certificates.takes(checkpoint.stamp) {
             return;
         }
         let bytes = checkpoint.signing_bytes();

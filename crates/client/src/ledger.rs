@@ -76,12 +76,34 @@ impl Ledger {
             ),
         };
         let (line, pace) = (Line::new(dialer, route), deployment.protocol.pace);
-        Self::on(line, info.name.clone(), pace, options, Arc::default(), identities_of(&info.replicas))
+        Self::on(
+            line,
+            info.name.clone(),
+            pace,
+            options,
+            Arc::default(),
+            identities_of(&info.replicas),
+        )
     }
 
-    fn on(line: Line, name: String, pace: Span, options: Options, unsent: Arc<Unsent>, identities: [Key; KEYS]) -> Self {
+    fn on(
+        line: Line,
+        name: String,
+        pace: Span,
+        options: Options,
+        unsent: Arc<Unsent>,
+        identities: [Key; KEYS],
+    ) -> Self {
         let (clock_reading, identities_at_gateway) = (Default::default(), identities.into());
-        Self(Arc::new(Inner { name, pace, line, options, clock_reading, unsent, identities_at_gateway }))
+        Self(Arc::new(Inner {
+            name,
+            pace,
+            line,
+            options,
+            clock_reading,
+            unsent,
+            identities_at_gateway,
+        }))
     }
 
     pub fn id(&self) -> LedgerId {

@@ -108,3 +108,134 @@ impl Action {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn replica(seat: usize) -> SecretKey {
+        SecretKey::from_seed([seat as u8 + 1; 32])
+    }
+
+    fn identities() -> [Key; KEYS] {
+        std::array::from_fn(|seat| replica(seat).public())
+    }
+
+    fn signer() -> SecretKey {
+        SecretKey::from_phrase("signer")
+    }
+
+    fn signed(action: Action) -> Signed {
+        let (deployment, request) = (DeploymentId([0; 16]), RequestId([0; 16]));
+        let (ledger, deadline) = (LedgerId(1), Stamp(0));
+        Command { deployment, ledger, signer: signer().public(), request, deadline, action }
+            .sign(&signer())
+    }
+
+    fn lock() -> Signed {
+        signed(Action::Lock { asset: AssetId(0), amount: Amount(1), life: Span(1) })
+    }
+
+    fn is_accepted(signed: &Signed, seat: usize, identity: &SecretKey) -> bool {
+        let key = MacKey::of_signer(signed.command.signer, identity).unwrap();
+        Verified::check_mac(signed.clone(), &key, ReplicaId(seat as u8)).is_ok()
+    }
+
+    fn accepted_by(signed: &Signed) -> Vec<usize> {
+        (0..KEYS).filter(|seat| is_accepted(signed, *seat, &replica(*seat))).collect()
+    }
+
+    /// Puts a MAC under `key` in every replica's place.
+    fn with_macs_under(key: MacKey, signed: Signed) -> Signed {
+        let digest = Hash::of(&[&signed.command.signing_bytes()]);
+        let mac = key.mac(digest, &signed.signature).finalize().into_bytes();
+        let macs = Authenticator(std::array::from_fn(|place| mac[place % MAC_BYTES]));
+        Signed { authenticator: Some(macs), ..signed }
+    }
+
+    #[test]
+    fn a_mac_covers_the_command_and_its_signature() {
+        let good = lock().authenticate(&signer(), &identities());
+        assert_eq!(accepted_by(&good), [0, 1, 2, 3, 4]);
+        let (mut command, mut signature, mut cosigned) = (good.clone(), good.clone(), good);
+        command.command.deadline.0 += 1;
+        signature.signature.0[63] ^= 1;
+        cosigned.cosignatures.push(Cosignature { key: Key::FUND, signature: Signature([0; 64]) });
+        for changed in [command, signature, cosigned, lock()] {
+            assert_eq!(accepted_by(&changed), [0; 0]);
+        }
+    }
+
+    #[test]
+    fn a_replica_can_make_a_mac_only_for_itself() {
+        let own = MacKey::of_signer(signer().public(), &replica(2)).unwrap();
+        assert_eq!(accepted_by(&with_macs_under(own, lock())), [2]);
+    }
+
+    #[test]
+    fn an_agent_cannot_make_a_mac_for_another_signer() {
+        let by_agent = lock().authenticate(&SecretKey::from_phrase("agent"), &identities());
+        assert_eq!(accepted_by(&by_agent), [0; 0]);
+    }
+
+    #[test]
+    fn a_seats_new_holder_takes_no_mac_that_the_old_one_could_make() {
+        let (successor, mut later) = (SecretKey::from_phrase("successor"), identities());
+        later[3] = successor.public();
+        let signer = signer();
+        assert!(!is_accepted(&lock().authenticate(&signer, &identities()), 3, &successor));
+        assert!(is_accepted(&lock().authenticate(&signer, &later), 3, &successor));
+    }
+
+    #[test]
+    fn no_mac_stands_for_an_operator_a_reporter_or_an_issuer() {
+        let operation = Box::new(Operation::HandOver { to: ReplicaId(0) });
+        let price = AssetPrice { asset: AssetId(0), price: Price(1) };
+        let grants = vec![Grant { to: signer().public(), amount: Amount(1) }];
+        let key = MacKey::of_signer(signer().public(), &replica(0)).unwrap();
+        for action in [
+            Action::Operate { operation: operation.clone() },
+            Action::Propose { operation, basis: None, restored: None },
+            Action::Report { markets: vec![], assets: vec![price] },
+            Action::Mint { asset: AssetId(0), grants },
+        ] {
+            let signed = signed(action).authenticate(&signer(), &identities());
+            assert_eq!(signed.authenticator, None);
+            assert_eq!(accepted_by(&with_macs_under(key, signed)), [0; 0]);
+        }
+    }
+
+    #[test]
+    fn a_weak_key_shares_no_secret() {
+        let torsion = curve25519_dalek::constants::EIGHT_TORSION.map(|it| Key(it.compress().0));
+        for weak in torsion.into_iter().chain([Key::FUND]) {
+            assert!(MacKey::of_signer(weak, &replica(0)).is_none());
+            assert_eq!(lock().authenticate(&signer(), &[weak; KEYS]).authenticator, None);
+        }
+    }
+
+    #[test]
+    fn the_log_keeps_authenticators_and_its_blocks_do_not() {
+        let commands = [lock().authenticate(&signer(), &identities()), lock()];
+        let bare = Block { commands: vec![lock(), lock()], ..Block::default() };
+        let Block { version, stamp, height, allowance, clock_offset, handovers, proofs, .. } =
+            Block::default();
+        let borrowed = commands.iter().collect();
+        let entry = LogEntry::new(&Block {
+            version,
+            stamp,
+            height,
+            allowance,
+            clock_offset,
+            handovers,
+            proofs,
+            commands: borrowed,
+        });
+        let (read, block) = LogEntry::read(entry.bytes.clone()).unwrap();
+        assert_eq!(block.commands, commands);
+        assert_eq!([entry.block(), read.block()], [encode(&bare), encode(&bare)]);
+        assert_eq!(LogEntry::read(entry.block()).unwrap().1, bare);
+        assert!(LogEntry::read(entry.bytes.slice(..entry.bytes.len() - 1)).is_err());
+        assert!(LogEntry::read([&entry.bytes[..], &[0]].concat().into()).is_err());
+    }
+}

@@ -87,7 +87,11 @@ impl Verified {
 
     /// Takes `replica`'s MAC in place of the signature, or gives the command back. `key` is the one
     /// that it shares with the signer.
-    pub fn check_mac(signed: Signed, key: &MacKey, replica: ReplicaId) -> Result<Self, Box<Signed>> {
+    pub fn check_mac(
+        signed: Signed,
+        key: &MacKey,
+        replica: ReplicaId,
+    ) -> Result<Self, Box<Signed>> {
         let claimed = Self::checked_before(signed);
         let Self { signed, digest, .. } = &claimed;
         let is_good = signed.command.action.may_be_authenticated()

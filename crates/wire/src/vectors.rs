@@ -5,6 +5,7 @@ use crate::*;
 
 #[derive(Deserialize)]
 struct Vectors {
+    identities: [Key; KEYS],
     vectors: Vec<Vector>,
 }
 
@@ -15,18 +16,20 @@ struct Vector {
     command: Command,
     bytes: String,
     signature: Signature,
+    authenticator: Option<Authenticator>,
 }
 
 #[test]
 fn every_published_vector_encodes_and_signs_as_written() {
     let text = include_str!("../../../docs/signing-vectors.json");
-    let Vectors { vectors } = serde_json::from_str(text).unwrap();
+    let Vectors { identities, vectors } = serde_json::from_str(text).unwrap();
     let mut tags = std::collections::BTreeSet::new();
-    for Vector { name, seed, command, bytes, signature } in vectors {
+    for Vector { name, seed, command, bytes, signature, authenticator } in vectors {
         tags.insert(encode(&command.action)[0]);
         assert_eq!(hex::encode(command.signing_bytes()), bytes, "{name}");
-        let signed = command.sign(&SecretKey::from_seed(seed.0));
-        assert_eq!(signed.signature, signature, "{name}");
+        let key = SecretKey::from_seed(seed.0);
+        let signed = command.sign(&key).authenticate(&key, &identities);
+        assert_eq!((signed.signature, signed.authenticator), (signature, authenticator), "{name}");
         assert!(Verified::check(signed).is_ok(), "{name}");
     }
     assert_eq!(tags, (0..=11).collect(), "every action but the operators' has a vector");

@@ -63,6 +63,7 @@ class AsyncClient:
         self._clock_skew_max = None if deployment is None else microseconds(clock_skew_max)
         self._deadline = microseconds(deadline)
         self._clocks: dict[int, tuple[int, float]] = {}
+        self._identities: dict[int, list[str]] = {}
 
     async def __aenter__(self) -> Self:
         return self
@@ -296,7 +297,7 @@ class AsyncClient:
             "deadline": await self._stamp_at(ledger, called) + life,
             "action": action,
         }
-        return self._key.sign(command)
+        return self._key.sign(command, self._identities[ledger])
 
     async def resend(self, signed: Json) -> Json:
         """Sends a signed command until it has a result. However often, it runs at most once."""
@@ -325,7 +326,8 @@ class AsyncClient:
         """The ledger's clock at a `moment` of this machine's, with which it need not agree."""
         clock = self._clocks.get(ledger)
         if clock is None or time.monotonic() - clock[1] > CLOCK_KEPT_SECONDS:
-            now = (await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now"))["now"]
+            answer = await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now")
+            now, self._identities[ledger] = answer["now"], answer.get("identities") or []
             self._check_clock(ledger, now)
             clock = self._clocks[ledger] = (now, time.monotonic())
         return clock[0] + int((moment - clock[1]) * 1e6)

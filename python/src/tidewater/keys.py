@@ -1,13 +1,23 @@
 """Secret keys, in the same files that the `tidewater` command uses."""
 
 import os
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
+from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey
 
+from .authenticator import authenticator, mac_key
 from .encoding import signing_bytes
 from .values import Json
+
+REPLICAS = 5
+ALWAYS_CHECKED = ("mint", "report")
+"""Every replica checks the signatures of these actions, so they need no authenticator."""
+MAC_KEYS_MAX = 1024
+"""More than a deployment has replicas."""
 
 
 class SecretKey:
@@ -16,6 +26,7 @@ class SecretKey:
     def __init__(self, seed: bytes) -> None:
         self._key = SigningKey(seed)
         self.public: str = bytes(self._key.verify_key).hex()
+        self._mac_keys: dict[str, bytes] = {}
 
     @classmethod
     def generate(cls) -> Self:
@@ -38,10 +49,27 @@ class SecretKey:
             print(bytes(self._key).hex(), file=file, flush=True)
             os.fsync(file.fileno())
 
-    def sign(self, command: Json) -> Json:
-        """The body of `POST /v1/commands`."""
-        signature = self._key.sign(signing_bytes(command)).signature
-        return {"command": command, "signature": signature.hex()}
+    def sign(self, command: Json, identities: Sequence[str] = ()) -> Json:
+        """The body of `POST /v1/commands`.
+
+        With the `identities` of the ledger's replicas it has an authenticator too.
+        """
+        signed_bytes = signing_bytes(command)
+        signature = self._key.sign(signed_bytes).signature
+        body = {"command": command, "signature": signature.hex()}
+        if len(identities) == REPLICAS and command["action"]["type"] not in ALWAYS_CHECKED:
+            # A gateway may list anything, and the signature is enough by itself.
+            with suppress(CryptoError, TypeError, ValueError):
+                keys = [self._mac_key(identity) for identity in identities]
+                body["authenticator"] = authenticator(keys, signed_bytes, signature).hex()
+        return body
+
+    def _mac_key(self, identity: str) -> bytes:
+        if identity not in self._mac_keys:
+            if len(self._mac_keys) >= MAC_KEYS_MAX:
+                self._mac_keys.clear()
+            self._mac_keys[identity] = mac_key(self._key, identity)
+        return self._mac_keys[identity]
 
     def __repr__(self) -> str:
         return f"<the secret key of {self.public}>"

@@ -81,6 +81,11 @@ impl Auditor {
         }
     }
 
+    /// Checks every signature from now on, and not a sample.
+    pub fn check_all_signatures(&mut self) {
+        self.ledgers.iter_mut().for_each(|ledger| ledger.signers.checks_all = true);
+    }
+
     /// Where it needs each ledger's records to go on from.
     pub fn starts(&self) -> Vec<Start> {
         self.ledgers

@@ -1,6 +1,6 @@
 //! The story, with one lie in it at a time. Each check has at least one.
 
-use tidewater_audit::{Check, Moment, Observation, Reading, Violation};
+use tidewater_audit::{Auditor, Check, Moment, Observation, Reading, Violation};
 use wire::*;
 
 use crate::story::story;
@@ -104,6 +104,28 @@ fn a_forged_command_a_false_issuer_and_two_operators() {
     caught(Check::Unauthorised, |tape| {
         _ = tape.of(VENUE).next_back().unwrap().block.commands[0].cosignatures.pop()
     });
+}
+
+#[test]
+fn a_bad_signature_outside_the_sample_is_found_when_all_are_checked() {
+    let (mut world, payer) = (World::found(Span::hours(1)), trader("payer"));
+    world.lock(&payer, DOLLARS, 1_000, Span::hours(1));
+    world.pass(2);
+    let disarm = Action::DeadMansSwitch { account: None, after: None };
+    let commands = (0..60).map(|_| world.sign(VENUE, &payer, disarm.clone())).collect();
+    world.submit(commands).unwrap();
+    let mut tape = world.tape;
+    let forged = &mut tape.of(VENUE).next_back().unwrap().block.commands[59];
+    forged.signature.0[0] ^= 1;
+    let request = forged.command.request;
+    assert!(tape.audit().is_clean());
+
+    let mut auditor = Auditor::new(&tape.deployment);
+    auditor.check_all_signatures();
+    tape.observations().into_iter().for_each(|it| _ = auditor.observe(it));
+    let found = Vec::from_iter(auditor.finish().violations.into_iter().map(|it| it.to_string()));
+    assert_eq!(found.len(), 1);
+    assert!(found[0].ends_with(&format!("{} did not sign request {request}", payer.public())));
 }
 
 #[test]

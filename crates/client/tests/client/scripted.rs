@@ -179,8 +179,9 @@ impl Scripted {
                 })
             }
             _ if is_cut_off => return None,
-            Request::Submit(signed) if leads => {
-                Some(script.run(signed, now)).filter(|_| script.moods[seat] != Mood::Mute)?
+            Request::Submit(_) | Request::SubmitAuthenticated(..) if leads => {
+                Some(script.run(request.into_command()?, now))
+                    .filter(|_| script.moods[seat] != Mood::Mute)?
             }
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;

@@ -148,7 +148,10 @@ impl Session {
         let (mut commands, mut next) = (vec![], Some(first));
         while let Some(frame) = next {
             match decode(&frame) {
-                Ok(Call { id, request: request @ (Request::Submit(_) | Request::SubmitAuthenticated(..)) }) => {
+                Ok(Call {
+                    id,
+                    request: request @ (Request::Submit(_) | Request::SubmitAuthenticated(..)),
+                }) => {
                     self.load.command_bytes += frame.len();
                     commands.extend(request.into_command().map(|it| ((id, frame.len()), it)));
                 }

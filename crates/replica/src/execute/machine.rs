@@ -56,7 +56,12 @@ impl<R: Rules> Machine<R> {
         Self {
             host: host.clone(),
             executor: host.worker("execute", Executor::new(host, config, outputs.clone())),
-            rechecks: Arc::new(Rechecks::new(host, config, outputs.head.subscribe(), outputs.metrics.clone())),
+            rechecks: Arc::new(Rechecks::new(
+                host,
+                config,
+                outputs.head.subscribe(),
+                outputs.metrics.clone(),
+            )),
             outputs,
             room: Arc::new(Semaphore::new(UNFINISHED_BYTES_MAX)),
         }

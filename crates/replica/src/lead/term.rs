@@ -11,9 +11,7 @@ use consensus::Seat;
 use ledger::CheckedBlock;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{
-    Certificate, Height, LedgerId, Operation, Refusal, Span, Stamp, Version,
-};
+use wire::{Certificate, Height, LedgerId, Operation, Refusal, Span, Stamp, Version};
 
 use super::allowance::Allowance;
 use super::inboxes::Inboxes;

@@ -7,6 +7,7 @@ mod feeds;
 mod group;
 mod held;
 mod imports;
+mod lies;
 mod links;
 mod notebook;
 mod operations;

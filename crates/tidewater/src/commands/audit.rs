@@ -46,6 +46,9 @@ pub struct Audit {
     /// Start from each ledger's present state, as three replicas give it, and check no earlier block
     #[arg(long)]
     from_now: bool,
+    /// Check every signature, and not a sample. It takes a core for each 70,000 commands a second
+    #[arg(long)]
+    all_signatures: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -53,7 +56,7 @@ pub struct Audit {
 impl Audit {
     pub async fn run(self, output: Output) -> Outcome {
         let (report, ended) = match &self.record {
-            Some(path) => replay(path)?,
+            Some(path) => self.replay(path)?,
             None => self.observe().await?,
         };
         // What was found before a failure still stands, but "clean" would not be true.
@@ -77,7 +80,7 @@ impl Audit {
         let writer = self.save.as_deref().map(create).transpose()?;
         let (sink, queue) = mpsc::channel(QUEUE_MAX);
         let state = State { path: self.state.clone(), deployment: client.deployment().clone() };
-        let auditor = state.resume()?;
+        let auditor = self.configure(state.resume()?);
         let (mut starts, kept) = (auditor.starts(), state.clone());
         if self.from_now {
             starts.fill(Start::Now);
@@ -89,6 +92,29 @@ impl Audit {
             let Some(writer) = writer? else { return Ok(state.keep(&auditor)?) };
             Ok(writer.finish()?.get_ref().sync_all()?)
         });
+        Ok(conclude(auditor, ended))
+    }
+
+    fn configure(&self, mut auditor: Auditor) -> Auditor {
+        if self.all_signatures {
+            auditor.check_all_signatures();
+        }
+        auditor
+    }
+
+    /// The report, and whether the file could be read to its end.
+    fn replay(&self, path: &Path) -> Outcome<(Report, Outcome)> {
+        let file = File::open(path).map_err(saved::Error::from);
+        let opened = file.and_then(|file| Reader::open(BufReader::new(file)));
+        let (deployment, mut reader) = opened.map_err(|error| unusable(path, error))?;
+        let mut auditor = self.configure(Auditor::new(&deployment));
+        let ended = loop {
+            match reader.read() {
+                Ok(Some(observation)) => _ = auditor.observe(observation),
+                Ok(None) => break Ok(()),
+                Err(error) => break Err(unusable(path, error)),
+            }
+        };
         Ok(conclude(auditor, ended))
     }
 
@@ -164,22 +190,6 @@ fn check(
         losses[logged.1..].iter().for_each(|loss| tracing::warn!("{loss}"));
     }
     (auditor, Ok(writer))
-}
-
-/// The report, and whether the file could be read to its end.
-fn replay(path: &Path) -> Outcome<(Report, Outcome)> {
-    let file = File::open(path).map_err(saved::Error::from);
-    let opened = file.and_then(|file| Reader::open(BufReader::new(file)));
-    let (deployment, mut reader) = opened.map_err(|error| unusable(path, error))?;
-    let mut auditor = Auditor::new(&deployment);
-    let ended = loop {
-        match reader.read() {
-            Ok(Some(observation)) => _ = auditor.observe(observation),
-            Ok(None) => break Ok(()),
-            Err(error) => break Err(unusable(path, error)),
-        }
-    };
-    Ok(conclude(auditor, ended))
 }
 
 /// An audit that was cut short is not finished, or receipts past the cut would count as lost.

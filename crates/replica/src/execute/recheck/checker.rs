@@ -72,7 +72,7 @@ impl Checking {
         let forged = block.commands.iter().filter(|verdict| verdict.is_err()).count();
         if forged > 0 {
             // If replicas disagree about a command then one of them has refused it, and says so here.
-            tracing::error!(forged, stamp = %block.stamp, "a leader has logged forged commands");
+            tracing::error!(forged, stamp = block.stamp.0, "a leader has logged forged commands");
             self.checker.metrics.forged_commands.inc_by(forged as u64);
         } else if !block.commands.is_empty() {
             self.checker.verdicts.add(entry.bytes.clone());

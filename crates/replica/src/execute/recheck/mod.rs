@@ -48,7 +48,10 @@ impl Rechecks {
         head: watch::Receiver<Option<Head>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self { checker: Arc::new(Checker::new(host, config, head, metrics)), early: Mutex::default() }
+        Self {
+            checker: Arc::new(Checker::new(host, config, head, metrics)),
+            early: Mutex::default(),
+        }
     }
 
     /// Reads the verdicts of earlier runs. Call it before the log is replayed.

@@ -33,8 +33,8 @@ impl Liar {
                     [client, gateway].map(|it| frame::split(Box::new(it), ANSWER_BYTES_MAX));
                 let commands = Arc::clone(&commands);
                 tokio::spawn(pass(calls, to_gateway, move |call: &mut Call| {
-                    if let Request::Submit(signed) = &call.request {
-                        commands.lock().unwrap().push(signed.command.clone());
+                    if let Some(signed) = call.request.clone().into_command() {
+                        commands.lock().unwrap().push(signed.command);
                     }
                 }));
                 tokio::spawn(pass(

@@ -1,0 +1,238 @@
+//! What clients, gateways and a leader can do by lying about who sent a command.
+
+use std::io;
+
+use consensus::{Consensus, Entry, Frozen, Position, StateMachine, Thawing};
+use futures::future::{BoxFuture, join_all};
+use ledger::testing::key;
+use wire::stream::{Consistency, Request, Response};
+use wire::*;
+
+use crate::group::Group;
+use crate::notebook::{add, counter};
+use crate::{HOME, alice, pass, until};
+
+const RECHECKS: &str = "signature_rechecks_total";
+const FORGED: &str = "forged_commands_total";
+const BAD_SIGNATURE: Signature = Signature([1; 64]);
+
+/// A group whose followers have derived the key that they share with Alice. Her counter is at 1.
+async fn group_that_knows_alice() -> Group {
+    let group = Group::home().await;
+    group.run(&alice(), add(alice().public(), 1)).await;
+    pass(500).await;
+    group
+}
+
+/// Alice's command that adds `amount` to her counter.
+async fn adding(group: &Group, amount: u64) -> Signed {
+    group.sign(&alice(), add(alice().public(), amount)).await
+}
+
+/// Spoils the MACs for `seats`.
+fn spoiled(mut signed: Signed, seats: &[usize]) -> Signed {
+    seats.iter().for_each(|seat| signed.authenticator.as_mut().unwrap().0[8 * seat] ^= 1);
+    signed
+}
+
+/// What only the signer can make: good MACs over a bad signature.
+fn badly_signed(group: &Group, signed: Signed) -> Signed {
+    Signed { signature: BAD_SIGNATURE, ..signed }.authenticate(&alice(), &group.client.identities())
+}
+
+async fn metrics(group: &Group, seats: &[usize], name: &str) -> Vec<u64> {
+    join_all(seats.iter().map(async |seat| group.metric(*seat, name).await as u64)).await
+}
+
+async fn assert_counters(group: &Group, seats: &[usize], totals: &[u64]) {
+    let read =
+        async |seat: &usize| group.read(*seat, alice().public(), Consistency::Committed).await;
+    let expected = Vec::from_iter(totals.iter().map(|total| Ok(counter(*total))));
+    assert_eq!(join_all(seats.iter().map(read)).await, expected);
+}
+
+/// A leader that logs whatever it likes, with the key and the disk of a real replica.
+struct Liar {
+    consensus: Consensus,
+    seat: usize,
+    honest: [usize; 4],
+    /// Where the last honest leader left off.
+    last: BlockInfo,
+}
+
+struct NoState;
+
+impl StateMachine for NoState {
+    fn apply(&mut self, _: Vec<Entry>) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
+        Box::pin(std::future::pending())
+    }
+
+    fn restore(&mut self, _: Position, _: Thawing) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+}
+
+impl Liar {
+    /// Breaks into the leader's machine. The old leader's seat is the one replica that has derived
+    /// no keys, so all the honest ones know Alice.
+    async fn take_over(group: &mut Group) -> Self {
+        let [seat, honest @ ..] = group.ranks().await;
+        group.seats[seat].kill();
+        let (host, config) = (group.seats[seat].machine.start(), &group.seats[seat].config);
+        let started = Consensus::start(host, config.for_consensus().unwrap(), NoState).await;
+        let consensus = started.unwrap().0;
+        consensus.status().wait_for(|status| status.is_sound()).await.unwrap();
+        pass(1_000).await;
+        if consensus.status().borrow().leading.is_none() {
+            group.operate(Operation::HandOver { to: ReplicaId(seat as u8) }).await.unwrap();
+        }
+        consensus.status().wait_for(|status| status.leading.is_some()).await.unwrap();
+        pass(100).await;
+        let last = group.status(honest[0]).await.unwrap().executed;
+        Self { consensus, seat, honest, last }
+    }
+
+    async fn log(&self, commands: &[Signed]) {
+        let BlockInfo { stamp, height, .. } = self.last;
+        let Block { version, allowance, clock_offset, handovers, proofs, .. } = Block::default();
+        let commands = commands.iter().collect();
+        let block =
+            Block { version, stamp, height, allowance, clock_offset, handovers, proofs, commands };
+        let term = self.consensus.status().borrow().leading.unwrap();
+        self.consensus.propose(term, LogEntry::new(&block).bytes).unwrap();
+        pass(500).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_check_a_signers_first_signature_and_then_only_its_macs() {
+    let group = group_that_knows_alice().await;
+    for _ in 0..10 {
+        group.client.submit(adding(&group, 1).await).await.unwrap();
+    }
+    pass(500).await;
+    let seats = group.ranks().await;
+    assert_counters(&group, &seats, &[11; 5]).await;
+    assert_eq!(metrics(&group, &seats, RECHECKS).await, [0, 1, 1, 1, 1]);
+    assert_eq!(metrics(&group, &seats, "key_exchanges_total").await, [0, 1, 1, 1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_or_gateway_that_spoils_or_strips_macs_only_has_signatures_checked() {
+    let group = group_that_knows_alice().await;
+    let seats = group.ranks().await;
+    let commands = [
+        spoiled(adding(&group, 10).await, &seats[1..3]),
+        Signed { authenticator: None, ..adding(&group, 100).await },
+        Signed {
+            authenticator: adding(&group, 7).await.authenticator,
+            ..adding(&group, 1_000).await
+        },
+    ];
+    for signed in commands {
+        assert_eq!(group.client.submit(signed).await.unwrap().outcome, Ok(Done::Accepted));
+    }
+    pass(500).await;
+    assert_counters(&group, &seats, &[1_111; 5]).await;
+    assert_eq!(metrics(&group, &seats, RECHECKS).await, [0, 4, 4, 3, 3]);
+    assert_eq!(metrics(&group, &seats, FORGED).await, [0; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn good_macs_get_no_bad_signature_or_changed_command_past_an_honest_leader() {
+    let group = group_that_knows_alice().await;
+    let (seats, good) = (group.ranks().await, adding(&group, 10).await);
+    let mut changed = good.clone();
+    changed.command.action = add(alice().public(), 99);
+    let two_faced = spoiled(badly_signed(&group, good.clone()), &seats[1..3]);
+    let connection = group.connect(seats[0]).await;
+    for signed in [badly_signed(&group, good), two_faced, changed] {
+        let answer = connection.call(&Request::submit(signed)).await;
+        assert_eq!(answer, Some(Response::Refused(Refusal::BadSignature)));
+    }
+    pass(500).await;
+    assert_counters(&group, &seats, &[1; 5]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lying_leader_forges_nothing_and_every_follower_reports_it() {
+    let mut group = group_that_knows_alice().await;
+    let good = adding(&group, 10).await;
+    let liar = Liar::take_over(&mut group).await;
+    let mut changed = good.clone();
+    changed.command.action = add(alice().public(), 99);
+    let identities = group.client.identities();
+    let forgeries = [
+        changed.clone(),
+        Signed { authenticator: None, ..changed.clone() },
+        changed.authenticate(&key("identity", HOME, liar.seat), &identities),
+        Signed { signature: BAD_SIGNATURE, ..good.clone() },
+    ];
+    liar.log(&[&forgeries[..], &[good]].concat()).await;
+    assert_counters(&group, &liar.honest, &[11; 4]).await;
+    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [4; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lying_leader_and_client_together_split_the_followers_and_are_reported() {
+    let mut group = group_that_knows_alice().await;
+    let signed = badly_signed(&group, adding(&group, 10).await);
+    let liar = Liar::take_over(&mut group).await;
+    liar.log(&[spoiled(signed, &liar.honest[2..])]).await;
+    assert_counters(&group, &liar.honest, &[11, 11, 1, 1]).await;
+    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [0, 0, 1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_checks_only_the_blocks_that_it_had_not_found_good() {
+    let mut group = group_that_knows_alice().await;
+    let unauthenticated = Signed { authenticator: None, ..adding(&group, 10).await };
+    let forged = Signed { signature: BAD_SIGNATURE, ..adding(&group, 100).await };
+    let liar = Liar::take_over(&mut group).await;
+    liar.log(&[unauthenticated]).await;
+    liar.log(&[forged]).await;
+    let seat = liar.honest[0];
+    let executed = group.status(seat).await.unwrap().executed.number;
+
+    let mut restart = async |erased: &[&str]| {
+        group.seats[seat].kill();
+        let host = group.seats[seat].machine.start();
+        let verdicts = host.disk.folder("data/verdicts".as_ref()).unwrap();
+        erased.iter().for_each(|name| verdicts.replace(name, &[7; 45]).unwrap());
+        group.seats[seat].start_on(host);
+        let has_replayed = |status: &ReplicaStatus| status.executed.number >= executed;
+        until("it replays", async || group.status(seat).await.filter(has_replayed)).await;
+        pass(500).await;
+        assert_counters(&group, &[seat], &[11]).await;
+        let commands = group.metric(seat, "commands_total").await;
+        (commands, group.metric(seat, RECHECKS).await, group.metric(seat, FORGED).await)
+    };
+    let (commands, rechecked, forged) = restart(&[]).await;
+    assert!(commands >= 3.0, "the log was replayed");
+    assert_eq!((rechecked, forged), (1.0, 1.0));
+    assert_eq!(restart(&["newer"]).await, (commands, commands, 1.0));
+    assert_eq!(restart(&[]).await, (commands, 1.0, 1.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn fresh_keys_with_bad_macs_cost_a_follower_a_bounded_number_of_exchanges() {
+    let group = group_that_knows_alice().await;
+    let now = group.client.now().await.unwrap();
+    let stranger = |number: u32| {
+        let key = SecretKey::from_phrase(&format!("stranger {number}"));
+        let signed = group.client.command(key.public(), add(alice().public(), 1), now).sign(&key);
+        group.client.submit(Signed { authenticator: Some(Authenticator([0; 40])), ..signed })
+    };
+    join_all((0..1_000).map(stranger)).await;
+    pass(500).await;
+    group.client.submit(adding(&group, 1).await).await.unwrap();
+    pass(500).await;
+    let followers = &group.ranks().await[1..];
+    assert_counters(&group, followers, &[1_002; 4]).await;
+    assert_eq!(metrics(&group, followers, RECHECKS).await, [1 + 1_000; 4]);
+    assert_eq!(metrics(&group, followers, "key_exchanges_total").await, [1 + 400; 4]);
+}
