@@ -149,7 +149,10 @@ impl Session {
         match request {
             Request::Hello { .. } => reply.answer(self.greet(&request)),
             Request::Status => reply.send(Response::Status(node.describe())),
-            Request::Submit(signed) => {
+            Request::Submit(_) | Request::SubmitAuthenticated(..) => {
+                let signed = request.into_command().expect("it is a command");
+                // An authenticator saves work, so it does not count against its sender.
+                let bytes = bytes - signed.authenticator.as_ref().map_or(0, size_of_val);
                 _ = services
                     .lead
                     .commands
