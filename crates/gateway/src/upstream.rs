@@ -80,7 +80,7 @@ impl Upstream {
         let _room =
             self.command_bytes.try_acquire_many(bytes as u32).map_err(|_| Refusal::Overloaded)?;
         let start = Instant::now();
-        let response = self.leader.forward(&Request::Submit(command.into_signed())).await;
+        let response = self.leader.forward(&Request::submit(command.into_signed())).await;
         self.metrics.commands.observe(start.elapsed().as_secs_f64());
         match response {
             Response::Receipt(receipt) => Ok(receipt),
@@ -134,6 +134,11 @@ impl Upstream {
         let Pulse { status, since } =
             timeout(SURVEY_TIME, self.pulse()).await.map_err(|_| self.silent())?;
         Ok(status.executed.stamp.after(since.elapsed().into()))
+    }
+
+    /// The identities of the ledger's replicas.
+    pub fn identities(&self) -> [Key; KEYS] {
+        self.leader.identities()
     }
 
     /// What the follower last said of itself. Waits until it has said something.

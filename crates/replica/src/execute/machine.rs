@@ -57,7 +57,12 @@ impl<R: Rules> Machine<R> {
         Self {
             host: host.clone(),
             executor: host.worker("execute", Executor::new(host, config, outputs.clone())),
-            rechecks: Arc::new(Rechecks::new(host.clone(), outputs.head.subscribe())),
+            rechecks: Arc::new(Rechecks::new(
+                host,
+                config,
+                outputs.head.subscribe(),
+                outputs.metrics.clone(),
+            )),
             outputs,
             room: Arc::new(Semaphore::new(UNFINISHED_BYTES_MAX)),
         }
@@ -97,7 +102,7 @@ impl<R: Rules> Machine<R> {
                 (self.outputs.publish)(Progress::Clogged);
             }
             let room = self.room.clone().acquire_many_owned(weight).await.ok();
-            let block = checking.finish().await;
+            let (bytes, block) = checking.finish().await;
             let head = self.outputs.head.borrow();
             let is_short = entries.len() <= SHORT_BLOCKS_MAX
                 && head.as_ref().is_some_and(|head| is_short(&block, position, head));
