@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use wire::{BlockInfo, Query, Refusal, View};
 
 use super::executor::{Committed, Executor};
-use super::short::{SHORT_BLOCKS_MAX, is_short};
+use super::short::{SHORT_BLOCKS_MAX, is_short, let_ready_tasks_run};
 use super::{Outputs, Progress, Rechecks};
 use crate::Config;
 
@@ -103,14 +103,21 @@ impl<R: Rules> Machine<R> {
             }
             let room = self.room.clone().acquire_many_owned(weight).await.ok();
             let (bytes, block) = checking.finish().await;
-            let head = self.outputs.head.borrow();
             let is_short = entries.len() <= SHORT_BLOCKS_MAX
-                && head.as_ref().is_some_and(|head| is_short(&block, position, head));
-            drop(head);
+                && self
+                    .outputs
+                    .head
+                    .borrow()
+                    .as_ref()
+                    .is_some_and(|it| is_short(&block, position, it));
             let committed = Committed { position, bytes, block, committed_at, room };
             let execute = |executor: &mut Executor<R>| executor.execute(committed);
             match is_short {
-                true => self.executor.submit_short(execute),
+                true => {
+                    // A leader's notices of this commit are ready to be sent, and must not wait.
+                    let_ready_tasks_run().await;
+                    self.executor.submit_short(execute);
+                }
                 false => self.executor.submit(execute),
             }
         }

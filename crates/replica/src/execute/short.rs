@@ -1,5 +1,7 @@
 //! Which blocks are executed on the runtime's thread, where they hold up every connection.
 
+use std::task::Poll;
+
 use consensus::Position;
 use ledger::CheckedBlock;
 
@@ -23,4 +25,18 @@ pub fn is_short(block: &CheckedBlock, position: Position, head: &Head) -> bool {
     commands + messages + background <= SHORT_STEPS_MAX
         && position.term == head.block.term
         && actions.all(|action| action.operation().is_none())
+}
+
+/// Goes to the back of the runtime's queue. Tokio's `yield_now` would also wait for the tasks that
+/// become ready meanwhile, and for a poll of the sockets.
+pub async fn let_ready_tasks_run() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
+        true => Poll::Ready(()),
+        false => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    })
+    .await;
 }
