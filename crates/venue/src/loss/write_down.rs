@@ -137,8 +137,9 @@ impl Venue {
             return Some(Round { next: AccountId(end), ..round });
         }
         let Round { gains, loss: None, .. } = round else { return None };
-        // A deposit may have arrived during the first round.
-        let loss = self.loss_to_write_down().filter(|_| gains > Usd::ZERO)?;
+        // A deposit may have arrived during the first round, or an outage may have begun a grace.
+        let loss =
+            self.loss_to_write_down().filter(|_| gains > Usd::ZERO && !self.links.in_grace())?;
         context.emit(Event::WriteDown { loss, gains });
         Some(Round { next: AccountId(1), gains, loss: Some(loss) })
     }

@@ -135,3 +135,28 @@ fn a_write_down_and_a_repayment_of_a_crowd_span_blocks() {
     assert!(desk.risk().pause.is_none() && desk.finish_work() > 1);
     assert_eq!(['E', last].map(|it| desk.account(it).written_down), ["24375", "1.25"].map(n));
 }
+
+#[test]
+fn a_write_down_that_is_still_adding_up_gains_when_a_grace_begins_takes_nothing() {
+    let mut desk = usual().with_crowd(70_000, "150");
+    desk.join(&[('L', FERRO, "10000"), ('W', USD, "100000")]);
+    (0..5).for_each(|_| hand_over(&mut desk, 'L', 'W', 1_000));
+    settle_up(&mut desk, 'L');
+    desk.finish_work();
+    desk.allowance = 64;
+    desk.report_price(FERRO, "0.6");
+    while desk.risk().pause == Some(Pause::Sweep) {
+        desk.tick();
+    }
+    assert_eq!(desk.risk().pause, Some(Pause::WriteDown));
+    desk.allowance = 512;
+    desk.fresh[0] = false;
+    desk.block_after(Span::seconds(10), vec![]);
+    desk.finish_work();
+    assert_eq!((desk.risk().written_down, desk.risk().pause), (n("0"), None));
+
+    desk.fresh[0] = true;
+    desk.wait(minutes(1));
+    desk.finish_work();
+    assert_eq!(desk.risk().written_down, n("1923.076923"));
+}
