@@ -135,6 +135,7 @@ impl Venue {
         let Payout { id, to, asset, amount, .. } = *payout;
         let (value, cut) = (wide(payout.value), wide(payout.cut));
         out.count().payouts += 1;
+        self.patrol.note_payout(asset, self.stocks.of(asset).held());
         let asked = take_first(&mut self.block.payouts, |it| {
             (it.account, it.to, it.asset) == (account, to, asset) && value + cut <= wide(it.value)
         });

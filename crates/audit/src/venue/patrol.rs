@@ -53,6 +53,13 @@ impl Patrol {
     pub fn note_close(&mut self, account: Key) {
         self.suspects.retain(|it| it.account != account);
     }
+
+    /// A call ends once the pool has `held` what was wanted, even if another payout then takes it.
+    pub fn note_payout(&mut self, asset: AssetId, held: Wide) {
+        let is_met =
+            |duty| matches!(duty, Duty::SeizeForPool(of, wanted) if of == asset && held >= wanted);
+        self.suspects.retain(|it| !is_met(it.duty));
+    }
 }
 
 impl Venue {

@@ -19,6 +19,8 @@ pub struct Sweep {
     starts: BTreeMap<MarketId, Wide>,
     /// The account that is being closed, and its anchors.
     bankrupt: Option<(Key, Vec<Anchor>)>,
+    /// When the write-down began that this pause is for.
+    pub write_down_began: Option<Stamp>,
     /// Whether it was under way in an exported state, which gives neither starts nor anchors.
     pub imported: bool,
 }
@@ -58,6 +60,9 @@ impl Venue {
             if self.sweep.pause != Some(Pause::Restored) {
                 self.sweep = Sweep::default();
             }
+        }
+        if pause == Some(Pause::WriteDown) {
+            self.sweep.write_down_began.get_or_insert(self.now.stamp);
         }
         self.sweep.pause = pause;
     }
@@ -102,6 +107,9 @@ impl Venue {
             self.require_running("a bankruptcy", out);
         }
         for &Anchor { market, price } in anchors.iter().filter(|_| !self.sweep.imported) {
+            if !self.sweep.is_moving(market) {
+                self.require_fresh(Priced::Market { market }, "a bankruptcy", out);
+            }
             let (start, end) = (self.anchor_start(market), fine(self.world.scene.mark(market)));
             require!(
                 out,

@@ -90,7 +90,9 @@ impl Venue {
         out: &mut Findings,
     ) {
         require!(out, self.block.fills.is_empty(), NotConserved, "a trade lacks a fill");
-        if !(is_off_book(kind) && self.sweep.is_under_way() && self.sweep.is_moving(market)) {
+        // A sweep finishes what it began, even if a price has come into doubt since.
+        let began = self.sweep.is_moving(market) || self.sweep.pause.is_some();
+        if !(is_off_book(kind) && self.sweep.is_under_way() && began) {
             self.require_fresh(Priced::Market { market }, "a trade", out);
         }
         let bought = if side == Side::Buy { wide(size) } else { -wide(size) };

@@ -56,9 +56,14 @@ impl Venue {
             fund.held,
             fund.gains
         );
+        // Adding up the gains may have taken several blocks, in a pause of its own.
+        let began = self.sweep.write_down_began;
+        let is_own_pause = began.is_some() || self.sweep.pause == Some(Pause::WriteDown);
+        let began = began.unwrap_or(now);
         let spaced =
-            self.write_downs.last.replace(now).is_none_or(|last| now.since(last) >= SPACING);
-        let allowed = spaced && !self.is_in_any_grace() && self.sweep.pause.is_none();
+            self.write_downs.last.replace(began).is_none_or(|last| began.since(last) >= SPACING);
+        let allowed =
+            spaced && !self.is_in_any_grace() && (self.sweep.pause.is_none() || is_own_pause);
         require!(
             out,
             allowed,

@@ -181,3 +181,28 @@ fn a_hedger_that_was_short_before_a_sweep_loses_one_leg_and_is_closed() {
     assert_eq!(count(&mut world, |it| matches!(it, Event::Bankruptcy { .. })), 2);
     assert_eq!(world.tape.audit().violations, []);
 }
+
+#[test]
+fn a_pool_that_was_called_in_is_emptied_by_another_winner() {
+    let mut world = World::found(Span::hours(1));
+    let [first, second, winner, rival] = ["first", "second", "winner", "rival"].map(trader);
+    for owner in [&first, &second, &winner, &rival] {
+        world.lock(owner, DOLLARS, 5_000, Span::hours(1));
+    }
+    world.fund(DOLLARS, 300);
+    world.pass(3);
+    world.trade(&first, &winner, 100);
+    world.trade(&second, &rival, 100);
+    world.marks[0] = Price::whole(96);
+    world.pass(2);
+    world.trade(&winner, &first, 100);
+    world.trade(&rival, &second, 100);
+    let payout =
+        |value| Action::Payout { asset: DOLLARS, value: Usd::whole(value), cut_max: Rate::ONE };
+    let short = Refusal::PoolShort { available: Amount::whole(300) };
+    assert_eq!(world.run(VENUE, &winner, payout(350)), Err(short));
+    world.run(VENUE, &rival, payout(300)).unwrap();
+    world.pass(20);
+    assert_eq!(count(&mut world, |it| matches!(it, Event::Seizure { .. })), 1);
+    assert_eq!(world.tape.audit().violations, []);
+}
