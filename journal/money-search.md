@@ -1,0 +1,66 @@
+# Searching the money rules
+
+**Problem.** The money rules were designed on a small model with no stops, resting orders, draws or real links. Scripted tests and the
+audit check one rule at a time. Neither shows that the rules together keep each loss within its bound in the real venue.
+
+## What is searched
+
+`crates/audit/tests/search` runs the real venue and two real collateral ledgers, with real proofs and the audit beside them.
+A history has 40 steps of 29 kinds, up to 32 colluding keys, 1 to 8 markets and 3 assets. The steps trade, hedge, shift credit, quote,
+set stops, amend, withdraw, mint floods, jump or silence prices, break links, stop the venue, let liens lapse, draw on the fund,
+change terms and cut the block allowance down to 1. The pace is 5 s and the seizure window 100 s, so a history takes about 0.1 s.
+
+After every block of the venue, these are checked from events and views, in arithmetic of their own:
+
+| Bound | Guard taken out | Histories of 200 that fail |
+| --- | --- | --- |
+| The fund risks at most its cap in one market, and in all | Each cap | 124, 8 |
+| It loses no more than it risked | Closing a doubled short | 14 |
+| Only lost collateral leaves a debt | Closing at the anchors | 144 |
+| An asset stays under its supply cap, and a holder can double | The cap, the reserve | 64, 5 |
+| At most 27% of a pool leaves in a minute | The bucket | 5 |
+| A call takes no more than was wanted | Its limit | 32 |
+| No payout or draw escapes a deficit, and none lasts over a minute | The cut, the limit on draws, write-downs | 2, 5, 18 |
+| Nothing fills, is paid or is seized at a price in doubt | The test on payouts | 9 |
+| A lapse frees no more margin than its credit | That limit | 4 |
+| Stricter terms cost no fee, and top-ups count first after an outage | Each rule | 5, 1 |
+| A home release keeps its deadline and its limit | Each test | 20, 5 |
+| The fund's value is true, the pool is real, no order overfills, no fired stop is lost, and pauses end | Not tried | |
+
+The audit was off for those runs, so each count is the bound's own.
+
+## What it found
+
+| Where | Defect |
+| --- | --- |
+| Venue | The bound on a height fell and rose again before the ageing pass had followed it. An account restaged in between kept its lapsed claim as credit, and its debt was not seized |
+| Venue | A debt that only the rest of a move would clear left the fund's value at the start of the sweep. The fund took over $368 where its cap was $104 |
+| Venue | Found while mending the audit: a write-down whose first round spanned an outage went ahead in the grace |
+| Audit | Five false alarms: a hedger that was short before a sweep, a premium sample that had no allowance, a called pool that another winner emptied, a write-down announced in its own pause, and a sweep that finished after a price came into doubt |
+
+A claim that lapses, goes back a stage and lapses again adds to the margin to free twice. The rules say so, and the bound counts
+each lapse. Keeping the first charge would need a negative margin to free, which a later lapse could hide behind.
+
+## Counts
+
+With those mended, none of 20,000 histories fails. `SEARCH_HISTORIES=20000 cargo test -p tidewater-audit --test search -- --nocapture`
+took 6 to 9 minutes on 7 or 8 shared cores, and reached:
+
+| | | | |
+| --- | --- | --- | --- |
+| 2,455,481 venue blocks | 296,854 trades | 14,870 stops fired | 14,765 amendments |
+| 54,168 bankruptcies | 96,865 takeovers | 143,895 deleverages | 16,162 lapse closes |
+| 235,447 seizures | 1,792 late seizures | 6,720 write-offs | 5,876 calls |
+| 42,800 payouts | 2,611 draws | 3,785 write-downs | 1,512 repayments |
+| 190,939 prices in doubt | 23,978 graces | 39,742 locks cut by a cap | 1,122 refusals by the bucket |
+
+**Not searched.** These histories are too small to pause the venue, because a block has 4,096 extra steps for bankruptcies.
+A build with none ran 3,000 histories through 2,602 pauses. It found the last two false alarms, and is clean now. Nor are there
+restores, upgrades, lying ledgers or several reporters.
+
+## Work in a block
+
+- Restaging adds up an account's claims that change stage together, up to its 50,000 live liens on a ledger. That cannot stop halfway,
+  so the ageing pass now pays a step for each 64, and such accounts take a block each.
+- A sweep that is sure to pause no longer takes the extra steps. The block that begins one over 180,000 accounts takes 5 ms on a busy
+  host. It seems to take 47 ms if the test desk also frees the events of setting up that crowd.
