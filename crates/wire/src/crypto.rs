@@ -1,12 +1,12 @@
 //! Keys, signatures and hashes.
 //!
-//! Every Ed25519 check in Tidewater goes through this file and follows ZIP-215, under which a
+//! Every Ed25519 check in Tidewater goes through this file or `batch.rs` and follows ZIP-215, under which a
 //! signature gets the same verdict alone as in a batch.
 
 use std::sync::Arc;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use sha2::{Digest, Sha256, Sha512};
 
 use crate::authenticator::MacKeys;
@@ -103,21 +103,6 @@ impl std::fmt::Debug for SecretKey {
     }
 }
 
-/// Whether every signature is good. In bulk this costs about half as much as one by one.
-pub fn all_verify<'a>(items: impl IntoIterator<Item = (Key, &'a [u8], Signature)>) -> bool {
-    let items: Vec<_> = items.into_iter().collect();
-    if items.len() <= 1 {
-        return items.iter().all(|(key, message, signature)| key.verifies(message, signature));
-    }
-    let mut verifier = batch::Verifier::new();
-    for (key, message, signature) in items {
-        let signature = ed25519_zebra::Signature::from(signature.0);
-        verifier.queue((VerificationKeyBytes::from(key.0), signature, message));
-    }
-    // The random weights never change the verdict, so replicas and replays still agree.
-    verifier.verify(rand::rng()).is_ok()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -125,22 +110,5 @@ mod tests {
     #[test]
     fn nobody_can_sign_for_the_fund() {
         assert!(CompressedEdwardsY(Key::FUND.0).decompress().is_none());
-    }
-
-    #[test]
-    fn a_small_order_signature_gets_one_verdict_alone_and_in_a_batch() {
-        let honest = SecretKey::from_phrase("honest");
-        let good = (honest.public(), &b"m"[..], honest.sign(b"m"));
-        let torsion = curve25519_dalek::constants::EIGHT_TORSION.map(|point| point.compress().0);
-        for (key, nonce) in torsion.iter().flat_map(|key| torsion.map(|nonce| (Key(*key), nonce))) {
-            for (scalar, verdict) in [(0, true), (1, false)] {
-                let mut signature = Signature([0; 64]);
-                signature.0[..32].copy_from_slice(&nonce);
-                signature.0[32] = scalar;
-                assert!(key.is_weak());
-                assert_eq!(key.verifies(b"m", &signature), verdict);
-                assert_eq!(all_verify([good, (key, &b"m"[..], signature)]), verdict);
-            }
-        }
     }
 }

@@ -8,6 +8,7 @@
 
 mod authenticator;
 mod basis;
+mod batch;
 mod block;
 mod checkpoint;
 mod codec;
@@ -41,6 +42,7 @@ mod view;
 
 pub use authenticator::*;
 pub use basis::*;
+pub use batch::*;
 pub use block::*;
 pub use checkpoint::*;
 pub use codec::*;
