@@ -212,8 +212,7 @@ impl Ledger {
         let now = self.now().await?;
         let called_at = Stamp(now.0.saturating_sub(Span::from(called.elapsed()).0));
         let signed = self.command(key.public(), action, called_at).sign(key);
-        let is_on = crate::ADDS_MACS.load(std::sync::atomic::Ordering::Relaxed);
-        Ok(if is_on { signed.authenticate(key, &self.identities()) } else { signed })
+        Ok(signed.authenticate(key, &self.identities()))
     }
 
     /// The identities of the replicas, by the latest news. A wrong one only spoils its MAC.

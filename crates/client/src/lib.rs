@@ -163,9 +163,3 @@ impl Client {
         AccountFollower::new(self.venue().clone(), account)
     }
 }
-
-/// For the experiment. `TIDEWATER_ORIGIN` is `mac`, `cold` (MACs once the load is in), `vouch` or `every`.
-pub static ORIGIN: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("TIDEWATER_ORIGIN").unwrap_or("mac".into()));
-pub static ADDS_MACS: std::sync::LazyLock<std::sync::atomic::AtomicBool> =
-    std::sync::LazyLock::new(|| (*ORIGIN == "mac").into());

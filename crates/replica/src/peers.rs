@@ -25,8 +25,6 @@ pub enum Note {
     },
     /// To the leader: the stamp of the newest block that the sender has executed.
     Reached(Stamp),
-    /// The sender has checked every signature of the entry with this hash.
-    Vouch(Hash),
 }
 
 /// One replica's signature on a checkpoint.

@@ -45,12 +45,7 @@ impl Routes {
     }
 
     /// Passes on the peers' notes until replication ends.
-    pub async fn deliver(
-        self,
-        node: Arc<Node>,
-        rechecks: Arc<crate::execute::Rechecks>,
-        mut notes: Receiver<consensus::Note>,
-    ) {
+    pub async fn deliver(self, node: Arc<Node>, mut notes: Receiver<consensus::Note>) {
         while let Some(consensus::Note { from, bytes }) = notes.recv().await {
             match wire::decode(&bytes) {
                 Ok(Note::Signed(signings)) => {
@@ -67,7 +62,6 @@ impl Routes {
                     _ = self.lead.send(lead::News::Clock { term, from, wall, asked_at });
                 }
                 Ok(Note::Reached(stamp)) => _ = self.lead.send(lead::News::Reached { from, stamp }),
-                Ok(Note::Vouch(hash)) => rechecks.vouching.hear(from, hash, node.now()),
                 Err(error) => tracing::debug!(from, %error, "ignoring a note"),
             }
         }

@@ -114,10 +114,9 @@ async fn start<R: Rules>(
     let status = consensus.status();
     let node = Arc::new(Node { host, config, consensus, status, head, diverged, metrics });
 
-    _ = rechecks.vouching.consensus.set(node.consensus.clone());
     tasks.spawn(rechecks.clone().keep());
     let services = Services {
-        lead: lead::start(&node, rechecks.clone(), for_lead, tasks),
+        lead: lead::start(&node, rechecks, for_lead, tasks),
         finals: sign::start(&node, for_sign, to_lead, tasks),
         reads: serve::start_reads(
             &node,
@@ -133,7 +132,7 @@ async fn start<R: Rules>(
         node: node.clone(),
     };
     tasks.spawn(serve::listen(clients, Arc::new(services)));
-    tasks.spawn(routes.deliver(node.clone(), rechecks, notes));
+    tasks.spawn(routes.deliver(node.clone(), notes));
     tasks.spawn(archive.clone().keep());
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));
     tasks.spawn(notices::find_peers(node.clone()));

@@ -102,9 +102,6 @@ impl Wires {
         action: Action,
         due: Duration,
     ) {
-        if *client::ORIGIN == "cold" {
-            client::ADDS_MACS.store(true, std::sync::atomic::Ordering::Relaxed);
-        }
         let own = self.own.as_ref().filter(|_| ledger == LedgerId::VENUE);
         let ledger = own.map_or(&self.ledgers[ledger.index()], |own| &own[trader]).clone();
         let (caller, key, queue) = (self.caller.clone(), key.clone(), self.queue.clone());

@@ -30,8 +30,8 @@ const JOBS_MAX: usize = 6;
 type Verdict = Result<Verified, Refusal>;
 
 pub struct Checker {
-    pub host: Host,
-    pub replica: ReplicaId,
+    host: Host,
+    replica: ReplicaId,
     inline_signatures_max: usize,
     head: watch::Receiver<Option<Head>>,
     metrics: Arc<Metrics>,
@@ -41,12 +41,12 @@ pub struct Checker {
 
 /// A block whose checks are under way.
 pub struct Checking {
-    pub checker: Arc<Checker>,
-    pub first_job: Either<Ready<Partial>, future::BoxFuture<'static, Partial>>,
+    checker: Arc<Checker>,
+    first_job: Either<Ready<Partial>, Pending<Partial>>,
 }
 
 /// A block whose commands have been taken out, and sorted by whether their signatures are needed.
-pub struct Sifted {
+struct Sifted {
     entry: LogEntry,
     block: Block,
     /// A command counts as badly signed until it is shown not to be.
@@ -56,19 +56,10 @@ pub struct Sifted {
 }
 
 /// A block that is checked, but for the signatures that other jobs have.
-pub struct Partial {
+struct Partial {
     entry: LogEntry,
-    pub block: CheckedBlock,
+    block: CheckedBlock,
     other_jobs: Vec<Pending<Vec<(usize, Verdict)>>>,
-}
-
-impl Partial {
-    pub async fn complete(mut self) -> Self {
-        for job in std::mem::take(&mut self.other_jobs) {
-            job.await.into_iter().for_each(|(place, it)| self.block.commands[place] = it);
-        }
-        self
-    }
 }
 
 impl Checking {
@@ -140,11 +131,11 @@ impl Checker {
 
     fn on_pool(self: &Arc<Self>, job: impl FnOnce(&Self) -> Partial + Send + 'static) -> Checking {
         let checker = self.clone();
-        let first_job = Either::Right(Box::pin(self.host.compute(move || job(&checker))) as _);
+        let first_job = Either::Right(self.host.compute(move || job(&checker)));
         Checking { checker: self.clone(), first_job }
     }
 
-    pub fn sift(&self, bytes: Bytes, is_known_good: bool) -> Sifted {
+    fn sift(&self, bytes: Bytes, is_known_good: bool) -> Sifted {
         let (entry, mut block) = LogEntry::read(bytes)
             .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"));
         let mut unproven = vec![];
@@ -168,7 +159,7 @@ impl Checker {
     }
 
     /// Checks the proofs and one batch of signatures, and starts a job for each other batch.
-    pub fn check(&self, Sifted { entry, block, mut verdicts, mut unproven }: Sifted) -> Partial {
+    fn check(&self, Sifted { entry, block, mut verdicts, mut unproven }: Sifted) -> Partial {
         let count = unproven.len();
         self.metrics.signature_rechecks.inc_by(count as u64);
         let jobs = (count / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);

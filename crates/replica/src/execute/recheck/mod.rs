@@ -6,7 +6,6 @@
 mod checker;
 mod mac_keys;
 mod verdicts;
-mod vouching;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -30,7 +29,6 @@ const EARLY_BYTES_MAX: usize = 8 << 20;
 
 pub struct Rechecks {
     checker: Arc<Checker>,
-    pub vouching: Arc<vouching::Vouching>,
     early: Mutex<Early>,
 }
 
@@ -52,7 +50,6 @@ impl Rechecks {
     ) -> Self {
         Self {
             checker: Arc::new(Checker::new(host, config, head, metrics)),
-            vouching: Arc::default(),
             early: Mutex::default(),
         }
     }
@@ -85,10 +82,7 @@ impl Rechecks {
         if self.early.lock().started_bytes > EARLY_BYTES_MAX {
             return;
         }
-        let checking = self
-            .take_own(bytes)
-            .or_else(|| self.vouching.start(&self.checker, position, bytes))
-            .unwrap_or_else(|| self.checker.start(bytes.clone()));
+        let checking = self.take_own(bytes).unwrap_or_else(|| self.checker.start(bytes.clone()));
         let mut early = self.early.lock();
         let replaced = early.started.insert(position.index, (position, bytes.len(), checking));
         early.started_bytes += bytes.len();
