@@ -156,3 +156,53 @@ fn a_lien_with_only_an_unconfirmed_seizure_left_is_extended() {
         assert_eq!(world.tape.audit().violations, []);
     }
 }
+
+#[test]
+fn a_hedger_that_was_short_before_a_sweep_loses_one_leg_and_is_closed() {
+    let mut world = World::found(Span::hours(1));
+    let [hedger, long, short] = ["hedger", "long", "short"].map(trader);
+    world.lock(&hedger, COINS, 300, Span::hours(1));
+    world.lock(&long, DOLLARS, 1_100, Span::hours(1));
+    world.lock(&short, DOLLARS, 9_000, Span::hours(1));
+    world.pass(3);
+    world.trade(&long, &hedger, 100);
+    for (owner, side, price) in [(&short, Side::Sell, 102), (&hedger, Side::Buy, 102)] {
+        let kind = OrderKind::Limit { price: Price::whole(price) };
+        _ = world.place(owner, NewOrder::new(MarketId(1), side, Size::whole(100), kind));
+    }
+    // The hedger's collateral goes in the very block in which both marks fall.
+    world.coin_price = Price(100_000);
+    world.pass(1);
+    let confirm =
+        Operation::ConfirmPrice { of: Priced::Asset { asset: COINS }, price: world.coin_price };
+    world.operate(VENUE, confirm).unwrap();
+    world.marks = [Price::whole(80); 2];
+    world.pass(2);
+    assert_eq!(count(&mut world, |it| matches!(it, Event::Bankruptcy { .. })), 2);
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn a_pool_that_was_called_in_is_emptied_by_another_winner() {
+    let mut world = World::found(Span::hours(1));
+    let [first, second, winner, rival] = ["first", "second", "winner", "rival"].map(trader);
+    for owner in [&first, &second, &winner, &rival] {
+        world.lock(owner, DOLLARS, 5_000, Span::hours(1));
+    }
+    world.fund(DOLLARS, 300);
+    world.pass(3);
+    world.trade(&first, &winner, 100);
+    world.trade(&second, &rival, 100);
+    world.marks[0] = Price::whole(96);
+    world.pass(2);
+    world.trade(&winner, &first, 100);
+    world.trade(&rival, &second, 100);
+    let payout =
+        |value| Action::Payout { asset: DOLLARS, value: Usd::whole(value), cut_max: Rate::ONE };
+    let short = Refusal::PoolShort { available: Amount::whole(300) };
+    assert_eq!(world.run(VENUE, &winner, payout(350)), Err(short));
+    world.run(VENUE, &rival, payout(300)).unwrap();
+    world.pass(20);
+    assert_eq!(count(&mut world, |it| matches!(it, Event::Seizure { .. })), 1);
+    assert_eq!(world.tape.audit().violations, []);
+}
