@@ -5,7 +5,7 @@
 //! ```
 //!
 //! `ed25519-zebra` has the same equation, and the tests hold this one to its verdicts. It decodes
-//! every public key anew, which is a quarter of its time, and this remembers them. All the
+//! every public key anew, which is about a sixth of its time, and this remembers them. All the
 //! arithmetic is `curve25519-dalek`'s.
 
 use std::sync::LazyLock;
@@ -25,7 +25,7 @@ const DECODED_KEYS_MAX: usize = 1 << 17;
 static DECODED_KEYS: LazyLock<Cache<Key, EdwardsPoint>> =
     LazyLock::new(|| Cache::new(DECODED_KEYS_MAX));
 
-/// Whether every signature is good. In bulk this costs about a third as much as one by one.
+/// Whether every signature is good. In bulk this costs about half as much as one by one.
 pub fn all_verify<'a>(items: impl IntoIterator<Item = (Key, &'a [u8], Signature)>) -> bool {
     let mut items: Vec<_> = items.into_iter().collect();
     if items.len() <= 1 {

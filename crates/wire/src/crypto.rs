@@ -1,7 +1,7 @@
 //! Keys, signatures and hashes.
 //!
-//! Every Ed25519 check in Tidewater goes through this file or `batch.rs` and follows ZIP-215, under which a
-//! signature gets the same verdict alone as in a batch.
+//! Every Ed25519 check in Tidewater goes through this file or `batch.rs`, and follows ZIP-215, under
+//! which a signature gets the same verdict alone as in a batch.
 
 use std::sync::Arc;
 

@@ -77,8 +77,7 @@ impl StateMachine for NoState {
 }
 
 impl Liar {
-    /// Breaks into the leader's machine. The old leader's seat is the one replica that has derived
-    /// no keys, so all the honest ones know Alice.
+    /// Takes the leader's seat. Only followers derive keys, so all four honest replicas know Alice.
     async fn take_over(group: &mut Group) -> Self {
         let [seat, honest @ ..] = group.ranks().await;
         group.seats[seat].kill();

@@ -16,7 +16,7 @@ use wire::{Key, MacKey, SecretKey, Signed};
 
 /// At most about 70 MB. Signers that have been seen only once are dropped first.
 const KEYS_MAX: usize = 1 << 19;
-/// This many are derived after each rest, which is 8,000 a second and a fifth of a core at most.
+/// This many are derived after each rest, which is at most 8,000 a second, or a quarter of a core.
 /// Strangers beyond that are ignored until they come again, so the busiest are learned first.
 const BATCH_MAX: usize = 400;
 const REST: Duration = Duration::from_millis(50);
