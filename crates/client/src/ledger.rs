@@ -180,7 +180,7 @@ impl Ledger {
         Ok(now)
     }
 
-    fn uses_gateway(&self) -> bool {
+    pub(crate) fn uses_gateway(&self) -> bool {
         self.0.options.gateway.is_some()
     }
 

@@ -27,7 +27,7 @@ pub const CONNECTION_QUERIES_MAX: usize = 64;
 pub const QUERIES_MAX: usize = 1_024;
 
 /// Subscriptions on one connection.
-pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = 4_096;
+pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = client::GATEWAY_SUBSCRIPTIONS_MAX;
 /// Of those, streams of records and of proofs, each of which may need a connection to a replica.
 pub const CONNECTION_STREAMS_MAX: usize = 4;
 /// Subscriptions that a gateway holds at one ledger's follower.

@@ -182,3 +182,28 @@ async fn one_connection_cannot_take_every_stream() {
     assert_eq!(read(&mut reader).await, Answer { id: 5, response: Response::Refused(refusal) });
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn a_set_of_feeds_may_be_larger_than_one_connection_takes() {
+    let (rig, _web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let (mut feeds, last) = (through_gateway(&rig).venue().feeds(), 4_200);
+    for tag in 0..last {
+        feeds.add(tag, Topic::Account { account: Key(Hash::of(&[&tag.to_le_bytes()]).0) });
+    }
+    feeds.add(last, Topic::Account { account: alice.key() });
+    let mut started = vec![];
+    for _ in 0..=last {
+        let (tag, item) = feeds.next().await;
+        assert!(matches!(item, Ok(client::FeedItem::Snapshot { .. })), "{tag}: {item:?}");
+        started.push(tag);
+    }
+    started.sort_unstable();
+    assert!(started.into_iter().eq(0..=last));
+
+    alice.place(limit(Side::Buy, 1, 99)).await.unwrap();
+    let (tag, item) = feeds.next().await;
+    assert!(matches!(item, Ok(client::FeedItem::Update { sequence: 1, .. })), "{item:?}");
+    assert_eq!(tag, last);
+    rig.finish().await;
+}
