@@ -8,7 +8,7 @@ use client::Ledger;
 use host::Clock;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use wire::{Action, Done, InstructionResult, Outcome, Refusal, SecretKey, Signed};
+use wire::{Action, Done, InstructionResult, Receipt, Refusal, SecretKey, Signed};
 
 use crate::cue::{Word, Words};
 
@@ -53,17 +53,17 @@ impl Caller {
         }
     }
 
-    /// Signs and sends one command. The outer error means that there was no receipt.
+    /// Signs and sends one command.
     pub async fn call(
         &self,
         ledger: &Ledger,
         key: &SecretKey,
         action: Action,
-    ) -> client::Result<Outcome> {
-        Ok(self.submit(ledger, ledger.sign(key, action).await?).await?.outcome)
+    ) -> client::Result<Receipt> {
+        self.submit(ledger, ledger.sign(key, action).await?).await
     }
 
-    pub async fn submit(&self, ledger: &Ledger, signed: Signed) -> client::Result<wire::Receipt> {
+    pub async fn submit(&self, ledger: &Ledger, signed: Signed) -> client::Result<Receipt> {
         let sent = Moment(self.0.clock.as_ref().map_or(0, |clock| clock.boot_micros()));
         let command = signed.command.clone();
         let receipt = ledger.submit(signed).await?;

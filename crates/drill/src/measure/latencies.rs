@@ -16,10 +16,7 @@ pub struct Latencies(BTreeMap<u64, u64>);
 
 impl Latencies {
     pub fn add(&mut self, wait: Duration, times: u64) {
-        let micros = u64::try_from(wait.as_micros()).unwrap_or(u64::MAX);
-        let step = 1 << (u64::BITS - micros.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
-        *self.0.entry(micros.checked_next_multiple_of(step).unwrap_or(u64::MAX)).or_default() +=
-            times;
+        *self.0.entry(rounded_micros(wait)).or_default() += times;
     }
 
     pub fn merge(&mut self, other: &Latencies) {
@@ -47,6 +44,12 @@ impl Latencies {
     pub fn max(&self) -> Option<Duration> {
         self.quantile(1.0)
     }
+}
+
+pub(super) fn rounded_micros(wait: Duration) -> u64 {
+    let micros = u64::try_from(wait.as_micros()).unwrap_or(u64::MAX);
+    let step = 1 << (u64::BITS - micros.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
+    micros.checked_next_multiple_of(step).unwrap_or(u64::MAX)
 }
 
 #[cfg(test)]

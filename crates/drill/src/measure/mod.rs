@@ -3,11 +3,13 @@
 mod lanes;
 mod latencies;
 mod tally;
+mod traces;
 mod usage;
 mod watch;
 
 pub use lanes::{Hindrances, Link};
 pub use latencies::{Latencies, NEVER};
 pub use tally::{Count, SLOT, Tally, Wait, slot_of};
+pub use traces::{AtHome, STAGES, Sighting, Trace, Traces};
 pub use usage::{Usage, UsageMeter};
 pub use watch::{Seen, Watch};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Latencies;
+use super::{Latencies, Trace, Traces};
 
 /// Waits are kept apart by the slot of this length in which they were due.
 pub const SLOT: Duration = Duration::from_millis(500);
@@ -43,6 +43,7 @@ pub enum Count {
 pub struct Tally {
     counts: BTreeMap<Count, u64>,
     waits: BTreeMap<(Wait, u32), Latencies>,
+    traces: Traces,
     /// The milliseconds in which some order was answered.
     answered: BTreeSet<u32>,
     /// How often each refusal or error was met, by its code.
@@ -58,6 +59,13 @@ impl Tally {
         self.waits.entry((what, slot_of(due))).or_default().add(wait, times);
     }
 
+    /// A lock or top-up's claim backs new risk from `usable` on.
+    pub fn credited(&mut self, trace: Trace, usable: Duration) {
+        let due = trace.home.due;
+        self.waited(Wait::Credit, due, usable.saturating_sub(due), 1);
+        self.traces.add(trace, usable);
+    }
+
     pub fn answered_at(&mut self, time: Duration) {
         self.answered.insert(time.as_millis() as u32);
     }
@@ -69,12 +77,17 @@ impl Tally {
     pub fn merge(&mut self, other: &Tally) {
         other.counts.iter().for_each(|(what, times)| self.count(*what, *times));
         other.waits.iter().for_each(|(key, it)| self.waits.entry(*key).or_default().merge(it));
+        self.traces.merge(&other.traces);
         self.answered.extend(&other.answered);
         other.refusals.iter().for_each(|(code, times)| self.refused(code, *times));
     }
 
     pub fn get(&self, what: Count) -> u64 {
         self.counts.get(&what).copied().unwrap_or(0)
+    }
+
+    pub fn traces(&self) -> &Traces {
+        &self.traces
     }
 
     pub fn refusals(&self) -> &BTreeMap<String, u64> {

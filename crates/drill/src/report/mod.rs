@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::cue::Board;
-use crate::measure::{Count, Hindrances, NEVER, Seen, Tally, Usage, Wait};
+use crate::measure::{Count, Hindrances, NEVER, STAGES, Seen, Tally, Usage, Wait};
 use crate::scenario::{Scenario, Timing};
 
 pub(crate) use progress::Progress;
@@ -60,6 +60,8 @@ pub struct Report {
     /// The keys under `[expect]` that did not hold, and "traffic", "events" or "audit".
     pub missed: Vec<&'static str>,
     pub measured: Measured,
+    /// Where locks and top-ups spent their time. It is empty if none finished.
+    pub lock_stages: Vec<LockStage>,
     pub seed: u64,
     /// Why "traffic", "events" or "audit" was missed.
     pub troubles: Vec<String>,
@@ -109,6 +111,14 @@ pub struct Measured {
     pub loading_s: f64,
 }
 
+/// The mean time in one stage of all locks, and of the slowest 1%.
+#[derive(Serialize)]
+pub struct LockStage {
+    pub stage: &'static str,
+    pub all_ms: f64,
+    pub slowest_ms: f64,
+}
+
 impl Report {
     pub(crate) fn new(
         scenario: &Scenario,
@@ -122,6 +132,7 @@ impl Report {
             violations: audit.violations,
             missed: vec![],
             measured: measure(scenario, &findings),
+            lock_stages: lock_stages(&findings.tally),
             seed: scenario.seed,
             troubles: vec![],
             refusals: findings.tally.refusals().clone(),
@@ -273,6 +284,13 @@ fn measure(scenario: &Scenario, findings: &Findings) -> Measured {
         ),
         loading_s: findings.loading.as_secs_f64(),
     }
+}
+
+fn lock_stages(tally: &Tally) -> Vec<LockStage> {
+    let [all, slowest] = [1.0, 0.01].map(|share| tally.traces().slowest(share).into_iter());
+    let means = all.flatten().map(millis).zip(slowest.flatten().map(millis));
+    let stage = |((stage, _), (all_ms, slowest_ms))| LockStage { stage, all_ms, slowest_ms };
+    STAGES.into_iter().zip(means).map(stage).collect()
 }
 
 /// The longest gap between answered orders, leaving out times when the scenario sends none.

@@ -6,7 +6,7 @@ use strum::VariantArray;
 use wire::Span;
 
 use super::Report;
-use crate::measure::Usage;
+use crate::measure::{STAGES, Usage};
 use crate::scenario::Timing;
 
 impl fmt::Display for Report {
@@ -24,6 +24,7 @@ impl fmt::Display for Report {
             (measured.orders_per_s, measured.fills_per_s, measured.lien_ops_per_s);
         writeln!(f, "{orders:.0} orders/s, {fills:.0} fills/s and {liens:.0} lien operations/s\n")?;
         self.write_figures(f)?;
+        self.write_lock_stages(f)?;
         self.write_refusals(f)?;
         self.write_processes(f)?;
         self.write_verdict(f)
@@ -53,6 +54,17 @@ impl Report {
                 write!(f, "   {}: {verdict}", expectation.limit)?;
             }
             writeln!(f)?;
+        }
+        Ok(())
+    }
+
+    fn write_lock_stages(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.lock_stages.is_empty() {
+            writeln!(f, "\n  {:<32}{:>10}{:>14}", "a lock's mean wait", "all", "slowest 1%")?;
+        }
+        for (stage, (_, name)) in self.lock_stages.iter().zip(STAGES) {
+            let [all, slowest] = [stage.all_ms, stage.slowest_ms].map(|it| time(Some(it)));
+            writeln!(f, "  {name:<32}{all:>10}{slowest:>14}")?;
         }
         Ok(())
     }

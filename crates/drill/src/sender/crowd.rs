@@ -29,14 +29,15 @@ pub struct Crowd {
     pub random: SmallRng,
     /// The time since measuring started.
     pub now: Duration,
-    /// As in [`Now`].
+    /// These two are as in [`Now`].
+    pub cut: Duration,
     pub fresh_links: u128,
     pub tally: Tally,
 }
 
 impl Crowd {
     pub fn moment(&self) -> Now {
-        Now { time: self.now, fresh_links: self.fresh_links }
+        Now { time: self.now, cut: self.cut, fresh_links: self.fresh_links }
     }
 
     fn set_fresh(&mut self, ledger: LedgerId, fresh: bool) {

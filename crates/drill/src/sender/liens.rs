@@ -12,7 +12,7 @@ use wire::*;
 use super::crowd::Crowd;
 use super::pace::Mix;
 use super::plan::LIEN_STEP_MAX;
-use crate::measure::{Count, NEVER, Wait};
+use crate::measure::{AtHome, Count, NEVER, Wait};
 use crate::scenario::Scenario;
 use crate::units::amount_for;
 
@@ -122,7 +122,7 @@ impl Liens {
         crowd: &mut Crowd,
         trader: usize,
         sent: &Action,
-        due: Duration,
+        home: AtHome,
         result: &client::Result<Outcome>,
     ) {
         let (now, own, tally) = (crowd.moment(), &mut crowd.traders[trader], &mut crowd.tally);
@@ -136,7 +136,7 @@ impl Liens {
                     self.passing.push_back((trader, lien.id));
                 }
                 if let Action::Lock { amount, .. } | Action::TopUp { amount, .. } = *sent {
-                    stake.await_credit(*lien, amount, due, now, tally);
+                    stake.await_credit(*lien, amount, home, now, tally);
                 }
                 return;
             }
@@ -153,13 +153,13 @@ impl Liens {
             Action::TopUp { .. } => Some(Wait::Credit),
             Action::Release { lien, .. } => own
                 .known_stake(lien)
-                .and_then(|stake| stake.forget_release(Some(due)))
+                .and_then(|stake| stake.forget_release(Some(home.due)))
                 .map(|_| Wait::Release),
             _ => None,
         };
         // A lock that is refused gives no margin, whatever the reason.
         if let Some(wait) = wait.filter(|it| unfinished || *it == Wait::Credit) {
-            tally.waited(wait, due, NEVER, 1);
+            tally.waited(wait, home.due, NEVER, 1);
         }
     }
 }

@@ -24,7 +24,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use wire::Span;
+use wire::{Span, Stamp};
 
 use self::loading::Loader;
 use self::plan::Planner;
@@ -97,9 +97,10 @@ async fn run(post: &Post, caller: &Caller, mut cues: mpsc::UnboundedReceiver<Cue
         return Err(gone());
     };
     let start = Instant::now() + Duration::from(after);
+    let start_stamp = Stamp(post.host.clock.wall_micros()).after(after);
     traffic.meanwhile(loader.set_lives(start)).await??;
     tokio::select! {
-        done = traffic.run(start, backlogs) => done,
+        done = traffic.run(start, start_stamp, backlogs) => done,
         _ = cues.recv() => Err(gone()),
     }
 }
@@ -135,7 +136,7 @@ impl Post {
     fn client(&self, part: &Part, options: Options) -> Client {
         let gateway = self.reach.gateways.iter().cycle().nth(part.number as usize).cloned();
         // A drill steps its ledgers' clocks on purpose.
-        let options = Options { gateway, clock_skew_max: wire::Span(u64::MAX), ..options };
+        let options = Options { gateway, clock_skew_max: Span(u64::MAX), ..options };
         Client::with_options(self.host.clone(), self.site.deployment().clone(), options)
     }
 }

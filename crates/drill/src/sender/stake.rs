@@ -9,14 +9,22 @@ use std::time::Duration;
 
 use wire::{Amount, AssetId, Claim, Height, Lien, LienId, Stage, Usd};
 
-use crate::measure::{Count, NEVER, Tally, Wait};
+use crate::measure::{AtHome, Count, NEVER, Sighting, Tally, Trace, Wait};
 
 /// A moment, as a sender sees it.
 #[derive(Clone, Copy)]
 pub struct Now {
     pub time: Duration,
+    /// When the block that the sender is hearing of was cut.
+    pub cut: Duration,
     /// One bit for each ledger whose link is fresh at the venue.
     pub fresh_links: u128,
+}
+
+impl Now {
+    pub fn sighting(self) -> Sighting {
+        Sighting { cut: self.cut, seen: self.time }
+    }
 }
 
 pub struct Stake {
@@ -32,8 +40,8 @@ pub struct Stake {
     backs: bool,
     /// Accepted at home, and not yet seen at the venue.
     credits: Vec<Credit>,
-    /// When each was due that is claimed, but does not back new risk yet.
-    unusable: Vec<Duration>,
+    /// Claimed, but not backing new risk yet.
+    unusable: Vec<Trace>,
     early: Vec<Early>,
     /// When the venue's feed last gave a snapshot, which shows totals in place of amounts.
     snapshot_seen: Duration,
@@ -45,13 +53,13 @@ struct Credit {
     added: Amount,
     /// All that had been locked in the lien, this included.
     total: Amount,
-    due: Duration,
+    home: AtHome,
 }
 
 /// An amount that was seen at the venue before its receipt came.
 struct Early {
     added: Amount,
-    seen: Duration,
+    claim: Sighting,
     usable: Option<Duration>,
 }
 
@@ -100,17 +108,17 @@ impl Stake {
         &mut self,
         lien: Lien,
         added: Amount,
-        due: Duration,
+        home: AtHome,
         now: Now,
         tally: &mut Tally,
     ) {
         self.lien.get_or_insert(lien);
-        match self.early.iter().position(|it| it.added == added && it.seen >= due) {
-            Some(place) => match self.early.remove(place).usable {
-                Some(usable) => tally.waited(Wait::Credit, due, usable - due, 1),
-                None => self.unusable.push(due),
+        match self.early.iter().position(|it| it.added == added && it.claim.seen >= home.due) {
+            Some(place) => match self.early.remove(place) {
+                Early { claim, usable: Some(at), .. } => tally.credited(Trace { home, claim }, at),
+                Early { claim, .. } => self.unusable.push(Trace { home, claim }),
             },
-            None => self.credits.push(Credit { added, total: lien.locked, due }),
+            None => self.credits.push(Credit { added, total: lien.locked, home }),
         }
         self.settle_by_snapshot(now, tally);
     }
@@ -123,9 +131,9 @@ impl Stake {
     pub fn claimed(&mut self, claim: &Claim, added: Amount, now: Now, tally: &mut Tally) {
         (self.claim, self.backs) = (claim.amount, backs(claim));
         match self.credits.iter().find(|it| it.added == added).map(|it| it.total) {
-            Some(total) => self.arrive(|credit| credit.total <= total),
+            Some(total) => self.arrive(now, |credit| credit.total <= total),
             None if added > Amount::ZERO => {
-                self.early.push(Early { added, seen: now.time, usable: None })
+                self.early.push(Early { added, claim: now.sighting(), usable: None })
             }
             None => {}
         }
@@ -135,9 +143,7 @@ impl Stake {
     /// Ends the waits for what is claimed, if the claim backs new risk.
     pub fn end_usable(&mut self, now: Now, tally: &mut Tally) {
         if self.backs && now.fresh_links >> self.id.ledger.0 & 1 == 1 {
-            for due in self.unusable.drain(..) {
-                tally.waited(Wait::Credit, due, now.time.saturating_sub(due), 1);
-            }
+            self.unusable.drain(..).for_each(|trace| tally.credited(trace, now.time));
             self.early.iter_mut().for_each(|it| _ = it.usable.get_or_insert(now.time));
         }
     }
@@ -188,8 +194,10 @@ impl Stake {
 
     /// The drill is over, so what is still waiting never finished.
     pub fn give_up(&mut self, tally: &mut Tally) {
-        self.arrive(|_| true);
-        self.unusable.drain(..).for_each(|due| tally.waited(Wait::Credit, due, NEVER, 1));
+        let unclaimed = self.credits.drain(..).map(|it| it.home);
+        for home in self.unusable.drain(..).map(|it| it.home).chain(unclaimed) {
+            tally.waited(Wait::Credit, home.due, NEVER, 1);
+        }
         self.releases.drain(..).for_each(|(_, due)| tally.waited(Wait::Release, due, NEVER, 1));
     }
 
@@ -197,12 +205,13 @@ impl Stake {
     fn settle_by_snapshot(&mut self, now: Now, tally: &mut Tally) {
         let gone = self.lien.map_or(Amount::ZERO, |lien| lien.seized + lien.dropped);
         let (credited, seen) = (self.claim + gone, self.snapshot_seen);
-        self.arrive(|credit| credit.due < seen && credit.total <= credited);
+        self.arrive(now, |credit| credit.home.due < seen && credit.total <= credited);
         self.end_usable(now, tally);
     }
 
-    fn arrive(&mut self, is_claimed: impl Fn(&Credit) -> bool) {
-        self.unusable.extend(self.credits.extract_if(.., |it| is_claimed(it)).map(|it| it.due));
+    fn arrive(&mut self, now: Now, is_claimed: impl Fn(&Credit) -> bool) {
+        let claimed = self.credits.extract_if(.., |it| is_claimed(it));
+        self.unusable.extend(claimed.map(|it| Trace { home: it.home, claim: now.sighting() }));
     }
 }
 
@@ -224,7 +233,11 @@ mod tests {
     }
 
     const fn at(micros: u64) -> Now {
-        Now { time: us(micros), fresh_links: u128::MAX }
+        Now { time: us(micros), cut: us(micros), fresh_links: u128::MAX }
+    }
+
+    fn due(micros: u64) -> AtHome {
+        AtHome { due: us(micros), signed: us(micros), receipt: at(micros).sighting() }
     }
 
     fn lien(locked: u64, dropped: u64) -> Lien {
@@ -255,9 +268,9 @@ mod tests {
     fn a_top_up_ends_with_its_own_credit_whether_that_comes_before_its_receipt_or_after() {
         let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
         stake.claimed(&claim(100), Amount(100), at(20), tally);
-        stake.await_credit(lien(100, 0), Amount(100), us(0), at(25), tally);
+        stake.await_credit(lien(100, 0), Amount(100), due(0), at(25), tally);
         stake.shown(lien(100, 40), at(26), tally);
-        stake.await_credit(lien(130, 40), Amount(30), us(5), at(27), tally);
+        stake.await_credit(lien(130, 40), Amount(30), due(5), at(27), tally);
         stake.claimed(&claim(60), Amount::ZERO, at(30), tally);
         assert_eq!(stake.waiting(), 1);
         stake.claimed(&claim(90), Amount(30), at(75), tally);
@@ -268,10 +281,10 @@ mod tests {
     fn a_lock_behind_a_stale_link_ends_when_the_link_is_fresh() {
         let stale = |micros| Now { fresh_links: 0, ..at(micros) };
         let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.await_credit(lien(100, 0), Amount(100), us(0), stale(1), tally);
+        stake.await_credit(lien(100, 0), Amount(100), due(0), stale(1), tally);
         stake.claimed(&claim(100), Amount(100), stale(10), tally);
         stake.claimed(&claim(130), Amount(30), stale(20), tally);
-        stake.await_credit(lien(130, 0), Amount(30), us(15), stale(21), tally);
+        stake.await_credit(lien(130, 0), Amount(30), due(15), stale(21), tally);
         assert_eq!(waits(tally, Wait::Credit), [None, None]);
         stake.end_usable(at(200), tally);
         assert_eq!(waits(tally, Wait::Credit), [Some(us(185)), Some(us(200))]);
@@ -282,7 +295,7 @@ mod tests {
         let expiring = Claim { stage: Stage::Expiring, ..claim(100) };
         for claim in [expiring, Claim { credit: Usd::ZERO, ..claim(100) }] {
             let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-            stake.await_credit(lien(100, 0), Amount(100), us(0), at(1), tally);
+            stake.await_credit(lien(100, 0), Amount(100), due(0), at(1), tally);
             stake.claimed(&claim, Amount(100), at(10), tally);
             stake.give_up(tally);
             assert_eq!(waits(tally, Wait::Credit), [Some(NEVER); 2]);
@@ -292,8 +305,8 @@ mod tests {
     #[test]
     fn a_snapshot_ends_only_the_top_ups_that_it_shows() {
         let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.await_credit(lien(100, 0), Amount(100), us(0), at(1), tally);
-        stake.await_credit(lien(130, 0), Amount(30), us(2), at(3), tally);
+        stake.await_credit(lien(100, 0), Amount(100), due(0), at(1), tally);
+        stake.await_credit(lien(130, 0), Amount(30), due(2), at(3), tally);
         stake.snapshot(Some(&claim(100)), at(50), tally);
         stake.give_up(tally);
         assert_eq!(waits(tally, Wait::Credit), [Some(us(50)), Some(NEVER)]);

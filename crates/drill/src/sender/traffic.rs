@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::FeedItem;
 use rand::rngs::SmallRng;
 use tokio::time::{Instant, sleep_until, timeout};
-use wire::{Action, Amount, AssetId, Height, LedgerId, SecretKey};
+use wire::{Action, Amount, AssetId, Height, LedgerId, SecretKey, Stamp};
 
 use super::crowd::Crowd;
 use super::liens::{Liens, PASSING_MAX};
@@ -15,7 +15,7 @@ use super::pace::{Metronome, Mix, Popularity, zipf};
 use super::trader::{Quotes, Trader};
 use super::wires::{Input, Wires};
 use crate::cue::{Part, Word};
-use crate::measure::{Count, NEVER, Tally, Wait};
+use crate::measure::{AtHome, Count, NEVER, Tally, Wait};
 use crate::scenario::{Backlog, Scenario, Stretch};
 use crate::units::{amount_for, plain};
 use crate::{Error, Result};
@@ -39,6 +39,8 @@ pub struct Traffic<'a> {
     liens: Liens,
     wires: Wires,
     start: Instant,
+    /// The same moment on this machine's wall clock.
+    start_stamp: Stamp,
     tallied: Instant,
     snapshots: usize,
     arrived: Vec<Input>,
@@ -109,6 +111,7 @@ impl<'a> Traffic<'a> {
             heights: vec![Height(0); wires.ledgers()],
             random,
             now: Duration::ZERO,
+            cut: Duration::ZERO,
             fresh_links: 0,
             tally: Tally::default(),
         };
@@ -121,6 +124,7 @@ impl<'a> Traffic<'a> {
             liens,
             wires,
             start,
+            start_stamp: Stamp(0),
             tallied: start,
             snapshots: 0,
             arrived: vec![],
@@ -165,8 +169,13 @@ impl<'a> Traffic<'a> {
     }
 
     /// Sends the measured traffic, and waits for it to settle.
-    pub async fn run(mut self, start: Instant, mut backlogs: Vec<BacklogSender>) -> Result<()> {
-        (self.start, self.crowd.tally) = (start, Tally::default());
+    pub async fn run(
+        mut self,
+        start: Instant,
+        start_stamp: Stamp,
+        mut backlogs: Vec<BacklogSender>,
+    ) -> Result<()> {
+        (self.start, self.start_stamp, self.crowd.tally) = (start, start_stamp, Tally::default());
         for stretch in self.scenario.stretches() {
             self.run_stretch(&stretch, &mut backlogs).await?;
         }
@@ -320,14 +329,26 @@ impl<'a> Traffic<'a> {
         let Self { crowd, orders, liens, .. } = self;
         crowd.now = self.start.elapsed();
         self.wires.in_flight -= usize::from(!matches!(input, Input::Feed { .. }));
+        let since_start = |stamp: Stamp| Duration::from(stamp.since(self.start_stamp));
         match input {
             Input::Answer { trader, due, began, action, result } => {
                 crowd.tally.waited(Wait::Sending, due, began - (self.start + due), 1);
+                crowd.cut = result.as_ref().map_or(crowd.now, |it| since_start(it.stamp));
+                let result = result.map(|receipt| receipt.outcome);
                 match action {
                     Action::Trade { instructions, .. } => {
                         orders.answered(crowd, trader, &instructions, due, &result);
                     }
-                    action => liens.answered(crowd, trader, &action, due, &result),
+                    action => {
+                        let (signed, receipt) = (began - self.start, crowd.moment().sighting());
+                        liens.answered(
+                            crowd,
+                            trader,
+                            &action,
+                            AtHome { due, signed, receipt },
+                            &result,
+                        );
+                    }
                 }
             }
             Input::Backlog { accepted } => {
@@ -336,11 +357,11 @@ impl<'a> Traffic<'a> {
             Input::Feed { trader, ledger, item } => match item? {
                 FeedItem::Snapshot { at, view, .. } => {
                     self.snapshots += 1;
-                    crowd.heights[ledger.index()] = at.height;
+                    (crowd.heights[ledger.index()], crowd.cut) = (at.height, since_start(at.stamp));
                     crowd.snapshot(orders, trader, ledger, &view);
                 }
                 FeedItem::Update { at, events, .. } => {
-                    crowd.heights[ledger.index()] = at.height;
+                    (crowd.heights[ledger.index()], crowd.cut) = (at.height, since_start(at.stamp));
                     events.iter().for_each(|event| crowd.event(orders, trader, event));
                 }
             },

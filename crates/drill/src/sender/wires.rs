@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::{Client, FeedItem, Feeds, Ledger, Options};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
-use wire::{Action, Key, LedgerId, Outcome, SecretKey, Span, Topic};
+use wire::{Action, Key, LedgerId, Receipt, SecretKey, Span, Topic};
 
 use crate::caller::Caller;
 
@@ -25,7 +25,7 @@ pub enum Input {
         /// When the thread got round to signing it.
         began: Instant,
         action: Action,
-        result: client::Result<Outcome>,
+        result: client::Result<Receipt>,
     },
     Feed {
         trader: usize,
