@@ -5,7 +5,7 @@ one for a lock. On a fast host a replica spent 830 µs on a small block. A bare 
 and two signature operations, spent 235 to 305. The aim was under 550.
 
 **The changes below took off a fifth, and that misses the aim:** 955 became 776 µs on a slow host without IFMA.
-The same share of 830 is 675, or about 640 with fat LTO.
+The fast host was not measured again. The same share of its 830 would be 675, or about 640 with fat LTO.
 
 ## Each change by itself
 
@@ -50,7 +50,7 @@ stall them all, whereas a pause of the leader stalls the ledger anyway.
 ## What binds
 
 A follower makes 13 system calls and wakes 6.5 times for a block: for the append, for the log's thread, twice inside
-`fdatasync`, for the acknowledgement, and for the commit notice. These are shares of a collateral replica's profile, on a
+`fdatasync`, for the acknowledgement, and for the commit notice. These are rough shares of a collateral replica's profile, on a
 busy host and without LTO.
 
 | Part | Follower, % | Leader, % |
@@ -63,8 +63,8 @@ busy host and without LTO.
 | Allocation and copying | 11 | 9 |
 | Ledger, TLS, records and the rest | 20 | 20 |
 
-No function of ours takes 1%. Each wake-up starts on a core with cold caches, so one command executes in 85 µs
-here and in 2 to 3 within a large block. What is left to remove each costs something else:
+No function of ours takes 1%. Each wake-up starts on a core with cold caches, so on that host a command executes in 85 µs
+in a block of its own, and in 11 among ninety. What is left to remove each costs something else:
 
 - **The log's thread.** Syncing on the runtime's thread saved 120 µs in a prototype, but raised the p99, and a slow disk would stop heartbeats.
 - **The commit notice.** If it rode on the next append, certificates and feeds would be a block late. Sending it to only two

@@ -52,6 +52,7 @@ use parking_lot::Mutex;
 use wire::{Deployment, Key, LedgerId, Refusal, SecretKey, Span};
 
 pub use account::{AccountChange, AccountFollower};
+pub use backoff::Backoff;
 pub use connection::{Connection, Endpoint, NOT_UPGRADED, Overflow, Subscription};
 pub use error::{Error, Result};
 pub use export::Export;

@@ -5,9 +5,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use client::{Client, Connection, Ledger};
+use client::{Backoff, Client, Connection, Ledger};
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, StreamExt};
+use host::Random;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use wire::stream::{Request, Response};
 use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
@@ -22,16 +23,15 @@ use crate::{Passage, ProofStream, Route};
 const CURSOR_POLL: Duration = Duration::from_secs(1);
 /// When other relays are this many messages ahead, it is quicker to skip to where they are.
 const BEHIND_MAX: u64 = 64 * RUN_MESSAGES_MAX as u64;
-/// The pause after a setback doubles between these, until a proof is taken again.
-const PAUSE_MIN: Duration = Duration::from_millis(2);
-const PAUSE_MAX: Duration = Duration::from_millis(250);
 
 pub(crate) struct Carrier {
     route: Route,
     source: Ledger,
     destination: Ledger,
     passage: Passage,
-    pause: Duration,
+    random: Random,
+    /// `None` since a proof was last taken, so that a first setback is tried again at once.
+    backoff: Option<Backoff>,
 }
 
 /// What has come from the source since one cursor, and what is still to come.
@@ -54,10 +54,15 @@ enum Setback {
 }
 
 impl Carrier {
-    pub fn new(client: &Client, route: Route, passage: Passage) -> client::Result<Self> {
+    pub fn new(
+        client: &Client,
+        route: Route,
+        passage: Passage,
+        random: Random,
+    ) -> client::Result<Self> {
         let source = client.ledger(route.source)?.separate();
         let destination = client.ledger(route.destination)?.separate();
-        Ok(Self { route, source, destination, passage, pause: Duration::ZERO })
+        Ok(Self { route, source, destination, passage, random, backoff: None })
     }
 
     pub async fn run(mut self) {
@@ -84,10 +89,10 @@ impl Carrier {
                     }
                 }
             }
-            if !self.pause.is_zero() {
-                sleep(self.pause).await;
+            match &mut self.backoff {
+                Some(backoff) => backoff.pause(&self.random).await,
+                None => self.backoff = Some(Backoff::default()),
             }
-            self.pause = (self.pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
         }
     }
 
@@ -144,7 +149,7 @@ impl Carrier {
                 Some((answer, expected)) = in_flight.next() => {
                     window.answered();
                     match self.judge(answer, expected, supply.recent.head()) {
-                        Ok(cursor) => (known, self.pause) = (cursor, Duration::ZERO),
+                        Ok(cursor) => (known, self.backoff) = (cursor, None),
                         Err(setback) => return setback,
                     }
                     continue;
@@ -177,7 +182,7 @@ impl Carrier {
                 Err(Setback::Moved)
             }
             Some(Response::Refused(refusal)) if !refusal.is_retryable() => {
-                if self.pause < PAUSE_MAX {
+                if !self.backoff.as_ref().is_some_and(Backoff::is_at_limit) {
                     tracing::warn!(route = ?self.route, code = refusal.code(), "{refusal}");
                 }
                 Err(Setback::Useless)

@@ -66,14 +66,15 @@ impl Config {
 /// Relays until it is dropped. It fails only at the start, if it is given an unknown ledger.
 pub async fn run(host: Host, config: Config) -> client::Result<()> {
     let options = client::Options { gateway: config.gateway.clone(), ..Default::default() };
-    let client = Client::with_options(host, config.deployment.clone(), options);
+    let client = Client::with_options(host.clone(), config.deployment.clone(), options);
     let mut carriers = JoinSet::new();
     let precedence = precedence::Precedence::new(&config.deployment.protocol);
     let onward = config.passage.clone();
     let passage: Passage =
         Arc::new(move |route, proofs| onward(route, precedence.over(route, proofs)));
     for route in config.routes() {
-        carriers.spawn(carrier::Carrier::new(&client, route, passage.clone())?.run());
+        let carrier = carrier::Carrier::new(&client, route, passage.clone(), host.random.clone())?;
+        carriers.spawn(carrier.run());
     }
     carriers.join_all().await;
     Ok(())
