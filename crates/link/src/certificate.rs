@@ -66,8 +66,10 @@ impl CheckedProof {
     }
 
     /// Hashes the run now, which spares the light client if the run starts at its cursor.
-    pub fn hashed(self) -> Self {
-        Self { cover: Some(Cover::of(self.proof.run.start, &self.proof.run.messages)), ..self }
+    pub fn hashed(mut self) -> Self {
+        let run = &self.proof.run;
+        self.cover.get_or_insert_with(|| Cover::of(run.start, &run.messages));
+        self
     }
 
     pub fn proof(&self) -> &Proof {
@@ -87,6 +89,9 @@ impl CheckedProof {
             return self.without_messages();
         }
         let run = &mut self.proof.run;
+        if count == run.messages.len() {
+            return self;
+        }
         run.start = run.end() - count as u64;
         run.messages.drain(..run.messages.len() - count);
         Self { cover: None, ..self }
