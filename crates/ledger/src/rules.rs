@@ -15,6 +15,10 @@ use crate::recovery::survives_repair;
 /// `Clone` must be a cheap freeze, because snapshots are written from a clone while blocks go on.
 /// Equal states must have equal encodings.
 pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'static {
+    /// Whether traders here depend on what the links have just proven. The leader then hurries
+    /// proofs into blocks, and a new leader holds commands for a moment until the links are fresh.
+    const AWAITS_PROOFS: bool = false;
+
     /// The state of `ledger` before its first block. `deployment` has passed its checks.
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self;
 
@@ -76,7 +80,7 @@ pub struct Context {
 }
 
 /// The steps of work in one block, by cause.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Work {
     /// The [`steps`](wire::Action::steps) of the commands that ran.
     pub commands: u32,
@@ -84,8 +88,16 @@ pub struct Work {
     pub messages: u32,
     /// The resting orders that instructions met or removed, and the claims that releases seized.
     pub matching: u32,
+    /// The signer of each command that caused more than one step of that, with its steps.
+    pub matching_by: Vec<(wire::Key, u32)>,
     /// What nobody sent a command for. The block's allowance limits it.
     pub background: u32,
+}
+
+impl Work {
+    pub fn steps(&self) -> u64 {
+        [self.commands, self.messages, self.matching, self.background].map(u64::from).iter().sum()
+    }
 }
 
 /// The state of the link with one other ledger.

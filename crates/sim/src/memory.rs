@@ -44,6 +44,8 @@ impl<R: Rules> BorshDeserialize for InFaultyMemory<R> {
 
 #[deny(clippy::missing_trait_methods)]
 impl<R: Rules> Rules for InFaultyMemory<R> {
+    const AWAITS_PROOFS: bool = R::AWAITS_PROOFS;
+
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
         Self { flipped: 0, rules: R::found(deployment, ledger) }
     }

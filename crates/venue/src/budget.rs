@@ -104,6 +104,11 @@ impl Allowance {
         work.matching = std::mem::take(&mut self.matching).steps;
     }
 
+    /// The steps of matching in the block so far.
+    pub fn matched(&self) -> u32 {
+        self.matching.steps
+    }
+
     /// Counts the resting orders that an instruction met or removed on `budget`.
     pub fn count_matching(&mut self, budget: &Budget) {
         self.matching.steps += budget.spent;

@@ -71,6 +71,8 @@ pub(crate) struct Counts {
 }
 
 impl Rules for Venue {
+    const AWAITS_PROOFS: bool = true;
+
     fn found(deployment: &Deployment, _: LedgerId) -> Self {
         let collateral_ledgers = deployment.ledgers.len() - 1;
         Self {
@@ -159,7 +161,12 @@ impl Rules for Venue {
                 true => reported.next().expect("an outcome for each report"),
                 false => {
                     self.require_current(command)?;
-                    self.act(context, &command.signer, &command.action)
+                    let before = self.allowance.matched();
+                    let outcome = self.act(context, &command.signer, &command.action);
+                    if let steps @ 2.. = self.allowance.matched() - before {
+                        context.work.matching_by.push((command.signer, steps));
+                    }
+                    outcome
                 }
             }));
         }

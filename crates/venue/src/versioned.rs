@@ -18,6 +18,8 @@ pub enum Versioned {
 }
 
 impl Rules for Versioned {
+    const AWAITS_PROOFS: bool = Venue::AWAITS_PROOFS;
+
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
         Self::Current(Box::new(Venue::found(deployment, ledger)))
     }

@@ -148,6 +148,22 @@ impl Action {
         items.max(1)
     }
 
+    /// Whether it can only make its signer safer: it cancels, reduces a position or adds collateral.
+    pub fn reduces_risk(&self) -> bool {
+        match self {
+            Action::Trade { instructions, .. } => instructions.iter().all(|it| match it {
+                Instruction::Cancel { .. } | Instruction::CancelAll { .. } => true,
+                Instruction::Place { order } => order.reduce_only,
+                Instruction::Amend { .. } | Instruction::Modify { .. } => false,
+            }),
+            Action::DeadMansSwitch { .. }
+            | Action::Lock { .. }
+            | Action::TopUp { .. }
+            | Action::Extend { .. } => true,
+            _ => false,
+        }
+    }
+
     /// Refuses lists that are empty or past their limit.
     pub fn check_size(&self) -> Result<(), Refusal> {
         let (what, count, limit) = match self {
