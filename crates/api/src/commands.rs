@@ -1,9 +1,9 @@
 //! Signed commands, and what a client needs to know before it signs one.
 
-use axum::Json;
 use axum::extract::State;
-use gateway::Gateway;
+use axum::{Extension, Json};
 use gateway::limits::JUNK_COST;
+use gateway::{Gateway, Seat};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -67,6 +67,7 @@ async fn clock(State(gateway): State<Gateway>, Path(ledger): Path<LedgerId>) -> 
 ))]
 async fn submit(
     State(gateway): State<Gateway>,
+    Extension(seat): Extension<Seat>,
     Body(signed, bytes): Body<Signed>,
 ) -> Answer<Accepted> {
     let upstream = gateway.upstream(signed.command.ledger)?;
@@ -74,7 +75,8 @@ async fn submit(
     if verified.is_err() {
         // A connection has one request at a time, so this slows only the one that sent it.
         gateway.metrics().junk.inc();
-        tokio::time::sleep(JUNK_COST).await;
+        seat.throttle.charge_junk(JUNK_COST);
+        seat.throttle.restored().await;
     }
     let Receipt { block, stamp, outcome } = upstream.submit(verified?, bytes).await?;
     let done = outcome.map_err(|refusal| Problem::decided(refusal, block, stamp))?;

@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::response::Response as HttpResponse;
 use futures::{FutureExt, SinkExt, StreamExt};
 use gateway::limits::{IDLE_TIME_MAX, JUNK_COST, SUBSCRIPTION_COST};
-use gateway::{Allowance, Gateway, Seat, Step, Subscriptions};
+use gateway::{Gateway, Seat, Step, Subscriptions};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, interval_at};
 use utoipa::ToSchema;
@@ -68,7 +68,6 @@ type Numbered = (u64, Arc<Step>);
 struct Socket {
     gateway: Gateway,
     socket: WebSocket,
-    allowance: Allowance,
     subscriptions: Subscriptions<Numbered>,
     seat: Seat,
 }
@@ -89,8 +88,8 @@ async fn feeds(
     let (response, opening) = websocket::accept(request)?;
     tokio::spawn(seat.clone().serve(async move {
         let Ok(socket) = opening.await else { return };
-        let (allowance, subscriptions) = Default::default();
-        let mut socket = Socket { gateway, socket, allowance, subscriptions, seat };
+        let subscriptions = Subscriptions::default();
+        let mut socket = Socket { gateway, socket, subscriptions, seat };
         if let Err(error) = socket.run().await {
             tracing::debug!(%error, "a WebSocket ended");
         }
@@ -104,7 +103,7 @@ impl Socket {
         let mut pings = interval_at(heard + PING_EVERY, PING_EVERY);
         loop {
             tokio::select! {
-                message = async { self.allowance.restored().await; self.socket.next().await } => {
+                message = async { self.seat.throttle.restored().await; self.socket.next().await } => {
                     let Some(message) = message else { return Ok(()) };
                     heard = Instant::now();
                     self.receive(message).await?;
@@ -149,7 +148,7 @@ impl Socket {
     }
 
     async fn receive(&mut self, message: Result<Message, Error>) -> Result<(), Error> {
-        self.allowance.charge(SUBSCRIPTION_COST);
+        self.seat.throttle.charge(SUBSCRIPTION_COST);
         let request = match message {
             Ok(Message::Text(text)) => parse(text.as_bytes()),
             Ok(Message::Binary(_)) => Err(malformed("send JSON as text messages")),
@@ -171,7 +170,7 @@ impl Socket {
         };
         let Err(refusal) = done else { return Ok(()) };
         self.gateway.metrics().junk.inc();
-        self.allowance.charge(JUNK_COST);
+        self.seat.throttle.charge_junk(JUNK_COST);
         self.socket.send(error(id, refusal)).await
     }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use host::{Listener, Stream};
+use host::{Listener, Stream, Throttle};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use wire::Refusal;
@@ -19,6 +19,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Seat {
     _taken: Arc<OwnedSemaphorePermit>,
+    /// Slows the connection when it sends junk, or opens subscriptions too fast.
+    pub throttle: Arc<Throttle>,
     unsent: Unsent,
     cut_off: CancellationToken,
 }
@@ -51,6 +53,7 @@ impl Gateway {
                     let taken = self.0.seats.clone().acquire_owned().await;
                     let seat = Seat {
                         _taken: Arc::new(taken.expect("the seats are never closed")),
+                        throttle: Arc::new(self.0.throttle.sibling()),
                         unsent: self.0.unsent.clone(),
                         cut_off: CancellationToken::new(),
                     };

@@ -7,7 +7,6 @@
 //! This crate serves the binary stream. The `api` crate serves JSON from the same [`Gateway`].
 
 mod accept;
-mod allowance;
 pub mod archive;
 mod feed;
 mod findings;
@@ -24,13 +23,12 @@ use std::sync::Arc;
 
 use client::{Client, Survey, Whereabouts};
 use futures::future::try_join_all;
-use host::Host;
+use host::{Host, Throttle};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wire::{Deployment, Key, LedgerId, Refusal};
 
 pub use accept::Seat;
-pub use allowance::Allowance;
 pub use archive::{HistoryState, HistoryStatus};
 pub use feed::{Step, Subscriber};
 pub use metrics::Metrics;
@@ -52,6 +50,8 @@ struct Inner {
     surveys: Recent<(), Arc<Survey>>,
     findings: Recent<(), Arc<Vec<doctor::Finding>>>,
     seats: Arc<Semaphore>,
+    /// Every connection's is a sibling of this one.
+    throttle: Throttle,
     unsent: Unsent,
     /// Turns to ask every ledger about one trader. They are no one ledger's, which may be down.
     whereabouts: Semaphore,
@@ -77,6 +77,7 @@ impl Gateway {
         let (unsent, history) = Default::default();
         let whereabouts = Semaphore::new(QUERIES_MAX);
         Self(Arc::new(Inner {
+            throttle: Throttle::new(CREDIT),
             host,
             followers,
             upstreams,

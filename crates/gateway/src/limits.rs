@@ -19,7 +19,7 @@ pub const LARGE_ANSWER_GRACE: Duration = Duration::from_secs(5);
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// Unanswered commands on one connection. Further calls wait.
 pub const CONNECTION_COMMAND_BYTES_MAX: usize = 1 << 20;
-/// Unanswered commands for one ledger. Further ones are refused as `overloaded`.
+/// Unanswered commands for one ledger, and as much again of cancels. Further ones are `overloaded`.
 pub const COMMAND_BYTES_MAX: usize = 128 << 20;
 /// Unanswered queries on one connection. Further calls wait.
 pub const CONNECTION_QUERIES_MAX: usize = 64;

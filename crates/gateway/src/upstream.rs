@@ -32,7 +32,8 @@ pub struct Upstream {
     pub(crate) topics: Topics,
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
-    command_bytes: Semaphore,
+    /// Room for orders, and room for cancels, which orders thus cannot shut out.
+    command_bytes: [Semaphore; 2],
     queries: Semaphore,
     /// By encoded request.
     long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
@@ -59,7 +60,7 @@ impl Upstream {
             survivor: follower.survivor(),
             topics: Topics::new(follower),
             lanes: Lanes::default(),
-            command_bytes: Semaphore::new(COMMAND_BYTES_MAX),
+            command_bytes: [COMMAND_BYTES_MAX; 2].map(Semaphore::new),
             queries: Semaphore::new(QUERIES_MAX),
             long_lists: Batched::new(),
             relay_connections: Arc::new(Semaphore::new(RELAY_CONNECTIONS_MAX)),
@@ -77,8 +78,8 @@ impl Upstream {
     /// Has the leader run a command that took `bytes` to send. `Unavailable` leaves the outcome
     /// open, and any other refusal means that this copy never entered the log.
     pub async fn submit(&self, command: Verified, bytes: usize) -> Result<Receipt, Refusal> {
-        let _room =
-            self.command_bytes.try_acquire_many(bytes as u32).map_err(|_| Refusal::Overloaded)?;
+        let room = &self.command_bytes[usize::from(command.command().action.reduces_risk())];
+        let _room = room.try_acquire_many(bytes as u32).map_err(|_| Refusal::Overloaded)?;
         let start = Instant::now();
         let response = self.leader.forward(&Request::submit(command.into_signed())).await;
         self.metrics.commands.observe(start.elapsed().as_secs_f64());

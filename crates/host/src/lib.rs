@@ -11,6 +11,7 @@ mod net;
 mod random;
 mod real;
 pub mod simulated;
+mod throttle;
 pub mod tls;
 mod work;
 
@@ -20,6 +21,7 @@ pub use clock::Clock;
 pub use disk::{Disk, File, Folder, FolderLock};
 pub use net::{Duplex, Listener, Net, Stream};
 pub use random::Random;
+pub use throttle::Throttle;
 pub use work::{Executor, Job, Pending, Priority, Threads, Worker};
 
 /// One process's view of its machine. Cheap to clone; replace a field to decorate it.

@@ -21,7 +21,7 @@ use super::streams::{Item, Streams};
 use crate::limits::*;
 use crate::proofs::Courier;
 use crate::unsent::Room;
-use crate::{Allowance, Seat, Upstream};
+use crate::{Seat, Upstream};
 
 /// The most signatures that are checked together, and the most such batches at once.
 const BATCH_MAX: usize = 128;
@@ -59,7 +59,6 @@ pub(super) struct Session {
     seat: Seat,
     /// Held for the large answers in `writer`.
     rooms: Vec<Room>,
-    allowance: Allowance,
     load: Load,
     /// A connection's signatures are checked apart from all others', so its bad ones cost only it.
     checking: FuturesOrdered<BoxFuture<'static, Checked>>,
@@ -78,7 +77,7 @@ impl Session {
         writer: FrameWriter,
         seat: Seat,
     ) -> Self {
-        let (allowance, load, checking, calls, streams, courier) = Default::default();
+        let (load, checking, calls, streams, courier) = Default::default();
         let stream_seats = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
         Self {
             host,
@@ -88,7 +87,6 @@ impl Session {
             writer,
             seat,
             rooms: vec![],
-            allowance,
             load,
             checking,
             calls,
@@ -111,7 +109,7 @@ impl Session {
                     self.rooms.clear();
                     (active, unflushed) = (Instant::now(), false);
                 }
-                frame = async { self.allowance.restored().await; self.reader.next().await }, if may_read => {
+                frame = async { self.seat.throttle.restored().await; self.reader.next().await }, if may_read => {
                     let Some(frame) = frame? else { return Ok(()) };
                     active = Instant::now();
                     self.read_ready(frame)?;
@@ -162,7 +160,8 @@ impl Session {
                 }
                 Err(refusal) => self.refuse(Call::id_in(&frame), refusal),
             }
-            let more = commands.len() < BATCH_MAX && self.may_read() && !self.allowance.is_spent();
+            let more =
+                commands.len() < BATCH_MAX && self.may_read() && !self.seat.throttle.is_spent();
             next = if more { self.reader.buffered()? } else { None };
         }
         if !commands.is_empty() {
@@ -203,12 +202,12 @@ impl Session {
             }
             Request::Resume { topic, from } => self.open_feed(id, topic, Some(from))?,
             Request::Proofs { destination, lane, from } => {
-                self.allowance.charge(JUNK_COST);
+                self.seat.throttle.charge_junk(JUNK_COST);
                 let seat = self.stream_seat()?;
                 self.streams.add_proofs(id, upstream.proofs((destination, lane), from)?, seat)?;
             }
             Request::Records { after } => {
-                self.allowance.charge(JUNK_COST);
+                self.seat.throttle.charge_junk(JUNK_COST);
                 let seats = [self.stream_seat()?, upstream.record_connection()?];
                 self.streams.add_records(id, upstream.follower.records(after), seats)?;
             }
@@ -225,7 +224,7 @@ impl Session {
     }
 
     fn open_feed(&mut self, id: u64, topic: Topic, resume: Option<Resume>) -> Result<(), Refusal> {
-        self.allowance.charge(SUBSCRIPTION_COST);
+        self.seat.throttle.charge(SUBSCRIPTION_COST);
         self.streams.add_feed(id, self.upstream.subscribe(topic, resume)?)
     }
 
@@ -298,7 +297,7 @@ impl Session {
     fn refuse(&mut self, id: u64, refusal: Refusal) {
         if is_junk(&refusal) {
             self.upstream.metrics.junk.inc();
-            self.allowance.charge(JUNK_COST);
+            self.seat.throttle.charge_junk(JUNK_COST);
         }
         self.write(id, &Item::Encoded(encode(&Response::Refused(refusal))));
     }
