@@ -35,6 +35,12 @@ pub trait Threads: Send + Sync + 'static {
     /// How many of a pool's jobs can run at once.
     fn parallelism(&self) -> usize;
 
+    /// The microseconds that a simulated machine adds to the running job for `steps` of work. Its
+    /// dedicated thread stays busy for that long. On a real machine the work has taken its time.
+    fn simulate_work(&self, _steps: u64) -> u64 {
+        0
+    }
+
     /// A new executor that runs its jobs in order, and finishes them after it is dropped.
     fn dedicated(&self, name: &str) -> Arc<dyn Executor>;
 }

@@ -126,20 +126,6 @@ impl<K, L> Default for Turns<K, L> {
     }
 }
 
-impl<K: Eq + Hash, L: Line> Turns<K, L> {
-    pub fn line(&self, sender: &K) -> Option<&L> {
-        self.lines.get(sender)
-    }
-
-    /// Takes out all that `sender` has queued.
-    pub fn remove(&mut self, sender: &K) -> Option<L> {
-        let line = self.lines.remove(sender)?;
-        self.order.retain(|other| other != sender);
-        self.weight -= line.weight();
-        Some(line)
-    }
-}
-
 impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
     type Place = (K, L::Place);
     type Item = L::Item;
@@ -171,14 +157,6 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
     }
 }
 
-/// Takes items from the front of `line` until they weigh `weight` or it is empty.
-pub fn take<L: Line>(line: &mut L, weight: usize) -> Vec<L::Item> {
-    let left = line.weight().saturating_sub(weight);
-    std::iter::from_fn(|| if line.weight() > left { line.pop() } else { None })
-        .map(|(item, _)| item)
-        .collect()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -200,8 +178,8 @@ mod tests {
         for item in ["a1", "a2", "a3", "b1", "c1", "b2"] {
             turns.push((item.chars().next().unwrap(), ()), item, 10);
         }
-        assert_eq!(take(&mut turns, 35), ["a1", "b1", "c1", "a2"]);
-        assert_eq!(take(&mut turns, 100), ["b2", "a3"]);
+        let taken = std::iter::from_fn(|| turns.pop()).map(|(item, _)| item);
+        assert_eq!(Vec::from_iter(taken), ["a1", "b1", "c1", "a2", "b2", "a3"]);
         assert_eq!(turns.weight(), 0);
     }
 }

@@ -22,27 +22,23 @@ pub const UNSENT_BYTES_ASSURED: usize = 128 << 10;
 /// How long a reader may take nothing while answers wait for it.
 pub const UNREAD_TIME_MAX: Duration = Duration::from_secs(30);
 
-/// Commands waiting for their signature check: about 75,000 single orders.
+/// Traders' commands that wait for a block: about 75,000 single orders. Cancels have as much again.
 pub const WAITING_BYTES_MAX: usize = 16 << 20;
-/// The same for reporters and operators, and again for connections that sent a bad signature.
-pub const SIDE_WAITING_BYTES_MAX: usize = 2 << 20;
-/// How long after a bad signature a connection's commands are checked last.
-pub const SUSPICION: Duration = Duration::from_secs(1);
-
-/// A block takes no further command once it has this many steps of them.
-pub const BLOCK_COMMAND_STEPS_MAX: usize = 1_024;
-/// A block takes no further proof of a link once it has this many steps of it. One full run has more.
-pub const BLOCK_LINK_STEPS_MAX: usize = 768;
-/// The same for all links that have a backlog.
-pub const BLOCK_BACKLOG_STEPS_MAX: usize = 2 * BLOCK_LINK_STEPS_MAX;
-/// A link with no more than this waiting has no backlog, and never waits for another's.
-pub const LINK_KEEPING_UP_STEPS_MAX: usize = 64;
-/// A block takes no proof of a lane while this much of that lane has committed and waits for execution.
-pub const LANE_UNEXECUTED_STEPS_MAX: usize = 2 * BLOCK_LINK_STEPS_MAX;
+/// What a connection may have waiting of cancels even then: a full batch of them.
+pub const CANCEL_BYTES_ASSURED: usize = 4 << 10;
+/// Reporters' and operators' commands that wait for a block.
+pub const PRIVILEGED_WAITING_BYTES_MAX: usize = 2 << 20;
+/// A block takes no further command or proof once it has this many steps, however quick they are.
+pub const BLOCK_STEPS_MAX: usize = 4_096;
 /// Proofs that are checked and wait for a block, on each lane.
 pub const LANE_WAITING_BYTES_MAX: usize = 48 << 20;
-/// A connection may spend one part in this many of its time on calls that are junk or old news.
-pub const WASTE_ONE_IN: u64 = 10;
+
+/// What a connection waits for a bad signature or a false proof: ten times what checking one takes.
+pub const JUNK_COST: Duration = Duration::from_millis(1);
+/// For an unreadable call, a notice or a proof with nothing new, it waits this many times its decoding.
+pub const WASTE_FACTOR: u64 = 10;
+/// How much of those costs a connection may run up without waiting.
+pub const JUNK_CREDIT: Duration = Duration::from_millis(100);
 
 /// Unanswered queries and unstarted feeds on a connection. Further calls wait.
 pub const QUESTIONS_MAX: usize = 4_096;

@@ -61,7 +61,7 @@ impl Routes {
                 Ok(Note::Clock { term, wall, asked_at }) => {
                     _ = self.lead.send(lead::News::Clock { term, from, wall, asked_at });
                 }
-                Ok(Note::Reached(stamp)) => _ = self.lead.send(lead::News::Reached { from, stamp }),
+                Ok(Note::Waited(micros)) => _ = self.lead.send(lead::News::Waited { from, micros }),
                 Err(error) => tracing::debug!(from, %error, "ignoring a note"),
             }
         }

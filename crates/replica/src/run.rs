@@ -116,7 +116,7 @@ async fn start<R: Rules>(
 
     tasks.spawn(rechecks.clone().keep());
     let services = Services {
-        lead: lead::start(&node, rechecks, for_lead, tasks),
+        lead: lead::start::<R>(&node, rechecks, for_lead, tasks),
         finals: sign::start(&node, for_sign, to_lead, tasks),
         reads: serve::start_reads(
             &node,

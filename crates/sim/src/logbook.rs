@@ -115,6 +115,7 @@ impl Logbook {
             return;
         }
         self.count("blocks");
+        self.require_bounded(ledger, record);
         record
             .effects
             .sent
@@ -136,6 +137,16 @@ impl Logbook {
             {
                 pages.seat((ledger, *replica), with.clone());
             }
+        }
+    }
+
+    /// No block may take more than its bound, and then one command or proof.
+    fn require_bounded(&self, ledger: LedgerId, Record { number, block, .. }: &Record) {
+        let commands = block.commands.iter().map(|it| it.command.action.steps());
+        let items = commands.chain(block.proofs.iter().map(|it| it.run.messages.len()));
+        let steps = items.clone().sum::<usize>() + block.allowance as usize;
+        if steps > replica::limits::BLOCK_STEPS_MAX + items.max().unwrap_or(0) {
+            self.fail(format_args!("block {number} of ledger{ledger} has {steps} steps"));
         }
     }
 

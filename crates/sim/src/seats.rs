@@ -42,6 +42,7 @@ impl Cluster {
             self.world.machine(holder(seat, generation).1.peer_address.trim_end_matches(":1"));
         let drift = self.setup.random.range(0..2 * DRIFT_PPM_MAX) as i64 - DRIFT_PPM_MAX as i64;
         machine.set_drift(drift);
+        machine.set_step_time(crate::setup::step_time(self.setup.seed, machine.name()));
         let (config, shutdown) = (self.replica_config(seat, generation), Arc::new(Notify::new()));
         let (found, run) = match seat.0 {
             LedgerId::VENUE => programs::<InFaultyMemory<Versioned>>(config, shutdown.clone()),

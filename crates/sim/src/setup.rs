@@ -62,6 +62,13 @@ impl Setup {
     }
 }
 
+/// How long a step of work takes on the machine with that `name`. The slowest cannot keep up with
+/// a burst, so the leader's governor has to act.
+pub(crate) fn step_time(seed: u64, name: &str) -> Duration {
+    let seed = name.bytes().fold(seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte));
+    Duration::from_micros(*Random::from_seed(seed).pick(&[2, 5, 50, 500]))
+}
+
 pub(crate) fn reporter(seat: usize) -> SecretKey {
     key("reporter", LedgerId::VENUE, seat)
 }

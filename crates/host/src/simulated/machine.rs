@@ -37,6 +37,9 @@ pub(super) struct Hardware {
     /// The fault to come, and how many more changes the disk takes before it.
     pub(super) disk_fault: Mutex<Option<(DiskFault, u64)>>,
     pub(super) job_delay: Mutex<Range<Duration>>,
+    pub(super) step_time: Mutex<Duration>,
+    /// The work that the running job has reported.
+    pub(super) job_work: Mutex<Duration>,
     clocks: Mutex<Clocks>,
     alive: Mutex<Arc<AtomicBool>>,
 }
@@ -75,6 +78,8 @@ impl Machine {
             memory: Mutex::default(),
             disk_fault: Mutex::default(),
             job_delay: Mutex::new(JOB_DELAY),
+            step_time: Mutex::default(),
+            job_work: Mutex::default(),
             clocks: Mutex::default(),
             alive: Mutex::default(),
             world,
@@ -174,6 +179,11 @@ impl Machine {
     /// Sets how long a job on a worker or the pool takes, syncs included.
     pub fn set_job_delay(&self, delay: Range<Duration>) {
         *self.0.job_delay.lock() = delay;
+    }
+
+    /// Sets how long a step of [work](crate::Threads::simulate_work) takes, which at first is no time.
+    pub fn set_step_time(&self, time: Duration) {
+        *self.0.step_time.lock() = time;
     }
 
     /// Steps the wall clock to this far from the true time.

@@ -1,4 +1,5 @@
 //! Tasks in place of threads. A job runs in an instant, after a delay that stands for its length.
+//! One that says how much work it did also keeps its dedicated thread busy for that long.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ async fn run(machine: &Machine, job: Job) {
     if delay >= Duration::from_millis(1) {
         tokio::time::sleep(Duration::from_millis(delay.as_millis() as u64)).await;
     }
+    *machine.0.job_work.lock() = Duration::ZERO;
     job();
 }
 
@@ -28,12 +30,26 @@ impl Threads for Tasks {
         4
     }
 
+    fn simulate_work(&self, steps: u64) -> u64 {
+        let took = *self.0.0.step_time.lock() * steps as u32;
+        *self.0.0.job_work.lock() += took;
+        took.as_micros() as u64
+    }
+
     fn dedicated(&self, _: &str) -> Arc<dyn Executor> {
         let (sender, mut jobs) = mpsc::unbounded_channel();
         let machine = self.0.clone();
         tokio::spawn(async move {
+            let mut worked = Duration::ZERO;
             while let Some(job) = jobs.recv().await {
                 run(&machine, job).await;
+                // What is left of a millisecond is carried to the next job.
+                worked += *machine.0.job_work.lock();
+                let whole = Duration::from_millis(worked.as_millis() as u64);
+                if !whole.is_zero() {
+                    worked -= whole;
+                    tokio::time::sleep(whole).await;
+                }
             }
         });
         Arc::new(Serial(sender))

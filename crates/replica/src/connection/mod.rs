@@ -3,15 +3,17 @@
 mod outbox;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
+use host::Throttle;
 use wire::Refusal;
 use wire::stream::Response;
 
 pub use outbox::Outbox;
 
 use crate::fair::Share;
-use crate::limits::SUSPICION;
+use crate::limits::WASTE_FACTOR;
 use crate::metrics::Metrics;
 
 /// Times are on the boot-time clock.
@@ -21,18 +23,14 @@ pub struct Connection {
     pub feeds: Share,
     pub streams: Share,
     pub heard_at: AtomicU64,
-    pub suspect_until: AtomicU64,
+    pub junk: Throttle,
     pub metrics: Arc<Metrics>,
 }
 
 impl Connection {
-    /// Notes that it has sent a bad signature.
-    pub fn suspect(&self, now: u64) {
-        self.suspect_until.store(now + SUSPICION.as_micros() as u64, Relaxed);
-    }
-
-    pub fn is_suspect(&self, now: u64) -> bool {
-        now < self.suspect_until.load(Relaxed)
+    /// Makes it wait for `micros` that were spent on a call to no purpose.
+    pub fn charge_waste(&self, micros: u64) {
+        self.junk.charge(Duration::from_micros(micros * WASTE_FACTOR));
     }
 
     pub fn has_subscriptions(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use consensus::Position;
-use host::{Clock, Host};
+use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules};
 use tokio::sync::OwnedSemaphorePermit;
 use wire::{Deployment, Event, Key, LedgerId, Query, View};
@@ -29,7 +29,7 @@ pub struct Committed {
 }
 
 pub struct Executor<R> {
-    clock: Arc<dyn Clock>,
+    host: Host,
     file: (Arc<Deployment>, LedgerId),
     state: Option<State<R>>,
     outputs: Outputs,
@@ -50,7 +50,7 @@ impl<R: Rules> Executor<R> {
     pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
         let publish = outputs.publish.clone();
         Self {
-            clock: host.clock.clone(),
+            host: host.clone(),
             file: (config.deployment.clone(), config.ledger),
             state: None,
             hasher: StateHasher::new(host, Arc::new(move |hash| publish(Progress::Hashed(hash)))),
@@ -87,8 +87,9 @@ impl<R: Rules> Executor<R> {
         let Committed { position, bytes, block, committed_at, room } = committed;
         let state = self.state.as_mut().expect("a state is restored first");
         let previous = state.ledger.last().stamp;
-        let executed = state.apply(position, bytes, &block, &*self.clock);
-        let executed = Arc::new(Executed { _room: room, ..executed });
+        let began = self.host.clock.boot_micros();
+        let executed = state.apply(position, bytes, &block, &self.host);
+        let executed = Arc::new(Executed { _room: room, waited: began - committed_at, ..executed });
 
         let outputs = &self.outputs;
         outputs.head.send_replace(Some(executed.head.clone()));
@@ -97,9 +98,9 @@ impl<R: Rules> Executor<R> {
             outputs.replicas.send_replace(state.ledger.replicas().to_vec());
         }
 
-        let (metrics, began) = (&outputs.metrics, executed.head.executed_at - executed.took);
+        let metrics = &outputs.metrics;
         metrics.time(Stage::ExecutionWait, committed_at, began);
-        metrics.time(Stage::Execution, began, executed.head.executed_at);
+        metrics.time(Stage::Execution, began, began + executed.took);
         metrics.blocks.inc();
         metrics.commands.inc_by(block.commands.len() as u64);
         metrics.proofs.inc_by(block.proofs.len() as u64);
@@ -117,7 +118,7 @@ impl<R: Rules> Executor<R> {
         let Some(mut state) = base.filter(same_term) else { return };
         let (entry, block) = wire::LogEntry::read(bytes).expect("a leader logs only blocks");
         let block = CheckedBlock::check(block, state.ledger.links());
-        let executed = Arc::new(state.apply(position, entry.block(), &block, &*self.clock));
+        let executed = Arc::new(state.apply(position, entry.block(), &block, &self.host));
         (self.outputs.publish)(Progress::Uncommitted(executed));
         self.ahead = Some(state);
     }
@@ -129,9 +130,10 @@ impl<R: Rules> State<R> {
         position: Position,
         bytes: Bytes,
         block: &CheckedBlock,
-        clock: &dyn Clock,
+        host: &Host,
     ) -> Executed {
-        let (began, is_upgrade) = (clock.boot_micros(), block.version != self.ledger.version());
+        let (began, is_upgrade) =
+            (host.clock.boot_micros(), block.version != self.ledger.version());
         let ledger::Executed { effects, checkpoints, work } =
             self.ledger.apply(position.index, position.term, block);
         let mut operations = vec![];
@@ -143,9 +145,20 @@ impl<R: Rules> State<R> {
             }));
             self.privileged = privileged(&self.ledger);
         }
-        let head = self.head(position, clock.boot_micros());
-        let (effects, took) = (Arc::new(effects), head.executed_at - began);
-        Executed { head, bytes, effects, checkpoints, operations, work, took, _room: None }
+        let head = self.head(position, host.clock.boot_micros());
+        let took = head.executed_at - began + host.threads.simulate_work(work.steps());
+        let effects = Arc::new(effects);
+        Executed {
+            head,
+            bytes,
+            effects,
+            checkpoints,
+            operations,
+            work,
+            took,
+            waited: 0,
+            _room: None,
+        }
     }
 
     fn head(&self, position: Position, executed_at: u64) -> Head {

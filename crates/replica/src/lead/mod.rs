@@ -1,13 +1,12 @@
 //! The leader's work: admitting commands and proofs, cutting blocks, and sending receipts.
 
-mod allowance;
 mod clock;
-mod drain;
+mod governor;
 mod inboxes;
 mod intake;
-mod laggards;
 mod pacing;
-mod spacing;
+mod proof_checks;
+mod senders;
 mod term;
 
 use std::collections::BTreeMap;
@@ -15,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Position, Seat};
+use ledger::Rules;
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Stamp};
 
 use clock::LedgerClock;
-use laggards::REPORT_EVERY;
+use governor::REPORT_EVERY;
 use pacing::Pacing;
 use term::Term;
 
@@ -53,10 +53,10 @@ pub enum News {
         wall: Stamp,
         asked_at: u64,
     },
-    /// A follower has executed the block with this stamp.
-    Reached {
+    /// A follower's newest block waited this many microseconds between its commit and its execution.
+    Waited {
         from: Seat,
-        stamp: Stamp,
+        micros: u64,
     },
 }
 
@@ -79,8 +79,8 @@ pub struct RelayCall {
 /// What came of a relay's call.
 pub struct Verdict {
     pub cursor: Result<Cursor, Refusal>,
-    /// The microseconds that it took, if it brought nothing new.
-    pub wasted: Option<u64>,
+    /// Whether its proof brought anything new.
+    pub is_news: bool,
 }
 
 /// The way in for connections.
@@ -96,7 +96,7 @@ struct Inputs {
 }
 
 /// Starts the task that leads whenever this replica is elected.
-pub fn start(
+pub fn start<R: Rules>(
     node: &Arc<Node>,
     rechecks: Arc<Rechecks>,
     news: UnboundedReceiver<News>,
@@ -104,12 +104,12 @@ pub fn start(
 ) -> Entrance {
     let (to_commands, commands) = mpsc::channel(CHANNEL_CALLS_MAX);
     let (to_relays, relays) = mpsc::channel(CHANNEL_CALLS_MAX);
-    tasks.spawn(lead_when_elected(node.clone(), rechecks, Inputs { commands, relays, news }));
+    tasks.spawn(lead_when_elected::<R>(node.clone(), rechecks, Inputs { commands, relays, news }));
     Entrance { commands: to_commands, relays: to_relays }
 }
 
-async fn lead_when_elected(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs: Inputs) {
-    let (mut status, mut ended, mut reported) = (node.status.clone(), None, Stamp(0));
+async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs: Inputs) {
+    let (mut status, mut ended, mut reported_at) = (node.status.clone(), None, 0);
     loop {
         let leading = status.borrow_and_update().leading;
         if let Some(number) = leading.filter(|_| leading != ended) {
@@ -118,7 +118,7 @@ async fn lead_when_elected(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs:
             tokio::select! {
                 biased;
                 _ = status.wait_for(|status| status.leading != leading) => {}
-                () = lead(&node, &rechecks, number, &mut term, &mut inputs) => {}
+                () = lead::<R>(&node, &rechecks, number, &mut term, &mut inputs) => {}
             }
             term.into_iter().for_each(Term::end);
             rechecks.forget_own();
@@ -130,27 +130,27 @@ async fn lead_when_elected(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs:
             biased;
             changed = status.changed() => if changed.is_err() { return },
             Some(news) = inputs.news.recv() => if let News::Executed(block) = news {
-                report(&node, block.head.block.stamp, &mut reported);
+                report(&node, &block, &mut reported_at);
             },
             Some(call) = inputs.relays.recv(), if !elected => {
-                _ = call.verdict.send(Verdict { cursor: Err(node.not_leader()), wasted: None });
+                _ = call.verdict.send(Verdict { cursor: Err(node.not_leader()), is_news: false });
             }
             Some(call) = inputs.commands.recv(), if !elected => call.reply.refuse(node.not_leader()),
         }
     }
 }
 
-/// Tells the leader how far this follower has executed, unless it did so just now.
-fn report(node: &Node, reached: Stamp, reported: &mut Stamp) {
+/// Tells the leader how long `block` waited on this follower, unless it has just had a report.
+fn report(node: &Node, block: &Executed, reported_at: &mut u64) {
     let leader = node.leader().filter(|leader| *leader != node.config.replica);
-    if let Some(leader) = leader.filter(|_| reached.since(*reported) >= REPORT_EVERY) {
-        *reported = reached;
-        Note::Reached(reached).send(node, leader.0);
+    if let Some(leader) = leader.filter(|_| block.head.executed_at - *reported_at >= REPORT_EVERY) {
+        *reported_at = block.head.executed_at;
+        Note::Waited(block.waited).send(node, leader.0);
     }
 }
 
 /// Leads in term `number`, keeping its state in `slot` for whoever cancels this.
-async fn lead(
+async fn lead<R: Rules>(
     node: &Arc<Node>,
     rechecks: &Arc<Rechecks>,
     number: u64,
@@ -171,7 +171,8 @@ async fn lead(
     let clock = LedgerClock::new(&head.protocol, last, clocks, node.now());
     let pacing = Pacing::new(head.protocol.pace, head.block.height, clock);
     tracing::info!(term = number, after = head.block.number, "leading");
-    slot.insert(Term::new(node.clone(), rechecks.clone(), number, head, pacing)).run(inputs).await;
+    let term = Term::new(node.clone(), rechecks.clone(), number, head, pacing, R::AWAITS_PROOFS);
+    slot.insert(term).run(inputs).await;
 }
 
 /// The wall clocks of at least three replicas, this one among them.

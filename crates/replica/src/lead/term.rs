@@ -1,6 +1,5 @@
-//! One term of leadership: when to cut a block, what goes in it, and who hears its receipts.
-//!
-//! Whatever is ready is proposed at once, unless [`Spacing`] says that blocks have been coming too fast.
+//! One term of leadership: moves commands and proofs into blocks as the [`Governor`] directs, and
+//! sends their receipts.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -11,29 +10,25 @@ use consensus::Seat;
 use ledger::CheckedBlock;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Certificate, Height, LedgerId, Operation, Refusal, Span, Stamp, Version};
+use wire::{Certificate, Height, Key, LedgerId, Operation, Refusal, Stamp, Version};
 
-use super::allowance::Allowance;
+use super::governor::{Class, Demand, Governor};
 use super::inboxes::Inboxes;
 use super::intake::Intake;
-use super::laggards::Laggards;
 use super::pacing::Pacing;
-use super::spacing::Spacing;
-use super::{Inputs, News, RelayCall, Verdict};
+use super::proof_checks::ProofChecks;
+use super::{Inputs, News, RelayCall};
 use crate::connection::Reply;
 use crate::execute::{Executed, Head, Rechecks};
-use crate::limits::BLOCK_COMMAND_STEPS_MAX;
 use crate::metrics::Stage;
 use crate::node::Node;
 use crate::peers::Note;
 
-/// Bounds on what awaits its commit.
+/// Bounds on what awaits its commit. Full blocks reach them only at a round trip of a second.
 const UNCOMMITTED_BLOCKS_MAX: usize = 256;
 const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
-/// Bounds on what has committed and waits for execution, where proofs and prices cannot overtake it.
-/// It must outlast a slow commit, or execution runs dry while the next block is being synced.
+/// With this many committed blocks waiting, execution has stopped, and not even a height is cut.
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
-const UNEXECUTED_STEPS_MAX: usize = 3 * BLOCK_COMMAND_STEPS_MAX;
 /// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
 const TENURE_MIN: u64 = 10_000_000;
 /// How many commands are admitted between two looks at everything else.
@@ -47,16 +42,15 @@ pub struct Term {
     pacing: Pacing,
     intake: Intake,
     inboxes: Inboxes,
-    laggards: Laggards,
+    proof_checks: ProofChecks,
+    governor: Governor,
     handovers: Vec<Certificate>,
     /// Blocks that are proposed and not executed, of which the first `committed` have committed.
     flights: VecDeque<Flight>,
     committed: usize,
     blocks_cut: u64,
-    spacing: Spacing,
-    allowance: Allowance,
-    /// When the oldest proof that waits for a block was checked.
-    proof_checked_at: Option<u64>,
+    /// See [`ledger::Rules::AWAITS_PROOFS`].
+    awaits_proofs: bool,
     /// Links that were fresh under the last leader. Until they are again, orders would be refused
     /// for no good reason, so they are held for a moment.
     awaited: Vec<LedgerId>,
@@ -66,14 +60,11 @@ pub struct Term {
 
 struct Flight {
     replies: Vec<Reply>,
+    /// The signer of each of its commands.
+    signers: Vec<Key>,
     height: Height,
     bytes: usize,
-    /// The steps of its commands, and those that it allows for background work.
-    steps: usize,
-    allowance: u32,
     proposed_at: u64,
-    /// How long its commit took, once it has committed.
-    round_trip: Span,
 }
 
 impl Term {
@@ -83,11 +74,11 @@ impl Term {
         number: u64,
         head: Head,
         pacing: Pacing,
+        awaits_proofs: bool,
     ) -> Self {
-        let at_venue = node.config.ledger == LedgerId::VENUE;
-        let fresh = head.links.iter().filter(|link| at_venue && link.bound(&head.block).fresh);
+        let fresh = head.links.iter().filter(|link| awaits_proofs && link.bound(&head.block).fresh);
         Self {
-            laggards: Laggards::new(pacing.stamp(node.now())),
+            governor: Governor::new(node.now()),
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
             stay_until: node.now() + TENURE_MIN,
@@ -97,9 +88,8 @@ impl Term {
             flights: VecDeque::new(),
             committed: 0,
             blocks_cut: 0,
-            spacing: Spacing::new(node.config.ledger),
-            allowance: Allowance::default(),
-            proof_checked_at: None,
+            proof_checks: ProofChecks::default(),
+            awaits_proofs,
             node,
             rechecks,
             number,
@@ -136,6 +126,9 @@ impl Term {
             tokio::select! {
                 Some(news) = inputs.news.recv() => self.learn(news),
                 Some(call) = inputs.relays.recv() => self.answer_relay(call),
+                Some(checked) = self.proof_checks.next() => {
+                    self.proof_checks.finish(checked, &self.node, &self.head, &mut self.inboxes);
+                }
                 () = self.intake.checked() => {}
                 1.. = inputs.commands.recv_many(&mut commands, ADMIT_AT_ONCE) => {
                     let stamp = self.pacing.stamp(self.node.now());
@@ -150,61 +143,67 @@ impl Term {
     pub fn end(self) {
         let proposed = self.flights.into_iter().flat_map(|flight| flight.replies);
         let refusal = self.node.not_leader();
+        self.proof_checks.refuse_all(&refusal);
         proposed.chain(self.intake.into_replies()).for_each(|it| it.refuse(refusal.clone()));
     }
 
-    /// Whether traders' commands must wait. While the followers lag, or a backlog at the venue does,
-    /// only the blocks that raise the height take any: enough to cancel by, and few enough to catch up.
+    /// Whether traders' commands must wait for the links that a new leader has yet to hear from.
     fn is_holding(&self, now: u64) -> bool {
-        let raises = self.pacing.raise_due().is_some_and(|due| due <= now);
-        let drains_late = self.node.config.ledger == LedgerId::VENUE && self.inboxes.are_late();
-        (!self.awaited.is_empty() && now < self.hold_until)
-            || (!raises && (drains_late || self.laggards.are_too_many()))
+        !self.awaited.is_empty() && now < self.hold_until
+    }
+
+    fn demand(&self, now: u64) -> Demand {
+        let has_proofs = self.inboxes.has_pressing();
+        let has_commands =
+            self.intake.has_privileged() || (self.intake.has_traders() && !self.is_holding(now));
+        Demand {
+            any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
+            hurried: has_proofs && self.awaits_proofs,
+        }
     }
 
     /// When the next block is due, unless it must wait for a commit or an execution.
-    fn next_cut(&self, now: u64) -> Option<u64> {
-        let unexecuted = self.flights.range(..self.committed);
+    fn next_cut(&mut self, now: u64) -> Option<u64> {
         let uncommitted = self.flights.range(self.committed..);
         if self.committed >= UNEXECUTED_BLOCKS_MAX
-            || unexecuted.map(|flight| flight.steps).sum::<usize>() >= UNEXECUTED_STEPS_MAX
             || uncommitted.len() >= UNCOMMITTED_BLOCKS_MAX
-            || uncommitted.clone().map(|flight| flight.bytes).sum::<usize>()
-                >= UNCOMMITTED_BYTES_MAX
+            || uncommitted.map(|flight| flight.bytes).sum::<usize>() >= UNCOMMITTED_BYTES_MAX
         {
             return None;
         }
-        let ready = self.intake.ready_steps(self.is_holding(now)) + self.inboxes.ready_steps();
-        let is_needed = self.blocks_cut == 0 || self.head.has_work || !self.handovers.is_empty();
-        let is_full = ready >= BLOCK_COMMAND_STEPS_MAX;
-        let spaced = self.spacing.due(is_full, uncommitted.len(), self.committed);
-        if is_needed && self.flights.is_empty() {
-            Some(now)
-        } else if ready > 0 {
-            Some(spaced)
-        } else {
-            // Background work does not wait for a commit, which may be a long round trip away.
-            let work_due = self.head.has_work.then(|| spaced.max(self.allowance.full_at()));
-            self.pacing.raise_due().into_iter().chain(work_due).min()
-        }
+        self.governor.due(self.demand(now), now).into_iter().chain(self.pacing.raise_due()).min()
     }
 
     fn cut(&mut self, now: u64) -> Result<(), consensus::Refusal> {
+        let (demand, is_holding) = (self.demand(now), self.is_holding(now));
         self.blocks_cut += 1;
-        let ready = self.intake.take(self.is_holding(now));
-        let oldest = ready.first().map(|it| it.checked_at).into_iter();
-        if let Some(oldest) = oldest.chain(self.proof_checked_at.take()).min() {
+        let (mut proofs, mut ready, mut oldest) = (vec![], vec![], u64::MAX);
+        let allowance = self.governor.cut(demand, now, |class| match class {
+            Class::Cancels | Class::Orders if is_holding => None,
+            Class::Proofs | Class::Backlog => {
+                let waiting = self.inboxes.take(class, self.blocks_cut)?;
+                oldest = oldest.min(waiting.checked_at);
+                proofs.push(waiting.proof);
+                Some(waiting.steps)
+            }
+            _ => {
+                let (command, steps) = self.intake.take(class)?;
+                oldest = oldest.min(command.checked_at);
+                ready.push(command);
+                Some(steps)
+            }
+        });
+        if oldest <= now {
             self.node.metrics.time(Stage::BlockWait, oldest, now);
         }
-        let steps = ready.iter().map(|it| it.command.command().action.steps()).sum();
+        let signers = ready.iter().map(|it| it.command.command().signer).collect();
         let (commands, replies) = ready.into_iter().map(|it| (Ok(it.command), it.reply)).unzip();
         if self.pacing.raise_due().is_some_and(|due| due <= now) {
             self.read_wall_clocks(now);
         }
         let (stamp, height) = self.pacing.next(now);
         let handovers = std::mem::take(&mut self.handovers);
-        let proofs = self.inboxes.take(self.blocks_cut, now);
-        let (version, allowance) = (Version::CURRENT, self.allowance.grant(now));
+        let version = Version::CURRENT;
         let clock_offset = self.pacing.clock.offset();
         let block = CheckedBlock {
             version,
@@ -217,17 +216,8 @@ impl Term {
             commands,
         };
         let bytes = self.rechecks.expect_own(block);
-        let (proposed_at, round_trip) = (now, Span(0));
-        self.flights.push_back(Flight {
-            replies,
-            height,
-            bytes: bytes.len(),
-            steps,
-            allowance,
-            proposed_at,
-            round_trip,
-        });
-        self.spacing.cut(now);
+        let flight = Flight { replies, signers, height, bytes: bytes.len(), proposed_at: now };
+        self.flights.push_back(flight);
         self.node.consensus.propose(self.number, bytes)
     }
 
@@ -238,27 +228,17 @@ impl Term {
     }
 
     fn answer_relay(&mut self, call: RelayCall) {
-        let began = self.node.now();
-        let admit = |proof: Box<_>| self.inboxes.admit(&self.head, self.node.protocol(), *proof);
-        let admitted = call.proof.map_or(Ok(false), admit);
-        let (now, is_news) = (self.node.now(), admitted == Ok(true));
-        if is_news {
-            self.node.metrics.time(Stage::ProofCheck, began, now);
-            self.proof_checked_at.get_or_insert(now);
-        }
-        let cursor = admitted.and_then(|_| self.inboxes.cursor(call.source, call.lane));
-        _ = call.verdict.send(Verdict { cursor, wasted: (!is_news).then(|| now - began) });
+        self.proof_checks.add(call, &self.node, &self.head, &mut self.inboxes);
     }
 
     fn learn(&mut self, news: News) {
         match news {
             News::Committed(position) if position.term == self.number => {
-                let (flight, now) = (&mut self.flights[self.committed], self.node.now());
-                flight.round_trip = Span(now - flight.proposed_at);
+                let (flight, now) = (&self.flights[self.committed], self.node.now());
                 self.node.metrics.time(Stage::Replication, flight.proposed_at, now);
                 self.pacing.committed(flight.height, now);
                 self.committed += 1;
-                self.inboxes.committed();
+                self.governor.committed(now);
             }
             News::Executed(block) if block.head.block.term == self.number => self.finish(&block),
             News::Uncommitted(block) if block.head.block.term == self.number => {
@@ -274,9 +254,7 @@ impl Term {
             News::Clock { term, from, wall, asked_at } if term == self.number => {
                 self.pacing.clock.hear(from, wall, asked_at, self.node.now())
             }
-            News::Reached { from, stamp } => {
-                self.laggards.hear(from, stamp, self.pacing.stamp(self.node.now()))
-            }
+            News::Waited { from, micros } => self.governor.heard(from, micros, self.node.now()),
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }
@@ -285,10 +263,13 @@ impl Term {
     fn finish(&mut self, block: &Executed) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
-        self.allowance.refund(flight.allowance, block.work.background);
-        self.spacing.executed(block.took, self.laggards.slip().0);
-        let now = self.pacing.stamp(self.node.now());
-        self.laggards.executed(block.head.block.stamp, flight.round_trip, now);
+        self.governor.executed(&block.work, block.took, block.head.has_work, self.node.now());
+        for (signer, steps) in &block.work.matching_by {
+            let place = flight.signers.iter().position(|it| it == signer);
+            if let Some(reply) = place.and_then(|place| flight.replies.get(place)) {
+                self.intake.charge((reply.connection.id, *signer), *steps as usize);
+            }
+        }
         match self.node.require_sound() {
             Ok(()) => send_receipts(flight.replies, block),
             Err(refusal) => flight.replies.iter().for_each(|reply| reply.refuse(refusal.clone())),

@@ -8,16 +8,18 @@
 use std::sync::Arc;
 
 use tokio::sync::oneshot;
+use wire::ProofFault::{NoQuorum, WrongRoot};
 use wire::stream::Response;
 use wire::{Cursor, LedgerId, Proof, Refusal};
 
-use super::waste::WasteBudget;
 use super::{Reply, Services};
+use crate::connection::Connection;
 use crate::lead::{RelayCall, Verdict};
+use crate::limits::JUNK_COST;
 
 pub struct Deliveries {
     services: Arc<Services>,
-    waste: Arc<WasteBudget>,
+    connection: Arc<Connection>,
     /// The proofs that have no answer yet. Each continues the one before.
     parts: Vec<(Reply, Proof)>,
     /// All of them as one, if there are several.
@@ -27,8 +29,8 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    pub fn new(services: Arc<Services>, waste: Arc<WasteBudget>) -> Self {
-        Self { services, waste, parts: vec![], joined: None, decoding: 0 }
+    pub fn new(services: Arc<Services>, connection: Arc<Connection>) -> Self {
+        Self { services, connection, parts: vec![], joined: None, decoding: 0 }
     }
 
     /// Takes a proof, which is answered by the next [`settle`](Self::settle) at the latest.
@@ -74,12 +76,16 @@ impl Deliveries {
     ) -> Result<Cursor, Refusal> {
         let (verdict, answer) = oneshot::channel();
         _ = self.services.lead.relays.send(RelayCall { source, lane, proof, verdict }).await;
-        let Verdict { cursor, wasted } =
+        let Verdict { cursor, is_news } =
             answer.await.map_err(|_| Refusal::unavailable("this replica is stopping"))?;
         let decoding = std::mem::take(&mut self.decoding);
-        if let Some(checking) = wasted {
-            self.waste.make_up_for(decoding + checking).await;
+        if !is_news {
+            self.connection.charge_waste(decoding);
         }
+        if let Err(Refusal::BadProof { fault: NoQuorum | WrongRoot }) = cursor {
+            self.connection.junk.charge_junk(JUNK_COST);
+        }
+        self.connection.junk.restored().await;
         cursor
     }
 }

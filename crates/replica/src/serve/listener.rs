@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use host::Listener;
+use host::{Listener, Throttle};
 use tokio::task::JoinSet;
 use wire::stream::is_loopback;
 
@@ -26,6 +26,7 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
     let unsent = Share::new(UNSENT_BYTES_MAX, UNSENT_BYTES_ASSURED);
     let feeds = Share::new(FEEDS_MAX, FEEDS_ASSURED);
     let streams = Share::new(STREAMS_MAX, STREAMS_ASSURED);
+    let junk = Throttle::new(JUNK_CREDIT);
     let (mut open, mut sessions, mut id) = (BTreeMap::new(), JoinSet::new(), 0);
     loop {
         tokio::select! {
@@ -44,7 +45,7 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
                         feeds: feeds.sibling(),
                         streams: streams.sibling(),
                         heard_at: node.now().into(),
-                        suspect_until: 0.into(),
+                        junk: junk.sibling(),
                         metrics: node.metrics.clone(),
                     });
                     open.insert(id, connection.clone());

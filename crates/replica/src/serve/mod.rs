@@ -10,7 +10,6 @@ mod recent;
 mod session;
 mod streams;
 mod subscribers;
-mod waste;
 
 use std::sync::Arc;
 

@@ -18,7 +18,6 @@ use wire::{Refusal, Topic};
 
 use super::deliveries::Deliveries;
 use super::feeds::Opening;
-use super::waste::WasteBudget;
 use super::{FeedNews, Services, streams};
 use crate::connection::{Connection, Reply};
 use crate::lead::Submission;
@@ -76,16 +75,14 @@ struct Session {
     streams: JoinSet<()>,
     by_call: BTreeMap<u64, AbortHandle>,
     deliveries: Deliveries,
-    waste: Arc<WasteBudget>,
 }
 
 impl Session {
     fn new(connection: Arc<Connection>, services: Arc<Services>) -> Self {
         let questions = Arc::new(Semaphore::new(QUESTIONS_MAX));
         let (streams, by_call) = Default::default();
-        let waste = Arc::new(WasteBudget::new(services.node.host.clock.clone()));
-        let deliveries = Deliveries::new(services.clone(), waste.clone());
-        Self { connection, services, questions, streams, by_call, deliveries, waste }
+        let deliveries = Deliveries::new(services.clone(), connection.clone());
+        Self { connection, services, questions, streams, by_call, deliveries }
     }
 
     fn reply(&self, call: u64) -> Reply {
@@ -113,6 +110,7 @@ impl Session {
             self.connection.heard_at.store(arrived_at, Relaxed);
             while let Some(frame) = next {
                 self.connection.outbox.room().await;
+                self.connection.junk.restored().await;
                 self.handle(&frame, arrived_at).await;
                 tokio::task::coop::consume_budget().await;
                 next = frames.buffered()?;
@@ -140,7 +138,7 @@ impl Session {
         let (node, bytes) = (&services.node, frame.len());
         let began = node.now();
         let Some(Call { id, request }) = self.decode(frame) else {
-            return self.waste.make_up_for(node.now() - began).await;
+            return self.connection.charge_waste(node.now() - began);
         };
         let reply = self.reply(id);
         if let Err(refusal) = self.connection.outbox.dialect().check(&request) {
@@ -176,7 +174,7 @@ impl Session {
                 reply.answer(
                     services.notices.post(node, *notice).map(|()| Response::Notices(vec![])),
                 );
-                self.waste.make_up_for(node.now() - began).await;
+                self.connection.charge_waste(node.now() - began);
             }
             Request::Notices { ledger } => {
                 reply.send(Response::Notices(services.notices.read(node, ledger)))

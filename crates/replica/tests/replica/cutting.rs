@@ -1,5 +1,7 @@
 //! What the leader puts in a block, and in what order.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use host::simulated::World;
 use tidewater_replica::Options;
@@ -11,7 +13,7 @@ use crate::notebook::add;
 use crate::{VENUE, alice, pass};
 
 #[tokio::test(start_paused = true)]
-async fn a_signers_commands_stay_in_order_as_suspicion_of_their_connection_begins_and_ends() {
+async fn a_signers_commands_stay_in_order_around_a_forgery_on_their_connection() {
     let group = Group::home().await;
     let connection = group.connect(group.leader().await).await;
     let (mut sent, mut calls) = (vec![], vec![]);
@@ -35,19 +37,83 @@ async fn a_signers_commands_stay_in_order_as_suspicion_of_their_connection_begin
     assert!(commands.map(|signed| signed.command.request).eq(sent), "one overtook another");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_block_takes_commands_by_their_steps_however_short_they_are() {
+/// A venue whose steps each take 10 µs, so that a full block has 100.
+async fn slow_venue() -> Group {
     let venue = Group::start(&World::new(4), VENUE, Options::default()).await;
-    let connection = venue.connect(venue.leader().await).await;
-    let instructions = vec![Instruction::CancelAll { market: None }; INSTRUCTIONS_MAX];
-    let mut requests = vec![];
-    for _ in 0..300 {
-        let trade = Action::Trade { account: None, instructions: instructions.clone() };
-        requests.push(Request::Submit(venue.sign(&alice(), trade).await));
+    venue.seats.iter().for_each(|seat| seat.machine.set_step_time(Duration::from_micros(10)));
+    venue
+}
+
+fn cancels(count: usize) -> Action {
+    Action::Trade {
+        account: None,
+        instructions: vec![Instruction::CancelAll { market: None }; count],
     }
-    join_all(requests.iter().map(|request| connection.call(request)).collect::<Vec<_>>()).await;
+}
+
+fn orders(count: usize) -> Action {
+    let kind = OrderKind::Limit { price: Price(1) };
+    let order = NewOrder::new(MarketId(0), Side::Buy, Size(1), kind);
+    Action::Trade { account: None, instructions: vec![Instruction::Place { order }; count] }
+}
+
+/// Sends every command at once on one connection, and returns the answers.
+async fn send(venue: &Group, commands: impl Iterator<Item = (String, Action)>) -> Vec<Response> {
+    let (connection, mut requests) = (venue.connect(venue.leader().await).await, vec![]);
+    for (signer, action) in commands {
+        requests.push(Request::Submit(venue.sign(&SecretKey::from_phrase(&signer), action).await));
+    }
+    let calls: Vec<_> = requests.iter().map(|request| connection.call(request)).collect();
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_block_holds_a_millisecond_of_work_of_which_one_signers_cancels_get_half() {
+    let venue = slow_venue().await;
+    let instant = Duration::ZERO..Duration::from_micros(1);
+    venue.world.set_delay(instant.clone());
+    venue.seats.iter().for_each(|seat| seat.machine.set_job_delay(instant.clone()));
+    let command = |number: usize| match number % 2 {
+        0 => (format!("one of a crowd {}", number % 100), orders(10)),
+        _ => ("the canceller".to_owned(), cancels(10)),
+    };
+    send(&venue, (0..4_000).map(command)).await;
     let records = venue.records().await;
-    let counts = || records.iter().map(|record| record.block.commands.len());
-    assert_eq!((counts().sum::<usize>(), counts().max()), (300, Some(11)));
-    assert_eq!(records.iter().map(|record| record.block.allowance).max(), Some(512));
+    let blocks = records.iter().map(|record| &record.block).filter(|it| !it.commands.is_empty());
+    let (mut cancelled, mut placed) = (0, 0);
+    for block in blocks.skip(100).take(200) {
+        assert!((9..=11).contains(&block.commands.len()), "{}", block.commands.len());
+        let cancels = block.commands.iter().filter(|it| it.command.action.reduces_risk()).count();
+        (cancelled, placed) = (cancelled + cancels, placed + block.commands.len() - cancels);
+    }
+    assert!(placed >= 900 && placed.abs_diff(cancelled) <= 2, "{cancelled} {placed}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_signer_whose_orders_are_shed_may_still_cancel_and_its_cancel_comes_last() {
+    let venue = slow_venue().await;
+    let actions = std::iter::repeat_n(orders(INSTRUCTIONS_MAX), 2_000).chain([cancels(1)]);
+    let mut answers = send(&venue, actions.map(|action| ("greedy".to_owned(), action))).await;
+    assert!(matches!(answers.pop(), Some(Response::Receipt(_))));
+    assert!(answers.contains(&Response::Refused(Refusal::Overloaded)));
+    let mut commands = venue.records().await.into_iter().flat_map(|record| record.block.commands);
+    assert_eq!(commands.next_back().unwrap().command.action, cancels(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_slow_followers_do_not_hold_the_ledger_to_their_speed_and_three_do() {
+    let mut spans = vec![];
+    for slow in [0, 2, 3] {
+        let venue = slow_venue().await;
+        for seat in &venue.ranks().await[1..][..slow] {
+            venue.seats[*seat].machine.set_step_time(Duration::from_micros(50));
+        }
+        let answers = send(&venue, (0..500).map(|_| ("busy".to_owned(), orders(100)))).await;
+        let stamp = |index: usize| match &answers[index] {
+            Response::Receipt(receipt) => receipt.stamp,
+            other => panic!("{other:?}"),
+        };
+        spans.push(stamp(499).since(stamp(100)).0);
+    }
+    assert!(spans[1] < spans[0] * 11 / 10 && spans[2] > 399 * 4_500, "{spans:?}");
 }

@@ -143,7 +143,7 @@ async fn a_seizure_and_an_order_overtake_a_backlog_of_releases() {
     let seizure = proofs(&venue, HOME, URGENT_LANE, 1).await;
     let leader = home.leader().await;
     let connection = home.connect(leader).await;
-    home.seats[leader].machine.set_job_delay(Span::millis(20).into()..Span::millis(21).into());
+    home.seats[leader].machine.set_step_time(Span(20).into());
     let calls = backlog.into_iter().chain(seizure).map(|it| connection.call(&Request::Deliver(it)));
     futures::future::join_all(calls).await;
     let order = home.run(&alice(), add(alice().public(), 1)).await.block;
@@ -158,21 +158,19 @@ async fn a_seizure_and_an_order_overtake_a_backlog_of_releases() {
     assert!(records.iter().all(|record| record.block.proofs.len() <= 7));
 }
 
-/// The two ledgers, the venue's leader, whose jobs take `job_ms`, and `count` undelivered messages.
-async fn slow_venue_and_backlog(count: u64, job_ms: u64) -> (Group, Group, usize, Vec<Proof>) {
+/// The two ledgers, the venue's leader, whose steps take 10 µs, and `count` undelivered messages.
+async fn slow_venue_and_backlog(count: u64) -> (Group, Group, usize, Vec<Proof>) {
     let (venue, home) = pair().await;
     home.run(&alice(), send_urgent(count)).await;
     let backlog = proofs(&home, VENUE, URGENT_LANE, count).await;
     let leader = venue.leader().await;
-    venue.seats[leader]
-        .machine
-        .set_job_delay(Span::millis(job_ms).into()..Span::millis(job_ms + 1).into());
+    venue.seats[leader].machine.set_step_time(Span(10).into());
     (venue, home, leader, backlog)
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_order_waits_behind_only_a_few_runs_of_a_backlog() {
-    let (venue, _home, leader, backlog) = slow_venue_and_backlog(400_000, 5).await;
+    let (venue, _home, leader, backlog) = slow_venue_and_backlog(400_000).await;
     deliver_at_once(&venue, &backlog).await;
     let (connection, mut waits) = (venue.connect(leader).await, vec![]);
     for _ in 0..5 {
@@ -190,39 +188,33 @@ async fn an_order_waits_behind_only_a_few_runs_of_a_backlog() {
         let ahead = records.iter().filter(|record| wait.contains(&record.number));
         let messages = ahead.flat_map(|it| &it.block.proofs).map(|it| it.run.messages.len());
         let runs = messages.sum::<usize>() / RUN_MESSAGES_MIN;
-        assert!((1..=24).contains(&runs), "{runs} runs");
+        assert!((1..=4).contains(&runs), "{runs} runs");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn orders_give_way_to_a_backlog_that_is_late_but_only_for_three_seconds() {
-    let (venue, _home, leader, backlog) = slow_venue_and_backlog(900_000, 25).await;
+async fn no_order_waits_long_while_a_backlog_drains_at_nearly_full_speed() {
+    let (venue, _home, leader, backlog) = slow_venue_and_backlog(400_000).await;
     let (connection, mut calls) = (venue.connect(leader).await, vec![]);
     let trading = async {
-        for _ in 0..500 {
+        for _ in 0..1_500 {
             let order = Request::Submit(venue.sign(&alice(), add(alice().public(), 1)).await);
-            calls.push(connection.call(&order));
-            pass(10).await;
+            let (call, sent) = (connection.call(&order), tokio::time::Instant::now());
+            calls.push(tokio::spawn(async move { (call.await, sent.elapsed()) }));
+            pass(2).await;
         }
     };
     tokio::join!(deliver_at_once(&venue, &backlog), trading);
-    let answers = futures::future::join_all(calls).await;
-    assert!(answers.iter().all(|it| matches!(it, Some(Response::Receipt(_)))));
-    has_received(&venue, 900_000).await;
+    for call in calls {
+        let (answer, took) = call.await.unwrap();
+        assert!(matches!(answer, Some(Response::Receipt(_))) && took.as_millis() < 100, "{took:?}");
+    }
+    has_received(&venue, 400_000).await;
 
-    // In each second of the drain: whether every block with orders raised the height.
     let records = venue.records().await;
-    let began = records.iter().find(|it| !it.block.proofs.is_empty()).unwrap().block.stamp;
-    let only_in_raises = [1, 2, 3, 4].map(|second| {
-        let with_orders = records.windows(2).filter(|pair| {
-            let block = &pair[1].block;
-            block.stamp.since(began).0 / Span::seconds(1).0 == second && !block.commands.is_empty()
-        });
-        let raises = Vec::from_iter(with_orders.map(|it| it[0].block.height < it[1].block.height));
-        assert!(raises.len() >= 7, "orders were in {} blocks", raises.len());
-        raises.iter().all(|raises| *raises)
-    });
-    assert_eq!(only_in_raises, [true, true, false, false]);
+    let stamps = records.iter().filter(|it| !it.block.proofs.is_empty()).map(|it| it.block.stamp);
+    let drain = stamps.clone().max().unwrap().since(stamps.min().unwrap());
+    assert!(drain < Span::seconds(5), "4 s of work took {drain}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,6 +58,8 @@ impl Notebook {
 }
 
 impl Rules for Notebook {
+    const AWAITS_PROOFS: bool = true;
+
     fn found(deployment: &Deployment, _: LedgerId) -> Self {
         Self { terms: deployment.venue.clone(), counters: BTreeMap::new() }
     }

@@ -1,0 +1,55 @@
+//! What a step of each kind takes to execute on this replica, learned from the blocks that it runs.
+
+use ledger::Work;
+
+use super::Class;
+
+/// Bounds on a step's cost, in microseconds. They are wide of any real one, and only keep a spell of
+/// odd blocks from being remembered for long.
+const COST_MIN: f64 = 0.1;
+const COST_MAX: f64 = 25.0;
+/// A block's own cost is learned as that of this many steps.
+const STEPS_OF_BLOCK: u32 = 16;
+/// What a new leader assumes, in microseconds. It suits a slow machine.
+const FIRST_GUESS: f64 = 4.0;
+/// The weight of the newest block. A change of workload is learned in about ten.
+const GAIN: f64 = 0.25;
+/// A block counts as at most this many times slower than expected. The thread may have been preempted.
+const SURPRISE_MAX: f64 = 2.0;
+
+/// Microseconds for a command's step with the matching that it causes, a proven message, a step of
+/// background work, and a block itself.
+pub struct Costs([f64; 4]);
+
+impl Default for Costs {
+    fn default() -> Self {
+        Self([FIRST_GUESS; 4])
+    }
+}
+
+impl Costs {
+    pub fn of_step(&self, class: Class) -> f64 {
+        let [command, message, background, _] = self.0;
+        match class {
+            Class::Prices | Class::Cancels | Class::Orders => command,
+            Class::Proofs | Class::Backlog => message,
+            Class::Background => background,
+        }
+    }
+
+    /// What a block takes whatever it holds.
+    pub fn of_block(&self) -> f64 {
+        self.0[3] * f64::from(STEPS_OF_BLOCK)
+    }
+
+    /// Blames each kind of step for the error, in proportion to its part in the block.
+    pub fn learn(&mut self, work: &Work, took: u64) {
+        let steps = [work.commands, work.messages, work.background, STEPS_OF_BLOCK].map(f64::from);
+        let expected: f64 = steps.iter().zip(self.0).map(|(steps, cost)| steps * cost).sum();
+        let error = (took as f64 / expected).min(SURPRISE_MAX) - 1.0;
+        for (cost, steps) in self.0.iter_mut().zip(steps) {
+            let learned = *cost * (1.0 + GAIN * error * steps * *cost / expected);
+            *cost = learned.clamp(COST_MIN, COST_MAX);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! The governor against a model of a ledger's queues: a leader, four followers and their threads.
+
+use std::collections::VecDeque;
+
+use host::Random;
+use ledger::Work;
+use strum::VariantArray;
+
+use super::{CLASSES, Class, Demand, Governor, REPORT_EVERY};
+
+const TICK: u64 = 50;
+/// Until then each class comes and goes, as in any real traffic, which tells their costs apart.
+const STEADY: u64 = 1_000_000;
+/// Nothing is counted until costs are learned and the queues have settled.
+const SETTLED: u64 = 2_500_000;
+const END: u64 = 5_000_000;
+/// What a block takes whatever it holds.
+const BLOCK_COST: u64 = 30;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Load {
+    Idle,
+    /// One item every so many microseconds.
+    Light(u64),
+    Endless,
+}
+
+#[derive(Clone, Debug)]
+struct Setup {
+    loads: [Load; CLASSES],
+    /// The microseconds that a command's step, a message and a step of background work really take.
+    costs: [u64; 3],
+    round_trip: u64,
+    /// Each follower's time for a block as a percentage of the leader's, and its distance.
+    followers: [(u64, u64); 4],
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Outcome {
+    /// The leader's time on each class.
+    time: [u64; CLASSES],
+    /// The longest that an item of a light class waited for its block.
+    item_wait: u64,
+    longest_block: u64,
+    /// The longest that a block waited for execution at the leader, and at each follower.
+    block_waits: [u64; 5],
+}
+
+/// A thread of execution. Each block has its commit time, its length and its work.
+#[derive(Default)]
+struct Thread {
+    blocks: VecDeque<(u64, u64, Work)>,
+    free_at: u64,
+}
+
+impl Thread {
+    /// The block that has finished by `now`, if any: its wait, its length and its work.
+    fn finished(&mut self, now: u64) -> Option<(u64, u64, Work)> {
+        let ends = |(at, took, _): &mut (u64, u64, Work)| self.free_at.max(*at) + *took <= now;
+        let (committed_at, took, work) = self.blocks.pop_front_if(ends)?;
+        let began = self.free_at.max(committed_at);
+        self.free_at = began + took;
+        Some((began - committed_at, took, work))
+    }
+}
+
+impl Setup {
+    fn draw(seed: u64) -> Self {
+        let random = Random::from_seed(seed);
+        let load = |class: &Class| match (random.range(0..3), class) {
+            (0, _) | (1, Class::Background | Class::Backlog) => Load::Idle,
+            (1, _) => Load::Light(random.range(3_000..10_000)),
+            _ => Load::Endless,
+        };
+        let mut loads: [Load; CLASSES] = std::array::from_fn(|it| load(&Class::VARIANTS[it]));
+        loads[Class::Orders as usize] = Load::Endless;
+        let round_trip = [500, 3_000, 80_000][random.range(0..3) as usize];
+        let costs = [(); 3].map(|()| random.range(1..10));
+        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4] }
+    }
+
+    /// The steps in one item of `class`, and the microseconds that each takes.
+    fn item(&self, class: Class) -> (u64, u64) {
+        match class {
+            Class::Prices | Class::Cancels | Class::Orders => (1, self.costs[0]),
+            Class::Proofs => (10, self.costs[1]),
+            Class::Backlog => (1_024, self.costs[1]),
+            Class::Background => (1, self.costs[2]),
+        }
+    }
+
+    fn run(&self) -> Outcome {
+        let (mut governor, mut outcome) = (Governor::new(0), Outcome::default());
+        let mut waiting: [VecDeque<u64>; CLASSES] = Default::default();
+        let mut threads: [Thread; 5] = Default::default();
+        let mut commits = VecDeque::new();
+        let mut reports: [(u64, VecDeque<(u64, u64)>); 4] = Default::default();
+        let (random, mut is_on) = (Random::from_seed(0), [true; CLASSES]);
+        for now in (0..END).step_by(TICK as usize) {
+            if now % 10_000 == 0 {
+                is_on = is_on.map(|_| now >= STEADY || random.range(0..2) == 0);
+            }
+            let background = Class::Background as usize;
+            let has_background = is_on[background] && self.loads[background] == Load::Endless;
+            for (load, waiting) in self.loads.iter().zip(&mut waiting) {
+                waiting.extend(matches!(load, Load::Light(gap) if now % gap < TICK).then_some(now));
+            }
+            while commits.pop_front_if(|at| *at <= now).is_some() {
+                governor.committed(now);
+            }
+            for (seat, thread) in threads.iter_mut().enumerate() {
+                while let Some((waited, took, work)) = thread.finished(now) {
+                    let longest = &mut outcome.block_waits[seat];
+                    *longest = if now < SETTLED { 0 } else { waited.max(*longest) };
+                    if seat == 0 {
+                        governor.executed(&work, took, has_background, now);
+                    } else if now - reports[seat - 1].0 >= REPORT_EVERY {
+                        reports[seat - 1].0 = now;
+                        reports[seat - 1].1.push_back((now + self.followers[seat - 1].1, waited));
+                    }
+                }
+            }
+            for (seat, (_, travelling)) in (1..).zip(&mut reports) {
+                while let Some((_, waited)) = travelling.pop_front_if(|(at, _)| *at <= now) {
+                    governor.heard(seat, waited, now);
+                }
+            }
+            let demand = Demand { any: true, hurried: false };
+            if governor.due(demand, now) > Some(now) {
+                continue;
+            }
+            let mut steps = [0; CLASSES];
+            let allowance = governor.cut(demand, now, |class| {
+                is_on[class as usize].then_some(())?;
+                if self.loads[class as usize] != Load::Endless {
+                    let waited = now - waiting[class as usize].pop_front()?;
+                    outcome.item_wait =
+                        if now < SETTLED { 0 } else { outcome.item_wait.max(waited) };
+                }
+                steps[class as usize] += self.item(class).0;
+                Some(self.item(class).0 as usize)
+            });
+            steps[Class::Background as usize] = if has_background { allowance.into() } else { 0 };
+            let time = Class::VARIANTS.iter().map(|it| steps[*it as usize] * self.item(*it).1);
+            let took = BLOCK_COST + time.clone().sum::<u64>();
+            if now >= SETTLED {
+                outcome.time.iter_mut().zip(time).for_each(|(sum, time)| *sum += time);
+                outcome.longest_block = outcome.longest_block.max(took);
+            }
+            let [prices, proofs, backlog, background, cancels, orders] = steps.map(|it| it as u32);
+            let (commands, messages) = (prices + cancels + orders, proofs + backlog);
+            let work = Work { commands, messages, background, ..Work::default() };
+            commits.push_back(now + self.round_trip);
+            for (thread, (percent, distance)) in
+                threads.iter_mut().zip([(100, 0)].into_iter().chain(self.followers))
+            {
+                let committed_at = now + self.round_trip + distance;
+                thread.blocks.push_back((committed_at, took * percent / 100, work.clone()));
+            }
+        }
+        outcome
+    }
+}
+
+impl Outcome {
+    /// The percentage of the leader's thread that went on work.
+    fn busy(&self) -> u64 {
+        100 * self.time.iter().sum::<u64>() / (END - SETTLED)
+    }
+}
+
+fn for_seeds(check: impl Fn(Setup)) {
+    (0..60).map(Setup::draw).for_each(check);
+}
+
+#[test]
+fn a_block_holds_its_time_of_work_and_one_item_more() {
+    for_seeds(|setup| {
+        let waiting = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] != Load::Idle);
+        let largest = waiting.map(|class| setup.item(*class)).map(|(steps, cost)| steps * cost);
+        let bound = (setup.round_trip / 2).clamp(1_000, 4_000) * 5 / 4 + largest.max().unwrap();
+        let outcome = setup.run();
+        assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
+        assert!(outcome.block_waits.iter().all(|wait| *wait <= bound + 1_000), "{outcome:?}");
+    });
+}
+
+#[test]
+fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
+    for_seeds(|setup| {
+        let outcome = setup.run();
+        let busy = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] == Load::Endless);
+        let of_orders = outcome.time[Class::Orders as usize] as f64;
+        for class in busy {
+            let ratio = outcome.time[*class as usize] as f64 / class.weight() / of_orders;
+            assert!((0.85..1.15).contains(&ratio), "{class:?} {ratio} {setup:?} {outcome:?}");
+        }
+        assert!(outcome.busy() >= 85, "{setup:?} {outcome:?}");
+        let bound = 2 * outcome.longest_block;
+        assert!(outcome.item_wait <= bound, "{setup:?} {outcome:?}");
+    });
+}
+
+#[test]
+fn two_followers_that_are_slow_far_or_silent_change_nothing() {
+    for_seeds(|mut setup| {
+        let before = setup.run();
+        setup.followers[0].0 = 300;
+        setup.followers[1] = [(100, 60_000), (100, END)][setup.costs[0] as usize % 2];
+        let after = setup.run();
+        assert!(after.busy() + 1 >= before.busy(), "{setup:?} {before:?} {after:?}");
+    });
+}
+
+#[test]
+fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_short() {
+    for_seeds(|mut setup| {
+        let percent = 110 + 20 * setup.costs[0];
+        setup.followers.iter_mut().for_each(|follower| follower.0 = percent);
+        let outcome = setup.run();
+        let bound = 2 * (REPORT_EVERY + setup.round_trip + outcome.longest_block) * percent / 100;
+        assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
+        assert!(outcome.busy() * percent / 100 >= 80, "{setup:?} {outcome:?}");
+    });
+}
+
+#[test]
+fn a_quorum_that_has_stopped_executing_leaves_every_class_a_share() {
+    for_seeds(|mut setup| {
+        setup.followers.iter_mut().for_each(|follower| follower.0 = 1_000_000_000);
+        let outcome = setup.run();
+        assert!((4..=7).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+        for (load, time) in setup.loads.iter().zip(outcome.time) {
+            assert_eq!(*load == Load::Idle, time == 0, "{setup:?} {outcome:?}");
+        }
+    });
+}
+
+#[test]
+fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a_hurry() {
+    let (relaxed, hurried) =
+        (Demand { any: true, hurried: false }, Demand { any: true, hurried: true });
+    let mut governor = Governor::new(0);
+    assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it, 0)), [None, Some(0)]);
+    assert_eq!(governor.cut(relaxed, 0, |_| None), 234);
+    assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100)), [Some(2_000), Some(1_000)]);
+}
