@@ -9,6 +9,9 @@ use tokio::sync::mpsc;
 use super::{Machine, draw};
 use crate::{Executor, Job, Priority, Threads};
 
+/// A job that skips its thread takes no time, which is a fair model only where steps are this quick.
+const SHORTCUT_STEP_TIME_MAX: Duration = Duration::from_micros(5);
+
 pub(super) struct Tasks(pub(super) Machine);
 
 async fn run(machine: &Machine, job: Job) {
@@ -74,5 +77,6 @@ impl Executor for Serial {
     fn allows_shortcut(&self) -> bool {
         let hardware = &self.1.0;
         draw(&hardware.random, &hardware.job_delay.lock()) < Duration::from_millis(1)
+            && *hardware.step_time.lock() <= SHORTCUT_STEP_TIME_MAX
     }
 }
