@@ -15,7 +15,7 @@ const FIRST_GUESS: f64 = 4.0;
 /// The weight of the newest block. A change of workload is learned in about ten.
 const GAIN: f64 = 0.25;
 /// A block counts as at most this many times slower than expected. The thread may have been preempted.
-const SURPRISE_MAX: f64 = 2.0;
+const SURPRISE_MAX: f64 = 4.0;
 
 /// Microseconds for a command's step with the matching that it causes, a proven message, a step of
 /// background work, and a block itself.
@@ -33,7 +33,9 @@ impl Costs {
         match class {
             Class::Prices | Class::Cancels | Class::Orders => command,
             Class::Proofs | Class::Backlog => message,
-            Class::Background => background,
+            // A search for breaches has very quick steps, and turns without warning into seizures,
+            // which each take about as long as a message.
+            Class::Background => background.max(message / 2.0),
         }
     }
 

@@ -177,7 +177,7 @@ impl Governor {
         (self.last_work, self.was_full) = (work, work >= self.block_time() || room == 0);
         self.blocks.push_back(Cut { work, since: now });
         // A price in this block may make work that nobody knows of yet.
-        let spare = (self.block_time() - work).max(0.0) / self.costs.of_step(Class::Background);
+        let spare = (BLOCK_TIME - work).max(0.0) / self.costs.of_step(Class::Background);
         (allowance + room.min(spare as usize)) as u32
     }
 

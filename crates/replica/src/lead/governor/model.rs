@@ -75,7 +75,9 @@ impl Setup {
         let mut loads: [Load; CLASSES] = std::array::from_fn(|it| load(&Class::VARIANTS[it]));
         loads[Class::Orders as usize] = Load::Endless;
         let round_trip = [500, 3_000, 80_000][random.range(0..3) as usize];
-        let costs = [(); 3].map(|()| random.range(1..10));
+        let mut costs = [(); 3].map(|()| random.range(1..10));
+        // Background work that is quicker than this is overcharged on purpose.
+        costs[2] = costs[2].max(1 + costs[1].max(4) / 2);
         Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4] }
     }
 
@@ -244,4 +246,17 @@ fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a
     assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it, 0)), [None, Some(0)]);
     assert_eq!(governor.cut(relaxed, 0, |_| None), 234);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100)), [Some(2_000), Some(1_000)]);
+}
+
+#[test]
+fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that_follow() {
+    let (mut governor, demand) = (Governor::new(0), Demand::default());
+    let allowances = (0..200).map(|block| {
+        let background = governor.cut(demand, block * 1_000, |_| None);
+        governor.committed(block * 1_000);
+        let work = Work { background, ..Work::default() };
+        governor.executed(&work, u64::from(background) / 4, true, block * 1_000);
+        background
+    });
+    assert!((400..=504).contains(&allowances.max().unwrap()));
 }
