@@ -88,8 +88,8 @@ pub struct Work {
     pub messages: u32,
     /// The resting orders that instructions met or removed, and the claims that releases seized.
     pub matching: u32,
-    /// The signer of each command that caused more than one step of that, with its steps.
-    pub matching_by: Vec<(wire::Key, u32)>,
+    /// Each command that caused more than one step of that, with its steps.
+    pub matching_by: Vec<(wire::Key, wire::RequestId, u32)>,
     /// What nobody sent a command for. The block's allowance limits it.
     pub background: u32,
 }

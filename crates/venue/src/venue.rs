@@ -164,7 +164,7 @@ impl Rules for Venue {
                     let before = self.allowance.matched();
                     let outcome = self.act(context, &command.signer, &command.action);
                     if let steps @ 2.. = self.allowance.matched() - before {
-                        context.work.matching_by.push((command.signer, steps));
+                        context.work.matching_by.push((command.signer, command.request, steps));
                     }
                     outcome
                 }

@@ -12,11 +12,11 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use host::{Pending, Priority};
 use ledger::Gate;
-use wire::{Action, Refusal, Signed, Stamp, Verified};
+use wire::{Action, Key, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::governor::Class;
-use super::senders::{Kind, Sender, Senders, Ticket};
+use super::senders::{Kind, Senders, Ticket};
 use crate::connection::{Connection, Reply};
 use crate::execute::Head;
 use crate::fair;
@@ -88,12 +88,24 @@ impl Intake {
         if let Err(refusal) = gate.check(&call.signed, now).and(signers) {
             return call.reply.refuse(refusal);
         }
+        let mut ticket = Ticket {
+            sender: (call.reply.connection.id, command.signer),
+            kind: if command.action.reduces_risk() { Kind::Cancel } else { Kind::Order },
+            bytes: call.bytes,
+            steps: command.action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
+        };
+        // Anyone can replay old commands from the records. They cannot run, so they wait together,
+        // and never ahead of what their signers send now.
+        if command.deadline < now {
+            (ticket.sender.1, ticket.kind) = (Key([0; 32]), Kind::Order);
+            return self.traders.admit(ticket, call);
+        }
         let is_privileged = match command.action {
             Action::Report { .. } => head.privileged.contains(&command.signer),
             Action::Operate { .. } | Action::Propose { .. } => quorum.is_ok(),
             _ => false,
         };
-        if is_privileged { &mut self.privileged } else { &mut self.traders }.admit(call);
+        if is_privileged { &mut self.privileged } else { &mut self.traders }.admit(ticket, call);
     }
 
     /// Starts as many checks as there is room for.
@@ -122,20 +134,19 @@ impl Intake {
         self.traders.ready.bytes() > 0
     }
 
-    /// The next command of `class`, and its steps.
-    pub fn take(&mut self, class: Class) -> Option<(Ready, usize)> {
-        let (ticket, ready) = match class {
+    /// The next command of `class`.
+    pub fn take(&mut self, class: Class) -> Option<(Ticket, Ready)> {
+        match class {
             Class::Prices => self.privileged.ready.pop(Kind::Order),
             Class::Cancels => self.traders.ready.pop(Kind::Cancel),
             Class::Orders => self.traders.ready.pop(Kind::Order),
             Class::Proofs | Class::Backlog | Class::Background => None,
-        }?;
-        Some((ready, ticket.steps))
+        }
     }
 
-    /// Makes `sender` wait for `steps` that its commands turned out to cause.
-    pub fn charge(&mut self, sender: Sender, steps: usize) {
-        self.traders.ready.charge(sender, steps);
+    /// Makes the sender of a command wait for the `steps` that it turned out to cause.
+    pub fn charge(&mut self, ticket: Ticket, steps: usize) {
+        self.traders.ready.charge(ticket, steps);
     }
 
     /// Everyone who is still waiting.
@@ -168,14 +179,7 @@ impl Pipeline {
         }
     }
 
-    fn admit(&mut self, call: Submission) {
-        let command = &call.signed.command;
-        let ticket = Ticket {
-            sender: (call.reply.connection.id, command.signer),
-            kind: if command.action.reduces_risk() { Kind::Cancel } else { Kind::Order },
-            bytes: call.bytes,
-            steps: command.action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
-        };
+    fn admit(&mut self, ticket: Ticket, call: Submission) {
         if self.has_room(&ticket) {
             self.unchecked.push(ticket, call);
         } else {

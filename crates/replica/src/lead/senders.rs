@@ -2,7 +2,7 @@
 //!
 //! A signer's commands on one connection stay in order, so the signer waits among the cancels or
 //! among the orders by what its oldest command is. A turn pays for one step of work. A signer that
-//! has caused more sits out as many turns, unless nobody else is waiting.
+//! has caused more sits out as many turns of that kind, unless nobody else is waiting for one.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use wire::Key;
 
 /// A connection, and the signer that a command on it claims.
-pub type Sender = (u64, Key);
+type Sender = (u64, Key);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -57,7 +57,7 @@ struct Queue<T> {
     commands: VecDeque<(Ticket, T)>,
     bytes: [usize; 2],
     /// The turns that the signer must sit out.
-    debt: usize,
+    debt: [usize; 2],
 }
 
 impl<T> Default for Senders<T> {
@@ -90,9 +90,9 @@ impl<T> Senders<T> {
         queue.commands.push_back((ticket, command));
     }
 
-    /// Makes `sender` sit out a turn for each of `steps`.
-    pub fn charge(&mut self, sender: Sender, steps: usize) {
-        self.queue_of(sender, Kind::Order).1.debt += steps;
+    /// Makes the sender of a command sit out a turn for each of `steps`.
+    pub fn charge(&mut self, Ticket { sender, kind, .. }: Ticket, steps: usize) {
+        self.queue_of(sender, kind).1.debt[kind as usize] += steps;
     }
 
     /// The next command of `kind` that is its sender's oldest.
@@ -167,7 +167,7 @@ impl<T> Senders<T> {
                 self.turns[kind as usize].push_back(connection);
             }
             turns.push_back(signer);
-            Queue { commands: VecDeque::with_capacity(1), bytes: [0; 2], debt: 0 }
+            Queue { commands: VecDeque::with_capacity(1), bytes: [0; 2], debt: [0; 2] }
         });
         (&mut signers.bytes, queue)
     }
@@ -179,16 +179,17 @@ impl<T> Signers<T> {
         let signer = self.turns[kind as usize].pop_front()?;
         let Entry::Occupied(mut entry) = self.queues.entry(signer) else { return None };
         let queue = entry.get_mut();
-        let taken = queue.commands.pop_front_if(|(it, _)| queue.debt == 0 && it.kind == kind);
+        let debt = &mut queue.debt[kind as usize];
+        let taken = queue.commands.pop_front_if(|(it, _)| *debt == 0 && it.kind == kind);
         if let Some((ticket, _)) = &taken {
-            queue.debt = ticket.steps;
+            *debt = ticket.steps;
             queue.bytes[kind as usize] -= ticket.bytes;
             self.bytes[kind as usize] -= ticket.bytes;
         }
-        queue.debt = queue.debt.saturating_sub(1);
-        match queue.commands.front() {
-            Some((next, _)) => self.turns[next.kind as usize].push_back(signer),
-            None if queue.debt > 0 => self.turns[kind as usize].push_back(signer),
+        *debt = debt.saturating_sub(1);
+        let next = queue.commands.front().map(|(ticket, _)| ticket.kind as usize);
+        match next.or_else(|| queue.debt.iter().position(|debt| *debt > 0)) {
+            Some(kind) => self.turns[kind].push_back(signer),
             None => _ = entry.remove(),
         }
         taken
@@ -237,8 +238,17 @@ mod tests {
         let order = ["Xao3", "Xbo1", "Xbo1", "Xbo1", "Xao1", "Xbo1"];
         assert_eq!(drain(&mut senders, Kind::Order), order);
         let mut senders = queued(&["Xao1", "Xbo1", "Xbo1", "Xbo1"]);
-        senders.charge((b'X'.into(), Key([b'a'; 32])), 1_000);
+        let sender = (b'X'.into(), Key([b'a'; 32]));
+        senders.charge(Ticket { sender, kind: Kind::Order, bytes: 10, steps: 1 }, 1_000);
         assert_eq!(drain(&mut senders, Kind::Order), ["Xbo1", "Xbo1", "Xbo1", "Xao1"]);
+    }
+
+    #[test]
+    fn a_cancel_neither_waits_for_its_signers_debt_on_orders_nor_pays_it() {
+        let mut senders = queued(&["Xao9", "Xac1", "Xao1", "Ybo1", "Ybo1", "Ybo1"]);
+        assert_eq!(senders.pop(Kind::Order).unwrap().1, "Xao9");
+        assert_eq!(drain(&mut senders, Kind::Cancel), ["Xac1"]);
+        assert_eq!(drain(&mut senders, Kind::Order), ["Ybo1", "Ybo1", "Ybo1", "Xao1"]);
     }
 
     #[test]

@@ -10,13 +10,14 @@ use consensus::Seat;
 use ledger::CheckedBlock;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Certificate, Height, Key, LedgerId, Operation, Refusal, Stamp, Version};
+use wire::{Certificate, Height, LedgerId, Operation, Refusal, RequestId, Stamp, Version};
 
 use super::governor::{Class, Demand, Governor};
 use super::inboxes::Inboxes;
 use super::intake::Intake;
 use super::pacing::Pacing;
 use super::proof_checks::ProofChecks;
+use super::senders::Ticket;
 use super::{Inputs, News, RelayCall};
 use crate::connection::Reply;
 use crate::execute::{Executed, Head, Rechecks};
@@ -60,8 +61,8 @@ pub struct Term {
 
 struct Flight {
     replies: Vec<Reply>,
-    /// The signer of each of its commands.
-    signers: Vec<Key>,
+    /// Who sent each of its commands.
+    tickets: Vec<(RequestId, Ticket)>,
     height: Height,
     bytes: usize,
     proposed_at: u64,
@@ -177,7 +178,8 @@ impl Term {
     fn cut(&mut self, now: u64) -> Result<(), consensus::Refusal> {
         let (demand, is_holding) = (self.demand(now), self.is_holding(now));
         self.blocks_cut += 1;
-        let (mut proofs, mut ready, mut oldest) = (vec![], vec![], u64::MAX);
+        let (mut proofs, mut oldest) = (vec![], u64::MAX);
+        let (mut commands, mut replies, mut tickets) = (vec![], vec![], vec![]);
         let allowance = self.governor.cut(demand, now, |class| match class {
             Class::Cancels | Class::Orders if is_holding => None,
             Class::Proofs | Class::Backlog => {
@@ -187,17 +189,17 @@ impl Term {
                 Some(waiting.steps)
             }
             _ => {
-                let (command, steps) = self.intake.take(class)?;
-                oldest = oldest.min(command.checked_at);
-                ready.push(command);
-                Some(steps)
+                let (ticket, ready) = self.intake.take(class)?;
+                oldest = oldest.min(ready.checked_at);
+                tickets.push((ready.command.command().request, ticket));
+                commands.push(Ok(ready.command));
+                replies.push(ready.reply);
+                Some(ticket.steps)
             }
         });
         if oldest <= now {
             self.node.metrics.time(Stage::BlockWait, oldest, now);
         }
-        let signers = ready.iter().map(|it| it.command.command().signer).collect();
-        let (commands, replies) = ready.into_iter().map(|it| (Ok(it.command), it.reply)).unzip();
         if self.pacing.raise_due().is_some_and(|due| due <= now) {
             self.read_wall_clocks(now);
         }
@@ -216,7 +218,7 @@ impl Term {
             commands,
         };
         let bytes = self.rechecks.expect_own(block);
-        let flight = Flight { replies, signers, height, bytes: bytes.len(), proposed_at: now };
+        let flight = Flight { replies, tickets, height, bytes: bytes.len(), proposed_at: now };
         self.flights.push_back(flight);
         self.node.consensus.propose(self.number, bytes)
     }
@@ -264,10 +266,10 @@ impl Term {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
         self.governor.executed(&block.work, block.took, block.head.has_work, self.node.now());
-        for (signer, steps) in &block.work.matching_by {
-            let place = flight.signers.iter().position(|it| it == signer);
-            if let Some(reply) = place.and_then(|place| flight.replies.get(place)) {
-                self.intake.charge((reply.connection.id, *signer), *steps as usize);
+        for (signer, request, steps) in &block.work.matching_by {
+            let is_cause = |(id, it): &&(_, Ticket)| id == request && it.sender.1 == *signer;
+            if let Some((_, ticket)) = flight.tickets.iter().find(is_cause) {
+                self.intake.charge(*ticket, *steps as usize);
             }
         }
         match self.node.require_sound() {

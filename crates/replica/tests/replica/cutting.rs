@@ -117,3 +117,17 @@ async fn two_slow_followers_do_not_hold_the_ledger_to_their_speed_and_three_do()
     }
     assert!(spans[1] < spans[0] * 11 / 10 && spans[2] > 399 * 4_500, "{spans:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_a_signers_expired_commands_does_not_hold_up_its_new_one() {
+    let venue = slow_venue().await;
+    let connection = venue.connect(venue.leader().await).await;
+    let mut old = venue.sign(&alice(), cancels(INSTRUCTIONS_MAX)).await.command;
+    old.deadline = Stamp(1);
+    let old = Request::Submit(old.sign(&alice()));
+    let new = Request::Submit(venue.sign(&alice(), cancels(1)).await);
+    let replays = join_all((0..500).map(|_| connection.call(&old)).collect::<Vec<_>>());
+    tokio::join!(replays, connection.call(&new));
+    let mut commands = venue.records().await.into_iter().flat_map(|record| record.block.commands);
+    assert!(commands.position(|signed| signed.command.action == cancels(1)).unwrap() < 50);
+}

@@ -97,6 +97,8 @@ fn matching_is_bounded_for_an_order_an_account_and_a_block_and_every_order_meets
     let (first, last) = ([1_000, 20, 10], [10, 10, 10]);
     assert_eq!(Vec::from_iter(fills), [first, first, first, first, last, last]);
     assert_eq!(desk.work.matching, 4_180);
+    let charges = Vec::from_iter(desk.work.matching_by.iter().map(|(_, _, steps)| *steps));
+    assert_eq!(charges, [1_030, 1_030, 1_030, 1_030, 30, 30]);
     assert_eq!(desk.order_changes('H'), [OrderChange::MatchLimit; 3]);
     assert_eq!(desk.place('H', market_order(Buy, "5000")).unwrap().1, n("1000"));
 }

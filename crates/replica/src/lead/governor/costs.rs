@@ -8,6 +8,8 @@ use super::Class;
 /// odd blocks from being remembered for long.
 const COST_MIN: f64 = 0.1;
 const COST_MAX: f64 = 25.0;
+/// Commands that are refused take almost no time, but the next ones may each meet ten makers.
+const COMMAND_COST_MIN: f64 = 1.0;
 /// A block's own cost is learned as that of this many steps.
 const STEPS_OF_BLOCK: u32 = 16;
 /// What a new leader assumes, in microseconds. It suits a slow machine.
@@ -31,7 +33,7 @@ impl Costs {
     pub fn of_step(&self, class: Class) -> f64 {
         let [command, message, background, _] = self.0;
         match class {
-            Class::Prices | Class::Cancels | Class::Orders => command,
+            Class::Prices | Class::Cancels | Class::Orders => command.max(COMMAND_COST_MIN),
             Class::Proofs | Class::Backlog => message,
             // A search for breaches has very quick steps, and turns without warning into seizures,
             // which each take about as long as a message.
