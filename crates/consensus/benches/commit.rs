@@ -15,8 +15,8 @@ use futures::future::{self, BoxFuture};
 use host::Host;
 use host::tls::Identity;
 use rustix::time::{ClockId, clock_gettime};
-use tidewater_consensus::{self as consensus, Config, Consensus, Entry, Frozen, Member, Position};
-use tidewater_consensus::{StateMachine, Thawing, Tuning};
+use tidewater_consensus::{self as consensus, Config, Consensus, Cuts, Entry, Member, Saved};
+use tidewater_consensus::{StateMachine, Tuning};
 use tokio::runtime::{Builder, Runtime};
 
 /// Blocks a second, and bytes a block.
@@ -38,17 +38,9 @@ impl StateMachine for Stopwatch {
         future::ready(()).boxed()
     }
 
-    fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        future::ready(nothing()).boxed()
-    }
-
-    fn restore(&mut self, _: Position, _: Thawing) -> BoxFuture<'_, io::Result<()>> {
+    fn restore(&mut self, _: Saved, _: Cuts) -> BoxFuture<'_, io::Result<()>> {
         future::ok(()).boxed()
     }
-}
-
-fn nothing() -> Frozen {
-    Box::new(|_| Ok(()))
 }
 
 fn start(folder: &Path, arrivals: &Sender<(usize, Duration)>) -> Vec<(Runtime, Consensus)> {
@@ -73,7 +65,7 @@ fn start(folder: &Path, arrivals: &Sender<(usize, Duration)>) -> Vec<(Runtime, C
         let threads = std::env::var("THREADS").map_or(1, |threads| threads.parse().unwrap());
         let runtime =
             Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap();
-        runtime.block_on(consensus::found(&Host::real(), &config, nothing())).unwrap();
+        runtime.block_on(consensus::found(&Host::real(), &config, Vec::new())).unwrap();
         let started = Consensus::start(Host::real(), config, Stopwatch(arrivals.clone(), seat));
         let (consensus, _) = runtime.block_on(started).unwrap();
         (runtime, consensus)

@@ -57,12 +57,13 @@ pub struct Tuning {
     /// How long a leader may be silent before it is replaced. Keep it above the round trip between
     /// replicas. A leader whose process dies is replaced at once, because its connections close.
     pub silence: Duration,
-    /// The least log between two snapshots. A large state stretches it to a snapshot's size.
-    pub snapshot_after_bytes: u64,
+    /// The least log that is kept for replicas which fall behind. A large state stretches it to a
+    /// quarter of a snapshot's size.
+    pub log_kept_bytes: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { silence: Duration::from_millis(250), snapshot_after_bytes: 32 << 20 }
+        Self { silence: Duration::from_millis(250), log_kept_bytes: 32 << 20 }
     }
 }

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use host::{Host, Worker};
+use futures::future::try_join_all;
+use host::Host;
 use openraft::EntryPayload;
-use store::Store;
+use store::{Header, Snapshot, Store};
 
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, Layout, NOBODY, Record, SnapshotLabel, decode, encode};
-use crate::{Config, Frozen, Member, Position, StartError, Thawing};
+use crate::{Config, Member, Position, Saved, StartError};
 
 /// The file whose presence is an operator's override.
 const OVERRIDE: &str = "override";
@@ -18,10 +19,10 @@ const OVERRIDE: &str = "override";
 const SEARCH_BYTES: u64 = 8 << 20;
 
 /// Writes a new group's first state into an empty folder. Each of the five founders does this once,
-/// with the same `genesis`, and the group starts when all five have been up together.
+/// with the same `genesis`, a whole cut, and the group starts when all five have been up together.
 ///
 /// It leaves no witness, so a lost folder that is founded again by mistake is just an old disk.
-pub async fn found(host: &Host, config: &Config, genesis: Frozen) -> Result<(), StartError> {
+pub async fn found(host: &Host, config: &Config, genesis: Vec<u8>) -> Result<(), StartError> {
     config.check()?;
     let options = store::Options::default();
     let (store, _) = Store::open_for(host, &config.folder, Some(owner(config)), options).await?;
@@ -35,8 +36,11 @@ pub async fn found(host: &Host, config: &Config, genesis: Frozen) -> Result<(), 
             layout_since: origin,
             layout: Layout::of(&config.members),
         };
-        let draft = write_draft(&store, &host.worker("snapshot", ()), &label, genesis).await?;
-        store.install_snapshot(draft).await?;
+        let header =
+            Header { last: Position::default().stored(), hash: None, meta: encode(&label) };
+        let files = store.clone();
+        let part = host.worker("snapshot", ()).run(move |()| files.write_part(&genesis)).await?;
+        store.install_snapshot(Snapshot::new(header, vec![part])).await?;
         Ok(store.clear_loss().await?)
     };
     let founded = founded.await;
@@ -68,7 +72,7 @@ pub(crate) async fn is_overridden(node: &Node) -> io::Result<bool> {
 
 /// What a folder holds, for looking into a backup.
 pub struct Contents {
-    pub state: Thawing,
+    pub state: Saved,
     /// The entries after that state. The last few may never have committed.
     pub entries: Vec<crate::Entry>,
     /// What was wrong, if the folder had to be cut back to an earlier point.
@@ -83,7 +87,7 @@ pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, S
         let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?.into_iter();
         let entries = stored.map(|it| Entry::try_from(Record::from(it)).map(crate::Entry::from));
         let entries = entries.collect::<io::Result<_>>()?;
-        contents = Some(Contents { state: Box::new(snapshot.reader()), entries, damage });
+        contents = Some(Contents { state: read_snapshot(host, &snapshot).await?, entries, damage });
     }
     store.close().await?;
     Ok(contents)
@@ -159,23 +163,11 @@ pub(crate) async fn drop_superseded_log(store: &Store) -> Result<(), store::Erro
     Ok(())
 }
 
-pub(crate) async fn write_draft(
-    store: &Store,
-    writer: &Worker<()>,
-    label: &SnapshotLabel,
-    state: Frozen,
-) -> io::Result<store::SnapshotDraft> {
-    let (files, last, label) = (store.clone(), label.last.unwrap_or_default(), encode(label));
-    let draft = writer.run(move |()| {
-        let mut file = files.begin_snapshot(last.stored(), label)?;
-        state(&mut file)?;
-        io::Result::Ok(file.finish()?)
-    });
-    draft.await
-}
-
-pub(crate) fn copy_of(snapshot: store::Snapshot) -> Frozen {
-    Box::new(move |copy| io::copy(&mut snapshot.reader(), copy).map(drop))
+/// Reads the parts side by side.
+pub(crate) async fn read_snapshot(host: &Host, snapshot: &Snapshot) -> Result<Saved, store::Error> {
+    let parts = snapshot.parts().iter().cloned();
+    let cuts = try_join_all(parts.map(|part| host.compute(move || part.read()))).await?;
+    Ok(Saved { position: snapshot.last().into(), hash: snapshot.header().hash, cuts })
 }
 
 pub(crate) fn ballot(store: &Store) -> io::Result<Option<Ballot>> {
@@ -189,7 +181,7 @@ pub(crate) fn last(store: &Store) -> Option<Position> {
 
 async fn holders(store: &Store) -> io::Result<BTreeMap<u64, Member>> {
     let Some(snapshot) = store.snapshot() else { return Ok(BTreeMap::new()) };
-    let mut layout = decode::<SnapshotLabel>(snapshot.meta())?.layout;
+    let mut layout = decode::<SnapshotLabel>(&snapshot.header().meta)?.layout;
     let mut next = snapshot.last().index + 1;
     loop {
         let entries = store.read(next..u64::MAX, SEARCH_BYTES).await?;

@@ -22,8 +22,9 @@ pub fn decode_all(bytes: &[u8]) {
         Request::PreVote(candidacy) | Request::Vote(candidacy) => {
             _ = VoteRequest::<Types>::from(candidacy)
         }
-        Request::Transfer { step: TransferStep::Begin(label), .. } => {
-            drop(SnapshotMeta::try_from(label))
+        Request::Transfer { step: TransferStep::Begin(manifest), .. } => {
+            _ = manifest.pieces();
+            drop(decode::<SnapshotLabel>(&manifest.header.meta).and_then(SnapshotMeta::try_from))
         }
         _ => {}
     }
@@ -39,10 +40,13 @@ pub fn examples() -> Vec<Vec<u8>> {
     let payloads = [vec![0], vec![1, 7, 7], encode(&(2u8, &layout))];
     let records = payloads.map(|payload| Record { position, payload: Bytes::from(payload) }).into();
     let label = SnapshotLabel { last, layout_since: last, layout };
+    let header =
+        store::Header { last: position.stored(), hash: Some([7; 32]), meta: encode(&label) };
+    let manifest = store::Snapshot::new(header, Vec::new()).manifest();
     let requests = [
         Request::Append(Append { leader: ballot, previous: last, committed: last, records }),
         Request::Vote(Candidacy { ballot, last, asked_by: Some(ballot) }),
-        Request::Transfer { id: 1, step: TransferStep::Begin(label) },
+        Request::Transfer { id: 1, step: TransferStep::Begin(manifest) },
     ];
     let conflict =
         crate::net::protocol::Appended::Conflict { at: position, hint: Some(vec![position]) };

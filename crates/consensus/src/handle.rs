@@ -49,7 +49,7 @@ impl Consensus {
         let opened = folder::open_own(&host, &config).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);
         let recalled = memo::recall(&host, &config).await?;
-        let (node, channels) = Node::new(host, config, recalled, notes, machine.strained());
+        let (node, channels) = Node::new(host, config, recalled, notes);
         let (orders, pending_orders) = mpsc::unbounded_channel();
         let (readers, pending_readers) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();

@@ -5,7 +5,7 @@
 
 mod compaction;
 mod config;
-mod crosscheck;
+mod cuts;
 mod election;
 mod error;
 mod folder;
@@ -33,7 +33,7 @@ pub use config::{Config, Member, SEATS, Seat, Tuning};
 pub use error::{Refusal, StartError};
 pub use folder::{Contents, found, override_doubt, read_folder, skip_terms};
 pub use handle::{Consensus, Note};
-pub use machine::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
+pub use machine::{Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine};
 pub use memo::RETIRED;
 pub use net::protocol::VERSION;
 pub use status::{Progress, Standing, Status};

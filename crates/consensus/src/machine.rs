@@ -1,12 +1,11 @@
 //! The state machine that committed blocks are delivered to.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use tokio::sync::mpsc;
 
 /// A place in the log. Ordered by term, then index. The founding state is at term 0, index 0.
 #[derive(
@@ -36,45 +35,78 @@ pub struct Entry {
     pub block: Option<Bytes>,
 }
 
-/// A state at one position, which writes itself out. It runs on a thread that may block.
-pub type Frozen = Box<dyn FnOnce(&mut dyn io::Write) -> io::Result<()> + Send>;
+/// The hash of a whole state. Sound replicas have the same one at the same position.
+pub type StateHash = [u8; 32];
 
-/// What a [`Frozen`] wrote. Reading blocks, so it belongs on a worker.
-pub type Thawing = Box<dyn io::Read + Send>;
+/// Bytes that, with the cuts just before them, hold the state after one entry.
+pub struct Cut {
+    pub position: Position,
+    pub hash: StateHash,
+    /// How many earlier cuts it needs, counting those that the state was restored from. A cut that
+    /// needs none is whole.
+    pub needs: usize,
+    pub bytes: Vec<u8>,
+    /// Makes durable whatever is kept about the entries so far, since a restart will not apply them
+    /// again. It is awaited only if this cut becomes the snapshot.
+    pub history: BoxFuture<'static, ()>,
+}
+
+/// Where a state machine puts its cuts. A cut becomes a snapshot only if a peer has cut at the same
+/// position, so the machine must choose its positions from the log alone.
+#[derive(Clone)]
+pub struct Cuts(pub(crate) mpsc::Sender<Cut>);
+
+impl Cuts {
+    /// Room for one cut. There is none while the last one is unfinished or waits for the disk, or
+    /// once the state has been replaced. The machine then passes this position by.
+    pub fn reserve(&self) -> Option<CutSlot> {
+        self.0.clone().try_reserve_owned().ok().map(CutSlot)
+    }
+}
+
+/// See [`Cuts::reserve`].
+pub struct CutSlot(mpsc::OwnedPermit<Cut>);
+
+impl CutSlot {
+    /// It may be called on any thread.
+    pub fn fill(self, cut: Cut) {
+        self.0.send(cut);
+    }
+}
+
+/// The contents of a snapshot.
+pub struct Saved {
+    pub position: Position,
+    /// What a peer's state also hashed to. A founding state has none, nor has a snapshot from
+    /// before there were cuts. Either is one whole cut.
+    pub hash: Option<StateHash>,
+    /// Oldest first.
+    pub cuts: Vec<Vec<u8>>,
+}
 
 /// Receives the log. Calls come one at a time, on the async runtime, so none may block.
 ///
 /// The first call is always [`restore`](Self::restore).
 pub trait StateMachine: Send + Sync + 'static {
     /// Takes committed entries, in order and without gaps. It may return before executing them,
-    /// as long as a later `freeze` or `restore` queues behind them. Waiting here delays only this
+    /// as long as a later `restore` queues behind them. Waiting here delays only this
     /// replica's execution, never its votes or acknowledgements.
     fn apply(&mut self, entries: Vec<Entry>) -> BoxFuture<'_, ()>;
 
-    /// A cheap copy of the state after every entry applied so far.
-    fn freeze(&mut self) -> BoxFuture<'_, Frozen>;
-
-    /// Makes durable whatever is kept about the entries so far, since a restart will not apply them
-    /// again. The state that was just frozen is written once this ends, and entries go on meanwhile.
-    fn save_history(&self) -> BoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
-
-    /// Replaces the whole state with the one frozen at `position`, which may be an earlier one.
+    /// Replaces the whole state with `saved`, which may be an earlier one. Later cuts go to `cuts`.
     ///
-    /// Pass on the reader's errors unchanged: they are how a damaged snapshot is noticed and healed.
-    fn restore(&mut self, position: Position, state: Thawing) -> BoxFuture<'_, io::Result<()>>;
+    /// It must fail with [`io::ErrorKind::InvalidData`] if the cuts do not make a state of that hash.
+    /// The snapshot is then set aside, and another is fetched. Any other error stops the replica.
+    fn restore(&mut self, saved: Saved, cuts: Cuts) -> BoxFuture<'_, io::Result<()>>;
+
+    /// The entries so far may include some that an override or a restore gave up. A `restore` follows,
+    /// and nothing that is kept about them may outlast it.
+    fn disown(&mut self) {}
 
     /// The last index that it could be restored at without a gap in whatever it keeps of its past,
     /// if it keeps anything. A later snapshot is then fetched only if it cannot be done without.
     fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
         Box::pin(async { None })
-    }
-
-    /// Asked for once: a flag that is set while execution has little time to spare. A frozen copy
-    /// would slow it further, so snapshots are put off, for a while.
-    fn strained(&self) -> Arc<AtomicBool> {
-        Arc::default()
     }
 
     /// Asked for once: something to call with each block as it enters this replica's log, so that

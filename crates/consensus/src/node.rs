@@ -2,13 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use host::{Folder, Host, Worker};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
+use crate::cuts::PeerHashes;
 use crate::election::Pulse;
 use crate::memo::Memo;
 use crate::net::Peers;
@@ -24,25 +24,20 @@ pub(crate) struct Node {
     pub role: Arc<Role>,
     pub pulse: Pulse,
     pub notes: mpsc::Sender<Note>,
-    /// Writes this replica's own snapshots.
+    /// Writes this replica's own cuts.
     pub snapshots: Worker<()>,
-    /// Sums up this replica's state, to check its peers' snapshots.
-    pub checksums: Worker<()>,
     /// Reads and writes snapshots that are on their way between replicas.
     pub transfers: Worker<()>,
     /// Has a clone for each snapshot that is being sent.
     pub sending: Arc<()>,
     /// Announces the index of a purge that can wait no longer for the followers behind it.
     pub overdue_purge: watch::Sender<u64>,
-    /// The index of the snapshot that a peer last announced.
-    pub peer_snapshot: AtomicU64,
-    /// See [`StateMachine::strained`](crate::StateMachine::strained).
-    pub strained: Arc<AtomicBool>,
+    pub peer_hashes: PeerHashes,
     /// Reads the counters of the Raft that is running, if one is.
     pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
     /// See [`Consensus::loss`](crate::Consensus::loss).
     pub loss: Mutex<Option<Vec<String>>>,
-    pub rebuild: Notify,
+    pub rebuild: Arc<Notify>,
 }
 
 impl Node {
@@ -52,7 +47,6 @@ impl Node {
         config: Config,
         recalled: Memo,
         notes: mpsc::Sender<Note>,
-        strained: Arc<AtomicBool>,
     ) -> (Arc<Self>, JoinSet<()>) {
         let config = Arc::new(config);
         let roster = Roster::new(config.clone(), recalled);
@@ -64,15 +58,13 @@ impl Node {
             pulse: Pulse::new(&config, host.random.clone()),
             notes,
             snapshots: host.worker("snapshot", ()),
-            checksums: host.worker("checksum", ()),
             transfers: host.worker("transfer", ()),
             sending: Arc::default(),
             overdue_purge: watch::Sender::default(),
-            peer_snapshot: AtomicU64::default(),
-            strained,
+            peer_hashes: PeerHashes::default(),
             progress: Mutex::default(),
             loss: Mutex::default(),
-            rebuild: Notify::new(),
+            rebuild: Arc::default(),
             config,
             host,
         };

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use openraft::raft::{TransferLeaderRequest, VoteResponse};
 use parking_lot::Mutex;
 use store::Store;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::crosscheck::{self, Freezer};
-use crate::net::protocol::{Append, Candidacy, Request, Response};
+use crate::net::protocol::{Append, Candidacy, Request, Response, TransferStep};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
 use crate::rejoin::{self, Report};
@@ -31,7 +31,9 @@ pub(crate) struct Service {
     /// Empty while the replica is in doubt.
     pub raft: OnceLock<Raft>,
     pub began: Instant,
-    pub freezer: Arc<Freezer>,
+    pub offers: shortcut::Offers,
+    /// Set off when the snapshot is found to hold entries that the group has given up.
+    pub given_up: Notify,
     start: u64,
     floor: Mutex<Option<Position>>,
     inbox: transfer::Inbox,
@@ -44,7 +46,8 @@ impl Service {
         Self {
             start: node.host.random.u64(),
             began: Instant::now(),
-            freezer: Arc::default(),
+            offers: shortcut::Offers::default(),
+            given_up: Notify::new(),
             node,
             store,
             raft: OnceLock::new(),
@@ -77,12 +80,16 @@ impl Service {
             }
             (Request::Report, _) => self.report(caller).ok().map(Response::Report),
             (Request::Offer { held }, _) => {
-                shortcut::offer(&self.node, &self.store, held).map(Response::Offer)
+                shortcut::offer(self, caller.seat, held).map(Response::Offer)
             }
             (Request::Piece { last, number }, _) => {
-                shortcut::piece(&self.node, &self.store, last, number).await
+                shortcut::piece(self, caller.seat, last, number).await
             }
-            (Request::Note(_) | Request::Snapshotting(_), _) | (_, None) => None,
+            (Request::Note(_) | Request::Cut { .. }, _) | (_, None) => None,
+            (request, Some(_)) if self.shows_given_up(&request) => {
+                self.given_up.notify_one();
+                None
+            }
             (Request::Append(append), Some(raft)) => self.append(raft, caller, append).await,
             (Request::PreVote(candidacy), Some(raft)) => self.pre_vote(raft, candidacy).await,
             (Request::Vote(candidacy), Some(raft)) => self.vote(raft, candidacy).await,
@@ -99,12 +106,28 @@ impl Service {
             (Request::Floor, Some(raft)) => {
                 timeout(rejoin::PATIENCE, self.commit_floor(raft, caller)).await.ok().flatten()
             }
-            (Request::Checksum { index }, Some(_)) => {
-                crosscheck::checksum(self, caller.seat, index).await.map(Response::Checksum)
-            }
             (Request::ReadIndex, Some(raft)) => reads::confirm(raft).await.map(Response::ReadIndex),
         };
         response.unwrap_or(Response::Declined)
+    }
+
+    /// Whether a leader from after an override or a restore has an entry in a place that this
+    /// replica's snapshot covers. Raft would take the two for the same.
+    fn shows_given_up(&self, request: &Request) -> bool {
+        let replaces = |theirs: Position| {
+            self.store.snapshot().map(|own| own.last()).is_some_and(|own| {
+                theirs.index <= own.index && rejoin::has_skipped(own.term, theirs.term)
+            })
+        };
+        match request {
+            Request::Append(Append { previous, records, .. }) => {
+                records.iter().map(|record| record.position).chain(*previous).any(replaces)
+            }
+            Request::Transfer { step: TransferStep::Begin(manifest), .. } => {
+                replaces(manifest.header.last.into())
+            }
+            _ => false,
+        }
     }
 
     async fn append(&self, raft: &Raft, caller: Caller, append: Append) -> Option<Response> {

@@ -1,51 +1,80 @@
-//! Starts a replica from the newest snapshot in its group, rather than from its own or the leader's.
+//! Starts a replica that is far behind from the newest snapshot in its group.
 //!
-//! Replicas take their snapshots in turn, so the newest is a fraction of an interval old, and
-//! fetching it is much quicker than executing the blocks in between. A snapshot holds only committed
-//! state, so any peer's will do, unless an override or a restore may have given that state up. If
-//! anything goes wrong, Raft brings the replica up to date as usual.
+//! Fetching one is much quicker than executing a long log, and need not wait for the leader to find
+//! out what the replica lacks. A snapshot holds only committed state, so any peer's will do, unless
+//! an override or a restore may have given that state up. If anything goes wrong, Raft brings the
+//! replica up to date as usual.
 
-use std::io::{self, Write};
+use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
-use store::{SnapshotDraft, Store};
+use parking_lot::Mutex;
+use store::{Manifest, Snapshot, Store};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::net::Lane;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
-use crate::raft::{SnapshotLabel, State, decode, encode};
+use crate::raft::State;
+use crate::service::Service;
 use crate::transfer::{WINDOW_PIECES, read_piece};
 use crate::{Position, Seat, folder, rejoin};
 
 /// Fetching a snapshot takes about as long as executing log of its size over this.
-const SIZE_PER_SAVING: u64 = 4;
+pub(crate) const SIZE_PER_SAVING: u64 = 4;
 /// Log is executed at least this fast, in bytes a second, so a slower fetch is given up.
 const EXECUTION_RATE_MIN: f64 = 20e6;
 const FETCH_TIME_MIN: Duration = Duration::from_secs(1);
 /// The pause before asking again a peer that may be starting too.
 const RETRY: Duration = Duration::from_millis(30);
+/// How long an offered snapshot stays on disk for a peer that asks for none of it.
+const OFFER_LIFE: Duration = Duration::from_secs(5);
 
 /// A peer's snapshot that is worth fetching.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Offer {
-    label: SnapshotLabel,
-    pieces: u64,
+    manifest: Manifest,
     /// The last entry that the peer's log no longer holds.
     purged: Option<u64>,
     /// The bytes of log that it saves executing, as far as the peer can tell.
     saving: u64,
 }
 
-fn is_worthwhile(node: &Node, saving: u64, size: u64) -> bool {
-    saving >= size.max(node.config.tuning.snapshot_after_bytes) / SIZE_PER_SAVING
+impl Offer {
+    fn last(&self) -> Position {
+        self.manifest.header.last.into()
+    }
 }
 
-/// This replica's snapshot, for a peer whose own is `held`.
-pub(crate) fn offer(node: &Node, store: &Store, held: Option<Position>) -> Option<Offer> {
+/// The snapshot that each peer was last offered, and when it last asked. Newer ones replace it long
+/// before a fetch ends, so it is held here.
+#[derive(Default)]
+pub(crate) struct Offers(Mutex<BTreeMap<Seat, (Snapshot, Instant)>>);
+
+impl Offers {
+    pub fn expire(&self) {
+        self.0.lock().retain(|_, (_, asked)| asked.elapsed() < OFFER_LIFE);
+    }
+
+    fn renew(&self, seat: Seat, last: Position) -> Option<Snapshot> {
+        let mut offers = self.0.lock();
+        let (file, asked) = offers.get_mut(&seat).filter(|it| it.0.last() == last.stored())?;
+        *asked = Instant::now();
+        Some(file.clone())
+    }
+}
+
+fn is_worthwhile(node: &Node, saving: u64, size: u64) -> bool {
+    saving >= size.max(node.config.tuning.log_kept_bytes) / SIZE_PER_SAVING
+}
+
+/// This replica's snapshot, for the peer in `seat`, whose own is `held`.
+pub(crate) fn offer(service: &Service, seat: Seat, held: Option<Position>) -> Option<Offer> {
+    let (node, store) = (&service.node, &service.store);
     let file = store.snapshot()?;
     let (from, to) = (held.map_or(0, |it| it.index + 1), file.last().index + 1);
     let logged = store.bytes_from(from).saturating_sub(store.bytes_from(to));
@@ -53,31 +82,29 @@ pub(crate) fn offer(node: &Node, store: &Store, held: Option<Position>) -> Optio
     // Without those entries the peer needs some snapshot, whatever it costs.
     let is_needed = from < to && purged >= Some(from);
     let saving = logged + if is_needed { SIZE_PER_SAVING * file.size() } else { 0 };
-    let label = decode(file.meta()).ok()?;
-    is_worthwhile(node, saving, file.size()).then(|| Offer {
-        label,
-        pieces: file.chunks(),
-        purged,
-        saving,
+    is_worthwhile(node, saving, file.size()).then(|| {
+        let manifest = file.manifest();
+        service.offers.0.lock().insert(seat, (file, Instant::now()));
+        Offer { manifest, purged, saving }
     })
 }
 
-/// A piece of the snapshot that ends at `last`, unless a later one has replaced it.
+/// A piece of the snapshot that ends at `last`, which `seat` was offered.
 pub(crate) async fn piece(
-    node: &Node,
-    store: &Store,
+    service: &Service,
+    seat: Seat,
     last: Position,
     number: u64,
 ) -> Option<Response> {
-    let file = store.snapshot().filter(|file| file.last() == last.stored())?;
-    read_piece(node, store, file, number).await.ok().map(Response::Piece)
+    let file = service.offers.renew(seat, last)?;
+    read_piece(&service.node, &service.store, file, number).await.ok().map(Response::Piece)
 }
 
 /// Installs the best offer, if there is one. Raft must not be running.
 pub(crate) async fn take(
     node: &Node,
     store: &Store,
-    state: &State,
+    state: &mut State,
     was_in_doubt: bool,
 ) -> io::Result<()> {
     let own = store.snapshot().map(|file| (Position::from(file.last()), file.size()));
@@ -94,26 +121,25 @@ pub(crate) async fn take(
     let (offers, history_end) =
         join(join_all(node.peers.seats().map(ask)), state.history_end()).await;
     let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
-    let is_of_this_history = |(_, offer): &(Seat, Offer)| {
-        offer.label.last.is_some_and(|last| !rejoin::has_skipped(last.term, term))
-    };
+    let is_of_this_history =
+        |(_, offer): &(Seat, Offer)| !rejoin::has_skipped(offer.last().term, term);
     let mut offers: Vec<_> = offers.into_iter().flatten().filter(is_of_this_history).collect();
     let logged = folder::last(store).map(|last| last.index);
     if let Some(end) = history_end
         && offers.iter().any(|(_, offer)| offer.purged <= logged)
     {
-        offers.retain(|(_, offer)| offer.label.last.is_some_and(|last| last.index <= end));
+        offers.retain(|(_, offer)| offer.last().index <= end);
     }
-    let Some((seat, offer)) = offers.into_iter().max_by_key(|(_, offer)| offer.label.last) else {
+    let Some((seat, offer)) = offers.into_iter().max_by_key(|(_, offer)| offer.last()) else {
         return Ok(());
     };
 
     let patience = Duration::from_secs_f64(offer.saving as f64 / EXECUTION_RATE_MIN);
     let (began, fetching) = (Instant::now(), fetch(node, store, seat, &offer));
-    if let Ok(Some(draft)) = timeout(patience.max(FETCH_TIME_MIN), fetching).await {
+    if let Ok(Some(file)) = timeout(patience.max(FETCH_TIME_MIN), fetching).await {
         // Raft expects no entry from a later term than its vote's.
-        rejoin::enter_term(node, store, draft.snapshot().last().term).await?;
-        let file = store.install_snapshot(draft).await?;
+        rejoin::enter_term(node, store, file.last().term).await?;
+        state.accept(file.clone()).await?;
         folder::drop_superseded_log(store).await?;
         let (index, bytes, took) = (file.last().index, file.size(), began.elapsed());
         tracing::info!(seat, index, bytes, ?took, "fetched a newer snapshot");
@@ -137,15 +163,14 @@ async fn ask_for_offer(
 }
 
 /// A failure of the disk also stops the store, so it need not be told apart here.
-async fn fetch(node: &Node, store: &Store, seat: Seat, offer: &Offer) -> Option<SnapshotDraft> {
-    let (files, last, label) = (store.clone(), offer.label.last?, encode(&offer.label));
-    let mut file =
-        node.transfers.run(move |()| files.begin_snapshot(last.stored(), label)).await.ok()?;
+async fn fetch(node: &Node, store: &Store, seat: Seat, offer: &Offer) -> Option<Snapshot> {
+    let (files, last, manifest) = (store.clone(), offer.last(), offer.manifest.clone());
+    let mut copy = node.transfers.run(move |()| files.begin_copy(manifest)).await.ok()?;
     let ask = |number| node.peers.call(seat, Lane::Snapshot, Request::Piece { last, number });
-    let mut pieces = stream::iter(0..offer.pieces).map(ask).buffered(WINDOW_PIECES);
+    let mut pieces = stream::iter(0..offer.manifest.pieces()).map(ask).buffered(WINDOW_PIECES);
     while let Some(answer) = pieces.next().await {
         let Ok(Response::Piece(bytes)) = answer else { return None };
-        file = node.transfers.run(move |()| file.write_all(&bytes).map(|()| file)).await.ok()?;
+        copy = node.transfers.run(move |()| copy.write_piece(&bytes)).await.ok()??;
     }
-    node.transfers.run(move |()| file.finish()).await.ok()
+    copy.finish()
 }

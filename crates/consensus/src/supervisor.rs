@@ -13,14 +13,15 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cuts::{self, Chain};
 use crate::folder::Opened;
 use crate::memo;
 use crate::node::Node;
-use crate::raft::{self, Log, Network, Raft, SharedMachine, State};
+use crate::raft::{self, Log, Network, Raft, SharedMachine, State, WrongState};
 use crate::rejoin::{self, Floor};
 use crate::service::Service;
 use crate::{Position, Preview, Progress, Standing};
-use crate::{compaction, election, folder, incarnation, leader, net, reads, shortcut};
+use crate::{election, folder, incarnation, leader, net, reads, shortcut};
 
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
 const FLOOR_HEAD_START: Duration = Duration::from_millis(500);
@@ -41,6 +42,8 @@ enum End {
     /// A peer knows that this replica has run from another folder since it ran from this one.
     Superseded,
     Rebuild,
+    /// The snapshot holds entries that an override or a restore gave up.
+    GivenUp,
     Unseated,
     Stop(String),
 }
@@ -56,6 +59,9 @@ impl From<store::Error> for End {
 
 impl From<io::Error> for End {
     fn from(error: io::Error) -> Self {
+        if WrongState::caused(&error) {
+            return Self::Rebuild;
+        }
         error
             .downcast::<store::Error>()
             .map_or_else(|error| Self::Stop(error.to_string()), Self::from)
@@ -76,6 +82,7 @@ impl Supervisor {
                 () = node.roster.unseated() => End::Unseated,
                 error = memo::keep(&node, &store) => error.into(),
                 () = node.rebuild.notified() => End::Rebuild,
+                () = service.given_up.notified() => End::GivenUp,
                 error = store.failed() => error.into(),
                 () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
                 end = self.take_part(&service, standing) => end.unwrap_or_else(End::from),
@@ -108,7 +115,7 @@ impl Supervisor {
         }
         let closed = match end {
             End::Superseded => service.store.close_and_doubt().await,
-            End::Rebuild => service.store.close_and_discard().await,
+            End::Rebuild | End::GivenUp => service.store.close_and_discard().await,
             _ => service.store.close().await,
         };
         let stopped = |error: &dyn ToString| Standing::Stopped { reason: error.to_string() };
@@ -122,6 +129,13 @@ impl Supervisor {
                 );
                 closed.map_err(|error| stopped(&error))?;
             }
+            End::GivenUp => {
+                tracing::warn!(
+                    "the ledger went on without blocks that this replica's snapshot holds"
+                );
+                closed.map_err(|error| stopped(&error))?;
+                self.machine.lock().await.disown();
+            }
             End::Rebuild => closed.map_err(|error| stopped(&error))?,
         }
         folder::open_own(&node.host, &node.config).await.map_err(|error| stopped(&error))
@@ -134,12 +148,12 @@ impl Supervisor {
     ) -> io::Result<End> {
         let (node, store) = (&service.node, &service.store);
         let machine = self.machine.clone().lock_owned().await;
-        let mut state = State::new(
+        let (mut state, chains) = State::new(
             machine,
             store.clone(),
             node.role.clone(),
-            node.snapshots.clone(),
-            service.freezer.clone(),
+            node.host.clone(),
+            node.rebuild.clone(),
         );
         let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
         node.role.reset(Standing::Starting, term);
@@ -153,7 +167,7 @@ impl Supervisor {
             return Ok(End::Superseded);
         }
         // Only with a floor: until then, an empty disk must be seen to be empty.
-        shortcut::take(node, store, &state, was_in_doubt).await?;
+        shortcut::take(node, store, &mut state, was_in_doubt).await?;
         state.restore().await?;
 
         let log =
@@ -167,7 +181,8 @@ impl Supervisor {
         *node.progress.lock() = Some(Box::new(move || progress(&metrics.borrow_watched())));
 
         // These wake rarely, so they share a task, apart from the one that every block wakes.
-        let mut upkeep = AbortOnDropHandle::new(tokio::spawn(upkeep(service.clone(), floor)));
+        let mut upkeep =
+            AbortOnDropHandle::new(tokio::spawn(upkeep(service.clone(), floor, chains)));
         let end = tokio::select! {
             () = node.roster.superseded() => Some(End::Superseded),
             () = leader::carry_out(node, raft, &mut self.orders) => None,
@@ -198,7 +213,11 @@ async fn settle_floor(service: &Service, disk: store::Standing) -> io::Result<Op
     }
 }
 
-async fn upkeep(service: Arc<Service>, floor: Option<Floor>) -> io::Result<End> {
+async fn upkeep(
+    service: Arc<Service>,
+    floor: Option<Floor>,
+    chains: UnboundedReceiver<Chain>,
+) -> io::Result<End> {
     let (node, raft) = (&service.node, service.raft.get().expect("Raft has started"));
     let duties = async {
         tokio::join!(
@@ -206,11 +225,11 @@ async fn upkeep(service: Arc<Service>, floor: Option<Floor>) -> io::Result<End> 
             leader::watch_majority(node, raft),
             leader::yield_while_behind(node, raft),
             leader::record_replacements(node, raft),
-            compaction::run(&service, raft),
         )
     };
     tokio::select! {
         Err(error) = rejoin::catch_up(&service, floor) => Err(error),
+        Err(error) = cuts::keep(&service, raft, chains) => Err(error),
         _ = duties => unreachable!("duties never end"),
         why = halted(raft) => Ok(End::Stop(why)),
     }

@@ -4,18 +4,18 @@
 //! delays a heartbeat or an append, and neither side holds the snapshot in memory.
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use store::Store;
+use store::{Manifest, SnapshotCopy, Store};
 
 use crate::Seat;
 use crate::net::protocol::{Request, Response, TransferStep};
 use crate::net::{Lane, NoAnswer};
 use crate::node::Node;
-use crate::raft::{Ballot, Raft, Snapshot, SnapshotFile, SnapshotLabel, decode, encode};
+use crate::raft::{Ballot, Raft, Snapshot, SnapshotFile, labelled};
 
 /// Pieces sent and not yet written by the receiver.
 pub(crate) const WINDOW_PIECES: usize = 8;
@@ -32,21 +32,19 @@ pub(crate) async fn send(
     let id = node.host.random.u64();
     let call = |step| node.peers.call(seat, Lane::Snapshot, Request::Transfer { id, step });
 
-    done(call(TransferStep::Begin(decode(file.meta()).map_err(|_| NoAnswer)?)).await)?;
+    done(call(TransferStep::Begin(file.manifest())).await)?;
     tracing::info!(seat, index = file.last().index, bytes = file.size(), "sending a snapshot");
-    let (mut size, mut window) = (0, VecDeque::new());
-    for number in 0..file.chunks() {
+    let mut window = VecDeque::new();
+    for number in 0..file.manifest().pieces() {
         let bytes = read_piece(node, store, file.clone(), number).await?;
-        let offset = size;
-        size += bytes.len() as u64;
-        window.push_back(call(TransferStep::Piece { offset, bytes }));
+        window.push_back(call(TransferStep::Piece { number, bytes }));
         if window.len() == WINDOW_PIECES
             && let Some(oldest) = window.pop_front()
         {
             done(oldest.await)?;
         }
     }
-    match call(TransferStep::Install { leader, size }).await? {
+    match call(TransferStep::Install { leader }).await? {
         Response::Installed(ballot) => Ok(ballot),
         _ => Err(NoAnswer),
     }
@@ -59,7 +57,7 @@ pub(crate) async fn read_piece(
     file: store::Snapshot,
     number: u64,
 ) -> Result<Bytes, NoAnswer> {
-    node.transfers.run(move |()| file.read_chunk(number)).await.map_err(|damage| {
+    node.transfers.run(move |()| file.read_piece(number)).await.map_err(|damage| {
         store.fail(damage);
         NoAnswer
     })
@@ -75,9 +73,8 @@ pub(crate) struct Inbox(Arc<Mutex<Option<Arriving>>>);
 
 struct Arriving {
     id: u64,
-    label: SnapshotLabel,
-    file: store::SnapshotWriter,
-    size: u64,
+    copy: SnapshotCopy,
+    pieces: u64,
 }
 
 impl Inbox {
@@ -92,45 +89,39 @@ impl Inbox {
     ) -> io::Result<Option<Response>> {
         let (inbox, store) = (self.clone(), store.clone());
         match step {
-            TransferStep::Begin(label) => {
-                node.transfers.run(move |()| inbox.begin(&store, id, label)).await
+            TransferStep::Begin(manifest) => {
+                node.transfers.run(move |()| inbox.begin(&store, id, manifest)).await
             }
-            TransferStep::Piece { offset, bytes } => {
-                node.transfers.run(move |()| inbox.write(id, offset, &bytes)).await
+            TransferStep::Piece { number, bytes } => {
+                node.transfers.run(move |()| inbox.write(id, number, &bytes)).await
             }
-            TransferStep::Install { leader, size } => {
-                let finished = node.transfers.run(move |()| inbox.finish(id, size)).await?;
-                let Some(snapshot) = finished else { return Ok(None) };
+            TransferStep::Install { leader } => {
+                let finished = node.transfers.run(move |()| inbox.take(id)?.copy.finish()).await;
+                let Some(file) = finished else { return Ok(None) };
+                let snapshot =
+                    Snapshot { meta: labelled(&file)?, snapshot: SnapshotFile::Received(file) };
                 let installed = raft.install_full_snapshot(leader.into(), snapshot).await;
                 Ok(installed.ok().map(|answer| Response::Installed(answer.vote.into())))
             }
         }
     }
 
-    fn begin(&self, store: &Store, id: u64, label: SnapshotLabel) -> io::Result<Option<Response>> {
-        let Some(last) = label.last else { return Ok(None) };
-        let mut slot = self.0.lock();
-        *slot = None;
-        let file = store.begin_snapshot(last.stored(), encode(&label))?;
-        *slot = Some(Arriving { id, label, file, size: 0 });
+    fn begin(&self, store: &Store, id: u64, manifest: Manifest) -> io::Result<Option<Response>> {
+        let copy = store.begin_copy(manifest)?;
+        *self.0.lock() = Some(Arriving { id, copy, pieces: 0 });
         Ok(Some(Response::Done))
     }
 
-    fn write(&self, id: u64, offset: u64, bytes: &[u8]) -> io::Result<Option<Response>> {
-        let Some(mut arriving) = self.take(id, offset) else { return Ok(None) };
-        arriving.file.write_all(bytes)?;
-        arriving.size += bytes.len() as u64;
-        *self.0.lock() = Some(arriving);
+    fn write(&self, id: u64, number: u64, bytes: &[u8]) -> io::Result<Option<Response>> {
+        let Some(arriving) = self.take(id).filter(|it| it.pieces == number) else {
+            return Ok(None);
+        };
+        let Some(copy) = arriving.copy.write_piece(bytes)? else { return Ok(None) };
+        *self.0.lock() = Some(Arriving { id, copy, pieces: number + 1 });
         Ok(Some(Response::Done))
     }
 
-    fn finish(&self, id: u64, size: u64) -> io::Result<Option<Snapshot>> {
-        let Some(Arriving { label, file, .. }) = self.take(id, size) else { return Ok(None) };
-        let snapshot = SnapshotFile::Received(file.finish()?);
-        Ok(Some(Snapshot { meta: label.try_into()?, snapshot }))
-    }
-
-    fn take(&self, id: u64, size: u64) -> Option<Arriving> {
-        self.0.lock().take_if(|arriving| arriving.id == id && arriving.size == size)
+    fn take(&self, id: u64) -> Option<Arriving> {
+        self.0.lock().take_if(|arriving| arriving.id == id)
     }
 }

@@ -25,8 +25,12 @@ pub(crate) fn state_examples() -> Vec<Vec<u8>> {
 }
 
 const SEGMENT_BYTES: usize = 512;
-/// An input is these files, each but the last of [`SEGMENT_BYTES`].
-const FILES: [&str; 3] = ["data/log-000000000001", "data/log-000000000002", "data/snapshot"];
+/// An input is the snapshot's list of parts, of this size, and then the other files.
+const LIST_BYTES: usize = 101;
+/// Each but the last is of [`SEGMENT_BYTES`].
+const FILES: [&str; 3] =
+    ["data/log-000000000001", "data/log-000000000002", "data/snapshot-part-000000000001"];
+const LIST: &str = "data/snapshot";
 
 async fn open(machine: &Machine) -> store::Result<(Store, store::Recovery)> {
     let bytes = SEGMENT_BYTES as u64;
@@ -42,14 +46,15 @@ fn on_a_machine<T>(work: impl AsyncFnOnce(Machine) -> store::Result<T>) -> store
 
 /// Any data folder opens, can be read in full, and is undamaged the second time.
 pub(crate) fn store(bytes: &[u8]) {
-    let files = FILES.iter().zip(bytes.chunks(SEGMENT_BYTES));
+    let (list, bytes) = bytes.split_at(LIST_BYTES.min(bytes.len()));
+    let files = FILES.iter().zip(bytes.chunks(SEGMENT_BYTES)).chain([(&LIST, list)]);
     let image = DiskImage::from_iter(files.map(|(path, bytes)| (path.into(), bytes.to_vec())));
     let outcome = on_a_machine(async |machine| {
         machine.restore_disk(&image);
         let (store, _) = open(&machine).await?;
         let entries = store.read(0..u64::MAX, u64::MAX).await?;
         if let Some(snapshot) = store.snapshot() {
-            snapshot.reader().read_to_end(&mut Vec::new())?;
+            snapshot.parts().iter().try_for_each(|part| part.read().map(drop))?;
         }
         let (store, recovery) = open(&machine).await?;
         assert_eq!((recovery.damage, store.read(0..u64::MAX, u64::MAX).await?), (None, entries));
@@ -66,9 +71,9 @@ pub(crate) fn store_examples() -> Vec<Vec<u8>> {
         let (store, _) = open(&machine).await?;
         store.append(entries(0).collect(), drop);
         store.save_vote(b"vote".to_vec()).await?;
-        let mut snapshot = store.begin_snapshot(id(1), b"meta".to_vec())?;
-        snapshot.write_all(b"state")?;
-        store.install_snapshot(snapshot.finish()?).await?;
+        let header = store::Header { last: id(1), hash: Some([7; 32]), meta: b"meta".to_vec() };
+        let parts = vec![store.write_part(b"state")?];
+        store.install_snapshot(store::Snapshot::new(header, parts)).await?;
         let (store, _) = open(&machine).await?;
         drop((store.purge(id(0)), store.truncate(2)));
         store.append(entries(2).collect(), drop);
@@ -76,7 +81,10 @@ pub(crate) fn store_examples() -> Vec<Vec<u8>> {
         Ok(machine.disk_image())
     });
     let image = image.expect("the simulated disk works");
-    vec![FILES.iter().flat_map(|path| image[Path::new(path)].clone()).collect()]
+    assert_eq!(image[Path::new(LIST)].len(), LIST_BYTES);
+    vec![
+        [&LIST].into_iter().chain(&FILES).flat_map(|path| image[Path::new(path)].clone()).collect(),
+    ]
 }
 
 /// A deployment file that is accepted can be written out again, and founded.

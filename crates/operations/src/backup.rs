@@ -6,7 +6,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
-use std::io::{self, BufReader};
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -25,7 +25,8 @@ const ATTEMPTS: u32 = 3;
 const STATUS_WAIT: Duration = Duration::from_secs(2);
 /// Begins the name of the folder in which a copy is made.
 const STAGING: &str = ".copy-";
-/// Without this file a folder holds no ledger, so a restore moves it into place last.
+/// Without this file a folder holds no ledger, so a restore moves it into place last. Its name
+/// begins those of its parts.
 const SNAPSHOT: &str = "snapshot";
 
 /// A copy of a data folder under a temporary name, and the state that it leads to.
@@ -146,7 +147,8 @@ impl<R: Rules> Copy<R> {
         if let Some(damage) = contents.damage {
             return Err(bad(format!("{damage}; use another replica's copy")));
         }
-        let state = Ledger::<R>::load(&mut BufReader::new(contents.state)).ok();
+        let state =
+            contents.state.cuts.last().and_then(|whole| Ledger::<R>::load(&mut &whole[..]).ok());
         let state = state.filter(|state| (state.gate().deployment, state.gate().ledger) == of);
         let mut state = state.ok_or_else(|| bad("it is of another ledger or deployment".into()))?;
         for entry in contents.entries {
@@ -167,19 +169,32 @@ fn move_files(source: &Path, destination: &Path) -> io::Result<()> {
     })
 }
 
-/// Copies in order of name, which puts the log before the snapshot. So the snapshot is at least as
-/// new as the start of the log.
+/// Copies the log before the snapshot, so the snapshot is at least as new as the log says.
 fn copy_files(source: &Path, destination: &Path) -> io::Result<()> {
-    let mut entries = fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()?;
     // With that mark, whoever restored the copy would leave too soon when replaced in its turn.
-    entries.retain(|entry| entry.file_name() != consensus::RETIRED);
+    copy_some(source, destination, |name| {
+        !name.starts_with(SNAPSHOT) && name != consensus::RETIRED
+    })?;
+    copy_some(source, destination, |name| name.starts_with(SNAPSHOT))
+}
+
+/// Opens the files before it copies any, since a running replica removes one every few seconds.
+fn copy_some(source: &Path, destination: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<()> {
+    let mut entries = fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|entry| wanted(&entry.file_name().to_string_lossy()));
     entries.sort_by_key(fs::DirEntry::file_name);
+    let mut files = Vec::new();
     for entry in entries.iter().filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_file())) {
-        let copy = destination.join(entry.file_name());
-        match fs::copy(entry.path(), &copy) {
+        match File::open(entry.path()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            copied => copied.and_then(|_| File::open(&copy)?.sync_all())?,
+            opened => files.push((entry.file_name(), opened?)),
         }
+    }
+    for (name, mut file) in files {
+        let mut copy = File::create(destination.join(name))?;
+        copy.set_permissions(file.metadata()?.permissions())?;
+        io::copy(&mut file, &mut copy)?;
+        copy.sync_all()?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use consensus::{Member, Tuning};
 use host::tls::Identity;
 use wire::stream::is_loopback;
-use wire::{Deployment, Key, LedgerId, Refusal, ReplicaId, ReplicaInfo, SecretKey};
+use wire::{Deployment, Key, LedgerId, Refusal, ReplicaId, ReplicaInfo, SecretKey, Span};
 
 /// Where a replica finds the secrets that sign checkpoints.
 ///
@@ -52,6 +52,9 @@ pub struct Options {
     pub summaries_bytes_max: Option<u64>,
     /// How many client connections it holds. See [`connections_within`](crate::limits::connections_within).
     pub connections_max: usize,
+    /// How much of the ledger's time passes between snapshots. Replicas compare their snapshots, so
+    /// all five must have the same period.
+    pub snapshot_period: Span,
     pub tuning: Tuning,
 }
 
@@ -63,6 +66,7 @@ impl Default for Options {
             records_bytes_max: 2 << 30,
             summaries_bytes_max: None,
             connections_max: crate::limits::CONNECTIONS_MAX,
+            snapshot_period: Span::seconds(2),
             tuning: Tuning::default(),
         }
     }

@@ -32,7 +32,7 @@ pub enum Subject {
 /// Where a replica's own fingerprints go.
 pub type Sink = Arc<dyn Fn(Fingerprint) + Send + Sync>;
 
-fn starts_period(previous: Stamp, stamp: Stamp, period: Span) -> bool {
+pub fn starts_period(previous: Stamp, stamp: Stamp, period: Span) -> bool {
     previous.0 / period.0 != stamp.0 / period.0
 }
 

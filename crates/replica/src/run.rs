@@ -23,9 +23,9 @@ const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Writes a ledger's first state into an empty folder. Each of its five founders does this once.
 pub async fn found<R: Rules>(host: &Host, config: &Config) -> Result<(), Error> {
-    let genesis = Ledger::<R>::found(&config.deployment, config.ledger)?;
-    let frozen = Box::new(move |mut writer: &mut dyn std::io::Write| genesis.save(&mut writer));
-    Ok(consensus::found(host, &config.for_consensus()?, frozen).await?)
+    let mut genesis = Vec::new();
+    Ledger::<R>::found(&config.deployment, config.ledger)?.save(&mut genesis)?;
+    Ok(consensus::found(host, &config.for_consensus()?, genesis).await?)
 }
 
 /// Runs a replica until `shutdown` completes, and then hands over leadership and frees its folder
@@ -99,7 +99,6 @@ async fn start<R: Rules>(
         head: watch::Sender::new(None),
         replicas: watch::Sender::new(vec![]),
         diverged: Arc::default(),
-        strained: Arc::default(),
         history: archive.clone(),
         metrics: metrics.clone(),
     };

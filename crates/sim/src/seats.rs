@@ -68,7 +68,8 @@ impl Cluster {
     /// With a deployment file that lists this holder, and the present holders of the other seats.
     fn replica_config(&self, seat @ (ledger, replica): Seat, generation: u64) -> replica::Config {
         let mut options = replica::Options { monitoring: false, ..replica::Options::default() };
-        options.tuning.snapshot_after_bytes = self.setup.snapshot_after_bytes;
+        options.snapshot_period = self.setup.snapshot_period;
+        options.tuning.log_kept_bytes = self.setup.log_kept_bytes;
         let (identity, own) = holder(seat, generation);
         let mut deployment = self.logbook.updated(&self.setup.deployment);
         Arc::make_mut(&mut deployment).ledgers[ledger.index()].replicas[replica.index()] = own;

@@ -24,7 +24,8 @@ pub(crate) struct Setup {
     pub(crate) storm: Duration,
     /// The one-way delay of a healthy network.
     pub(crate) delay: Range<Duration>,
-    pub(crate) snapshot_after_bytes: u64,
+    pub(crate) log_kept_bytes: u64,
+    pub(crate) snapshot_period: Span,
     /// Whether links are suspended and repaired, and whether whole ledgers are restored as well.
     pub(crate) has_repairs: bool,
     pub(crate) has_restores: bool,
@@ -56,7 +57,10 @@ impl Setup {
             deployment: Arc::new(deployment),
             storm: Duration::from_millis(random.range(6_000..14_000)),
             delay: Duration::from_micros(100)..Duration::from_millis(*random.pick(&[1, 3, 3, 15])),
-            snapshot_after_bytes: *random.pick(&[2 << 10, 8 << 10, 32 << 10, 32 << 20]),
+            log_kept_bytes: *random.pick(&[2 << 10, 8 << 10, 32 << 10, 32 << 20]),
+            snapshot_period: Span::millis(
+                *Random::from_seed(seed.rotate_left(16)).pick(&[250, 500, 2_000]),
+            ),
             random,
         }
     }

@@ -3,11 +3,10 @@
 //! `cargo bench -p tidewater-store` writes under the system's temporary folder; set `TMPDIR` to
 //! measure another disk.
 
-use std::io::Write;
 use std::time::{Duration, Instant};
 
 use host::Host;
-use tidewater_store::{Entry, LogId, Options, Store};
+use tidewater_store::{Entry, Header, LogId, Options, Snapshot, Store};
 
 const SNAPSHOT_MIB: usize = 1_024;
 
@@ -23,9 +22,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let (snapshotting, last) = (store.clone(), store.last().ok_or("the log is empty")?);
     let snapshot = std::thread::spawn(move || {
-        let mut writer = snapshotting.begin_snapshot(last, Vec::new())?;
-        (0..SNAPSHOT_MIB).try_for_each(|_| writer.write_all(&vec![7; 1 << 20]))?;
-        writer.finish()
+        let part = snapshotting.write_part(&vec![7; SNAPSHOT_MIB << 20]);
+        part.map(|part| Snapshot::new(Header { last, hash: None, meta: Vec::new() }, vec![part]))
     });
     report(
         "16 KiB beside a 1 GiB snapshot",

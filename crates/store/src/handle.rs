@@ -11,11 +11,12 @@ use tokio::sync::oneshot;
 
 use crate::index::Source;
 use crate::janitor::Janitor;
+use crate::part::PartWriter;
 use crate::recover::recover;
 use crate::shared::{Change, Completion, Shared, View};
 use crate::writer::Writer;
 use crate::{
-    Entry, Error, Floor, LogId, Options, Recovery, Result, Snapshot, SnapshotDraft, SnapshotWriter,
+    Entry, Error, Floor, LogId, Manifest, Options, Part, Recovery, Result, Snapshot, SnapshotCopy,
 };
 use crate::{loss, snapshot};
 
@@ -171,21 +172,21 @@ impl Store {
         self.shared.view.lock().snapshot.clone()
     }
 
-    /// Starts a snapshot of the state after entry `last`. Blocks, as does the writer.
-    pub fn begin_snapshot(&self, last: LogId, meta: Vec<u8>) -> Result<SnapshotWriter> {
-        let mut view = self.shared.view.lock();
-        view.drafts_begun += 1;
-        let number = view.drafts_begun;
-        drop(view);
-        SnapshotWriter::create(&self.shared, number, last, meta)
+    /// Writes and syncs a part for snapshots to come. Blocks.
+    pub fn write_part(&self, bytes: &[u8]) -> Result<Part> {
+        self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor)?.fill(bytes))
     }
 
-    /// Durably makes `draft` the store's snapshot, unless the store already has a later one.
-    /// Either way, returns the draft's contents.
-    pub async fn install_snapshot(&self, draft: SnapshotDraft) -> Result<Snapshot> {
-        let (store, contents) = (self.clone(), draft.snapshot().clone());
-        self.janitor.run(move |_| store.shared.guard(|| store.publish(draft))).await?.await?;
-        Ok(contents)
+    /// Starts a copy of another store's snapshot. Blocks.
+    pub fn begin_copy(&self, manifest: Manifest) -> Result<SnapshotCopy> {
+        SnapshotCopy::begin(self.shared.clone(), self.janitor.clone(), manifest)
+    }
+
+    /// Durably makes `snapshot` the store's, unless the store already has a later one. Its parts
+    /// must be this store's.
+    pub async fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
+        let store = self.clone();
+        self.janitor.run(move |_| store.shared.guard(|| store.publish(snapshot))).await?.await
     }
 
     /// Waits until the store has stopped, and says why. The replica should then exit.
@@ -217,7 +218,7 @@ impl Store {
     }
 
     /// Closes, and sets the snapshot aside. The next [`open`](Self::open) is in doubt, and does the
-    /// same with the entries that built on it. The vote stays.
+    /// same with its parts and the entries that built on it. The vote stays.
     pub async fn close_and_discard(&self) -> Result<()> {
         self.close().await?;
         let folder = self.shared.folder.clone();
@@ -229,13 +230,13 @@ impl Store {
         Ok(discarded.await?)
     }
 
-    /// Runs on the janitor's thread, which also pays for freeing the file that is replaced.
-    fn publish(&self, draft: SnapshotDraft) -> Result<Synced> {
-        let (current, last) = (self.snapshot(), draft.snapshot().last());
-        if current.as_ref().is_some_and(|current| current.last().index > last.index) {
+    /// Runs on the janitor's thread, so snapshots are published one at a time.
+    fn publish(&self, snapshot: Snapshot) -> Result<Synced> {
+        let last = snapshot.last();
+        if self.snapshot().is_some_and(|current| current.last().index > last.index) {
             return Ok(self.flush());
         }
-        let snapshot = draft.publish()?;
+        snapshot.publish(&self.shared)?;
         // The log names the snapshot, so that the witness covers it too.
         Ok(self.synced(|view| {
             view.snapshot = Some(snapshot);

@@ -9,16 +9,19 @@
 //! The store knows nothing of Raft's types or of ledgers: votes, entries and snapshots are bytes.
 
 mod batch;
+mod copy;
 mod error;
 mod handle;
 mod index;
 mod janitor;
 mod loss;
+mod part;
 mod recover;
 mod replay;
 mod sealed;
 mod segment;
 mod shared;
+mod single_file;
 mod snapshot;
 mod witness;
 mod writer;
@@ -26,9 +29,11 @@ mod writer;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use copy::SnapshotCopy;
 pub use error::{Error, Result};
 pub use handle::{Store, Synced};
-pub use snapshot::{Snapshot, SnapshotDraft, SnapshotReader, SnapshotWriter};
+pub use part::Part;
+pub use snapshot::{Header, Manifest, Snapshot};
 
 /// An entry's place in the log, ordered by term and then by index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

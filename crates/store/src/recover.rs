@@ -16,10 +16,13 @@ use crate::janitor::{BLANK_PREFIX, Janitor};
 use crate::replay::Replay;
 use crate::segment::{Segment, Used};
 use crate::shared::{Change, Shared, View};
-use crate::snapshot::{self, Snapshot};
+use crate::snapshot::{self, Checked};
 use crate::witness::{Testimony, Witness};
 use crate::writer::Writer;
-use crate::{Doubt, Error, Options, Recovery, Result, Standing, loss};
+use crate::{Doubt, Error, Options, Recovery, Result, Standing, loss, part};
+
+/// Snapshots of versions 1 and 2 were written under this name.
+const DRAFT_PREFIX: &str = "snapshot-draft-";
 
 /// Blocks until the store's first write of this start is synced.
 pub(crate) fn recover(
@@ -55,12 +58,14 @@ pub(crate) fn recover(
     found.tidy(&*folder, recovery.damage.is_some())?;
 
     let mut janitor = Janitor::new(folder.clone(), host.random.clone(), options);
-    let Found { replay: Replay { index, state, mut segments, mark, .. }, snapshot, .. } = found;
+    let Found { replay: Replay { index, state, mut segments, mark, .. }, snapshot, names, .. } =
+        found;
     let segment = janitor.prepare(number, 0)?;
     let offset = segment.start;
     segments.push_back(Used::new(segment));
 
-    let view = View { index, state: state.clone(), snapshot, queue: Vec::new(), drafts_begun: 0 };
+    let last_part = names.iter().filter_map(|name| part::number_in(name)).max().unwrap_or(0);
+    let view = View { index, state: state.clone(), snapshot: None, queue: Vec::new(), last_part };
     let shared = Arc::new(Shared {
         loss: Mutex::new(loss::read(&*folder)?),
         folder,
@@ -71,6 +76,8 @@ pub(crate) fn recover(
         lock: Mutex::new(Some(lock)),
     });
     let (janitor, mark) = (host.worker("log-janitor", janitor), mark.unwrap_or_default());
+    let snapshot = snapshot.map(|checked| checked.adopt(&shared, &janitor)).transpose()?;
+    shared.view.lock().snapshot = snapshot;
     let mut writer = Writer { shared, janitor, witness, segments, offset, mark, state };
     writer.start(first_write)?;
     Ok((writer, recovery))
@@ -80,7 +87,7 @@ pub(crate) fn recover(
 struct Found {
     names: Vec<String>,
     replay: Replay,
-    snapshot: Option<Snapshot>,
+    snapshot: Option<Checked>,
     snapshot_damage: Option<String>,
 }
 
@@ -89,7 +96,7 @@ impl Found {
         let names = folder.list()?;
         let numbers: Vec<u64> = names.iter().filter_map(|name| Segment::number_in(name)).collect();
         let replay = Replay::run(folder, &numbers, testimony.map(|testimony| testimony.mark))?;
-        let (snapshot, snapshot_damage) = match Snapshot::open_and_check(folder) {
+        let (snapshot, snapshot_damage) = match Checked::open(folder) {
             Err(Error::Damaged(damage)) => (None, Some(damage)),
             opened => (opened?, None),
         };
@@ -120,13 +127,13 @@ impl Found {
     }
 
     fn snapshot_reaches(&self, id: Option<crate::LogId>) -> bool {
-        self.snapshot.as_ref().map(|snapshot| snapshot.last().index) >= id.map(|id| id.index)
+        self.snapshot.as_ref().map(|snapshot| snapshot.header.last.index) >= id.map(|id| id.index)
     }
 
     /// Clears away the files that will not be used, newest first, and makes the rest durable.
     fn tidy(&self, folder: &dyn Folder, damaged: bool) -> Result<()> {
         for name in &self.names {
-            if name.starts_with(BLANK_PREFIX) || name.starts_with(snapshot::DRAFT_PREFIX) {
+            if self.is_leftover(name) {
                 folder.remove(name)?;
             }
         }
@@ -143,16 +150,27 @@ impl Found {
         Ok(folder.sync()?)
     }
 
+    /// Whether a file was unfinished or no longer needed when the store last stopped.
+    fn is_leftover(&self, name: &str) -> bool {
+        match part::number_in(name) {
+            Some(number) => self.snapshot.as_ref().is_some_and(|snapshot| !snapshot.lists(number)),
+            None => name.starts_with(BLANK_PREFIX) || name.starts_with(DRAFT_PREFIX),
+        }
+    }
+
     fn is_unusable(&self, name: &str) -> bool {
         match Segment::number_in(name) {
             Some(number) => self.replay.segments.iter().all(|used| used.segment.number != number),
-            None => name == snapshot::NAME && self.snapshot.is_none(),
+            None if name == snapshot::NAME || part::number_in(name).is_some() => {
+                self.snapshot.is_none()
+            }
+            None => false,
         }
     }
 
     /// Gives up the log if it no longer joins up with the snapshot. The vote goes into the new one.
     fn reconcile(&mut self) {
-        let snapshot = self.snapshot.as_ref().map(Snapshot::last);
+        let snapshot = self.snapshot.as_ref().map(|snapshot| snapshot.header.last);
         self.replay.state.snapshot = snapshot;
         if !self.replay.is_whole() || !self.snapshot_reaches(self.replay.state.purged) {
             self.replay.state.purged = snapshot;

@@ -29,7 +29,8 @@ pub(crate) struct View {
     pub(crate) state: State,
     pub(crate) snapshot: Option<Snapshot>,
     pub(crate) queue: Vec<(Change, Completion)>,
-    pub(crate) drafts_begun: u64,
+    /// The highest number that any part of a snapshot has had.
+    pub(crate) last_part: u64,
 }
 
 pub(crate) enum Change {

@@ -8,12 +8,13 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest};
+use store::Manifest;
 
 use crate::incarnation::{Incarnation, Incarnations};
-use crate::raft::{Ballot, Record, SnapshotLabel, Types};
+use crate::raft::{Ballot, Record, Types};
 use crate::rejoin::Report;
 use crate::shortcut::Offer;
-use crate::{Member, Position, SEATS, Seat};
+use crate::{Member, Position, SEATS, Seat, StateHash};
 
 /// Rises with any change to this protocol or to how blocks are executed. Replicas of different
 /// versions would not understand each other, or would reach different states.
@@ -83,8 +84,11 @@ pub(crate) enum Request {
     ReadIndex,
     /// Gets no answer.
     Note(Bytes),
-    /// The sender is taking a snapshot at this index. Gets no answer.
-    Snapshotting(u64),
+    /// The sender's state had this hash after this entry. Gets no answer.
+    Cut {
+        position: Position,
+        hash: StateHash,
+    },
     /// For a [`Response::Offer`] of a snapshot that is much newer than the one `held`.
     Offer {
         held: Option<Position>,
@@ -96,17 +100,13 @@ pub(crate) enum Request {
     },
     /// The sender is rejoining as this incarnation. For a [`Response::Recorded`].
     Record(Incarnation),
-    /// For a [`Response::Checksum`] of the state after this entry, unless that has passed.
-    Checksum {
-        index: u64,
-    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum TransferStep {
-    Begin(SnapshotLabel),
-    Piece { offset: u64, bytes: Bytes },
-    Install { leader: Ballot, size: u64 },
+    Begin(Manifest),
+    Piece { number: u64, bytes: Bytes },
+    Install { leader: Ballot },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -127,7 +127,6 @@ pub(crate) enum Response {
     Offer(Offer),
     Piece(Bytes),
     Recorded(Incarnations),
-    Checksum(u32),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -94,32 +93,34 @@ impl Connection {
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             tokio::select! {
-                            biased;
-                            Some(answer) = answering.next() => {
-                                let mut next = Some(answer);
-                                while let Some((id, response)) = next {
-                                    if let Some(id) = id { self.writer.queue(&encode(&ServerFrame::Answer(id, response))); }
-                                    next = answering.next().now_or_never().flatten();
-                                }
-                            }
-                            _ = keepalive.tick() => {
-                                self.writer.queue(&encode(&ServerFrame::Hello(Box::new(roster.hello()))));
-                            }
-                            frame = self.reader.next() => {
-                                let Some(frame) = frame? else { return Ok(()) };
-                                roster.confirm(caller.seat, self.key)?;
-                                match decode::<(Option<u64>, Request)>(&frame)? {
-                                    (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
-            (_, Request::Snapshotting(index)) => service.node.peer_snapshot.store(index, Relaxed),
-                                    // The first poll hands a request to Raft. If it could be made to yield,
-                                    // a later append might overtake it.
-                                    (id, request) => answering.push(coop::unconstrained(
-                                        service.answer(caller, request).map(move |response| (id, response)),
-                                    )),
-                                }
-                                continue;
-                            }
+                biased;
+                Some(answer) = answering.next() => {
+                    let mut next = Some(answer);
+                    while let Some((id, response)) = next {
+                        if let Some(id) = id { self.writer.queue(&encode(&ServerFrame::Answer(id, response))); }
+                        next = answering.next().now_or_never().flatten();
+                    }
+                }
+                _ = keepalive.tick() => {
+                    self.writer.queue(&encode(&ServerFrame::Hello(Box::new(roster.hello()))));
+                }
+                frame = self.reader.next() => {
+                    let Some(frame) = frame? else { return Ok(()) };
+                    roster.confirm(caller.seat, self.key)?;
+                    match decode::<(Option<u64>, Request)>(&frame)? {
+                        (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
+                        (_, Request::Cut { position, hash }) => {
+                            service.node.peer_hashes.add(caller.seat, position, hash);
                         }
+                        // The first poll hands a request to Raft. If it could be made to yield,
+                        // a later append might overtake it.
+                        (id, request) => answering.push(coop::unconstrained(
+                            service.answer(caller, request).map(move |response| (id, response)),
+                        )),
+                    }
+                    continue;
+                }
+            }
             if self.writer.queued_bytes() > 0 {
                 self.writer.flush().await?;
             }

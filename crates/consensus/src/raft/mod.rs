@@ -17,7 +17,7 @@ use openraft::vote::leader_id_std::CommittedLeaderId;
 pub(crate) use log::Log;
 pub(crate) use network::Network;
 pub(crate) use record::{Ballot, Block, Layout, Record, SnapshotLabel, decode, encode};
-pub(crate) use state::{SharedMachine, SnapshotFile, State};
+pub(crate) use state::{SharedMachine, SnapshotFile, State, WrongState, labelled};
 
 use crate::{Member, Position, Tuning};
 
@@ -67,7 +67,7 @@ pub(crate) fn settings(tuning: &Tuning) -> Arc<openraft::Config> {
         // Only `crate::election` starts one. This timer would fire on every replica at once.
         enable_elect: false,
         enable_leader_restore: Some(false),
-        // Bytes, not entries, bound requests and schedule snapshots and purges.
+        // Bytes, not entries, bound requests and schedule purges. The state machine times snapshots.
         max_payload_entries: 4096,
         snapshot_policy: openraft::SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,

@@ -4,16 +4,17 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
-use host::Worker;
+use host::Host;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use store::Store;
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, watch};
 use tokio::time::Instant;
 
 use super::{LogId, Snapshot, SnapshotLabel, SnapshotMeta, Types, decode};
-use crate::crosscheck::{Copy, Freezer, Written};
+use crate::cuts::Chain;
+use crate::rejoin::has_skipped;
 use crate::role::Role;
 use crate::{Entry, Position, StateMachine, folder};
 
@@ -24,7 +25,18 @@ pub(crate) enum SnapshotFile {
     /// Installed in some store.
     Current(store::Snapshot),
     /// From the leader, complete and synced.
-    Received(store::SnapshotDraft),
+    Received(store::Snapshot),
+}
+
+/// A snapshot passed its checksums, but does not hold the state that was compared.
+#[derive(Debug, thiserror::Error)]
+#[error("the snapshot does not hold the state that its hash names: {0}")]
+pub(crate) struct WrongState(io::Error);
+
+impl WrongState {
+    pub fn caused(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
 }
 
 pub(crate) struct State {
@@ -32,21 +44,27 @@ pub(crate) struct State {
     machine: OwnedMutexGuard<dyn StateMachine>,
     store: Store,
     role: Arc<Role>,
-    writer: Worker<()>,
-    freezer: Arc<Freezer>,
+    host: Host,
+    /// See [`Consensus::rebuild`](crate::Consensus::rebuild).
+    rebuild: Arc<Notify>,
+    chains: mpsc::UnboundedSender<Chain>,
+    /// For the current chain to label its snapshots with.
+    memberships: watch::Sender<Vec<StoredMembershipOf<Types>>>,
     applied: SnapshotMeta,
 }
 
 impl State {
-    /// It must be [restored](Self::restore) before Raft starts.
+    /// It must be [restored](Self::restore) before Raft starts. Each restore begins a chain.
     pub fn new(
         machine: OwnedMutexGuard<dyn StateMachine>,
         store: Store,
         role: Arc<Role>,
-        writer: Worker<()>,
-        freezer: Arc<Freezer>,
-    ) -> Self {
-        Self { machine, store, role, writer, freezer, applied: SnapshotMeta::default() }
+        host: Host,
+        rebuild: Arc<Notify>,
+    ) -> (Self, mpsc::UnboundedReceiver<Chain>) {
+        let (chains, begun) = mpsc::unbounded_channel();
+        let (memberships, applied) = Default::default();
+        (Self { machine, store, role, host, rebuild, chains, memberships, applied }, begun)
     }
 
     /// Restores the machine from the store's snapshot, unless there is none or that has been done.
@@ -58,35 +76,58 @@ impl State {
         }
     }
 
+    /// Installs a peer's snapshot in the store.
+    pub async fn accept(&mut self, file: store::Snapshot) -> io::Result<()> {
+        // With no log between the two, nothing shows whether the old one's entries were given up.
+        if self.store.snapshot().is_some_and(|own| has_skipped(own.last().term, file.last().term)) {
+            self.machine.disown();
+        }
+        Ok(self.store.install_snapshot(file).await?)
+    }
+
     pub async fn history_end(&self) -> Option<u64> {
         self.machine.history_end().await
     }
 
     async fn load(&mut self, file: store::Snapshot) -> io::Result<()> {
-        let began = Instant::now();
-        self.machine.restore(file.last().into(), Box::new(file.reader())).await?;
-        tracing::info!(index = file.last().index, took = ?began.elapsed(), "loaded a snapshot");
-        self.freezer.reach(file.last().index);
-        self.applied = labelled(file)?.meta;
+        let (began, meta) = (Instant::now(), labelled(&file)?);
+        let saved = folder::read_snapshot(&self.host, &file).await;
+        let saved = saved.inspect_err(|damage| self.store.fail(damage.clone()))?;
+        let (read, has_hash) = (began.elapsed(), saved.hash.is_some());
+        self.memberships = watch::Sender::new(vec![meta.last_membership.clone()]);
+        let (chain, cuts) = Chain::new(&file, self.memberships.subscribe());
+        self.machine.restore(saved, cuts).await.map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidData if has_hash => {
+                tracing::error!(%error, "the snapshot is wrong, and must be fetched again");
+                io::Error::other(WrongState(error))
+            }
+            _ => error,
+        })?;
+        let (index, bytes, took) = (file.last().index, file.size(), began.elapsed());
+        tracing::info!(index, bytes, ?read, ?took, "loaded a snapshot");
+        drop(self.chains.send(chain));
+        self.applied = meta;
         Ok(())
-    }
-
-    async fn deliver(&mut self, entries: Vec<Entry>) {
-        if let Some(term) = entries.last().map(|entry| entry.position.term) {
-            self.machine.apply(entries).await;
-            self.role.applied(term);
-        }
-    }
-
-    async fn copy(&mut self) -> Copy {
-        let state = self.machine.freeze().await;
-        Copy { label: (&self.applied).into(), save_history: self.machine.save_history(), state }
     }
 }
 
-fn labelled(file: store::Snapshot) -> io::Result<Snapshot> {
-    let meta = decode::<SnapshotLabel>(file.meta())?.try_into()?;
-    Ok(Snapshot { meta, snapshot: SnapshotFile::Current(file) })
+pub(crate) fn labelled(file: &store::Snapshot) -> io::Result<SnapshotMeta> {
+    decode::<SnapshotLabel>(&file.header().meta)?.try_into()
+}
+
+fn current(store: &Store) -> io::Result<Option<Snapshot>> {
+    let Some(file) = store.snapshot() else { return Ok(None) };
+    Ok(Some(Snapshot { meta: labelled(&file)?, snapshot: SnapshotFile::Current(file) }))
+}
+
+/// Blocks.
+fn copy_into(store: &Store, file: &store::Snapshot) -> io::Result<store::Snapshot> {
+    let manifest = file.manifest();
+    let mut copy = store.begin_copy(manifest.clone())?;
+    for number in 0..manifest.pieces() {
+        copy = copy.write_piece(&file.read_piece(number)?)?.ok_or(io::ErrorKind::InvalidData)?;
+    }
+    Ok(copy.finish().ok_or(io::ErrorKind::InvalidData)?)
 }
 
 impl RaftStateMachine<Types> for State {
@@ -106,72 +147,63 @@ impl RaftStateMachine<Types> for State {
             if let EntryPayload::Membership(members) = &entry.payload {
                 self.applied.last_membership =
                     StoredMembership::new(Some(entry.log_id), members.clone());
+                self.memberships.send_modify(|all| all.push(self.applied.last_membership.clone()));
             }
             self.applied.last_log_id = Some(entry.log_id);
-            let index = entry.log_id.index;
             entries.push(Entry::from(entry));
             if let Some(responder) = responder {
                 responder.send(());
             }
-            for order in self.freezer.reach(index) {
-                self.deliver(std::mem::take(&mut entries)).await;
-                _ = order.send(self.copy().await);
-            }
         }
-        self.deliver(entries).await;
+        if let Some(term) = entries.last().map(|entry| entry.position.term) {
+            self.machine.apply(entries).await;
+            self.role.applied(term);
+        }
         Ok(())
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        let compared = self.freezer.compared.lock().take();
         // `openraft`'s conformance suite asks for snapshots of its own accord, and has no peers.
         #[cfg(test)]
-        let compared = match compared {
-            Some(compared) => Some(compared),
-            None => {
-                let Copy { label, state, .. } = self.copy().await;
-                let draft = folder::write_draft(&self.store, &self.writer, &label, state).await;
-                draft.ok().map(|draft| Written { label, draft })
-            }
-        };
-        Builder { compared, store: self.store.clone() }
+        {
+            let label = SnapshotLabel::from(&self.applied);
+            let (last, meta) = (label.last.unwrap_or_default().stored(), super::encode(&label));
+            let file = store::Snapshot::new(store::Header { last, hash: None, meta }, Vec::new());
+            self.store.install_snapshot(file).await.unwrap();
+        }
+        // Taken here, between installations, so that it is never one that has yet to be restored.
+        Builder(current(&self.store).transpose())
     }
 
-    async fn install_snapshot(
-        &mut self,
-        meta: &SnapshotMeta,
-        file: SnapshotFile,
-    ) -> io::Result<()> {
-        let draft = match file {
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, file: SnapshotFile) -> io::Result<()> {
+        let file = match file {
             SnapshotFile::Current(file) => {
-                let copy = folder::copy_of(file);
-                folder::write_draft(&self.store, &self.writer, &meta.into(), copy).await?
+                let store = self.store.clone();
+                self.host.compute(move || copy_into(&store, &file)).await?
             }
-            SnapshotFile::Received(draft) => draft,
+            SnapshotFile::Received(file) => file,
         };
-        let file = self.store.install_snapshot(draft).await?;
-        self.load(file).await
+        self.accept(file.clone()).await?;
+        let loaded = self.load(file).await;
+        // Raft keeps only the text of an error.
+        if loaded.as_ref().is_err_and(WrongState::caused) {
+            self.rebuild.notify_one();
+        }
+        loaded
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        self.store.snapshot().map(labelled).transpose()
+        current(&self.store)
     }
 }
 
-/// Installs the snapshot that has been written and compared.
-pub(crate) struct Builder {
-    compared: Option<Written>,
-    store: Store,
-}
+/// Shows Raft a snapshot that [`crate::cuts`] has installed.
+pub(crate) struct Builder(Option<io::Result<Snapshot>>);
 
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotFile;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Written { label, draft } =
-            self.compared.take().ok_or_else(|| io::Error::other("no snapshot is ready"))?;
-        let file = self.store.install_snapshot(draft).await?;
-        // Not `file`'s label: a newer snapshot may have arrived, which is not yet restored.
-        Ok(Snapshot { meta: label.try_into()?, snapshot: SnapshotFile::Current(file) })
+        self.0.take().unwrap_or_else(|| Err(io::Error::other("there is no snapshot")))
     }
 }

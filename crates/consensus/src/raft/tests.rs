@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 
 use super::*;
 use crate::role::Role;
-use crate::{Frozen, StateMachine, Thawing, folder};
+use crate::{Cuts, Saved, StateMachine, folder};
 
 struct Stateless;
 
@@ -21,12 +21,7 @@ impl StateMachine for Stateless {
         future::ready(()).boxed()
     }
 
-    fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        future::ready(Box::new(|file: &mut dyn io::Write| file.write_all(b"state")) as Frozen)
-            .boxed()
-    }
-
-    fn restore(&mut self, _: Position, _: Thawing) -> BoxFuture<'_, io::Result<()>> {
+    fn restore(&mut self, _: Saved, _: Cuts) -> BoxFuture<'_, io::Result<()>> {
         future::ok(()).boxed()
     }
 }
@@ -39,13 +34,8 @@ impl StoreBuilder<Types, Log, State> for World {
         let log =
             Log { store: store.clone(), role: role.clone(), preview: Stateless.preview().into() };
         let machine: SharedMachine = Arc::new(Mutex::new(Stateless));
-        let mut state = State::new(
-            machine.lock_owned().await,
-            store,
-            role,
-            host.worker("snapshot", ()),
-            Arc::default(),
-        );
+        let (mut state, _) =
+            State::new(machine.lock_owned().await, store, role, host, Arc::default());
         state.restore().await.unwrap();
         Ok(((), log, state))
     }

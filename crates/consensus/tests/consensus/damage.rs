@@ -4,9 +4,10 @@ use tidewater_consensus::{Seat, Standing, override_doubt, skip_terms};
 
 use crate::group::{ALL, FOLDER, Group, others};
 
-/// Ten blocks on five disks, and no replica running.
+/// Ten blocks in five logs and in no snapshot, and no replica running.
 async fn stopped_group() -> (Group, Vec<String>) {
     let mut group = Group::new(1).await;
+    ALL.into_iter().for_each(|seat| group.replica(seat).list.0.lock().cut_every = u64::MAX);
     let mut blocks = group.blocks(0);
     for number in 0..10 {
         blocks.push(format!("transfer {number}"));

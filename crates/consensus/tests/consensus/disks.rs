@@ -1,12 +1,10 @@
 //! Founding, and coming back with a disk that is old, empty, damaged or failing.
 
-use std::path::Path;
-
 use host::simulated::{DiskFault, DiskImage};
 use tidewater_consensus::{Standing, Tuning, override_doubt, skip_terms};
 use tokio::time::sleep;
 
-use crate::group::{ALL, FOLDER, Group, fill, frequent_snapshots, ms, others};
+use crate::group::{ALL, FOLDER, Group, fill, ms, others, short_log};
 
 #[tokio::test(start_paused = true)]
 async fn empty_disks_never_found_a_group() {
@@ -81,7 +79,7 @@ async fn another_replicas_folder_is_an_old_disk() {
 
 #[tokio::test(start_paused = true)]
 async fn an_old_and_an_empty_disk_rejoin_together_under_a_leader() {
-    let mut group = Group::tuned(4, frequent_snapshots()).await;
+    let mut group = Group::tuned(4, short_log()).await;
     let [a, b, c, ..] = group.cast().await;
     let (term, old, mut blocks) =
         (group.status(a).term, group.machine(b).disk_image(), group.blocks(a));
@@ -94,15 +92,13 @@ async fn an_old_and_an_empty_disk_rejoin_together_under_a_leader() {
 
 #[tokio::test(start_paused = true)]
 async fn restarted_and_wiped_replicas_start_from_the_newest_snapshot_in_the_group() {
-    let tuning = Tuning { snapshot_after_bytes: 3_000_000, ..Tuning::default() };
+    let tuning = Tuning { log_kept_bytes: 3_000_000, ..Tuning::default() };
     let mut group = Group::tuned(16, tuning).await;
-    let mut blocks = group.blocks(0);
-    // Some have taken their turn at a snapshot by now, and some have only the founding's.
+    let ([_, b, stale, ..], mut blocks) = (group.cast().await, group.blocks(0));
+    group.replica(stale).list.0.lock().cut_every = u64::MAX;
     fill(&group, &mut blocks, 125).await;
     sleep(ms(1_000)).await;
-    let sizes = ALL.map(|seat| group.machine(seat).disk_image()[Path::new("data/snapshot")].len());
-    let stalest = *ALL.iter().min_by_key(|seat| sizes[usize::from(**seat)]).unwrap();
-    assert!(sizes[usize::from(stalest)] < 1_000, "{sizes:?}");
+    assert_eq!(group.consensus(stale).progress().snapshot_index, 0);
 
     ALL.into_iter().for_each(|seat| group.kill(seat));
     for seat in ALL {
@@ -114,14 +110,34 @@ async fn restarted_and_wiped_replicas_start_from_the_newest_snapshot_in_the_grou
         assert_eq!(list.restores, 1);
         list.restored
     };
-    let starts = ALL.map(|seat| started_from(&group, seat));
-    assert!(starts.iter().all(|held| *held >= 100), "{starts:?}");
+    let newest = started_from(&group, b);
+    assert!(newest > blocks.len() - 5, "{newest}");
+    assert_eq!(ALL.map(|seat| started_from(&group, seat)), [newest; 5]);
 
-    let [_, b, ..] = group.cast().await;
-    let newest = others(&[b]).into_iter().map(|seat| starts[usize::from(seat)]).max().unwrap();
     group.wipe(b).await;
     group.settle(&blocks).await;
     assert_eq!(started_from(&group, b), newest);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_outlasts_the_snapshot_that_was_offered() {
+    let mut group = Group::tuned(19, short_log()).await;
+    let ([_, b, ..], mut blocks) = (group.cast().await, group.blocks(0));
+    fill(&group, &mut blocks, 200).await;
+    group.machine(b).set_job_delay(ms(30)..ms(30));
+    group.wipe(b).await;
+    while group.replica(b).list.0.lock().restores == 0 {
+        fill(&group, &mut blocks, 1).await;
+    }
+    let fetched = group.replica(b).list.0.lock().restored;
+    assert!(fetched > 195 && fetched + 10 < blocks.len(), "{fetched} of {}", blocks.len());
+
+    group.machine(b).set_job_delay(host::simulated::JOB_DELAY);
+    sleep(ms(5_000)).await;
+    fill(&group, &mut blocks, 15).await;
+    group.settle(&blocks).await;
+    sleep(ms(100)).await;
+    assert_eq!(ALL.map(|seat| group.parts(seat).len()), [crate::list::CUTS_KEPT; 5]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -254,8 +270,40 @@ async fn replicas_that_an_override_went_without_cannot_undo_what_followed_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_whose_snapshot_holds_what_an_override_gave_up_sets_it_aside() {
+    // The new history is shorter, longer, and so much longer that it has been purged.
+    for (lost, after) in [(30, 2), (12, 14), (12, 150), (150, 60)] {
+        let tuning = Tuning { log_kept_bytes: 600_000, ..Tuning::default() };
+        let mut group = Group::tuned(20, tuning).await;
+        let ([a, b, c, d, e], mut blocks) = (group.cast().await, group.blocks(0));
+        [d, e].into_iter().for_each(|seat| group.power_off(seat));
+        group.commit("lost").await;
+        fill(&group, &mut blocks.clone(), lost).await;
+        [a, b, c].into_iter().for_each(|seat| group.kill(seat));
+        group.machine(c).restore_disk(&DiskImage::default());
+        for seat in [c, d, e] {
+            let host = group.start(seat).await;
+            assert!(override_doubt(&host, FOLDER.as_ref()).unwrap());
+        }
+        fill(&group, &mut blocks, after).await;
+
+        for seat in [a, b] {
+            group.start(seat).await;
+        }
+        fill(&group, &mut blocks, 10).await;
+        group.settle(&blocks).await;
+        for seat in [a, b] {
+            assert!(group.replica(seat).list.0.lock().is_disowned, "{lost} lost, {after} after");
+            group.kill(seat);
+            group.start(seat).await;
+        }
+        group.settle(&blocks).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_of_what_an_override_gave_up_is_fetched_by_nobody() {
-    let tuning = Tuning { snapshot_after_bytes: 3_000_000, ..Tuning::default() };
+    let tuning = Tuning { log_kept_bytes: 3_000_000, ..Tuning::default() };
     let mut group = Group::tuned(18, tuning).await;
     let [a, b, c, d, e] = group.cast().await;
     let mut blocks = group.blocks(a);
@@ -278,15 +326,15 @@ async fn a_snapshot_of_what_an_override_gave_up_is_fetched_by_nobody() {
     assert!(held == blocks, "{} blocks, where {} committed", held.len(), blocks.len());
 }
 
-/// Flips a bit in the middle of the file.
+/// Flips a bit in the middle of the oldest part.
 fn damage_snapshot(group: &Group, seat: u8) {
-    let (machine, path) = (group.machine(seat), Path::new(FOLDER).join("snapshot"));
+    let (machine, path) = (group.machine(seat), group.parts(seat).remove(0));
     machine.flip_bit(&path, 8 * (machine.disk_image()[&path].len() as u64 / 2));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_snapshot_is_healed_from_peers() {
-    let mut group = Group::tuned(8, frequent_snapshots()).await;
+    let mut group = Group::tuned(8, short_log()).await;
     let mut blocks = group.blocks(0);
     fill(&group, &mut blocks, 30).await;
     group.kill(2);
@@ -297,7 +345,7 @@ async fn a_damaged_snapshot_is_healed_from_peers() {
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_finds_its_snapshot_damaged_heals_without_a_restart() {
-    let mut group = Group::tuned(9, frequent_snapshots()).await;
+    let mut group = Group::tuned(9, short_log()).await;
     let [a, b, ..] = group.cast().await;
     let mut blocks = group.blocks(a);
     group.kill(b);

@@ -1,80 +1,24 @@
 //! A group of five whose state machine is the list of its blocks.
 
-use std::io::{self, Read};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{self, BoxFuture};
 use host::Host;
 use host::simulated::{DiskImage, Machine, World};
 use host::tls::Identity;
-use parking_lot::Mutex;
-use tidewater_consensus::{self as consensus, Config, Consensus, Entry, Frozen, Member, Note};
-use tidewater_consensus::{Position, Seat, Standing, StateMachine, Status, Thawing, Tuning};
+use tidewater_consensus::{self as consensus, Config, Consensus, Member, Note};
+use tidewater_consensus::{Seat, Standing, Status, Tuning};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
+
+use crate::list::{List, genesis};
 
 pub const ALL: [Seat; 5] = [0, 1, 2, 3, 4];
 pub const FOLDER: &str = "data";
 
 pub fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
-}
-
-/// What one replica has been given.
-#[derive(Default)]
-pub struct Delivered {
-    pub blocks: Vec<String>,
-    pub position: Position,
-    pub restores: u32,
-    /// How many blocks the last restored state held.
-    pub restored: usize,
-    /// Until then it is too busy to take more.
-    pub busy_until: Option<Instant>,
-    pub strained: Arc<AtomicBool>,
-}
-
-#[derive(Clone, Default)]
-pub struct List(pub Arc<Mutex<Delivered>>);
-
-pub fn freeze(blocks: Vec<String>) -> Frozen {
-    Box::new(move |file| borsh::to_writer(file, &blocks))
-}
-
-impl StateMachine for List {
-    fn apply(&mut self, entries: Vec<Entry>) -> BoxFuture<'_, ()> {
-        let mut list = self.0.lock();
-        for entry in entries {
-            assert_eq!(entry.position.index, list.position.index + 1, "a gap in the log");
-            list.position = entry.position;
-            // Trailing spaces take room in the log but not in the state.
-            let text = |block: Bytes| str::from_utf8(block.trim_ascii_end()).unwrap().to_owned();
-            list.blocks.extend(entry.block.map(text));
-        }
-        list.busy_until.map_or(future::ready(()).boxed(), |time| sleep_until(time).boxed())
-    }
-
-    fn strained(&self) -> Arc<AtomicBool> {
-        self.0.lock().strained.clone()
-    }
-
-    fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        future::ready(freeze(self.0.lock().blocks.clone())).boxed()
-    }
-
-    fn restore(&mut self, position: Position, mut state: Thawing) -> BoxFuture<'_, io::Result<()>> {
-        Box::pin(async move {
-            let mut bytes = Vec::new();
-            state.read_to_end(&mut bytes)?;
-            let mut list = self.0.lock();
-            (list.blocks, list.position) = (borsh::from_slice(&bytes)?, position);
-            (list.restores, list.restored) = (list.restores + 1, list.blocks.len());
-            Ok(())
-        })
-    }
 }
 
 pub struct Replica {
@@ -88,6 +32,8 @@ pub struct Group {
     pub machines: Vec<Machine>,
     pub configs: Vec<Config>,
     pub replicas: Vec<Option<Replica>>,
+    /// How many entries pass between the cuts of replicas that start from now on.
+    pub cut_every: u64,
 }
 
 /// The `generation`th holder of `seat`.
@@ -115,6 +61,7 @@ impl Group {
             machines: ALL.map(|seat| world.machine(&format!("replica-{seat}"))).into(),
             configs: ALL.map(config).into(),
             replicas: ALL.map(|_| None).into(),
+            cut_every: 5,
             world,
         }
     }
@@ -141,12 +88,13 @@ impl Group {
 
     pub async fn found(&self, seat: Seat) -> Result<(), consensus::StartError> {
         let config = &self.configs[usize::from(seat)];
-        consensus::found(&self.machine(seat).start(), config, freeze(Vec::new())).await
+        consensus::found(&self.machine(seat).start(), config, genesis()).await
     }
 
     pub async fn start(&mut self, seat: Seat) -> Host {
         let (host, list) = (self.machine(seat).start(), List::default());
         let config = self.configs[usize::from(seat)].clone();
+        list.0.lock().cut_every = self.cut_every;
         let (consensus, notes) =
             Consensus::start(host.clone(), config, list.clone()).await.unwrap();
         self.replicas[usize::from(seat)] = Some(Replica { consensus, notes, list });
@@ -219,6 +167,12 @@ impl Group {
 
     pub fn blocks(&self, seat: Seat) -> Vec<String> {
         self.replica(seat).list.0.lock().blocks.clone()
+    }
+
+    /// The files of its snapshots' parts, oldest first.
+    pub fn parts(&self, seat: Seat) -> Vec<PathBuf> {
+        let paths = self.machine(seat).disk_image().into_keys();
+        paths.filter(|path| path.to_str().unwrap().starts_with("data/snapshot-part-")).collect()
     }
 
     pub fn holds(&self, seat: Seat, block: &str) -> bool {
@@ -297,9 +251,9 @@ pub fn others(seats: &[Seat]) -> Vec<Seat> {
     ALL.into_iter().filter(|seat| !seats.contains(seat)).collect()
 }
 
-/// Settings under which 100 blocks of [`bulky`] make several snapshots.
-pub fn frequent_snapshots() -> Tuning {
-    Tuning { snapshot_after_bytes: 200_000, ..Tuning::default() }
+/// Settings under which 100 blocks of [`bulky`] make several purges.
+pub fn short_log() -> Tuning {
+    Tuning { log_kept_bytes: 200_000, ..Tuning::default() }
 }
 
 /// A block of 30 kB.

@@ -4,7 +4,7 @@ use host::simulated::JOB_DELAY;
 use tidewater_consensus::Seat;
 use tokio::time::sleep;
 
-use crate::group::{Group, frequent_snapshots, ms};
+use crate::group::{Group, ms, short_log};
 
 /// Commits `count` blocks, of which about seven call for a snapshot. The state stays small.
 async fn churn(group: &Group, blocks: &mut Vec<String>, count: u32) {
@@ -36,7 +36,7 @@ async fn assert_purges_go_on(group: &Group, blocks: &mut Vec<String>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_follower_whose_disk_hangs_does_not_stop_the_leader_purging() {
-    let group = Group::tuned(1, frequent_snapshots()).await;
+    let group = Group::tuned(1, short_log()).await;
     let ([leader, hung, ..], mut blocks) = (group.cast().await, group.blocks(0));
     group.machine(hung).set_job_delay(ms(60_000)..ms(60_000));
     assert_purges_go_on(&group, &mut blocks).await;
@@ -48,7 +48,7 @@ async fn a_follower_whose_disk_hangs_does_not_stop_the_leader_purging() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_one_that_has_hung_since_before_the_election() {
-    let group = Group::tuned(2, frequent_snapshots()).await;
+    let group = Group::tuned(2, short_log()).await;
     let ([old, new, hung, ..], mut blocks) = (group.cast().await, group.blocks(0));
     group.machine(hung).set_job_delay(ms(60_000)..ms(60_000));
     churn(&group, &mut blocks, 3).await;
@@ -61,7 +61,7 @@ async fn nor_does_one_that_has_hung_since_before_the_election() {
 
 #[tokio::test(start_paused = true)]
 async fn a_follower_whose_disk_stays_slow_holds_up_no_purge_for_long_and_catches_up() {
-    let group = Group::tuned(3, frequent_snapshots()).await;
+    let group = Group::tuned(3, short_log()).await;
     let ([_, slow, ..], mut blocks) = (group.cast().await, group.blocks(0));
     group.machine(slow).set_job_delay(ms(2_000)..ms(3_000));
     assert_purges_go_on(&group, &mut blocks).await;
@@ -70,7 +70,7 @@ async fn a_follower_whose_disk_stays_slow_holds_up_no_purge_for_long_and_catches
 
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_hangs_for_a_few_snapshots_catches_up_from_the_log() {
-    let group = Group::tuned(4, frequent_snapshots()).await;
+    let group = Group::tuned(4, short_log()).await;
     let ([_, hung, ..], mut blocks) = (group.cast().await, group.blocks(0));
     group.machine(hung).set_job_delay(ms(30_000)..ms(30_000));
     churn(&group, &mut blocks, 40).await;

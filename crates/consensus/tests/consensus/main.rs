@@ -6,6 +6,7 @@ mod disks;
 mod elections;
 mod group;
 mod laggards;
+mod list;
 mod replacing;
 mod replicating;
 mod storms;

@@ -1,13 +1,10 @@
 //! Blocks, reads, notes and snapshots, when little goes wrong.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
-
 use bytes::Bytes;
 use tidewater_consensus::{BLOCK_BYTES_MAX, Note, Refusal};
 use tokio::time::{Instant, sleep};
 
-use crate::group::{ALL, Group, fill, frequent_snapshots, ms, others};
+use crate::group::{ALL, Group, fill, ms, others, short_log};
 
 #[tokio::test(start_paused = true)]
 async fn pipelined_blocks_commit_in_order_within_one_round_trip() {
@@ -93,7 +90,7 @@ async fn a_note_reaches_the_other_four_and_names_its_sender() {
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_was_away_long_is_sent_a_snapshot() {
-    let mut group = Group::tuned(7, frequent_snapshots()).await;
+    let mut group = Group::tuned(7, short_log()).await;
     let [_, away, ..] = group.cast().await;
     let mut blocks = group.blocks(away);
     group.kill(away);
@@ -104,16 +101,15 @@ async fn a_replica_that_was_away_long_is_sent_a_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn snapshots_are_staggered_and_a_restart_begins_from_the_last() {
-    let mut group = Group::tuned(8, frequent_snapshots()).await;
+async fn every_cut_is_a_snapshot_and_a_restart_begins_from_the_last() {
+    let mut group = Group::tuned(8, short_log()).await;
     let mut blocks = group.blocks(0);
     fill(&group, &mut blocks, 100).await;
+    sleep(ms(100)).await;
     let taken = ALL.map(|seat| group.consensus(seat).progress().snapshot_index);
-    assert!(taken.iter().all(|&index| index > 50), "{taken:?}");
-    assert!(
-        taken.iter().all(|at| taken.iter().filter(|&other| other == at).count() < 3),
-        "{taken:?}"
-    );
+    let last = group.consensus(0).progress().last_index;
+    assert_eq!(taken, [last - last % group.cut_every; 5]);
+    assert_eq!(ALL.map(|seat| group.parts(seat).len()), [crate::list::CUTS_KEPT; 5]);
 
     ALL.into_iter().for_each(|seat| group.kill(seat));
     group.start(0).await;
@@ -123,22 +119,6 @@ async fn snapshots_are_staggered_and_a_restart_begins_from_the_last() {
         group.start(seat).await;
     }
     group.settle(&blocks).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_strained_replica_puts_its_snapshots_off_but_not_for_ever() {
-    let group = Group::tuned(8, frequent_snapshots()).await;
-    let [_, strained, other, ..] = group.cast().await;
-    group.replica(strained).list.0.lock().strained.store(true, Relaxed);
-    let (mut blocks, mut taken) = (group.blocks(0), [BTreeSet::new(), BTreeSet::new()]);
-    for _ in 0..250 {
-        fill(&group, &mut blocks, 2).await;
-        for (seat, taken) in [strained, other].into_iter().zip(&mut taken) {
-            taken.insert(group.consensus(seat).progress().snapshot_index);
-        }
-    }
-    let [few, many] = taken.map(|indexes| indexes.len() - 1);
-    assert!(few >= 3 && 3 * few < 2 * many, "{few} against {many}");
 }
 
 #[tokio::test(start_paused = true)]

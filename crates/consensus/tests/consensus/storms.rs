@@ -68,7 +68,7 @@ impl Storm {
 }
 
 async fn storm(seed: u64) -> usize {
-    let tuning = Tuning { snapshot_after_bytes: 200, ..Tuning::default() };
+    let tuning = Tuning { log_kept_bytes: 200, ..Tuning::default() };
     let mut storm = Storm {
         group: Group::tuned(seed, tuning).await,
         random: Random::from_seed(seed),

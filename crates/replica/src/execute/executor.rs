@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use consensus::Position;
+use consensus::{Cuts, Position};
 use host::{Clock, Host};
 use ledger::{CheckedBlock, Ledger, Rules};
 use tokio::sync::OwnedSemaphorePermit;
 use wire::{Deployment, Event, Key, LedgerId, Query, View};
 
 use super::agreement::require_agreement;
+use super::cuts::Cutter;
 use super::exports::Awaited;
-use super::strain::Strain;
 use super::{Executed, Head, Outputs, Progress};
 use crate::Config;
 use crate::fingerprint::StateHasher;
@@ -34,7 +34,7 @@ pub struct Executor<R> {
     state: Option<State<R>>,
     outputs: Outputs,
     hasher: StateHasher,
-    strain: Strain,
+    cutter: Cutter,
     pub exports: Awaited,
     /// For planted bugs only: the state after the log's last entry, committed or not.
     ahead: Option<State<R>>,
@@ -54,7 +54,7 @@ impl<R: Rules> Executor<R> {
             file: (config.deployment.clone(), config.ledger),
             state: None,
             hasher: StateHasher::new(host, Arc::new(move |hash| publish(Progress::Hashed(hash)))),
-            strain: Strain::new(outputs.strained.clone(), host.clock.boot_micros()),
+            cutter: Cutter::new(host, config.options.snapshot_period, outputs.history.clone()),
             outputs,
             exports: Awaited::default(),
             ahead: None,
@@ -65,7 +65,7 @@ impl<R: Rules> Executor<R> {
         self.state.as_ref().map(|state| &state.ledger)
     }
 
-    pub fn restore(&mut self, position: Position, ledger: Ledger<R>) -> io::Result<()> {
+    pub fn restore(&mut self, position: Position, ledger: Ledger<R>, cuts: Cuts) -> io::Result<()> {
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let outputs = &self.outputs;
         outputs.history.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
@@ -75,6 +75,7 @@ impl<R: Rules> Executor<R> {
         outputs.head.send_replace(Some(state.head(position, 0)));
         outputs.diverged.store(false, Relaxed);
         self.state = Some(state);
+        self.cutter.restart(cuts);
         Ok(())
     }
 
@@ -104,7 +105,7 @@ impl<R: Rules> Executor<R> {
         metrics.commands.inc_by(block.commands.len() as u64);
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
-        self.strain.executed(executed.took, executed.head.executed_at);
+        self.cutter.after_block(previous, position, &state.ledger);
         self.exports.after_block(previous, &state.ledger);
         self.hasher.after_block(previous, &state.ledger);
     }

@@ -1,10 +1,10 @@
 //! A ledger as replication sees it: committed entries in, snapshots in and out.
 
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use consensus::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
+use consensus::{Cuts, Entry, Preview, Saved, StateMachine};
 use futures::future::BoxFuture;
 use host::{Host, Pending, Worker};
 use ledger::{Ledger, Rules};
@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use wire::{BlockInfo, Query, Refusal, View};
 
 use super::executor::{Committed, Executor};
-use super::{Outputs, Progress, Rechecks};
+use super::{Outputs, Progress, Rechecks, cuts};
 use crate::Config;
 
 /// Committed blocks that have not yet been executed, signed, fed and recorded.
@@ -22,7 +22,6 @@ const UNFINISHED_BYTES_MAX: usize = 32 << 20;
 const BLOCK_OVERHEAD_BYTES: usize = 4 << 10;
 /// How many committed blocks are checked ahead of the one that is next to execute.
 const BLOCKS_CHECKED_AHEAD: usize = 16;
-const BUFFER_BYTES: usize = 256 << 10;
 
 pub struct Machine<R> {
     host: Host,
@@ -116,37 +115,16 @@ impl<R: Rules> StateMachine for Machine<R> {
         })
     }
 
-    fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        let copy = self.executor.run(|it| it.ledger().map(Ledger::freeze));
-        Box::pin(async move {
-            let ledger = copy.await.expect("a state is restored first");
-            Box::new(move |writer: &mut dyn Write| {
-                let mut writer = io::BufWriter::with_capacity(BUFFER_BYTES, writer);
-                ledger.save(&mut writer)?;
-                writer.flush()
-            }) as Frozen
-        })
+    fn restore(&mut self, saved: Saved, sink: Cuts) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(self.executor.run(move |it| it.restore(saved.position, cuts::load(&saved)?, sink)))
     }
 
-    fn save_history(&self) -> BoxFuture<'static, ()> {
-        Box::pin(self.outputs.history.clone().save())
-    }
-
-    fn restore(&mut self, position: Position, state: Thawing) -> BoxFuture<'_, io::Result<()>> {
-        Box::pin(self.executor.run(move |executor| {
-            let mut reader = io::BufReader::with_capacity(BUFFER_BYTES, state);
-            let ledger = Ledger::load(&mut reader)?;
-            io::copy(&mut reader, &mut io::sink())?;
-            executor.restore(position, ledger)
-        }))
+    fn disown(&mut self) {
+        self.outputs.diverged.store(true, Relaxed);
     }
 
     fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
         Box::pin(self.outputs.history.last_on_disk())
-    }
-
-    fn strained(&self) -> Arc<AtomicBool> {
-        self.outputs.strained.clone()
     }
 
     fn preview(&self) -> Preview {

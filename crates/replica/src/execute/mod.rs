@@ -1,11 +1,11 @@
 //! From a committed entry to what it did.
 
 mod agreement;
+mod cuts;
 mod executor;
 mod exports;
 mod machine;
 mod recheck;
-mod strain;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -115,7 +115,6 @@ pub struct Outputs {
     pub head: watch::Sender<Option<Head>>,
     pub replicas: watch::Sender<Vec<ReplicaInfo>>,
     pub diverged: Arc<AtomicBool>,
-    pub strained: Arc<AtomicBool>,
     pub history: Arc<dyn History>,
     pub metrics: Arc<Metrics>,
 }

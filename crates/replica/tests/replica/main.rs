@@ -40,3 +40,10 @@ async fn until<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
     }
     panic!("gave up waiting until {what}");
 }
+
+/// Settings under which a few dozen commands bring a snapshot and a purge.
+fn frequent_snapshots() -> tidewater_replica::Options {
+    let mut options = tidewater_replica::Options::default();
+    (options.snapshot_period, options.tuning.log_kept_bytes) = (wire::Span::millis(250), 8 << 10);
+    options
+}

@@ -149,8 +149,7 @@ async fn announce_a_stranger(venue: &Group, place: usize) {
 
 #[tokio::test(start_paused = true)]
 async fn retired_keys_cannot_unseat_a_replica_that_is_slow_to_load() {
-    let mut options = Options::default();
-    options.tuning.snapshot_after_bytes = 8 << 10;
+    let options = crate::frequent_snapshots();
     let mut home = Group::start(&World::new(1), HOME, options).await;
     // With no relay, the venue never hears that the founding keys are retired.
     let venue = Group::start(&home.world, VENUE, Options::default()).await;

@@ -18,8 +18,7 @@ use crate::{HOME, alice, pass, until};
 
 /// A ledger that takes a snapshot every few dozen commands, and has run 300.
 async fn busy_ledger(records_bytes_max: u64) -> Group {
-    let mut options = Options { records_bytes_max, ..Options::default() };
-    options.tuning.snapshot_after_bytes = 8 << 10;
+    let options = Options { records_bytes_max, ..crate::frequent_snapshots() };
     let group = Group::start(&World::new(2), HOME, options).await;
     for _ in 0..300 {
         group.run(&alice(), add(alice().public(), 1)).await;
@@ -87,8 +86,7 @@ async fn a_wiped_replica_serves_records_from_the_snapshot_that_it_was_sent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_whose_records_cannot_keep_up_hands_over() {
-    let mut options = Options::default();
-    options.tuning.snapshot_after_bytes = 1 << 30;
+    let options = Options::default();
     let mut group = Group::start(&World::new(2), HOME, options).await;
     let [_, slow, ..] = group.ranks().await;
     Held::restart(&mut group.seats[slow], "record-write").hold();
@@ -199,8 +197,7 @@ fn restart_with_records_on(seat: &mut Seat, volume: &Machine) {
 
 /// A ledger with a follower that is due a snapshot, and whose records alone have met `fault`.
 async fn ledger_with_failing_records(fault: DiskFault) -> (Group, usize, Machine) {
-    let mut options = Options::default();
-    options.tuning.snapshot_after_bytes = 8 << 10;
+    let options = crate::frequent_snapshots();
     let mut group = Group::start(&World::new(2), HOME, options).await;
     let (seat, volume) = (group.ranks().await[1], group.world.machine("volume"));
     restart_with_records_on(&mut group.seats[seat], &volume);

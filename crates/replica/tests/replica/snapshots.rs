@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use host::simulated::World;
-use tidewater_replica::Options;
 use tokio::time::Instant;
 use wire::KEYS;
 use wire::stream::Consistency;
@@ -19,8 +18,7 @@ const COMMANDS: u64 = 600;
 
 /// A ledger that is due a snapshot every few dozen commands, with one thread held on each replica.
 async fn ledger_holding(thread: &'static str) -> (Group, Vec<Held>) {
-    let mut options = Options::default();
-    options.tuning.snapshot_after_bytes = 8 << 10;
+    let options = crate::frequent_snapshots();
     let mut group = Group::start(&World::new(3), HOME, options).await;
     let held: Vec<_> = group.seats.iter_mut().map(|seat| Held::restart(seat, thread)).collect();
     for seat in 0..KEYS {
@@ -54,7 +52,7 @@ async fn commands_are_answered_while_all_five_are_stuck_in_a_snapshot() {
     assert!(held.iter().all(Held::has_work));
     assert_eq!(group.metric(0, "snapshot_index").await, 0.0);
 
-    // What is written at last is the state that was frozen, so no command counts twice.
+    // What is written at last is the state at the cut, so no command counts twice.
     held[0].release();
     let written = async || Some(group.metric(0, "snapshot_index").await).filter(|it| *it > 0.0);
     assert!(until("the snapshot is written", written).await < COMMANDS as f64);

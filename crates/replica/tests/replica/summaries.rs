@@ -11,9 +11,8 @@ use crate::{HOME, alice, pass};
 
 /// A ledger whose records hold about a hundred commands.
 async fn cramped(summaries_bytes_max: Option<u64>) -> Group {
-    let mut options =
-        Options { records_bytes_max: 32 << 10, summaries_bytes_max, ..Options::default() };
-    options.tuning.snapshot_after_bytes = 8 << 10;
+    let options =
+        Options { records_bytes_max: 32 << 10, summaries_bytes_max, ..crate::frequent_snapshots() };
     Group::start(&World::new(2), HOME, options).await
 }
 

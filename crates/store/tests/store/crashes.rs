@@ -12,6 +12,7 @@ struct Model {
     vote: Option<Vec<u8>>,
     purged: Option<LogId>,
     snapshot: Option<LogId>,
+    parts: Vec<Vec<u8>>,
     entries: Vec<Entry>,
 }
 
@@ -19,7 +20,8 @@ impl Model {
     async fn of(store: &Store) -> Result<Self> {
         let snapshot = store.snapshot().map(|snapshot| snapshot.last());
         let entries = store.read(0..u64::MAX, u64::MAX).await?;
-        Ok(Self { vote: store.vote(), purged: store.purged(), snapshot, entries })
+        let parts = store.snapshot().as_ref().map_or(Ok(Vec::new()), read_parts)?;
+        Ok(Self { vote: store.vote(), purged: store.purged(), snapshot, parts, entries })
     }
 
     /// Makes one change to both, and waits for the store to complete it.
@@ -39,7 +41,10 @@ impl Model {
             }
             (2, Some(last), _) => {
                 self.snapshot = Some(last);
-                save_snapshot(store, last, &random.bytes::<700>()).await
+                let (kept, bytes) = (random.range(0..4) as usize, random.bytes::<700>());
+                self.parts.drain(..self.parts.len().saturating_sub(kept));
+                self.parts.push(bytes.to_vec());
+                extend_snapshot(store, last, self.parts.len() - 1, &bytes).await
             }
             (3, _, Some(through)) => {
                 self.purged = Some(through);
@@ -73,6 +78,7 @@ async fn no_crash_loses_a_completed_change_or_looks_like_damage() {
                 torn_writes += u32::from(recovery.torn_write);
                 let held = Model::of(&store).await?;
                 assert!(held == completed || held == attempted, "seed {seed}: {held:?}");
+                assert_eq!(part_names(&machine).len(), held.parts.len(), "seed {seed}");
                 (completed, attempted) = (held.clone(), held);
                 store.vouch(None).await?;
                 witnessed = true;

@@ -8,13 +8,14 @@ use tidewater_store::{Doubt, Recovery, Standing, Store};
 
 use crate::rig::*;
 
-/// A stopped machine with a snapshot and several segments, the oldest of them purged away.
+/// A stopped machine with a snapshot of two parts and several segments, the oldest of them purged away.
 async fn used_machine() -> Machine {
     let machine = machine(1);
     let store = found(&machine).await;
     store.save_vote(b"vote".to_vec()).await.unwrap();
     append_each(&store, entries(1, 0..14)).await;
-    save_snapshot(&store, id(1, 7), b"state").await.unwrap();
+    save_snapshot(&store, id(1, 3), b"sta").await.unwrap();
+    extend_snapshot(&store, id(1, 7), 1, b"te").await.unwrap();
     store.purge(id(1, 6)).await.unwrap();
     append_each(&store, entries(1, 14..18)).await;
     store.close().await.unwrap();
@@ -106,7 +107,10 @@ async fn a_torn_last_write_is_dropped_and_the_log_goes_on() {
 async fn losing_any_needed_file_puts_the_store_in_doubt() {
     let image = used_machine().await.disk_image();
     let newest_used = last_payload(&image).0;
-    for path in image.keys().filter(|path| **path <= newest_used || path.ends_with("snapshot")) {
+    for path in image
+        .keys()
+        .filter(|path| **path <= newest_used || path.to_str().unwrap().contains("snapshot"))
+    {
         let (machine, mut image) = (used_machine().await, image.clone());
         if image.remove(path).is_some() && !path.to_str().unwrap().contains("blank") {
             machine.restore_disk(&image);
@@ -120,13 +124,14 @@ async fn losing_any_needed_file_puts_the_store_in_doubt() {
 #[tokio::test(start_paused = true)]
 async fn a_damaged_snapshot_is_set_aside_and_the_vote_is_kept() {
     let machine = used_machine().await;
-    let size = machine.disk_image()[Path::new("data/snapshot")].len() as u64;
-    machine.flip_bit("data/snapshot".as_ref(), (size - 6) * 8);
+    machine.flip_bit("data/snapshot-part-000000000002".as_ref(), 5 * 8);
     let (store, recovery) = open(&machine).await;
     assert_eq!(recovery.standing, Standing::InDoubt(Doubt::Damaged));
-    assert_eq!(recovery.damage.unwrap(), "chunk 0 of the snapshot is damaged");
+    assert_eq!(recovery.damage.unwrap(), "chunk 0 of snapshot-part-000000000002 is damaged");
     assert_eq!((store.last(), store.vote().unwrap()), (None, b"vote".to_vec()));
-    assert!(file_names(&machine).contains(&"damaged-snapshot".to_owned()));
+    let names = file_names(&machine).into_iter().filter(|name| name.contains("snapshot"));
+    let kept = ["", "-part-000000000001", "-part-000000000002"];
+    assert_eq!(Vec::from_iter(names), kept.map(|end| format!("damaged-snapshot{end}")));
 }
 
 #[tokio::test(start_paused = true)]

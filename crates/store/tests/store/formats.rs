@@ -5,7 +5,7 @@
 use std::path::Path;
 
 use host::Random;
-use tidewater_store::{Entry, Floor, Store};
+use tidewater_store::{Entry, Floor, Header, Store};
 
 use crate::rig::*;
 
@@ -26,6 +26,11 @@ const SNAPSHOT_2: &str = "\
     544944452d534e500200000020000000020000000000000004000000000000000500000000000000040000006d657461\
     9964064f\
     060000005073746174651b923a03";
+const SNAPSHOT_3: &str = "\
+    544944452d534e50030000005100000002000000000000000400000000000000010707070707070707070707\
+    070707070707070707070707070707070707070707040000006d657461010000000100000000000000050000\
+    0000000000dfec6be4da8c1e35";
+const PART: &str = "060000005073746174651b923a03";
 const WITNESS: &str = "\
     544944452d574954010000003200000003000000000000009bd0d75a0e1c31d3e3f822547d6fa3c70103000000000000\
     000102000000000000000500000000000000571339ad";
@@ -45,7 +50,8 @@ async fn files_are_written_byte_for_byte() {
     let witness = host.disk.witness_folder("data".as_ref()).unwrap().read("witness").unwrap();
     let segment = hex::encode(&image[Path::new("data/log-000000000001")]);
     assert_eq!(segment, format!("{SEGMENT:0<1024}"));
-    assert_eq!(hex::encode(&image[Path::new("data/snapshot")]), SNAPSHOT_2);
+    assert_eq!(hex::encode(&image[Path::new("data/snapshot")]), SNAPSHOT_3);
+    assert_eq!(hex::encode(&image[Path::new("data/snapshot-part-000000000001")]), PART);
     assert_eq!(hex::encode(witness.unwrap()), WITNESS);
 }
 
@@ -68,7 +74,7 @@ async fn version_1_is_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_version_1_snapshot_of_several_chunks_is_read_and_shrinks_when_rewritten() {
+async fn a_version_1_snapshot_of_several_chunks_is_read_and_shrinks() {
     let state = Vec::from_iter((0..(2 << 20) + 5).map(|byte: u32| (byte % 251) as u8));
     let mut image = version_1_disk();
     let file = image.get_mut(Path::new("data/snapshot")).unwrap();
@@ -84,9 +90,33 @@ async fn a_version_1_snapshot_of_several_chunks_is_read_and_shrinks_when_rewritt
     let (store, recovery) = open(&machine).await;
     assert!(recovery.damage.is_none() && snapshot_bytes(&store) == state);
 
-    save_snapshot(&store, id(2, 5), &state).await.unwrap();
-    assert!(machine.disk_image()[Path::new("data/snapshot")].len() < state.len() / 10);
+    assert!(
+        machine.disk_image()[Path::new("data/snapshot-part-000000000001")].len() < state.len() / 10
+    );
     assert!(snapshot_bytes(&open(&machine).await.0) == state);
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_snapshots_are_converted_whenever_the_power_fails() {
+    for (snapshot, operations) in
+        [SNAPSHOT_1, SNAPSHOT_2].into_iter().flat_map(|it| (0..200).map(move |n| (it, n)))
+    {
+        let (machine, mut image) = (machine(operations), version_1_disk());
+        image.insert("data/snapshot".into(), hex::decode(snapshot).unwrap());
+        machine.restore_disk(&image);
+        machine.fail_disk_after(operations % 50, host::simulated::DiskFault::PowerOff);
+        if let Ok((store, _)) = try_open(&machine).await {
+            while store.touch().await.is_ok() {}
+        }
+        let (store, recovery) = open(&machine).await;
+        let header = Header { last: id(2, 4), hash: None, meta: b"meta".to_vec() };
+        assert_eq!((recovery.damage, store.snapshot().unwrap().header()), (None, &header));
+        assert_eq!((snapshot_bytes(&store), read_all(&store).await.len()), (b"state".into(), 1));
+        assert_eq!(
+            (machine.disk_image()[Path::new("data/snapshot")][8], part_names(&machine).len()),
+            (3, 1)
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -94,32 +94,6 @@ async fn a_snapshot_past_the_end_restarts_the_log_there() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn snapshots_of_any_size_stream_back_and_outlive_their_replacement() {
-    let machine = machine(1);
-    let mut store = found(&machine).await;
-    for (index, size) in [0, 1, (1 << 20) - 1, 1 << 20, (5 << 20) + 1].into_iter().enumerate() {
-        let bytes = Vec::from_iter((0..size).map(|byte| (byte % 251) as u8));
-        save_snapshot(&store, id(1, index as u64), &bytes).await.unwrap();
-        store = open(&machine).await.0;
-        assert!(snapshot_bytes(&store) == bytes);
-    }
-    let replaced = store.snapshot().unwrap();
-    save_snapshot(&store, id(1, 9), b"newest").await.unwrap();
-    assert_eq!((replaced.chunks(), replaced.read_chunk(5).unwrap().len()), (6, 1));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_late_or_abandoned_snapshot_changes_nothing() {
-    let machine = machine(1);
-    let store = found(&machine).await;
-    save_snapshot(&store, id(1, 9), b"newer").await.unwrap();
-    save_snapshot(&store, id(1, 5), b"older").await.unwrap();
-    drop(store.begin_snapshot(id(1, 12), Vec::new()).unwrap());
-    assert!(file_names(&machine).iter().all(|name| !name.contains("draft")));
-    assert_eq!(snapshot_bytes(&open(&machine).await.0), b"newer");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_gap_is_refused() {
     let store = found(&machine(1)).await;
     append(&store, entries(1, 0..3)).await.unwrap();

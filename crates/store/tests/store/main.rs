@@ -5,4 +5,5 @@ mod damage;
 mod formats;
 mod log;
 mod rig;
+mod snapshots;
 mod witness;

@@ -1,10 +1,11 @@
 //! A machine with a store on it, and shorthand for the stories.
 
-use std::io::{Read, Write};
 use std::ops::Range;
 
 use host::simulated::{Machine, World};
-use tidewater_store::{Entry, LogId, Options, Recovery, Result, Standing, Store};
+use tidewater_store::{
+    Entry, Header, LogId, Options, Part, Recovery, Result, Snapshot, Standing, Store,
+};
 
 pub const SOUND: Standing = Standing::Sound { floor: None };
 /// Small enough that a few entries fill a segment, and most reads go to the disk.
@@ -59,16 +60,33 @@ pub async fn read_all(store: &Store) -> Vec<Entry> {
     store.read(0..u64::MAX, u64::MAX).await.unwrap()
 }
 
+pub fn snapshot_of(last: LogId, parts: Vec<Part>) -> Snapshot {
+    Snapshot::new(Header { last, hash: Some([7; 32]), meta: b"meta".to_vec() }, parts)
+}
+
+/// Installs a snapshot of one part.
 pub async fn save_snapshot(store: &Store, last: LogId, bytes: &[u8]) -> Result<()> {
-    let mut writer = store.begin_snapshot(last, b"meta".to_vec())?;
-    writer.write_all(bytes)?;
-    store.install_snapshot(writer.finish()?).await.map(drop)
+    extend_snapshot(store, last, 0, bytes).await
+}
+
+/// Installs a snapshot of `bytes`, after the last `kept` parts of the current one.
+pub async fn extend_snapshot(store: &Store, last: LogId, kept: usize, bytes: &[u8]) -> Result<()> {
+    let mut parts = store.snapshot().map_or(Vec::new(), |snapshot| snapshot.parts().to_vec());
+    parts.drain(..parts.len() - kept);
+    parts.push(store.write_part(bytes)?);
+    store.install_snapshot(snapshot_of(last, parts)).await
+}
+
+pub fn read_parts(snapshot: &Snapshot) -> Result<Vec<Vec<u8>>> {
+    snapshot.parts().iter().map(Part::read).collect()
 }
 
 pub fn snapshot_bytes(store: &Store) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    store.snapshot().unwrap().reader().read_to_end(&mut bytes).unwrap();
-    bytes
+    read_parts(&store.snapshot().unwrap()).unwrap().concat()
+}
+
+pub fn part_names(machine: &Machine) -> Vec<String> {
+    file_names(machine).into_iter().filter(|name| name.starts_with("snapshot-part-")).collect()
 }
 
 pub fn file_names(machine: &Machine) -> Vec<String> {

@@ -1,0 +1,128 @@
+//! Turns the state machine's cuts into snapshots, once a peer has had the same state.
+//!
+//! Replicas start from each other's snapshots. If one held a state that had gone wrong, as in faulty
+//! memory, those that fetched it would agree with its author and outvote the rest. So each replica
+//! announces the hash of its state at each cut, and installs a snapshot only at a cut where a peer's
+//! hash is the same. The other cuts are written too, since later snapshots need them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use futures::future::BoxFuture;
+use openraft::type_config::alias::StoredMembershipOf;
+use store::{Header, Part, Snapshot};
+use tokio::sync::{mpsc, watch};
+
+use crate::compaction::Compaction;
+use crate::net::Lane;
+use crate::net::protocol::Request;
+use crate::raft::{Raft, SnapshotLabel, SnapshotMeta, Types, encode};
+use crate::service::Service;
+use crate::{Cut, Cuts, Position, Seat, StateHash};
+
+/// How many written cuts may wait for a slower peer to reach them.
+const UNCOMPARED_MAX: usize = 8;
+/// How many of each peer's hashes are remembered, for when this replica is the slower one.
+const HASHES_MAX: usize = 256;
+
+/// The hashes that peers have announced.
+#[derive(Default)]
+pub(crate) struct PeerHashes(watch::Sender<BTreeMap<Seat, VecDeque<(Position, StateHash)>>>);
+
+impl PeerHashes {
+    pub fn add(&self, seat: Seat, position: Position, hash: StateHash) {
+        self.0.send_modify(|peers| {
+            let hashes = peers.entry(seat).or_default();
+            hashes.truncate(HASHES_MAX - 1);
+            hashes.push_front((position, hash));
+        });
+    }
+
+    fn confirm(&self, snapshot: &Snapshot) -> bool {
+        let own = snapshot.header().hash.map(|hash| (snapshot.last().into(), hash));
+        self.0.borrow().values().flatten().any(|theirs| Some(*theirs) == own)
+    }
+}
+
+type Membership = StoredMembershipOf<Types>;
+
+/// The cuts of one state, from when it is restored until it is replaced.
+pub(crate) struct Chain {
+    cuts: mpsc::Receiver<Cut>,
+    /// Each that has been in force since the state was restored, oldest first.
+    memberships: watch::Receiver<Vec<Membership>>,
+    /// What the newest cut needs, and that cut.
+    parts: Vec<Part>,
+    uncompared: VecDeque<(Snapshot, BoxFuture<'static, ()>)>,
+}
+
+impl Chain {
+    /// Goes on from `restored`. Also returns where the state machine puts its cuts.
+    pub fn new(restored: &Snapshot, memberships: watch::Receiver<Vec<Membership>>) -> (Self, Cuts) {
+        let (sender, cuts) = mpsc::channel(1);
+        let parts = restored.parts().to_vec();
+        (Self { cuts, memberships, parts, uncompared: VecDeque::new() }, Cuts(sender))
+    }
+
+    async fn write(&mut self, service: &Service, cut: Cut) -> io::Result<()> {
+        let (node, store) = (&service.node, service.store.clone());
+        let Cut { position, hash, needs, bytes, history } = cut;
+        let announce = |seat| node.peers.tell(seat, Lane::Control, Request::Cut { position, hash });
+        node.peers.seats().for_each(announce);
+        let part = node.snapshots.run(move |()| store.write_part(&bytes)).await?;
+
+        let unneeded = self.parts.len().checked_sub(needs).expect("a cut needs only earlier cuts");
+        self.parts.drain(..unneeded);
+        self.parts.push(part);
+        let meta = encode(&self.label(position));
+        let header = Header { last: position.stored(), hash: Some(hash), meta };
+        self.uncompared.truncate(UNCOMPARED_MAX - 1);
+        self.uncompared.push_front((Snapshot::new(header, self.parts.clone()), history));
+        Ok(())
+    }
+
+    fn label(&self, position: Position) -> SnapshotLabel {
+        let last_log_id = Some(position.raft());
+        let memberships = self.memberships.borrow();
+        let in_force = memberships.iter().rfind(|it| *it.log_id() <= last_log_id);
+        let last_membership = in_force.expect("no cut precedes the restored state").clone();
+        (&SnapshotMeta { last_log_id, last_membership }).into()
+    }
+
+    /// The newest snapshot that a peer agrees with, once the history that it covers is durable.
+    async fn take_confirmed(&mut self, peers: &PeerHashes) -> Option<Snapshot> {
+        let newest = self.uncompared.iter().position(|(snapshot, _)| peers.confirm(snapshot))?;
+        let (snapshot, history) = self.uncompared.drain(newest..).next()?;
+        history.await;
+        Some(snapshot)
+    }
+}
+
+/// Keeps the cuts of each chain that arrives. It ends only with a failure of the store.
+pub(crate) async fn keep(
+    service: &Service,
+    raft: &Raft,
+    mut chains: mpsc::UnboundedReceiver<Chain>,
+) -> io::Result<()> {
+    let peers = &service.node.peer_hashes;
+    let mut announced = peers.0.subscribe();
+    let mut compaction = Compaction::default();
+    let Some(mut chain) = chains.recv().await else { return Ok(()) };
+    let mut is_first = true;
+    loop {
+        tokio::select! {
+            biased;
+            Some(restored) = chains.recv() => chain = restored,
+            Some(cut) = chain.cuts.recv() => chain.write(service, cut).await?,
+            _ = announced.changed() => {}
+        }
+        let Some(snapshot) = chain.take_confirmed(peers).await else { continue };
+        let (index, bytes) = (snapshot.last().index, snapshot.size());
+        service.store.install_snapshot(snapshot).await?;
+        if std::mem::take(&mut is_first) {
+            tracing::info!(index, bytes, "took a snapshot, the first of this start");
+        }
+        service.offers.expire();
+        compaction.after_snapshot(service, raft).await;
+    }
+}
