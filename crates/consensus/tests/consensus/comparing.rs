@@ -98,10 +98,10 @@ async fn a_replica_that_executes_late_compares_with_what_its_peers_had() {
 async fn a_snapshot_that_went_wrong_after_it_was_hashed_is_loaded_by_nobody() {
     let mut group = Group::tuned(6, short_log()).await;
     let ([leader, away, ..], mut blocks) = (group.cast().await, group.blocks(0));
-    group.isolate(&[away]);
+    group.kill(away);
     group.replica(leader).list.0.lock().garbles_cuts = true;
     fill(&group, &mut blocks, 90).await;
-    group.heal();
+    group.start(away).await;
     let is_set_aside = |group: &Group, seat| {
         group.machine(seat).disk_image().contains_key(Path::new("data/damaged-snapshot"))
     };
