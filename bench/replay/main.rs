@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use audit::{Observation, saved};
 use clap::Parser;
 use cpu_time::ThreadTime;
-use ledger::{CheckedBlock, Ledger};
+use ledger::{CheckedBlock, Cutting, Ledger};
 use link::Link;
 use venue::Versioned;
 use wire::{Effects, Event, LedgerId, Record, Span, Stamp};
@@ -27,8 +27,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// How many blocks have their signatures checked ahead of execution, each on its own thread.
 const CHECKED_AHEAD: usize = 8;
 
-/// In one second of so many the state is frozen, as it is for a snapshot.
-const FROZEN_ONE_IN: u64 = 10;
+/// The state is cut this often, as in a replica.
+const CUT_PERIOD: Span = Span::seconds(2);
 
 #[derive(Parser)]
 struct Options {
@@ -84,6 +84,28 @@ impl Stretch {
     }
 }
 
+/// Cuts, whose rows are copied between blocks and thrown away.
+#[derive(Default)]
+struct Cuts {
+    count: u64,
+    running: Option<Cutting>,
+    copying: Duration,
+}
+
+impl Cuts {
+    fn after_block(&mut self, age: Span, ledger: &mut Ledger<Versioned>) {
+        let start = ThreadTime::now();
+        if self.running.is_none() && age.0 / CUT_PERIOD.0 >= self.count {
+            self.running = Some(ledger.begin_cut(self.count));
+            self.count += 1;
+        }
+        let piece = self.running.as_mut().map(|cutting| cutting.step(ledger));
+        self.running.take_if(|cutting| cutting.is_finished());
+        self.copying += start.elapsed();
+        drop(piece);
+    }
+}
+
 /// Hands over the venue's blocks in order, once each, as their checks begin.
 fn read(
     mut reader: saved::Reader<BufReader<File>>,
@@ -119,15 +141,10 @@ fn execute(
 ) -> Result<Duration> {
     let (mut stretch, mut busy) = (Stretch::default(), Duration::ZERO);
     let (mut first, mut until) = (None::<Stamp>, every);
-    let mut frozen = None;
+    let mut cuts = Cuts::default();
     for check in checks {
         let Checked { number, term, block, effects } = check.join().expect("a check never panics");
         let age = block.stamp.since(*first.get_or_insert(block.stamp));
-        if Duration::from(age).as_secs() % FROZEN_ONE_IN == FROZEN_ONE_IN - 1 {
-            frozen.get_or_insert_with(|| ledger.freeze());
-        } else if let Some(copy) = frozen.take() {
-            thread::spawn(|| drop(copy));
-        }
         if age >= until {
             std::mem::take(&mut stretch).print(until, every);
             until = Span(until.0 + every.0);
@@ -135,10 +152,12 @@ fn execute(
         let start = ThreadTime::now();
         let executed = ledger.apply(number, term, &block);
         let took = start.elapsed();
+        cuts.after_block(age, &mut ledger);
         ensure!(executed.effects == effects, "block {number} did not do what the record says");
         stretch.add(took, &effects);
         busy += took;
     }
+    println!("{} cuts; seconds of copying: {:.2}", cuts.count, cuts.copying.as_secs_f64());
     Ok(busy)
 }
 

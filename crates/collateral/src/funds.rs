@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, stored};
+use ledger::Context;
+use table::{Listed, Map};
 use wire::{Amount, Asset, AssetId, Balance, Event, Grant, Key, Lien, Refusal, Supply};
 
 use crate::holders::Holders;
@@ -13,8 +14,7 @@ use crate::holders::Holders;
 pub(crate) struct Funds {
     supplies: BTreeMap<AssetId, Supply>,
     /// No balance here is zero.
-    #[borsh(serialize_with = "stored::write_map", deserialize_with = "stored::read_map")]
-    free: imbl::OrdMap<(Key, AssetId), Amount>,
+    free: Map<(Key, AssetId), Amount>,
     pub holders: Holders,
 }
 
@@ -23,11 +23,19 @@ impl Funds {
     pub fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
         let supplies = BTreeMap::deserialize_reader(reader)?;
         let mut funds =
-            Self { supplies, free: stored::read_map(reader)?, holders: Holders::default() };
-        for (&(owner, asset), &free) in &funds.free {
+            Self { supplies, free: Map::deserialize_reader(reader)?, holders: Holders::default() };
+        for (&(owner, asset), &free) in funds.free.iter() {
             funds.holders.add(owner, asset, free);
         }
         Ok(funds)
+    }
+
+    pub fn tables(&mut self) -> [Listed<'_>; 2] {
+        [self.free.listed(), self.holders.listed()]
+    }
+
+    pub fn reindex(&mut self) -> io::Result<()> {
+        self.free.reindex().and_then(|()| self.holders.reindex())
     }
 
     /// Adds an asset, or changes the terms of one.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::stored;
+use table::{Listed, Map};
 use wire::{Amount, AssetId, Key, Refusal, Span, Stamp};
 
 /// An asset's minimum balance until its ledger's operators set one. It is at most $1 for any asset
@@ -22,8 +22,7 @@ const HOUR: Span = Span::hours(1);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Holders {
-    #[borsh(serialize_with = "stored::write_map", deserialize_with = "stored::read_map")]
-    holders: imbl::OrdMap<(Key, AssetId), Holder>,
+    holders: Map<(Key, AssetId), Holder>,
     minimums: BTreeMap<AssetId, Amount>,
     /// How many holders of each asset are small. No count here is zero.
     small: BTreeMap<AssetId, u64>,
@@ -57,6 +56,14 @@ fn hour_of(stamp: Stamp) -> u32 {
 }
 
 impl Holders {
+    pub fn listed(&mut self) -> Listed<'_> {
+        self.holders.listed()
+    }
+
+    pub fn reindex(&mut self) -> std::io::Result<()> {
+        self.holders.reindex()
+    }
+
     pub fn set_minimum(&mut self, asset: AssetId, amount: Amount) {
         self.minimums.insert(asset, amount);
     }
@@ -117,7 +124,7 @@ impl Holders {
         let moved = spent - self.get(from, asset).spent_by(now);
         self.add(to, asset, amount);
         if moved > Amount::ZERO {
-            self.holders[&(to, asset)].spend(moved, now);
+            self.holders.get_or_default((to, asset)).spend(moved, now);
         }
     }
 

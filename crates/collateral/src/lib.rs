@@ -16,7 +16,7 @@ mod statement;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use ledger::{Context, Listed, Reading, Rules, TotalsByOwner};
 use wire::{
     Amount, Command, Deployment, Event, Holdings, LedgerId, Lien, LienChange, Message, Outcome,
     Protocol, Query, Refusal, Version, View,
@@ -53,7 +53,7 @@ impl Rules for Collateral {
 
     fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
         let (id, protocol) = BorshDeserialize::deserialize_reader(reader)?;
-        let (mut funds, liens) = (Funds::load_v1(reader)?, Liens::deserialize_reader(reader)?);
+        let (mut funds, liens) = (Funds::load_v1(reader)?, Liens::load_v1(reader)?);
         liens.iter().for_each(|lien| funds.holders.add(lien.owner, lien.asset, lien.remaining));
         Ok(Self { totals: Totals::upgraded(), ..Self::new(id, protocol, funds, liens) })
     }
@@ -93,6 +93,32 @@ impl Rules for Collateral {
             Query::Totals { after, .. } => Ok(View::Totals(self.totals.by_owner.page(*after))),
             _ => Err(Refusal::WrongLedger),
         }
+    }
+
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        match *query {
+            Query::Holdings { owner } => {
+                let balances = self.funds.balances_of(&owner).collect();
+                let view = |liens| View::Holdings(Holdings { balances, liens });
+                self.liens.read_owned_by(owner, view).within(|it| &mut it.liens)
+            }
+            Query::Liens { from } => self.liens.read_page(from).within(|it| &mut it.liens),
+            Query::Totals { after, .. } => {
+                TotalsByOwner::read_page(self, |it| &mut it.totals.by_owner, after)
+            }
+            _ => Reading::now(self.query(context, query)),
+        }
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        let others = [self.liens.listed(), self.totals.by_owner.listed()];
+        self.funds.tables().into_iter().chain(others).collect()
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        self.funds.reindex()?;
+        self.liens.reindex()?;
+        self.totals.by_owner.reindex()
     }
 
     fn has_work(&self) -> bool {

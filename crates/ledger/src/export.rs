@@ -16,9 +16,8 @@ pub struct Export<R> {
 }
 
 impl<R: Rules> Export<R> {
-    /// This only takes a frozen copy. The work is done page by page.
-    pub fn of(ledger: &Ledger<R>) -> Self {
-        Self { ledger: ledger.clone(), queries: None, next_page: None }
+    pub fn of(ledger: Ledger<R>) -> Self {
+        Self { ledger, queries: None, next_page: None }
     }
 }
 

@@ -4,6 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
+use table::Listed;
 use wire::{
     Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key, KeySet,
     LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued,
@@ -12,6 +13,7 @@ use wire::{
 
 use crate::checked::CheckedBlock;
 use crate::gate::Gate;
+use crate::reading::Reading;
 use crate::receipts::{Found, Receipts, Seen};
 use crate::rules::{Context, Peer, Rules, Work};
 
@@ -24,7 +26,7 @@ const UNSIGNED_HANDOVERS_MAX: usize = 16;
 /// through the log itself and from the very first block, that some history may have been lost.
 pub const TERMS_SKIPPED_BY_RESTORE: u64 = 1_000_000;
 
-/// One ledger's whole replicated state. A clone is a cheap, frozen snapshot.
+/// One ledger's whole replicated state. A clone copies every row, so a replica makes none.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Ledger<R> {
     /// The version of the last block's rules.
@@ -38,15 +40,6 @@ pub struct Ledger<R> {
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
     rules: R,
-}
-
-/// A copy of a ledger that is good only for saving, and so costs the live one less to keep.
-pub struct Frozen<R>(Ledger<R>);
-
-impl<R: Rules> Frozen<R> {
-    pub fn save(&self, writer: &mut impl io::Write) -> io::Result<()> {
-        self.0.save(writer)
-    }
 }
 
 /// What executing a block produced.
@@ -98,7 +91,8 @@ impl<R: Rules> Ledger<R> {
     }
 
     pub(crate) fn found_v1(deployment: &Deployment, ledger: LedgerId, mut rules: &[u8]) -> Self {
-        let rules = R::load_v1(&mut rules).expect("sound rules");
+        let mut rules = R::load_v1(&mut rules).expect("sound rules");
+        rules.reindex().expect("sound rules");
         let founded = Self::found(deployment, ledger).expect("a sound deployment");
         Self { version: Version::V1, rules, ..founded }
     }
@@ -108,19 +102,22 @@ impl<R: Rules> Ledger<R> {
         (STATE_FORMAT, self).serialize(writer)
     }
 
-    pub fn freeze(&self) -> Frozen<R> {
-        let mut copy = self.clone();
-        copy.rules.drop_indexes();
-        Frozen(copy)
-    }
-
     /// Reads what [`save`](Self::save) wrote. The reader should be buffered.
     pub fn load(reader: &mut impl io::Read) -> io::Result<Self> {
-        match u16::deserialize_reader(reader)? {
+        let mut ledger = match u16::deserialize_reader(reader)? {
             1 => Self::load_v1(reader),
             STATE_FORMAT => Self::deserialize_reader(reader),
             other => Err(io::Error::other(format!("state format {other} needs a newer Tidewater"))),
-        }
+        }?;
+        ledger.reindex().map(|()| ledger)
+    }
+
+    pub(crate) fn tables(&mut self) -> Vec<Listed<'_>> {
+        std::iter::once(self.receipts.listed()).chain(self.rules.tables()).collect()
+    }
+
+    pub(crate) fn reindex(&mut self) -> io::Result<()> {
+        self.receipts.reindex().and_then(|()| self.rules.reindex())
     }
 
     fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
@@ -256,11 +253,24 @@ impl<R: Rules> Ledger<R> {
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::Unacknowledged { peer, owner } => {
-                let outbox = outbox(peer)?;
-                let lanes = (0..).map_while(|lane| outbox.lane(lane));
-                Ok(View::Unacknowledged(lanes.flat_map(|lane| funds_queued(lane, owner)).collect()))
+                Ok(unacknowledged(&self.links[self.link_index(peer)?], owner))
             }
             _ => self.rules.query(self.describe_in(Context::default()), query),
+        }
+    }
+
+    /// Begins to answer as [`query`](Self::query) would, in little time, and with no lasting change.
+    pub fn read(&mut self, query: &Query) -> Reading<Self> {
+        match *query {
+            Query::Ledger | Query::Handovers { .. } => Reading::now(self.query(query)),
+            Query::Unacknowledged { peer, owner } => {
+                let link = self.link_index(peer).map(|index| self.links[index].clone());
+                Reading::later(move || Ok(unacknowledged(&link?, owner)))
+            }
+            _ => {
+                let context = self.describe_in(Context::default());
+                self.rules.read(context, query).within(|ledger| &mut ledger.rules)
+            }
         }
     }
 
@@ -447,6 +457,11 @@ fn receipts_of(verdicts: Vec<Verdict>, outcomes: Vec<Outcome>, now: &BlockInfo) 
         });
     }
     receipts
+}
+
+fn unacknowledged(link: &Link, owner: Key) -> View {
+    let lanes = (0..).map_while(|lane| link.outbox().lane(lane));
+    View::Unacknowledged(lanes.flat_map(|lane| funds_queued(lane, owner)).collect())
 }
 
 /// The locks and payouts of `owner` that `lane` has not pruned.

@@ -5,9 +5,12 @@
 //! its effects and its replies all change in one call, which is why each message acts exactly once.
 
 mod checked;
+mod copy;
+mod cut;
 mod export;
 mod gate;
 mod ledger;
+mod reading;
 mod receipts;
 mod recovery;
 mod rules;
@@ -16,8 +19,12 @@ pub mod testing;
 mod totals;
 
 pub use checked::CheckedBlock;
+pub use copy::Copying;
+pub use cut::{CUTS_KEPT, Cut, Cutting, Piece, Recorder};
 pub use export::Export;
 pub use gate::Gate;
-pub use ledger::{Executed, Frozen, Ledger, TERMS_SKIPPED_BY_RESTORE};
+pub use ledger::{Executed, Ledger, TERMS_SKIPPED_BY_RESTORE};
+pub use reading::{Answer, Reading, Step};
 pub use rules::{Context, LinkState, Peer, Rules, Work};
+pub use table::Listed;
 pub use totals::{TotalsByOwner, count_between};

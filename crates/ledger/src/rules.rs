@@ -3,17 +3,19 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use table::Listed;
 use wire::{
     BlockInfo, Bound, Command, Deployment, Event, FreezeCause, Height, LedgerId, Message, Outcome,
     Query, Refusal, Repair, Version, View,
 };
 
+use crate::Reading;
 use crate::recovery::survives_repair;
 
 /// The business of one kind of ledger.
 ///
-/// `Clone` must be a cheap freeze, because snapshots are written from a clone while blocks go on.
-/// Equal states must have equal encodings.
+/// Its large state must be in its [`tables`](Self::tables), and the rest cheap to clone. Equal states
+/// must have equal encodings.
 pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'static {
     /// The state of `ledger` before its first block. `deployment` has passed its checks.
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self;
@@ -39,14 +41,24 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
     /// whatever is put in it is thrown away.
     fn query(&self, context: Context, query: &Query) -> Result<View, Refusal>;
 
+    /// Begins to answer as [`query`](Self::query) would, in little time, and with no lasting change.
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        Reading::now(self.query(context, query))
+    }
+
     /// Everyone who holds anything here, in any order, for an [`Export`](crate::Export).
     fn holders(&self) -> Vec<wire::Key> {
         vec![]
     }
 
-    /// Forgets what is not encoded, in a copy that will only be saved. All that a copy still shares
-    /// with the live state is copied when that changes.
-    fn drop_indexes(&mut self) {}
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        vec![]
+    }
+
+    /// Builds afresh all that is not encoded, once the state has been decoded and its tables filled.
+    fn reindex(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Whether the last block left work undone, so that the next should follow at once.
     fn has_work(&self) -> bool {

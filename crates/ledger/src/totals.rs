@@ -1,30 +1,47 @@
 //! The units ever seized from each owner and ever paid to each, which both ends of a link count.
 //! A repair compares them to find whose seizures and payouts one end has forgotten.
 
+use std::io;
 use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Amount, AssetId, Key, PAGE_MAX, Totals};
+use table::{Listed, Map};
+use wire::{Amount, AssetId, Key, PAGE_MAX, Totals, View};
 
-use crate::stored;
+use crate::Reading;
 
 /// The counts wrap around, since the same units can be seized and paid any number of times.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct TotalsByOwner {
     /// What has been seized, and what has been paid.
-    #[borsh(serialize_with = "stored::write_map", deserialize_with = "stored::read_map")]
-    counts: imbl::OrdMap<(Key, AssetId), (Amount, Amount)>,
+    counts: Map<(Key, AssetId), (Amount, Amount)>,
 }
 
 impl TotalsByOwner {
+    pub fn listed(&mut self) -> Listed<'_> {
+        self.counts.listed()
+    }
+
+    pub fn reindex(&mut self) -> io::Result<()> {
+        self.counts.reindex()
+    }
+
     pub fn add_seized(&mut self, owner: Key, asset: AssetId, amount: Amount) {
-        let (seized, _) = self.counts.entry((owner, asset)).or_default();
+        let (seized, _) = self.counts.get_or_default((owner, asset));
         seized.0 = seized.0.wrapping_add(amount.0);
     }
 
     pub fn add_paid(&mut self, owner: Key, asset: AssetId, amount: Amount) {
-        let (_, paid) = self.counts.entry((owner, asset)).or_default();
+        let (_, paid) = self.counts.get_or_default((owner, asset));
         paid.0 = paid.0.wrapping_add(amount.0);
+    }
+
+    /// Takes `other`'s totals in place of its own, and keeps its table.
+    pub fn assign(&mut self, other: &Self) {
+        while let Some(key) = self.counts.first_key() {
+            self.counts.remove(&key);
+        }
+        other.iter().for_each(|totals| self.set(totals));
     }
 
     pub fn set(&mut self, Totals { owner, asset, seized, paid }: Totals) {
@@ -44,6 +61,23 @@ impl TotalsByOwner {
     /// At most [`PAGE_MAX`] of those that follow `last`.
     pub fn page(&self, last: Option<Totals>) -> Vec<Totals> {
         self.after(last.map(|it| (it.owner, it.asset))).take(PAGE_MAX).collect()
+    }
+
+    /// Reads the same page, of the totals that are a `part` of `state`.
+    pub fn read_page<S: 'static>(
+        state: &mut S,
+        part: impl Fn(&mut S) -> &mut Self + Send + 'static,
+        last: Option<Totals>,
+    ) -> Reading<S> {
+        let start = last.map_or(Bound::Unbounded, |it| Bound::Excluded((it.owner, it.asset)));
+        let mut rows = part(state).counts.index().clone().into_rows(start).take(PAGE_MAX);
+        let totals = |((owner, asset), (seized, paid))| Totals { owner, asset, seized, paid };
+        Reading::rows(
+            state,
+            move |state| part(state).counts.table(),
+            move |_| rows.next(),
+            move |entries| View::Totals(entries.into_iter().flatten().map(totals).collect()),
+        )
     }
 
     /// These totals and `other`'s, wherever they differ, in order of owner and asset.

@@ -106,8 +106,8 @@ async fn start<R: Rules>(
     let (head, replicas) = (outputs.head.subscribe(), outputs.replicas.subscribe());
     let diverged = outputs.diverged.clone();
     let machine = Machine::<R>::new(&host, &config, outputs);
-    let (rechecks, copier) = (machine.rechecks(), machine.copier());
-    let monitors = monitors.map(|listener| (listener, machine.copier()));
+    let (rechecks, reader) = (machine.rechecks(), machine.reader());
+    tasks.spawn(machine.copy_between_blocks());
     let exports = serve::Exports::new(machine.exporter());
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
     let status = consensus.status();
@@ -118,7 +118,7 @@ async fn start<R: Rules>(
         finals: sign::start(&node, for_sign, to_lead, tasks),
         reads: serve::start_reads(
             &node,
-            copier,
+            reader.clone(),
             archive.clone(),
             (to_feeds.clone(), for_feeds),
             tasks,
@@ -135,8 +135,8 @@ async fn start<R: Rules>(
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));
     tasks.spawn(notices::find_peers(node.clone()));
     tasks.spawn(follow_replacements(node.clone(), replicas));
-    if let Some((listener, copier)) = monitors {
-        tasks.spawn(monitor::serve(listener, node.clone(), copier));
+    if let Some(listener) = monitors {
+        tasks.spawn(monitor::serve(listener, node.clone(), reader));
     }
     Ok((node, archive))
 }

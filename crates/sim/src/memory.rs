@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use ledger::{Context, Listed, Reading, Rules};
 use wire::{Command, Deployment, Key, LedgerId, Message, Outcome, Query, Refusal, View};
 
 use crate::spotlight;
@@ -71,8 +71,16 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.holders()
     }
 
-    fn drop_indexes(&mut self) {
-        self.rules.drop_indexes();
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        self.rules.read(context, query).within(|it| &mut it.rules)
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        self.rules.tables()
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        self.rules.reindex()
     }
 
     fn has_work(&self) -> bool {

@@ -316,7 +316,10 @@ impl World {
         let copied = resident_megabytes() - before;
         drop(writer.join());
         let (bytes, writing) = timed(|| encode(&self.venue));
-        let (restored, reading) = timed(|| decode::<Venue>(&bytes).expect("a sound snapshot"));
+        let (restored, reading) = timed(|| {
+            let mut venue = decode::<Venue>(&bytes).expect("a sound snapshot");
+            venue.reindex().map(|()| venue).expect("a sound snapshot")
+        });
         println!(
             "snapshot: frozen in {freezing:.2?}, {copied} MB copied; {} MB written in {writing:.2?}, read in {reading:.2?}",
             bytes.len() >> 20

@@ -5,11 +5,12 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use table::{Listed, Table};
 use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
 
 use crate::Venue;
 use crate::collateral::holding::Holding;
-use crate::collections::{ByMarket, Pages, Sorted};
+use crate::collections::{ByMarket, Sorted};
 use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
@@ -186,10 +187,9 @@ impl Account {
 }
 
 /// The open accounts. Only a proven lock opens one, and it is closed when it is empty.
-#[derive(Clone, BorshSerialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Accounts {
-    /// One to a page, because a copy of an account is a copy of its lists too.
-    list: Pages<Account, 1>,
+    list: Table<Account>,
     #[borsh(skip)]
     ids: Lookup<Key, AccountId>,
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
@@ -200,26 +200,21 @@ pub(crate) struct Accounts {
     pub emptied: Vec<AccountId>,
 }
 
-impl BorshDeserialize for Accounts {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut accounts = Self::of(Pages::deserialize_reader(reader)?);
-        for id in (0..accounts.len()).map(AccountId) {
-            match accounts[id].key {
-                Key::FUND if id != FUND => accounts.vacant.add(id),
-                key => accounts.ids.restore(key, id)?,
-            }
-        }
-        Ok(accounts)
-    }
-}
-
 impl Accounts {
-    fn of(list: Pages<Account, 1>) -> Self {
-        Self { list, ids: Lookup::default(), vacant: Sorted::default(), emptied: vec![] }
+    pub fn tables(&mut self) -> [Listed<'_>; 2] {
+        [Listed::stored(&mut self.list), self.ids.listed()]
+    }
+
+    pub fn reindex(&mut self) -> io::Result<()> {
+        let places = || self.list.iter().map(|account| account.key).zip((0..).map(AccountId));
+        let is_vacant = |(key, id): &(Key, AccountId)| *key == Key::FUND && *id != FUND;
+        self.vacant = places().filter(is_vacant).map(|(_, id)| (id, ())).collect();
+        self.ids = Lookup::of(places().filter(|it| !is_vacant(it)))?;
+        Ok(())
     }
 
     pub fn with_fund() -> Self {
-        let mut accounts = Self::of(Pages::default());
+        let mut accounts = Self::default();
         accounts.open(Key::FUND);
         accounts
     }

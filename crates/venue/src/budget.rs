@@ -103,6 +103,16 @@ impl Allowance {
         work.matching = std::mem::take(&mut self.matching).steps;
     }
 
+    /// Leaves orders and releases only `steps` beyond those assured.
+    pub fn limit_matching(&mut self, steps: u32) {
+        self.matching.extra = BLOCK_MAKERS_MAX - steps;
+    }
+
+    /// The resting orders that were met or removed, and the claims that releases seized.
+    pub fn matching_steps(&self) -> u32 {
+        self.matching.steps
+    }
+
     /// Counts the resting orders that an instruction met or removed on `budget`.
     pub fn count_matching(&mut self, budget: &Budget) {
         self.matching.steps += budget.spent;

@@ -1,18 +1,13 @@
-//! Collections that clone in constant time and copy a small piece on the first write after that.
-//!
-//! None of them ever moves all its items to grow, so growing never pauses a block.
+//! Small collections. Large ones are in a [`table::Table`].
 
 use std::io;
-use std::ops::{Deref, DerefMut, Index, IndexMut};
+use std::ops::{Deref, DerefMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_map, write_map};
-use triomphe::Arc;
 use wire::MarketId;
 
-use crate::warm::{prefetch, prefetch_line};
-
-/// An ordered map, or without a value a set, that has an encoding.
+/// An ordered map, or without a value a set, that has an encoding and is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);
 
@@ -65,86 +60,6 @@ where
 {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         read_map(reader).map(Self)
-    }
-}
-
-const PAGES_PER_SHELF: usize = 256;
-
-/// A growing list, in shared pages of `PAGE` items on shared shelves.
-#[derive(Clone, Default)]
-pub(crate) struct Pages<T, const PAGE: usize> {
-    shelves: Vec<Arc<[Arc<[T; PAGE]>; PAGES_PER_SHELF]>>,
-    len: u32,
-}
-
-impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
-    pub fn len(&self) -> u32 {
-        self.len
-    }
-
-    /// Appends `item`, and returns its index.
-    pub fn push(&mut self, item: T) -> u32 {
-        let index = self.len;
-        if Self::locate(index).0 == self.shelves.len() {
-            let blank = Arc::new(std::array::from_fn(|_| T::default()));
-            self.shelves.push(Arc::new(std::array::from_fn(|_| blank.clone())));
-        }
-        self.len += 1;
-        self[index] = item;
-        index
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        (0..self.len).map(|index| &self[index])
-    }
-
-    /// Starts fetching an item, and the count of its page's sharers, which a write looks at.
-    #[inline]
-    pub fn warm(&self, index: u32) {
-        let (shelf, page, item) = Self::locate(index);
-        let page = &self.shelves[shelf][page];
-        prefetch_line(page.heap_ptr());
-        prefetch(&page[item]);
-    }
-
-    fn locate(index: u32) -> (usize, usize, usize) {
-        let page = index as usize / PAGE;
-        (page / PAGES_PER_SHELF, page % PAGES_PER_SHELF, index as usize % PAGE)
-    }
-}
-
-impl<T: Clone + Default, const PAGE: usize> Index<u32> for Pages<T, PAGE> {
-    type Output = T;
-
-    #[inline]
-    fn index(&self, index: u32) -> &T {
-        let (shelf, page, item) = Self::locate(index);
-        &self.shelves[shelf][page][item]
-    }
-}
-
-impl<T: Clone + Default, const PAGE: usize> IndexMut<u32> for Pages<T, PAGE> {
-    #[inline]
-    fn index_mut(&mut self, index: u32) -> &mut T {
-        let (shelf, page, item) = Self::locate(index);
-        &mut Arc::make_mut(&mut Arc::make_mut(&mut self.shelves[shelf])[page])[item]
-    }
-}
-
-impl<T: Clone + Default + BorshSerialize, const PAGE: usize> BorshSerialize for Pages<T, PAGE> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.len().serialize(writer)?;
-        self.iter().try_for_each(|item| item.serialize(writer))
-    }
-}
-
-impl<T: Clone + Default + BorshDeserialize, const PAGE: usize> BorshDeserialize for Pages<T, PAGE> {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut pages = Self::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            pages.push(T::deserialize_reader(reader)?);
-        }
-        Ok(pages)
     }
 }
 

@@ -1,18 +1,19 @@
 //! A hash index that is rebuilt on restore, and costs one trip to memory for each key.
 //!
-//! It grows by linear hashing, one bucket at a time, and keeps its buckets in [`Pages`]. So it never
-//! pauses to rehash, and clones in constant time. Its order differs between replicas, so it cannot
-//! be iterated.
+//! It grows by linear hashing, one bucket at a time, and keeps its buckets in a table. So it never
+//! pauses to rehash, and a trial is undone. Its order differs between replicas, so it cannot be
+//! iterated.
 
 use std::hash::{BuildHasher, Hash};
 use std::io;
 
 use foldhash::quality::RandomState;
 use smallvec::SmallVec;
+use table::{Listed, Table};
 use wire::{ClientOrderId, Key, LienId, OrderId, SeizureId};
 
 use crate::account::AccountId;
-use crate::collections::Pages;
+use crate::warm::WARM_BATCH;
 
 /// A bucket is added for each this many keys.
 const KEYS_PER_BUCKET: usize = 2;
@@ -23,7 +24,7 @@ const RUN: u64 = 64;
 type Bucket<K, V> = SmallVec<[(K, V); 5]>;
 
 /// A key whose bucket nobody can choose without knowing `hasher`.
-pub(crate) trait Spread: Copy + Eq + Hash {
+pub(crate) trait Spread: Copy + Eq + Hash + Send + 'static {
     fn spread(&self, hasher: &RandomState) -> u64 {
         hasher.hash_one(self)
     }
@@ -55,22 +56,47 @@ fn in_runs(hasher: &RandomState, series: impl Hash, number: u64) -> u64 {
     hasher.hash_one((series, number / RUN)).wrapping_add(number % RUN)
 }
 
+pub(crate) trait Value: Copy + Send + Sync + 'static {}
+
+impl<T: Copy + Send + Sync + 'static> Value for T {}
+
 #[derive(Clone)]
-pub(crate) struct Lookup<K, V> {
-    buckets: Pages<Bucket<K, V>, 8>,
+pub(crate) struct Lookup<K: Spread, V: Value> {
+    buckets: Table<Bucket<K, V>>,
     len: usize,
     hasher: RandomState,
 }
 
-impl<K: Spread, V: Copy> Default for Lookup<K, V> {
+impl<K: Spread, V: Value> Default for Lookup<K, V> {
     fn default() -> Self {
-        let mut buckets = Pages::default();
-        buckets.push(Bucket::new());
-        Self { buckets, len: 0, hasher: Default::default() }
+        Self::with_room(0)
     }
 }
 
-impl<K: Spread, V: Copy> Lookup<K, V> {
+impl<K: Spread, V: Value> Lookup<K, V> {
+    fn with_room(keys: usize) -> Self {
+        let mut buckets = Table::default();
+        (0..=keys / KEYS_PER_BUCKET).for_each(|_| _ = buckets.push(Bucket::new()));
+        Self { buckets, len: 0, hasher: Default::default() }
+    }
+
+    /// Indexes a stored state, which must not name a key twice.
+    pub fn of(entries: impl Iterator<Item = (K, V)>) -> io::Result<Self> {
+        let entries = Vec::from_iter(entries);
+        let mut lookup = Self::with_room(entries.len());
+        for batch in entries.chunks(WARM_BATCH) {
+            batch.iter().for_each(|(key, _)| lookup.warm(key));
+            if !batch.iter().all(|(key, value)| lookup.insert_new(*key, *value)) {
+                return Err(io::Error::other("the stored state has a repeated key"));
+            }
+        }
+        Ok(lookup)
+    }
+
+    pub fn listed(&mut self) -> Listed<'_> {
+        Listed::index(&mut self.buckets)
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -102,12 +128,6 @@ impl<K: Spread, V: Copy> Lookup<K, V> {
             self.insert(key, value);
         }
         is_new
-    }
-
-    /// Adds a key from a stored state, which must not name it twice.
-    pub fn restore(&mut self, key: K, value: V) -> io::Result<()> {
-        let repeated = || io::Error::other("the stored state has a repeated key");
-        self.insert_new(key, value).then_some(()).ok_or_else(repeated)
     }
 
     pub fn remove(&mut self, key: &K) {

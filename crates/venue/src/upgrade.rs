@@ -37,6 +37,7 @@ impl Venue {
             watch: Default::default(),
             touched: vec![],
         };
+        venue.claims.reindex().expect("each lien has one claim");
         venue.upgrade_orders(old);
         venue
     }

@@ -1,7 +1,9 @@
 //! The venue's state, and the order of a block.
 
+use std::{io, thread};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use ledger::{Context, Listed, Reading, Rules};
 use wire::{
     Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
     Query, Refusal, Span, Stamp, Usd, VenueTerms, View,
@@ -27,7 +29,7 @@ use crate::trading::Timers;
 use crate::trading::orders::Orders;
 use crate::warm::WARM_BATCH;
 
-/// The venue's whole state. A clone is a cheap freeze.
+/// The venue's whole state. All but its tables is cheap to clone.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Venue {
     /// The stamp of the block being executed, or of the last.
@@ -179,9 +181,26 @@ impl Rules for Venue {
         self.accounts.keys().collect()
     }
 
-    fn drop_indexes(&mut self) {
-        self.claims.drop_indexes();
-        self.orders.drop_indexes();
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        self.begin_reading(context, query)
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        let mut tables = Vec::from(self.accounts.tables());
+        tables.extend(self.claims.tables());
+        tables.extend(self.orders.tables());
+        tables.extend(self.repairs.all_totals().map(|totals| totals.listed()));
+        tables
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        thread::scope(|scope| {
+            let others =
+                [scope.spawn(|| self.claims.reindex()), scope.spawn(|| self.orders.reindex())];
+            self.accounts.reindex()?;
+            self.repairs.all_totals().try_for_each(|totals| totals.reindex())?;
+            others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
+        })
     }
 
     fn has_work(&self) -> bool {

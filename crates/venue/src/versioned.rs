@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use ledger::{Context, Listed, Reading, Rules};
 use wire::{Command, Deployment, Event, LedgerId, Message, Outcome, Query, Refusal, Version, View};
 
 use crate::Venue;
@@ -57,10 +57,20 @@ impl Rules for Versioned {
         if let Self::Current(venue) = self { venue.holders() } else { vec![] }
     }
 
-    fn drop_indexes(&mut self) {
-        if let Self::Current(venue) = self {
-            venue.drop_indexes();
-        }
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        let Self::Current(venue) = self else { return Reading::now(self.query(context, query)) };
+        venue.read(context, query).within_some(|versioned| match versioned {
+            Self::Current(venue) => Some(&mut **venue),
+            Self::V1(_) => None,
+        })
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        if let Self::Current(venue) = self { venue.tables() } else { vec![] }
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        if let Self::Current(venue) = self { venue.reindex() } else { Ok(()) }
     }
 
     fn has_work(&self) -> bool {

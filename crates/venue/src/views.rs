@@ -3,19 +3,28 @@
 use ledger::Context;
 use wire::{
     AssetRisk, ClaimScan, Expiring, Key, LIENS_PER_PAGE, ListedAsset, ListedMarket, MICRO, Margin,
-    OwnedClaim, Preview, Price, Query, Refusal, Risk, Side, Span, Usd, View,
+    OwnedClaim, Price, Query, Refusal, Risk, Seizure, Side, Span, Usd, View,
 };
 
 use crate::Venue;
 use crate::account::{Account, AccountId};
+use crate::collateral::holding::Holding;
 use crate::listings::{AssetState, MarketState};
 use crate::math::mul_div_floor;
 use crate::stake::Position;
-use crate::trading::orders::{List, Order};
+use crate::trading::book::Book;
+use crate::trading::orders::{Chain, List, Order};
 
 /// How far ahead the risk view counts expiries.
 const HORIZONS: [Span; 5] =
     [Span::hours(1), Span::hours(2), Span::hours(6), Span::hours(24), Span::hours(7 * 24)];
+
+/// The accounts on one page of claims, and the place where the next page begins.
+#[derive(Default)]
+pub(crate) struct Owners {
+    pub accounts: Vec<(AccountId, Key, Vec<Holding>)>,
+    next: Option<u64>,
+}
 
 impl Venue {
     pub(crate) fn view(&self, context: Context, query: &Query) -> Result<View, Refusal> {
@@ -26,18 +35,16 @@ impl Venue {
                 View::Margin(id.map(|id| self.margin_view(id)).unwrap_or_default())
             }
             Query::Book { market, depth } => {
-                let book = &self.listings.market(*market)?.book;
-                let best = |side| book.levels(side).take(*depth as usize).collect();
-                View::Book(wire::Book { bids: best(Side::Buy), asks: best(Side::Sell) })
+                book_view(&self.listings.market(*market)?.book, *depth as usize)
             }
             Query::Trades { market } => {
                 View::Trades(self.listings.market(*market)?.trades.iter().copied().collect())
             }
-            Query::Claims { from } => View::Claims(self.claim_page(*from)),
+            Query::Claims { from } => View::Claims(self.claim_page(&self.owners_from(*from))),
             Query::Listings => View::Listings(self.listings_view()),
             Query::Risk => View::Risk(Box::new(self.risk_view())),
             Query::Preview { account, action } => {
-                View::Preview(Box::new(self.preview(context, account, action)?))
+                View::Preview(Box::new(self.clone().preview(context, account, action)?))
             }
             Query::Totals { peer, after } => View::Totals(self.repairs.totals(*peer, *after)?),
             Query::Statement { ledger, skip } => {
@@ -65,53 +72,84 @@ impl Venue {
         }
     }
 
-    fn account_view(&self, key: &Key) -> wire::Account {
+    pub(crate) fn account_view(&self, key: &Key) -> wire::Account {
         let Some(id) = self.accounts.find(key) else { return wire::Account::default() };
+        let (account, mut view) = (&self.accounts[id], self.account_summary(id));
+        self.list_claims(&mut view, id, account);
+        list_orders(&mut view, account, self.listed_orders(account));
+        view
+    }
+
+    /// An account's view, but for the lists that may be long.
+    pub(crate) fn account_summary(&self, id: AccountId) -> wire::Account {
         let (account, margin) = (&self.accounts[id], self.margin_view(id));
         let slack = margin.equity - margin.maintenance;
-        let assets = || account.holdings.iter().map(|holding| holding.asset);
-        let orders = || {
-            let quotes = account.quotes().iter().filter(|it| it.open > 0);
-            let slots = quotes.flat_map(|it| self.orders.walk(List::Account, it.orders));
-            let is_open =
-                |it: &&Order| account.quote(it.terms.market).why_void(it.arrival).is_none();
-            slots.map(|slot| &self.orders[slot]).filter(is_open)
-        };
         wire::Account {
             margin,
             positions: (account.positions().iter())
                 .map(|position| position_view(position, &self.listings[position.market], slack))
                 .collect(),
-            claims: self.claims_view(id).collect(),
-            seizures: (assets().flat_map(|asset| self.claims.seizures_of(id, asset, ..)))
-                .map(|(_, seizure)| seizure)
-                .collect(),
-            orders: orders().map(Order::view).collect(),
-            fired: orders().filter(|it| it.retry_at.is_some()).map(|it| it.id).collect(),
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
             written_down: self.write_downs.owed_to(id),
+            ..wire::Account::default()
         }
     }
 
-    /// The claims of whole accounts, from the one in the place `from` on.
-    fn claim_page(&self, from: u64) -> ClaimScan {
-        let mut page = ClaimScan::default();
+    /// Whether an account's view would go through more than `most` orders, claims and seizures.
+    pub(crate) fn has_more_than(&self, id: AccountId, most: usize) -> bool {
+        let account = &self.accounts[id];
+        let left = most.checked_sub((account.claims + account.open_orders) as usize);
+        let others = self.seizures_view(id, account).map(drop);
+        let void = self.listed_orders(account).skip(account.open_orders as usize).map(drop);
+        left.is_none_or(|left| others.chain(void).nth(left).is_some())
+    }
+
+    fn listed_orders(&self, account: &Account) -> impl Iterator<Item = &Order> {
+        let slots = order_lists(account).flat_map(|ends| self.orders.walk(List::Account, ends));
+        slots.map(|slot| &self.orders[slot])
+    }
+
+    pub(crate) fn list_claims(&self, view: &mut wire::Account, id: AccountId, account: &Account) {
+        view.claims = self.claims_view(id, &account.holdings).collect();
+        view.seizures = self.seizures_view(id, account).collect();
+    }
+
+    fn seizures_view(&self, id: AccountId, account: &Account) -> impl Iterator<Item = Seizure> {
+        let holdings = account.holdings.iter();
+        holdings.flat_map(move |it| self.claims.seizures_of(id, it.asset, ..)).map(|it| it.1)
+    }
+
+    /// The accounts whose claims make a page, from the one in the place `from` on.
+    pub(crate) fn owners_from(&self, from: u64) -> Owners {
+        let (mut owners, mut claims) = (Owners::default(), 0);
         for place in from..self.accounts.len().into() {
-            if page.claims.len().max((place - from) as usize) >= LIENS_PER_PAGE {
-                page.next = Some(place);
+            if claims.max((place - from) as usize) >= LIENS_PER_PAGE {
+                owners.next = Some(place);
                 break;
             }
             let id = AccountId(place as u32);
-            let account = self.accounts[id].key;
-            page.claims.extend(self.claims_view(id).map(|claim| OwnedClaim { account, claim }));
+            if let account @ Account { claims: 1.., .. } = &self.accounts[id] {
+                claims += account.claims as usize;
+                owners.accounts.push((id, account.key, account.holdings.clone()));
+            }
         }
-        page
+        owners
     }
 
-    fn claims_view(&self, id: AccountId) -> impl Iterator<Item = wire::Claim> {
-        let holdings = self.accounts[id].holdings.iter();
-        let claims = holdings.flat_map(move |holding| self.claims.of(id, holding.asset, ..));
+    pub(crate) fn claim_page(&self, owners: &Owners) -> ClaimScan {
+        let claims = owners.accounts.iter().flat_map(|&(id, account, ref holdings)| {
+            self.claims_view(id, holdings).map(move |claim| OwnedClaim { account, claim })
+        });
+        ClaimScan { claims: claims.collect(), next: owners.next }
+    }
+
+    fn claims_view(
+        &self,
+        id: AccountId,
+        holdings: &[Holding],
+    ) -> impl Iterator<Item = wire::Claim> {
+        let claims = holdings.iter().flat_map(move |it| self.claims.of(id, it.asset, ..));
         claims.map(|(place, amount)| self.claim_view(place, amount))
     }
 
@@ -178,34 +216,27 @@ impl Venue {
             outflow_available: asset.outflow.tokens,
         }
     }
+}
 
-    /// Runs `action` on a frozen copy, so that a preview cannot differ from the real thing.
-    fn preview(
-        &self,
-        mut context: Context,
-        key: &Key,
-        action: &wire::Action,
-    ) -> Result<Preview, Refusal> {
-        use wire::Action::{Payout, Release, ReleaseWithLimits, Trade};
-        Refusal::unless(
-            matches!(
-                action,
-                Trade { .. } | Release { .. } | ReleaseWithLimits { .. } | Payout { .. }
-            ) && *key != Key::FUND,
-            "only a trader's orders, releases and payouts can be previewed",
-        )?;
-        action.check_size()?;
-        let mut trial = self.clone();
-        let outcome = trial.act(&mut context, key, action);
-        trial.reckon();
-        let shown = if let Trade { account: Some(owner), .. } = action { owner } else { key };
-        Ok(Preview {
-            before: self.account_view(shown),
-            after: trial.account_view(shown),
-            done: outcome.clone().ok(),
-            refusal: outcome.err(),
-        })
+/// An account's lists of orders that have any open.
+pub(crate) fn order_lists(account: &Account) -> impl Iterator<Item = Chain> {
+    account.quotes().iter().filter(|quote| quote.open > 0).map(|quote| quote.orders)
+}
+
+pub(crate) fn list_orders<'a>(
+    view: &mut wire::Account,
+    account: &Account,
+    listed: impl Iterator<Item = &'a Order>,
+) {
+    for order in listed.filter(|it| account.quote(it.terms.market).why_void(it.arrival).is_none()) {
+        view.orders.push(order.view());
+        view.fired.extend(order.retry_at.map(|_| order.id));
     }
+}
+
+pub(crate) fn book_view(book: &Book, depth: usize) -> View {
+    let best = |side| book.levels(side).take(depth).collect();
+    View::Book(wire::Book { bids: best(Side::Buy), asks: best(Side::Sell) })
 }
 
 fn position_view(position: &Position, market: &MarketState, slack: Usd) -> wire::Position {

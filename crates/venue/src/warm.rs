@@ -4,6 +4,7 @@
 //! order needs the one before, but the same step of many orders can be waited for together. So work
 //! is taken a batch at a time, and each pointer is followed for the whole batch before the next.
 
+pub(crate) use table::prefetch;
 use wire::{Action, Command, Instruction, LedgerId, Message, OrderKind};
 
 use crate::Venue;
@@ -13,25 +14,6 @@ use crate::trading::orders::{Slot, limit_of};
 
 /// How many commands, messages or accounts to warm at a time.
 pub(crate) const WARM_BATCH: usize = 32;
-const LINE_BYTES: usize = 64;
-/// Enough for a full list of claims, which is searched. Anything longer is mostly read through.
-const PREFETCH_BYTES_MAX: usize = 3_072;
-
-/// Starts fetching `value`, and does not wait for it.
-#[inline]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    let skew = start.addr() % LINE_BYTES;
-    let bytes = size_of_val(value).min(PREFETCH_BYTES_MAX);
-    for offset in (0..if bytes > 0 { skew + bytes } else { 0 }).step_by(LINE_BYTES) {
-        prefetch_line(start.wrapping_add(offset).wrapping_sub(skew));
-    }
-}
-
-#[inline]
-pub(crate) fn prefetch_line<T>(address: *const T) {
-    branches::prefetch_read_data::<T, 0>(address);
-}
 
 impl Venue {
     /// Warms the senders of `commands`, the orders that they name, and the makers that they meet.

@@ -313,7 +313,7 @@ fn found_v1(deployment: &Deployment) -> (Solo<Versioned>, [Solo<Collateral>; 2])
 }
 
 fn export<R: Rules>(solo: &Solo<R>) -> Vec<Observation> {
-    let pages = Export::of(&solo.ledger).map(Result::unwrap).chain([vec![]]);
+    let pages = Export::of(solo.ledger.clone()).map(Result::unwrap).chain([vec![]]);
     let (ledger, at) = (solo.id(), *solo.ledger.last());
     pages.map(|page| Observation::State { ledger, at, page: page.into() }).collect()
 }

@@ -4,8 +4,8 @@
 //! is kept for a while after its deadline, counted only while blocks flow. So a client that waited
 //! out a stall can still learn whether its command ran.
 //!
-//! Results are kept in pages of bytes that never change, so a snapshot shares and copies them
-//! whole. The index that finds a request's page is no part of the state.
+//! Results are kept in pages of bytes that never change, so a cut shares them with the state.
+//! The index that finds a request's page is no part of the state.
 
 mod index;
 
@@ -14,10 +14,10 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use table::{Listed, Map};
 use wire::{BlockInfo, Hash, Receipt, Refusal, Span, Stamp, Verified};
 
 use self::index::Index;
-use crate::stored::{read_map, write_map};
 
 /// Deadlines are grouped, and running time is counted, in steps of this length.
 const STEP: Span = Span::seconds(1);
@@ -37,8 +37,7 @@ pub(crate) struct Receipts {
     /// The stamps at which the latest steps began. Deadlines before the first may be forgotten.
     steps: VecDeque<Stamp>,
     /// Each holds entries end to end: a request, its command, and its receipt with a length.
-    #[borsh(serialize_with = "write_map", deserialize_with = "read_map")]
-    pages: imbl::OrdMap<PageId, Arc<[u8]>>,
+    pages: Map<PageId, Arc<[u8]>>,
     #[borsh(skip)]
     index: Index,
     /// What the block that is being executed will add.
@@ -71,10 +70,18 @@ struct Fresh {
 }
 
 impl Receipts {
+    pub fn listed(&mut self) -> Listed<'_> {
+        self.pages.listed()
+    }
+
+    pub fn reindex(&mut self) -> std::io::Result<()> {
+        self.pages.reindex()
+    }
+
     /// Moves on to a block of `commands` commands, and forgets some of what is old enough.
     pub fn advance(&mut self, now: Stamp, commands: usize) {
         if self.index.is_empty() {
-            for (id, page) in &self.pages {
+            for (id, page) in self.pages.iter() {
                 entries(page).for_each(|entry| self.index.insert(&entry.request, *id));
             }
         }
@@ -89,7 +96,7 @@ impl Receipts {
         }
         let (oldest, mut forgotten) = (step_of(self.steps[0]), 0);
         while forgotten < commands + FORGET_PER_BLOCK
-            && let Some(id) = self.pages.get_min().map(|(id, _)| *id).filter(|id| id.0 < oldest)
+            && let Some(id) = self.pages.first_key().filter(|id| id.0 < oldest)
         {
             let page = self.pages.remove(&id).expect("the page was just found");
             forgotten += self.index.remove(id, entries(&page).map(|entry| entry.request));

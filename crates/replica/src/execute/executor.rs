@@ -7,17 +7,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use consensus::Position;
 use host::{Clock, Host};
-use ledger::{CheckedBlock, Ledger, Rules};
-use tokio::sync::OwnedSemaphorePermit;
+use ledger::{CheckedBlock, Ledger, Recorder, Rules};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use wire::{Deployment, Event, Key, LedgerId, Query, View};
 
 use super::agreement::require_agreement;
-use super::exports::Awaited;
+use super::cuts::Cutter;
+use super::exports::Exports;
 use super::strain::Strain;
 use super::{Executed, Head, Outputs, Progress};
 use crate::Config;
-use crate::fingerprint::StateHasher;
 use crate::metrics::Stage;
+
+/// After a block, rows are copied for its time divided by this, so that a cut ends however busy
+/// execution is.
+const COPYING_SHARE: u64 = 4;
 
 /// A committed block whose signatures have been checked.
 pub struct Committed {
@@ -33,9 +37,11 @@ pub struct Executor<R> {
     file: (Arc<Deployment>, LedgerId),
     state: Option<State<R>>,
     outputs: Outputs,
-    hasher: StateHasher,
+    cutter: Cutter,
     strain: Strain,
-    pub exports: Awaited,
+    pub exports: Exports<R>,
+    /// Told whenever rows are left to copy.
+    pub rows_wait: Arc<Notify>,
     /// For planted bugs only: the state after the log's last entry, committed or not.
     ahead: Option<State<R>>,
 }
@@ -53,19 +59,25 @@ impl<R: Rules> Executor<R> {
             clock: host.clock.clone(),
             file: (config.deployment.clone(), config.ledger),
             state: None,
-            hasher: StateHasher::new(host, Arc::new(move |hash| publish(Progress::Hashed(hash)))),
+            cutter: Cutter::new(host, Arc::new(move |hash| publish(Progress::Hashed(hash)))),
             strain: Strain::new(outputs.strained.clone(), host.clock.boot_micros()),
             outputs,
-            exports: Awaited::default(),
+            exports: Exports::new(),
+            rows_wait: Arc::default(),
             ahead: None,
         }
     }
 
-    pub fn ledger(&self) -> Option<&Ledger<R>> {
-        self.state.as_ref().map(|state| &state.ledger)
+    pub fn ledger(&mut self) -> Option<&mut Ledger<R>> {
+        self.state.as_mut().map(|state| &mut state.ledger)
     }
 
-    pub fn restore(&mut self, position: Position, ledger: Ledger<R>) -> io::Result<()> {
+    pub fn restore(
+        &mut self,
+        position: Position,
+        ledger: Ledger<R>,
+        recorder: Recorder,
+    ) -> io::Result<()> {
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let outputs = &self.outputs;
         outputs.history.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
@@ -75,6 +87,8 @@ impl<R: Rules> Executor<R> {
         outputs.head.send_replace(Some(state.head(position, 0)));
         outputs.diverged.store(false, Relaxed);
         self.state = Some(state);
+        self.cutter.restart(recorder);
+        self.exports.restart();
         Ok(())
     }
 
@@ -105,8 +119,19 @@ impl<R: Rules> Executor<R> {
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
         self.strain.executed(executed.took, executed.head.executed_at);
-        self.exports.after_block(previous, &state.ledger);
-        self.hasher.after_block(previous, &state.ledger);
+        self.exports.after_block(previous, &mut state.ledger);
+        self.cutter.after_block(previous, &mut state.ledger);
+        self.copy_rows(executed.took / COPYING_SHARE);
+    }
+
+    /// Copies rows for the cut and the exports that are running, for about this long.
+    pub fn copy_rows(&mut self, micros: u64) {
+        let Some(State { ledger, .. }) = &mut self.state else { return };
+        let until = self.clock.boot_micros() + micros;
+        let is_time_up = || self.clock.boot_micros() >= until;
+        if self.cutter.work(ledger, is_time_up) | self.exports.work(ledger, is_time_up) {
+            self.rows_wait.notify_one();
+        }
     }
 
     /// The planted bugs that speak of a block as soon as it is in this replica's log.

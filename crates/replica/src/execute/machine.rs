@@ -6,14 +6,13 @@ use std::sync::atomic::AtomicBool;
 
 use consensus::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
 use futures::future::BoxFuture;
-use host::{Host, Pending, Worker};
-use ledger::{Ledger, Rules};
+use host::{Host, Worker};
+use ledger::{Ledger, Recorder, Rules};
 use planted::Bug;
 use tokio::sync::Semaphore;
-use wire::{BlockInfo, Query, Refusal, View};
 
 use super::executor::{Committed, Executor};
-use super::{Outputs, Progress, Rechecks};
+use super::{Outputs, Progress, Reader, Rechecks};
 use crate::Config;
 
 /// Committed blocks that have not yet been executed, signed, fed and recorded.
@@ -22,6 +21,8 @@ const UNFINISHED_BYTES_MAX: usize = 32 << 20;
 const BLOCK_OVERHEAD_BYTES: usize = 4 << 10;
 /// How many committed blocks are checked ahead of the one that is next to execute.
 const BLOCKS_CHECKED_AHEAD: usize = 16;
+/// The longest that copying rows keeps a block waiting.
+const TURN_MICROS: u64 = 200;
 const BUFFER_BYTES: usize = 256 << 10;
 
 pub struct Machine<R> {
@@ -31,25 +32,6 @@ pub struct Machine<R> {
     outputs: Outputs,
     room: Arc<Semaphore>,
 }
-
-/// A frozen state, which answers queries on any thread while execution goes on.
-pub trait StateCopy: Send {
-    fn block(&self) -> BlockInfo;
-    fn answer(&self, query: &Query) -> Result<View, Refusal>;
-}
-
-impl<R: Rules> StateCopy for Ledger<R> {
-    fn block(&self) -> BlockInfo {
-        *self.last()
-    }
-
-    fn answer(&self, query: &Query) -> Result<View, Refusal> {
-        self.query(query)
-    }
-}
-
-/// Copies the state after every block handed over so far, if there is a state.
-pub type Copier = Box<dyn Fn() -> Pending<Option<Box<dyn StateCopy>>> + Send + Sync>;
 
 impl<R: Rules> Machine<R> {
     pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
@@ -66,9 +48,20 @@ impl<R: Rules> Machine<R> {
         self.rechecks.clone()
     }
 
-    pub fn copier(&self) -> Copier {
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.executor.clone())
+    }
+
+    /// The task that goes on copying rows for cuts and exports while no block waits.
+    pub fn copy_between_blocks(&self) -> impl Future<Output = ()> + use<R> {
         let executor = self.executor.clone();
-        Box::new(move || executor.run(|executor| Some(Box::new(executor.ledger()?.clone()) as _)))
+        async move {
+            let rows_wait = executor.run(|executor| executor.rows_wait.clone()).await;
+            loop {
+                rows_wait.notified().await;
+                executor.run(|executor| executor.copy_rows(TURN_MICROS)).await;
+            }
+        }
     }
 
     pub fn exporter(&self) -> super::Exporter {
@@ -117,7 +110,7 @@ impl<R: Rules> StateMachine for Machine<R> {
     }
 
     fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        let copy = self.executor.run(|it| it.ledger().map(Ledger::freeze));
+        let copy = self.executor.run(|it| it.ledger().cloned());
         Box::pin(async move {
             let ledger = copy.await.expect("a state is restored first");
             Box::new(move |writer: &mut dyn Write| {
@@ -137,7 +130,7 @@ impl<R: Rules> StateMachine for Machine<R> {
             let mut reader = io::BufReader::with_capacity(BUFFER_BYTES, state);
             let ledger = Ledger::load(&mut reader)?;
             io::copy(&mut reader, &mut io::sink())?;
-            executor.restore(position, ledger)
+            executor.restore(position, ledger, Recorder::default())
         }))
     }
 

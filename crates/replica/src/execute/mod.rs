@@ -1,9 +1,11 @@
 //! From a committed entry to what it did.
 
 mod agreement;
+mod cuts;
 mod executor;
 mod exports;
 mod machine;
+mod reader;
 mod recheck;
 mod strain;
 
@@ -19,7 +21,8 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::{BlockInfo, Effects, Key, Operation, Protocol, ReplicaInfo, Restore, Span, Stamp};
 
 pub use exports::Exporter;
-pub use machine::{Copier, Machine, StateCopy};
+pub use machine::Machine;
+pub use reader::{LiveState, Reader};
 pub use recheck::Rechecks;
 
 use crate::fingerprint::Fingerprint;

@@ -7,7 +7,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use wire::*;
 
-use crate::execute::StateCopy;
+use crate::execute::LiveState;
 use crate::metrics::metric;
 use crate::node::Node;
 
@@ -39,8 +39,15 @@ const ASSET_GAUGES: [Definition<ReadAsset>; 5] = [
     ("outflow_available", "The units that may be paid out now", |it| it.outflow_available),
 ];
 
-/// `state` is a copy of the venue's, on its replicas.
-pub fn read(node: &Node, state: Option<&dyn StateCopy>) -> Registry {
+pub fn ask_venue(state: &mut dyn LiveState) -> Option<(Risk, Listings)> {
+    match [Query::Risk, Query::Listings].map(|query| state.read(&query).finish(state)) {
+        [Ok(View::Risk(risk)), Ok(View::Listings(listings))] => Some((*risk, listings)),
+        _ => None,
+    }
+}
+
+/// `state` is what the venue said, on its replicas.
+pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
     let mut registry = Registry::with_prefix("tidewater");
     let (status, progress) = (node.describe(), node.consensus.progress());
     let head = node.head.borrow().clone();
@@ -67,7 +74,9 @@ pub fn read(node: &Node, state: Option<&dyn StateCopy>) -> Registry {
         let now = BlockInfo { stamp: head.block.stamp.after(age), ..head.block };
         read_links(&mut registry, node, &Vec::from_iter(head.links.iter().map(|it| it.view(&now))));
     }
-    state.and_then(|state| read_venue(&mut registry, state));
+    if let Some(state) = state {
+        read_venue(&mut registry, state);
+    }
     registry
 }
 
@@ -82,12 +91,7 @@ fn read_links(registry: &mut Registry, node: &Node, links: &[LinkView]) {
     }
 }
 
-fn read_venue(registry: &mut Registry, state: &dyn StateCopy) -> Option<()> {
-    let (View::Risk(risk), View::Listings(listings)) =
-        (state.answer(&Query::Risk).ok()?, state.answer(&Query::Listings).ok()?)
-    else {
-        return None;
-    };
+fn read_venue(registry: &mut Registry, (risk, listings): (Risk, Listings)) {
     let dollars = |value: Usd| value.0 as f64 / 1e6;
     let trades =
         |it: &&ListedMarket| matches!(it.status, MarketStatus::Open | MarketStatus::ReduceOnly);
@@ -111,7 +115,6 @@ fn read_venue(registry: &mut Registry, state: &dyn StateCopy) -> Option<()> {
             family.get_or_create(&[("asset", listed.asset.name.clone())]).set(units);
         }
     }
-    Some(())
 }
 
 fn seconds(span: Span) -> f64 {

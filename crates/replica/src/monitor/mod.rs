@@ -19,19 +19,19 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::{LedgerId, Refusal};
 
-use crate::execute::Copier;
+use crate::execute::Reader;
 use crate::limits::{MONITOR_TIME_MAX, MONITORS_MAX};
 use crate::node::Node;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A scrape goes without the venue's figures rather than wait longer for a block to end.
-const COPY_WAIT: Duration = Duration::from_secs(1);
+const READ_WAIT: Duration = Duration::from_secs(1);
 const ACCEPT_REST: Duration = Duration::from_millis(100);
 
 /// Holds few connections and none for long, because the log needs file descriptors too.
-pub async fn serve(mut listener: Box<dyn Listener>, node: Arc<Node>, copier: Copier) {
+pub async fn serve(mut listener: Box<dyn Listener>, node: Arc<Node>, reader: Reader) {
     let routes = axum::Router::new()
-        .route("/metrics", get(scrape).with_state((node.clone(), Arc::new(copier))))
+        .route("/metrics", get(scrape).with_state((node.clone(), reader)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readiness))
         .with_state(node);
@@ -49,14 +49,16 @@ pub async fn serve(mut listener: Box<dyn Listener>, node: Arc<Node>, copier: Cop
     }
 }
 
-async fn scrape(State((node, copier)): State<(Arc<Node>, Arc<Copier>)>) -> impl IntoResponse {
+async fn scrape(State((node, reader)): State<(Arc<Node>, Reader)>) -> impl IntoResponse {
     let state = match node.config.ledger {
-        LedgerId::VENUE => timeout(COPY_WAIT, copier()).await.ok().flatten(),
+        LedgerId::VENUE => {
+            timeout(READ_WAIT, reader.visit(|state| gauges::ask_venue(state?))).await.ok().flatten()
+        }
         _ => None,
     };
     let mut text = String::new();
     encode_registry(&mut text, &node.metrics.registry)
-        .and_then(|()| encode(&mut text, &gauges::read(&node, state.as_deref())))
+        .and_then(|()| encode(&mut text, &gauges::read(&node, state)))
         .expect("writing to memory cannot fail");
     ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
 }

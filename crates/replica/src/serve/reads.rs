@@ -1,29 +1,34 @@
 //! Answers queries, and makes the snapshots that start feeds.
 //!
-//! They run on a frozen copy of the state, on a thread of their own, so no query holds up a block.
-//! Connections take turns. A linearizable read first waits until this replica has executed all that
-//! was committed when it arrived, and the reads that arrive together share that wait.
+//! They read the live state between blocks, in short visits, and a long answer takes many. Answers
+//! are finished and sent on a thread of their own. Connections take turns. A linearizable read first
+//! waits until this replica has executed all that was committed when it arrived, and the reads that
+//! arrive together share that wait.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use ledger::{Answer, Reading, Step};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
 use wire::stream::{Consistency, Response};
-use wire::{Query, Refusal, Topic};
+use wire::{BlockInfo, Query, Refusal, Topic};
 
 use super::Reply;
 use super::feeds::{self, FeedNews};
 use super::subscribers::Subscriber;
-use crate::execute::{Copier, StateCopy};
+use crate::execute::{LiveState, Reader};
 use crate::fair::{Fifo, Line, Turns};
 use crate::metrics::Stage;
 use crate::node::Node;
 use crate::records::Archive;
 
-/// Newcomers get their turn, on a newer copy, after this many reads or microseconds.
-const BATCH_READS_MAX: usize = 256;
-const BATCH_TIME_MAX: u64 = 2_000;
+/// One visit to the state ends after this many reads or microseconds, and lets a block in.
+const VISIT_READS_MAX: usize = 256;
+const VISIT_TIME_MAX: u64 = 200;
+/// How many slow readings may run at once. The state keeps old rows for each.
+const SLOW_READS_MAX: usize = 4;
 
 /// By connection.
 type Waiting = Turns<u64, Fifo<Read>>;
@@ -67,7 +72,7 @@ impl Reads {
 /// Starts the tasks behind queries and feeds.
 pub fn start_reads(
     node: &Arc<Node>,
-    copier: Copier,
+    reader: Reader,
     archive: Arc<Archive>,
     (to_feeds, for_feeds): (UnboundedSender<FeedNews>, UnboundedReceiver<FeedNews>),
     tasks: &mut JoinSet<()>,
@@ -76,7 +81,7 @@ pub fn start_reads(
     let (committed, for_desk) = mpsc::unbounded_channel();
     let reads = Reads { linearizable, committed: committed.clone() };
     tasks.spawn(pass_barriers(node.clone(), for_barrier, committed, to_feeds.clone()));
-    tasks.spawn(answer_in_turn(node.clone(), copier, for_desk, to_feeds));
+    tasks.spawn(answer_in_turn(node.clone(), reader, for_desk, to_feeds));
     tasks.spawn(feeds::run(node.clone(), reads.clone(), archive, for_feeds));
     reads
 }
@@ -101,39 +106,95 @@ async fn pass_barriers(
 
 async fn answer_in_turn(
     node: Arc<Node>,
-    copier: Copier,
+    reader: Reader,
     mut reads: UnboundedReceiver<Read>,
     feeds: UnboundedSender<FeedNews>,
 ) {
-    let worker = node.host.worker("query", (node.clone(), feeds));
-    let (mut waiting, mut arrived) = (Waiting::default(), vec![]);
+    let worker = node.host.worker("query", feeds);
+    let (mut desk, mut arrived) = (Desk::default(), vec![]);
     loop {
-        if (waiting.weight() == 0 || !reads.is_empty())
+        if (desk.is_idle() || !reads.is_empty())
             && reads.recv_many(&mut arrived, usize::MAX).await == 0
         {
             return;
         }
         for read in arrived.drain(..) {
-            waiting.push((read.reply.connection.id, ()), read, 1);
+            desk.waiting.push((read.reply.connection.id, ()), read, 1);
         }
-        let copy = copier().await;
-        waiting = worker.run(|(node, feeds)| answer(node, copy, waiting, feeds)).await;
+        let (node, worker) = (node.clone(), worker.clone());
+        desk = reader
+            .visit(move |state| {
+                let answered = desk.visit(&node, state);
+                worker.submit(|feeds| send(answered, feeds));
+                desk
+            })
+            .await;
     }
 }
 
-/// Answers one batch, and returns the reads that still wait.
-fn answer(
-    node: &Node,
-    copy: Option<Box<dyn StateCopy>>,
-    mut waiting: Waiting,
-    feeds: &UnboundedSender<FeedNews>,
-) -> Waiting {
-    let began = node.now();
-    let loaded = copy.ok_or_else(|| Refusal::unavailable("this replica has no state yet"));
-    let (copy, mut started) = (node.require_sound().and(loaded), vec![]);
-    for (read, _) in std::iter::from_fn(|| waiting.pop()).take(BATCH_READS_MAX) {
-        let copy = copy.as_deref().map_err(Refusal::clone);
-        match (copy.and_then(|it| Ok((it.block(), it.answer(&read.query)?))), read.feed) {
+type State = dyn LiveState;
+
+/// The reads that have no answer yet.
+#[derive(Default)]
+struct Desk {
+    waiting: Waiting,
+    slow: VecDeque<(Read, BlockInfo, Step<State>)>,
+    /// Slow ones that found no room, and will begin again.
+    put_off: VecDeque<Read>,
+}
+
+type Answered = Vec<(Read, Result<(BlockInfo, Answer), Refusal>)>;
+
+impl Desk {
+    fn is_idle(&self) -> bool {
+        self.waiting.weight() == 0 && self.slow.is_empty() && self.put_off.is_empty()
+    }
+
+    /// Takes one step of a slow read, and begins as many others as there is time for.
+    fn visit(&mut self, node: &Node, state: Option<&mut State>) -> Answered {
+        let began = node.now();
+        let loaded = state.ok_or_else(|| Refusal::unavailable("this replica has no state yet"));
+        let state = match node.require_sound().and(loaded) {
+            Ok(state) => state,
+            Err(refusal) => return self.refuse_all(&refusal),
+        };
+        let mut answered = vec![];
+        if let Some((read, at, mut step)) = self.slow.pop_front() {
+            match step(state) {
+                Some(answer) => answered.push((read, Ok((at, answer)))),
+                None => self.slow.push_back((read, at, step)),
+            }
+        }
+        for _ in 0..VISIT_READS_MAX {
+            let put_off = self.put_off.pop_front_if(|_| self.slow.len() < SLOW_READS_MAX);
+            let Some(read) = put_off.or_else(|| Some(self.waiting.pop()?.0)) else { break };
+            match state.read(&read.query) {
+                Reading::Done(answer) => answered.push((read, Ok((state.block(), answer)))),
+                Reading::Slow(_) if self.slow.len() == SLOW_READS_MAX => {
+                    self.put_off.push_back(read)
+                }
+                Reading::Slow(step) => self.slow.push_back((read, state.block(), step)),
+            }
+            if node.now() - began >= VISIT_TIME_MAX {
+                break;
+            }
+        }
+        node.metrics.time(Stage::Query, began, node.now());
+        answered
+    }
+
+    fn refuse_all(&mut self, refusal: &Refusal) -> Answered {
+        let Self { mut waiting, slow, put_off } = std::mem::take(self);
+        let waiting = std::iter::from_fn(|| Some(waiting.pop()?.0));
+        let reads = slow.into_iter().map(|(read, ..)| read).chain(put_off).chain(waiting);
+        reads.map(|read| (read, Err(refusal.clone()))).collect()
+    }
+}
+
+fn send(answered: Answered, feeds: &UnboundedSender<FeedNews>) {
+    let mut started = vec![];
+    for (read, answer) in answered {
+        match (answer.and_then(|(at, answer)| Ok((at, answer()?))), read.feed) {
             (Err(refusal), _) => read.refuse(refusal, feeds),
             (Ok((at, view)), None) => read.reply.send(Response::View { at, view }),
             (Ok((at, view)), Some((topic, sequence))) => {
@@ -141,15 +202,10 @@ fn answer(
                 started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
             }
         }
-        if node.now() - began >= BATCH_TIME_MAX {
-            break;
-        }
     }
     if !started.is_empty() {
         _ = feeds.send(FeedNews::Started(started));
     }
-    node.metrics.time(Stage::Query, began, node.now());
-    waiting
 }
 
 impl Read {

@@ -31,6 +31,17 @@ impl Grouped for (LedgerId, Date) {
 }
 
 impl Calendar {
+    pub fn of(mut liens: Vec<(LedgerId, Date)>) -> Self {
+        let mut calendar = Self::default();
+        liens.sort_unstable();
+        liens.into_iter().for_each(|(ledger, date)| calendar.add(ledger, date));
+        calendar
+    }
+
+    pub fn listed(&mut self) -> table::Listed<'_> {
+        self.liens.as_index()
+    }
+
     pub fn add(&mut self, ledger: LedgerId, date: Date) {
         if self.is_empty_around(ledger, date) {
             self.steps.add((ledger, step_of(date)));

@@ -3,10 +3,12 @@
 //! A claim is what was proven locked, less every `Seize` and `Drop` issued. A lien is remembered
 //! for as long as it has a claim or an unconfirmed seizure.
 
+use std::io;
 use std::ops::{Bound, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
+use table::Listed;
 use wire::{
     Amount, AssetId, ClaimChange, Event, Height, LedgerId, LienId, Message, Seizure, SeizureId,
     Stage, Usd,
@@ -14,7 +16,7 @@ use wire::{
 
 use super::calendar::Calendar;
 use super::holding::{Holding, Tally, retally};
-use super::stripes::{Grouped, Stripes};
+use super::stripes::{Excerpt, Grouped, Stripes};
 use crate::Venue;
 use crate::account::AccountId;
 use crate::listings::AssetState;
@@ -38,7 +40,6 @@ pub(crate) struct Claimed {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-#[borsh(init = index_liens)]
 pub(crate) struct Claims {
     claimed: Stripes<Place, Claimed>,
     seized: Stripes<(Place, SeizureId), Seizure>,
@@ -49,6 +50,9 @@ pub(crate) struct Claims {
     #[borsh(skip)]
     pub(super) calendar: Calendar,
 }
+
+/// Some accounts' claims and seizures, as they were at one moment.
+pub(crate) struct ClaimsExcerpt(Excerpt<Place, Claimed>, Excerpt<(Place, SeizureId), Seizure>);
 
 impl Place {
     pub fn lien(&self) -> LienId {
@@ -91,17 +95,38 @@ impl Grouped for (Place, SeizureId) {
 }
 
 impl Claims {
-    fn index_liens(&mut self) {
-        let (claimed, seized) = (self.claimed.clone(), self.seized.clone());
-        claimed.iter().for_each(|(place, _)| self.remember(place));
-        for ((place, id), _) in seized.iter() {
-            self.remember(place);
-            self.seized_places.insert_new(id, place);
-        }
+    pub fn tables(&mut self) -> [Listed<'_>; 5] {
+        let Self { claimed, seized, places, seized_places, calendar } = self;
+        [
+            claimed.as_stored(),
+            seized.as_stored(),
+            places.listed(),
+            seized_places.listed(),
+            calendar.listed(),
+        ]
     }
 
-    pub fn drop_indexes(&mut self) {
-        (self.places, self.seized_places, self.calendar) = Default::default();
+    pub fn reindex(&mut self) -> io::Result<()> {
+        let seized = self.seized.iter().map(|((place, _), _)| place);
+        let mut places = Vec::from_iter(seized.filter(|place| self.get(place).is_none()));
+        places.dedup();
+        places.extend(self.claimed.iter().map(|(place, _)| place));
+        self.places = Lookup::of(places.iter().map(|place| (place.lien(), *place)))?;
+        self.seized_places = Lookup::of(self.seized.iter().map(|((place, id), _)| (id, place)))?;
+        let dates = places.iter().map(|it| (it.ledger, (it.expiry, it.serial)));
+        self.calendar = Calendar::of(dates.collect());
+        Ok(())
+    }
+
+    pub fn excerpt(&self, accounts: &[AccountId]) -> ClaimsExcerpt {
+        let groups = accounts.iter().map(|account| account.0);
+        ClaimsExcerpt(self.claimed.excerpt(groups.clone()), self.seized.excerpt(groups))
+    }
+
+    /// Lets a shell list the claims and seizures of the excerpt's accounts.
+    pub fn adopt(&mut self, ClaimsExcerpt(claimed, seized): ClaimsExcerpt) {
+        self.claimed.adopt(claimed);
+        self.seized.adopt(seized);
     }
 
     pub fn warm(&self, accounts: &[AccountId]) {

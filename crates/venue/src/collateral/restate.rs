@@ -53,7 +53,8 @@ impl Venue {
         comparison: &Comparison,
     ) {
         let books = self.repairs.of(ledger);
-        (books.totals, books.skips_seizures, books.arriving) = (stated.totals, false, None);
+        books.totals.assign(&stated.totals);
+        (books.skips_seizures, books.arriving) = (false, None);
         for &Seizure { id, lien, amount, .. } in &comparison.in_flight {
             match comparison.agreed {
                 true => context.send(ledger, Message::Seize { seizure: id, lien, amount }),

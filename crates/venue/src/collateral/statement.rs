@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, LinkState, TotalsByOwner};
+use ledger::{Context, LinkState, Reading, TotalsByOwner};
 use wire::{
     Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Statement,
     StatementPage, Totals, Usd,
@@ -55,6 +55,17 @@ impl Repairs {
 
     pub fn upgraded(collateral_ledgers: usize) -> Self {
         Self(vec![LinkBooks { skips_seizures: true, ..LinkBooks::default() }; collateral_ledgers])
+    }
+
+    pub fn all_totals(&mut self) -> impl Iterator<Item = &mut TotalsByOwner> {
+        self.0.iter_mut().map(|books| &mut books.totals)
+    }
+
+    pub fn read_totals(&mut self, ledger: LedgerId, after: Option<Totals>) -> Reading<Self> {
+        match self.find(ledger) {
+            Ok(_) => TotalsByOwner::read_page(self, move |it| &mut it.of(ledger).totals, after),
+            Err(refusal) => Reading::now(Err(refusal)),
+        }
     }
 
     /// Begins to collect a statement for each of the block's repairs, and forgets any unfinished one.

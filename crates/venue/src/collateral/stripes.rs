@@ -6,8 +6,10 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
+use table::{Listed, Table};
 
-use crate::collections::{Pages, Sorted};
+use crate::collections::Sorted;
+use crate::lookup::Value;
 use crate::warm::prefetch;
 
 const STRIPES_MAX: u32 = 1 << 16;
@@ -15,23 +17,27 @@ const STRIPES_MAX: u32 = 1 << 16;
 const LIST_MAX: usize = 64;
 
 /// A key that is searched for only among those of its group.
-pub(super) trait Grouped: Ord + Copy {
+pub(super) trait Grouped: Ord + Copy + Send + Sync + 'static {
     fn group(&self) -> u32;
 }
 
 /// It is encoded in order of group, and then of key.
 #[derive(Clone)]
-pub(super) struct Stripes<K, V>(Pages<Stripe<K, V>, 4>);
+pub(super) struct Stripes<K: Grouped, V: Value>(Table<Stripe<K, V>>);
 
+/// Copies of the stripes that hold some groups.
+pub(super) struct Excerpt<K, V>(Vec<(u32, Stripe<K, V>)>);
+
+/// It is encoded as a list in order of key.
 #[derive(Clone)]
 enum Stripe<K, V> {
     List(Vec<(K, V)>),
     Tree(Sorted<K, V>),
 }
 
-impl<K: Grouped, V: Copy> Default for Stripes<K, V> {
+impl<K: Grouped, V: Value> Default for Stripes<K, V> {
     fn default() -> Self {
-        Self(Pages::default())
+        Self(Table::default())
     }
 }
 
@@ -41,7 +47,7 @@ impl<K, V> Default for Stripe<K, V> {
     }
 }
 
-impl<K: Grouped, V: Copy> Stripes<K, V> {
+impl<K: Grouped, V: Value> Stripes<K, V> {
     pub fn get(&self, key: &K) -> Option<V> {
         match self.of(key.group())? {
             Stripe::List(list) => find(list, key).ok().map(|index| list[index].1),
@@ -71,10 +77,28 @@ impl<K: Grouped, V: Copy> Stripes<K, V> {
 
     /// In no useful order.
     pub fn iter(&self) -> impl Iterator<Item = (K, V)> {
-        self.0.iter().flat_map(|stripe| match stripe {
-            Stripe::List(list) => Left(list.iter().copied()),
-            Stripe::Tree(tree) => Right(tree.iter().map(copied)),
-        })
+        self.0.iter().flat_map(Stripe::iter)
+    }
+
+    pub fn as_index(&mut self) -> Listed<'_> {
+        Listed::index(&mut self.0)
+    }
+
+    pub fn as_stored(&mut self) -> Listed<'_>
+    where
+        K: BorshSerialize + BorshDeserialize,
+        V: BorshSerialize + BorshDeserialize,
+    {
+        Listed::stored(&mut self.0)
+    }
+
+    /// It takes little time, however large the `groups` are.
+    pub fn excerpt(&self, groups: impl Iterator<Item = u32>) -> Excerpt<K, V> {
+        Excerpt(groups.filter_map(|group| Some((group, self.of(group)?.clone()))).collect())
+    }
+
+    pub fn adopt(&mut self, excerpt: Excerpt<K, V>) {
+        excerpt.0.into_iter().for_each(|(group, stripe)| *self.of_mut(group) = stripe);
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
@@ -132,6 +156,35 @@ impl<K: Grouped, V: Copy> Stripes<K, V> {
     }
 }
 
+impl<K: Grouped, V: Value> Stripe<K, V> {
+    fn iter(&self) -> impl Iterator<Item = (K, V)> {
+        match self {
+            Stripe::List(list) => Left(list.iter().copied()),
+            Stripe::Tree(tree) => Right(tree.iter().map(copied)),
+        }
+    }
+}
+
+impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize> BorshSerialize for Stripe<K, V> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Stripe::List(list) => list.serialize(writer),
+            Stripe::Tree(tree) => tree.serialize(writer),
+        }
+    }
+}
+
+impl<K: Grouped + BorshDeserialize, V: Value + BorshDeserialize> BorshDeserialize for Stripe<K, V> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let list = Vec::deserialize_reader(reader)?;
+        Ok(if list.len() <= LIST_MAX {
+            Self::List(list)
+        } else {
+            Self::Tree(list.into_iter().collect())
+        })
+    }
+}
+
 fn find<K: Ord, V>(list: &[(K, V)], key: &K) -> Result<usize, usize> {
     list.binary_search_by(|(held, _)| held.cmp(key))
 }
@@ -140,7 +193,7 @@ fn copied<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
     (*key, *value)
 }
 
-impl<K: Grouped + BorshSerialize, V: Copy + BorshSerialize> BorshSerialize for Stripes<K, V> {
+impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize> BorshSerialize for Stripes<K, V> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut entries = Vec::from_iter(self.iter());
         entries.sort_by_key(|(key, _)| key.group());
@@ -148,7 +201,9 @@ impl<K: Grouped + BorshSerialize, V: Copy + BorshSerialize> BorshSerialize for S
     }
 }
 
-impl<K: Grouped + BorshDeserialize, V: Copy + BorshDeserialize> BorshDeserialize for Stripes<K, V> {
+impl<K: Grouped + BorshDeserialize, V: Value + BorshDeserialize> BorshDeserialize
+    for Stripes<K, V>
+{
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut stripes = Self::default();
         for (key, value) in Vec::<(K, V)>::deserialize_reader(reader)? {

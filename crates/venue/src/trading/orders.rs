@@ -6,10 +6,13 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Size, Stamp};
+use ledger::Reading;
+use table::{Listed, Table};
+use wire::{
+    ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Size, Stamp, View,
+};
 
 use crate::account::AccountId;
-use crate::collections::Pages;
 use crate::lookup::Lookup;
 
 /// Where an order is kept. It is reused once the order is gone.
@@ -59,9 +62,9 @@ enum Cell {
     Vacant { next: Option<Slot> },
 }
 
-#[derive(Clone, Default, BorshSerialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Orders {
-    cells: Pages<Cell, 16>,
+    cells: Table<Cell>,
     vacant: Option<Slot>,
     /// The last number given out.
     pub count: u64,
@@ -124,19 +127,9 @@ pub(crate) fn limit_of(kind: OrderKind) -> Option<Price> {
     }
 }
 
-impl BorshDeserialize for Orders {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (cells, vacant, count, trades) =
-            <(Pages<Cell, _>, _, _, _)>::deserialize_reader(reader)?;
-        let (mut by_id, mut by_client_id) = (Lookup::default(), Lookup::default());
-        for (cell, slot) in cells.iter().zip((0..).map(Slot)) {
-            let Cell::Taken(order) = cell else { continue };
-            by_id.restore(order.id, slot)?;
-            if let Some(client_id) = order.terms.client_id {
-                by_client_id.restore((order.account, client_id), slot)?;
-            }
-        }
-        Ok(Self { cells, vacant, count, trades, by_id, by_client_id })
+impl Cell {
+    fn order(&self) -> Option<&Order> {
+        if let Cell::Taken(order) = self { Some(order) } else { None }
     }
 }
 
@@ -147,8 +140,33 @@ impl Orders {
         }
     }
 
-    pub fn drop_indexes(&mut self) {
-        (self.by_id, self.by_client_id) = Default::default();
+    pub fn tables(&mut self) -> [Listed<'_>; 3] {
+        [Listed::stored(&mut self.cells), self.by_id.listed(), self.by_client_id.listed()]
+    }
+
+    pub fn reindex(&mut self) -> io::Result<()> {
+        let cells = || self.cells.iter().zip((0..).map(Slot));
+        let orders = || cells().filter_map(|(cell, slot)| Some((cell.order()?, slot)));
+        let named =
+            orders().filter_map(|(it, slot)| Some(((it.account, it.terms.client_id?), slot)));
+        self.by_id = Lookup::of(orders().map(|(order, slot)| (order.id, slot)))?;
+        self.by_client_id = Lookup::of(named)?;
+        Ok(())
+    }
+
+    /// Reads the orders on some of an account's lists, and makes a `view` of them.
+    pub fn read(
+        &mut self,
+        lists: Vec<Chain>,
+        view: impl FnOnce(Vec<Order>) -> View + Send + 'static,
+    ) -> Reading<Self> {
+        let mut firsts = lists.into_iter().filter_map(|ends| ends.first);
+        let next = move |last: Option<&Cell>| {
+            let after = last.and_then(|it| it.order()?.neighbours[List::Account as usize].last);
+            after.or_else(|| firsts.next()).map(|slot| slot.0)
+        };
+        let view = |cells: Vec<Cell>| view(cells.iter().flat_map(Cell::order).copied().collect());
+        Reading::rows(self, |orders| &mut orders.cells, next, view)
     }
 
     pub fn len(&self) -> usize {

@@ -1,0 +1,67 @@
+//! A set of row numbers.
+
+const WORD: u32 = u64::BITS;
+
+#[derive(Clone, Default)]
+pub(crate) struct Bits(Vec<u64>);
+
+impl Bits {
+    /// Every row below `len`.
+    pub fn all(len: u32) -> Self {
+        Self(vec![!0; len.div_ceil(WORD) as usize]).below(len)
+    }
+
+    /// Makes room for the rows below `len`.
+    pub fn grow(&mut self, len: u32) {
+        self.0.resize(len.div_ceil(WORD) as usize, 0);
+    }
+
+    #[inline]
+    pub fn contains(&self, row: u32) -> bool {
+        self.0.get((row / WORD) as usize).is_some_and(|word| word & bit(row) != 0)
+    }
+
+    pub fn insert(&mut self, row: u32) {
+        self.0[(row / WORD) as usize] |= bit(row);
+    }
+
+    /// Returns whether `row` was there.
+    pub fn remove(&mut self, row: u32) -> bool {
+        let was_there = self.contains(row);
+        if was_there {
+            self.0[(row / WORD) as usize] &= !bit(row);
+        }
+        was_there
+    }
+
+    pub fn clear(&mut self) {
+        self.0.fill(0);
+    }
+
+    /// Adds one of `parts` interleaved parts of all rows.
+    pub fn with_part(mut self, part: usize, parts: usize) -> Self {
+        self.0.iter_mut().skip(part).step_by(parts).for_each(|word| *word = !0);
+        self
+    }
+
+    pub fn below(mut self, len: u32) -> Self {
+        self.0.truncate(len.div_ceil(WORD) as usize);
+        if let Some(last) = self.0.get_mut((len / WORD) as usize) {
+            *last &= bit(len) - 1;
+        }
+        self
+    }
+
+    /// Removes the greatest row. No row may be inserted afterwards.
+    pub fn pop(&mut self) -> Option<u32> {
+        while self.0.pop_if(|word| *word == 0).is_some() {}
+        let row = self.0.last()?.ilog2() + (self.0.len() as u32 - 1) * WORD;
+        self.remove(row);
+        Some(row)
+    }
+}
+
+#[inline]
+fn bit(row: u32) -> u64 {
+    1 << (row % WORD)
+}

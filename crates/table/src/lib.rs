@@ -1,0 +1,27 @@
+//! Large state that can be read, tried out and saved while it goes on changing, without a clone.
+//!
+//! A state keeps its bulk in [`Table`]s, and lists them. All else is its [`shell`], which must be
+//! cheap to clone. Every write goes through `table[row]`, which first copies the old row for
+//! whoever still needs it:
+//!
+//! - a [`trial`], which puts the old rows back;
+//! - a [`Capture`], which hands over rows as they were at one moment, a few at a time;
+//! - a [`Pin`], through which a slow reader finds any row as it was.
+//!
+//! A table that is not listed is part of the shell: still right, but cloned each time. A listed
+//! table must never be replaced by another. This crate knows nothing of ledgers.
+
+mod bits;
+mod capture;
+mod listed;
+mod map;
+mod prefetch;
+mod stored;
+mod table;
+
+pub use capture::{Capture, Pin, Rows};
+pub use listed::{Listed, shell, trial};
+pub use map::{Map, MapIndex};
+pub use prefetch::prefetch;
+pub use stored::{RowHashes, hash_of};
+pub use table::{Row, Table};

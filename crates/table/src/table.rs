@@ -1,0 +1,210 @@
+//! A growing list of rows that notices every write.
+
+use std::io;
+use std::ops::{Index, IndexMut};
+use std::sync::{Arc, Weak};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+
+use crate::bits::Bits;
+use crate::prefetch;
+
+/// Rows are allocated this many at a time and never move, so growing never pauses a block.
+pub(crate) const CHUNK: usize = 512;
+
+/// What a table holds. A row is cloned between two writes, so that must be quick.
+pub trait Row: Clone + Default + Send + 'static {}
+
+impl<T: Clone + Default + Send + 'static> Row for T {}
+
+/// It is encoded as a list of its rows.
+pub struct Table<T> {
+    chunks: Vec<Box<[T; CHUNK]>>,
+    len: u32,
+    /// The rows that may be written with no more ado: they are dirty, and nobody is owed them.
+    settled: Bits,
+    /// The rows written since the changes were last captured.
+    dirty: Bits,
+    readers: Vec<Reader<T>>,
+    undo: Option<Box<Undo<T>>>,
+}
+
+/// Names a reader. Once it is dropped, tables keep nothing more for that reader.
+#[derive(Default)]
+pub struct Ticket(Arc<()>);
+
+/// Someone who is owed rows as they were at one moment.
+struct Reader<T> {
+    ticket: Weak<()>,
+    owed: Bits,
+    copied: Vec<(u32, T)>,
+}
+
+/// What a trial has overwritten.
+struct Undo<T> {
+    len: u32,
+    rows: HashMap<u32, T>,
+}
+
+impl<T> Default for Table<T> {
+    fn default() -> Self {
+        let (chunks, settled, dirty, readers) = Default::default();
+        Self { chunks, len: 0, settled, dirty, readers, undo: None }
+    }
+}
+
+/// A clone copies every row, and owes the original's readers nothing.
+impl<T: Row> Clone for Table<T> {
+    fn clone(&self) -> Self {
+        Self { dirty: self.dirty.clone(), ..Self::of(self.chunks.clone(), self.len) }
+    }
+}
+
+impl<T: Row> Table<T> {
+    /// A table with no dirty row.
+    pub(crate) fn of(chunks: Vec<Box<[T; CHUNK]>>, len: u32) -> Self {
+        let mut table = Self { chunks, len, ..Self::default() };
+        table.grow_bits();
+        table
+    }
+
+    pub(crate) fn blank_chunk() -> Box<[T; CHUNK]> {
+        let rows = Vec::from_iter(std::iter::repeat_with(T::default).take(CHUNK));
+        rows.try_into().ok().expect("a whole chunk")
+    }
+
+    fn grow_bits(&mut self) {
+        let room = (self.chunks.len() * CHUNK) as u32;
+        self.settled.grow(room);
+        self.dirty.grow(room);
+    }
+
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Appends `item`, and returns its row.
+    pub fn push(&mut self, item: T) -> u32 {
+        let row = self.len;
+        if row as usize == self.chunks.len() * CHUNK {
+            self.chunks.push(Self::blank_chunk());
+            self.grow_bits();
+        }
+        self.len += 1;
+        self[row] = item;
+        row
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.chunks.iter().flat_map(|chunk| chunk.iter()).take(self.len as usize)
+    }
+
+    /// Starts fetching a row from memory.
+    #[inline]
+    pub fn warm(&self, row: u32) {
+        prefetch(&self[row]);
+    }
+
+    #[inline(never)]
+    fn before_write(&mut self, row: u32) {
+        let old = at(&self.chunks, row);
+        self.readers.retain(|reader| reader.ticket.strong_count() > 0);
+        for reader in &mut self.readers {
+            if reader.owed.remove(row) {
+                reader.copied.push((row, old.clone()));
+            }
+        }
+        if let Some(undo) = &mut self.undo {
+            undo.rows.entry(row).or_insert_with(|| old.clone());
+        }
+        self.dirty.insert(row);
+        self.settled.insert(row);
+    }
+
+    pub(crate) fn begin_trial(&mut self) {
+        assert!(self.undo.is_none(), "trials do not nest");
+        self.undo = Some(Box::new(Undo { len: self.len, rows: HashMap::default() }));
+    }
+
+    pub(crate) fn undo_trial(&mut self) {
+        let Undo { len, rows } = *self.undo.take().expect("a trial is running");
+        rows.into_iter().for_each(|(row, old)| self[row] = old);
+        self.len = len;
+    }
+
+    /// Owes `ticket` every row as it is now.
+    pub(crate) fn owe_all(&mut self, ticket: &Ticket) {
+        self.owe(ticket, Bits::all(self.len));
+    }
+
+    /// Owes `ticket` the dirty rows, which are then clean, and one of `parts` parts of the others.
+    pub(crate) fn owe_changes(&mut self, ticket: &Ticket, part: usize, parts: usize) {
+        let dirty = std::mem::take(&mut self.dirty);
+        self.grow_bits();
+        self.owe(ticket, dirty.with_part(part, parts).below(self.len));
+    }
+
+    fn owe(&mut self, ticket: &Ticket, owed: Bits) {
+        self.settled.clear();
+        self.readers.retain(|reader| reader.ticket.strong_count() > 0);
+        self.readers.push(Reader { ticket: Arc::downgrade(&ticket.0), owed, copied: vec![] });
+    }
+
+    /// Hands over the rows that writes have copied for `ticket`, and up to `more` others that it is
+    /// owed, which are taken off `more`. Returns `None` if this table has never heard of `ticket`.
+    pub(crate) fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Vec<(u32, T)>> {
+        let is_its = |it: &&mut Reader<T>| it.ticket.as_ptr() == Arc::as_ptr(&ticket.0);
+        let reader = self.readers.iter_mut().find(is_its)?;
+        let rows = Vec::from_iter(std::iter::from_fn(|| reader.owed.pop()).take(*more));
+        *more -= rows.len();
+        rows.iter().for_each(|row| prefetch(at(&self.chunks, *row)));
+        reader.copied.extend(rows.into_iter().map(|row| (row, at(&self.chunks, row).clone())));
+        Some(std::mem::take(&mut reader.copied))
+    }
+}
+
+#[inline]
+fn at<T>(chunks: &[Box<[T; CHUNK]>], row: u32) -> &T {
+    &chunks[row as usize / CHUNK][row as usize % CHUNK]
+}
+
+impl<T> Index<u32> for Table<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, row: u32) -> &T {
+        at(&self.chunks, row)
+    }
+}
+
+impl<T: Row> IndexMut<u32> for Table<T> {
+    #[inline]
+    fn index_mut(&mut self, row: u32) -> &mut T {
+        if self.undo.is_some() || !self.settled.contains(row) {
+            self.before_write(row);
+        }
+        &mut self.chunks[row as usize / CHUNK][row as usize % CHUNK]
+    }
+}
+
+impl<T: Row + BorshSerialize> BorshSerialize for Table<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.len.serialize(writer)?;
+        self.iter().try_for_each(|item| item.serialize(writer))
+    }
+}
+
+impl<T: Row + BorshDeserialize> BorshDeserialize for Table<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut table = Self::default();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            table.push(T::deserialize_reader(reader)?);
+        }
+        Ok(table)
+    }
+}
