@@ -10,6 +10,7 @@ mod cut;
 mod export;
 mod gate;
 mod ledger;
+mod meddler;
 mod reading;
 mod receipts;
 mod recovery;

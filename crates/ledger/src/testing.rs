@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use link::{Link, Unsigned};
 use wire::*;
 
+pub use crate::meddler::{Meddler, saved};
 use crate::{CheckedBlock, Context, Ledger, Rules, TERMS_SKIPPED_BY_RESTORE};
 
 /// The secret of `name`'s key number `index`, as in `key("operator", ledger, 2)`.

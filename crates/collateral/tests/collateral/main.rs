@@ -2,4 +2,5 @@
 
 mod liens;
 mod limits;
+mod meddling;
 mod world;

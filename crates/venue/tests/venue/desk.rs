@@ -60,6 +60,14 @@ pub fn place(order: NewOrder) -> Action {
 /// An order's id, what filled at once, and what is open.
 pub type Placed = (OrderId, Size, Size);
 
+/// All that a block is executed on.
+#[derive(Clone, Default)]
+pub struct Input {
+    pub context: Context,
+    pub inbox: Vec<(LedgerId, Message)>,
+    pub commands: Vec<Command>,
+}
+
 #[derive(Clone)]
 pub struct Desk {
     pub venue: Venue,
@@ -86,6 +94,7 @@ pub struct Desk {
     /// Arrives with the next block.
     pub inbox: Vec<(LedgerId, Message)>,
     /// Of the last block.
+    pub input: Input,
     pub events: Vec<Event>,
     pub work: ledger::Work,
     /// Of every block.
@@ -129,6 +138,7 @@ impl Desk {
             reporting: true,
             dead_feeds: false,
             inbox: vec![],
+            input: Input::default(),
             events: vec![],
             work: Default::default(),
             sent: vec![],
@@ -192,6 +202,7 @@ impl Desk {
         let (mut context, inbox) = (self.context(), std::mem::take(&mut self.inbox));
         let mut outcomes = self.venue.execute(&mut context, &inbox, &Vec::from_iter(&commands));
         outcomes.truncate(asked);
+        self.input = Input { context: self.context(), inbox, commands };
         (self.events, self.work) = (context.events, context.work);
         self.sent.extend(context.sent.into_iter().map(|(_, message)| message));
         if let Some(mut shadow) = self.shadow.take() {

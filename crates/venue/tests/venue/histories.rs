@@ -13,11 +13,11 @@ use wire::*;
 use crate::desk::*;
 
 const BLOCKS: usize = 300;
-const TRADERS: [char; 10] = ['A', 'B', 'C', 'D', 'E', 'F', 'G', 'H', 'I', 'J'];
+pub const TRADERS: [char; 10] = ['A', 'B', 'C', 'D', 'E', 'F', 'G', 'H', 'I', 'J'];
 
-struct History {
-    desk: Desk,
-    random: ChaCha8Rng,
+pub struct History {
+    pub desk: Desk,
+    pub random: ChaCha8Rng,
     /// Whether numbers are drawn from their whole ranges.
     absurd: bool,
 }
@@ -28,7 +28,7 @@ pub fn seeds() -> impl Iterator<Item = u64> {
 }
 
 impl History {
-    fn new(seed: u64, absurd: bool) -> Self {
+    pub fn new(seed: u64, absurd: bool) -> Self {
         let desk = Desk::with(|it| {
             it.protocol.seizure_window = Span::seconds(10);
             it.venue.settlement_interval = Span::seconds(20);
@@ -54,7 +54,7 @@ impl History {
     }
 
     /// Moves the world, and returns how long the next block takes to come and what is in it.
-    fn draw(&mut self) -> (Span, Vec<(Key, Action)>) {
+    pub fn draw(&mut self) -> (Span, Vec<(Key, Action)>) {
         self.move_prices();
         for link in 0..4 {
             let fresh = self.desk.fresh[link];
@@ -118,7 +118,7 @@ impl History {
         Some(())
     }
 
-    fn act(&mut self) -> Option<(Key, Action)> {
+    pub fn act(&mut self) -> Option<(Key, Action)> {
         let name = *TRADERS.choose(&mut self.random)?;
         let (account, asset) = (self.desk.account(name), AssetId(self.random.random_range(0..4)));
         let (amount, claim) = (self.amount_of(asset), account.claims.choose(&mut self.random));
@@ -259,18 +259,6 @@ fn a_restored_venue_behaves_exactly_as_one_that_never_stopped() {
         let mut restored: tidewater_venue::Venue = decode(&encode(venue)).unwrap();
         restored.reindex().map(|()| restored).unwrap()
     });
-}
-
-#[test]
-fn a_frozen_clone_does_not_change_while_blocks_go_on() {
-    let mut history = History::new(1, false);
-    let mut frozen = vec![];
-    for _ in 0..BLOCKS {
-        let (after, actions) = history.draw();
-        history.desk.block_after(after, actions);
-        frozen.push((history.desk.venue.clone(), encode(&history.desk.venue)));
-    }
-    assert!(frozen.iter().all(|(clone, bytes)| encode(clone) == *bytes));
 }
 
 /// With so many accounts and breaches, each round of them takes several blocks.

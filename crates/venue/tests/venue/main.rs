@@ -13,6 +13,7 @@ mod lapses;
 mod liens;
 mod losses;
 mod matcher;
+mod meddling;
 mod operators;
 mod orders;
 mod outages;
