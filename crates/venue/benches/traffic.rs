@@ -23,6 +23,8 @@ const MARKETS: usize = 64;
 /// Held only by the accounts that breach together, and by trader 0.
 const EXTRA: MarketId = MarketId(MARKETS as u16);
 const LIFE: u64 = 864_000;
+/// The steps of background work that a leader allows in a millisecond.
+const ALLOWANCE: u32 = 200;
 
 struct World {
     venue: Venue,
@@ -147,6 +149,7 @@ impl World {
         Context {
             block: BlockInfo { stamp: self.now, ..BlockInfo::default() },
             peers,
+            allowance: ALLOWANCE,
             ..Context::default()
         }
     }
@@ -190,6 +193,11 @@ impl World {
     }
 
     fn load(&mut self) {
+        for asset in (0..3).map(AssetId) {
+            let operation = Box::new(Operation::SetSupplyCap { asset, cap: Amount::MAX });
+            self.send(key(0), Action::Operate { operation });
+        }
+        self.block();
         self.lock(0, 0, 1e11);
         self.inbox.push((
             LedgerId(1),
@@ -212,6 +220,7 @@ impl World {
             self.block();
             self.resting.clear();
         }
+        assert!(self.risk().positions > 13 * self.traders as u64, "the venue refused the load");
     }
 
     fn load_trader(&mut self, trader: usize) {
