@@ -5,7 +5,7 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
+use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
 
 use crate::Venue;
 use crate::collateral::holding::Holding;
@@ -132,11 +132,18 @@ impl Account {
         self.positions.get(market).copied().unwrap_or(Position { market, ..Position::default() })
     }
 
+    /// The size of its position.
+    #[inline]
+    pub fn size(&self, market: MarketId) -> Size {
+        self.positions.get(market).map_or(Size::ZERO, |it| it.size)
+    }
+
     #[inline]
     pub fn quote(&self, market: MarketId) -> Quote {
         self.quotes.get(market).copied().unwrap_or(Quote::empty(market))
     }
 
+    #[inline]
     pub fn stake(&self, market: MarketId) -> Stake {
         Stake { position: self.position(market), quote: self.quote(market) }
     }
@@ -159,29 +166,39 @@ impl Account {
 
     /// How much more margin its orders would reserve with `quote` in place of its own.
     pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
-        let (market, position) = (&listings[quote.market], self.position(quote.market).size);
+        let (market, position) = (&listings[quote.market], self.size(quote.market));
         let own = self.quotes.get(quote.market);
         quote.reserved(position, market) - own.map_or(Usd::ZERO, |it| it.reserved(position, market))
     }
 
     /// The exposure of its positions. `reserved` may be left out.
+    #[inline]
     pub fn position_exposure(&self, listings: &Listings) -> Exposure {
         if self.memo.0 == listings.epoch {
             return self.memo.1;
         }
-        let parts = self.positions.iter().map(|it| it.exposure(&listings[it.market]));
-        parts.fold(Exposure::default(), |total, part| total + part)
+        self.add_up_positions(listings)
+    }
+
+    fn add_up_positions(&self, listings: &Listings) -> Exposure {
+        let mut sum = Exposure::default();
+        self.positions.iter().for_each(|it| it.add_to(&mut sum, &listings[it.market]));
+        sum
     }
 
     /// The whole exposure, which is then remembered until prices move.
+    #[inline]
     pub fn exposure(&mut self, listings: &Listings) -> Exposure {
         if self.memo.0 != listings.epoch {
-            let reserved =
-                |it: &Quote| it.reserved(self.position(it.market).size, &listings[it.market]);
-            let reserved = self.quotes.iter().map(reserved).sum();
-            self.memo = (listings.epoch, Exposure { reserved, ..self.position_exposure(listings) });
+            self.revalue(listings);
         }
         self.memo.1
+    }
+
+    fn revalue(&mut self, listings: &Listings) {
+        let reserved = |it: &Quote| it.reserved(self.size(it.market), &listings[it.market]);
+        let reserved = self.quotes.iter().map(reserved).sum();
+        self.memo = (listings.epoch, Exposure { reserved, ..self.add_up_positions(listings) });
     }
 }
 

@@ -233,6 +233,7 @@ impl AssetState {
     }
 
     /// The credit that `amount` gives.
+    #[inline]
     pub fn credit(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.feed.price, self.haircut())
     }
@@ -254,6 +255,7 @@ impl AssetState {
     }
 
     /// The cash that seizing `amount` raises.
+    #[inline]
     pub fn fetch(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.feed.price, self.terms.conversion_fee)
     }

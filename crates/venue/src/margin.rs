@@ -109,21 +109,26 @@ impl Venue {
         };
         for holding in account.holdings.iter().filter(|holding| !holding.is_pending()) {
             let asset = &self.listings[holding.asset];
-            let (live, lapsed) = (holding.live(), holding.lapsed());
-            let fetch = asset.fetch(live + lapsed);
+            let (ledger, live, lapsed) = (asset.terms.ledger, holding.live(), holding.lapsed());
+            let (fetch, overdue) = (asset.fetch(live + lapsed), holding[Phase::Overdue].seized_value);
             standing.credit += asset.credit(live);
-            standing.lapsed_credit += asset.credit(lapsed);
-            standing.overdue += holding[Phase::Overdue].seized_value;
             standing.fetch += fetch;
-            if !self.links.bound(asset.terms.ledger).fresh {
+            if lapsed > Amount::ZERO || overdue != Usd::ZERO {
+                let lapsed_credit = asset.credit(lapsed);
+                standing.has_lapsed |= lapsed > Amount::ZERO;
+                standing.lapsed_credit += lapsed_credit;
+                standing.overdue += overdue;
+                if self.links.in_grace_on(ledger) {
+                    standing.excused += lapsed_credit + overdue;
+                }
+            }
+            if !self.links.bound(ledger).fresh {
                 standing.stale_fetch += fetch;
             }
-            if self.links.in_grace_on(asset.terms.ledger) {
-                standing.excused += asset.credit(lapsed) + holding[Phase::Overdue].seized_value;
+            if asset.feed.in_doubt() {
+                standing.unpriced += asset.unpriced(live + lapsed);
+                standing.fetch_at_risk += asset.at_risk(live + lapsed, asset.terms.conversion_fee);
             }
-            standing.has_lapsed |= lapsed > Amount::ZERO;
-            standing.unpriced += asset.unpriced(live + lapsed);
-            standing.fetch_at_risk += asset.at_risk(live + lapsed, asset.terms.conversion_fee);
         }
         standing
     }

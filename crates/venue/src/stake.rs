@@ -1,5 +1,6 @@
 //! What one account has in one market, and what that needs in margin.
 
+use std::cmp::Ordering;
 use std::ops::{Add, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -123,28 +124,47 @@ impl Position {
         let (held, traded) = (magnitude(self.size).wide(), magnitude(size).wide());
         let mut realised = Usd::ZERO;
         if self.size.0.signum() == -size.0.signum() {
-            let closed = held.min(traded);
-            let paid = mul_div_ceil(notional.0, closed, traded);
-            realised = -Usd(paid + mul_div_ceil(self.cost.0, closed, held));
+            realised = -match held.cmp(&traded) {
+                Ordering::Less => Usd(mul_div_ceil(notional.0, held, traded)) + self.cost,
+                Ordering::Equal => notional + self.cost,
+                Ordering::Greater => notional + Usd(mul_div_ceil(self.cost.0, traded, held)),
+            };
         }
         self.size += size;
         self.cost += notional + realised;
         realised
     }
 
+    #[inline]
+    pub fn notional(&self, market: &MarketState) -> Usd {
+        value_ceil(magnitude(self.size), market.mark())
+    }
+
+    #[inline]
+    pub fn maintenance(&self, market: &MarketState) -> Usd {
+        share_ceil(self.notional(market), market.terms.maintenance_margin)
+    }
+
     #[inline(always)]
     pub fn exposure(&self, market: &MarketState) -> Exposure {
-        let notional = value_ceil(magnitude(self.size), market.mark());
-        let (value, in_doubt) = (value_floor(self.size, market.mark()), market.feed.in_doubt());
-        Exposure {
-            unrealised: value - self.cost,
-            funding: self.accrued_funding(market),
-            notional,
-            maintenance: share_ceil(notional, market.terms.maintenance_margin),
-            initial: share_ceil(notional, market.terms.initial_margin),
-            reserved: Usd::ZERO,
-            unpriced: if in_doubt { notional } else { Usd::ZERO },
-            at_risk: if in_doubt { value - self.worse_value(market) } else { Usd::ZERO },
+        let mut exposure = Exposure::default();
+        self.add_to(&mut exposure, market);
+        exposure
+    }
+
+    #[inline(always)]
+    pub fn add_to(&self, sum: &mut Exposure, market: &MarketState) {
+        let (notional, value) = (self.notional(market), value_floor(self.size, market.mark()));
+        sum.unrealised += value - self.cost;
+        sum.notional += notional;
+        sum.maintenance += share_ceil(notional, market.terms.maintenance_margin);
+        sum.initial += share_ceil(notional, market.terms.initial_margin);
+        if self.funded_to != market.funding.index {
+            sum.funding += self.accrued_funding(market);
+        }
+        if market.feed.in_doubt() {
+            sum.unpriced += notional;
+            sum.at_risk += value - self.worse_value(market);
         }
     }
 
@@ -182,19 +202,32 @@ impl Quote {
     }
 
     /// What `position` would need beyond its own initial margin if all bids, or all asks, filled.
+    #[inline]
     pub fn reserved(&self, position: Size, market: &MarketState) -> Usd {
+        if self.sizes == [Size::ZERO; 2] {
+            return Usd::ZERO;
+        }
+        self.reserved_by_orders(position, market)
+    }
+
+    fn reserved_by_orders(&self, position: Size, market: &MarketState) -> Usd {
         let (mark, terms) = (market.mark(), &market.terms);
         let initial = |size| share_ceil(value_ceil(magnitude(size), mark), terms.initial_margin);
-        let if_filled = |side: Side| {
-            let (size, notional) = (side.signed(self.size(side)), self.notionals[side as usize]);
-            let cost = if side == Side::Buy { notional } else { -notional };
-            let loss = (cost - value_floor(size, mark)).max(Usd::ZERO);
-            let fees = share_ceil(notional, terms.taker_fee.max(terms.maker_fee));
-            initial(position + size) + fees + loss
-        };
-        let sides = [Side::Buy, Side::Sell].into_iter().filter(|it| self.size(*it) > Size::ZERO);
-        let worst = sides.map(if_filled).max();
-        worst.map_or(Usd::ZERO, |worst| (worst - initial(position)).max(Usd::ZERO))
+        let held = initial(position);
+        let mut worst = held;
+        for side in [Side::Buy, Side::Sell] {
+            let (size, notional) = (self.size(side), self.notionals[side as usize]);
+            if size > Size::ZERO {
+                let loss = match side {
+                    Side::Buy => notional - value_floor(size, mark),
+                    Side::Sell => value_ceil(size, mark) - notional,
+                };
+                let fees = share_ceil(notional, terms.taker_fee.max(terms.maker_fee));
+                let needed = initial(position + side.signed(size)) + fees + loss.max(Usd::ZERO);
+                worst = worst.max(needed);
+            }
+        }
+        worst - held
     }
 }
 

@@ -15,6 +15,7 @@ macro_rules! numbered {
 
         impl $name {
             /// The number, as a position in a list.
+            #[inline]
             pub const fn index(self) -> usize {
                 self.0 as usize
             }

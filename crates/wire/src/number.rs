@@ -27,6 +27,7 @@ macro_rules! decimal {
             }
 
             /// The millionths, widened for multiplying.
+            #[inline]
             pub const fn wide(self) -> i128 {
                 self.0 as i128
             }
@@ -119,6 +120,7 @@ impl Rate {
 impl std::ops::Neg for Usd {
     type Output = Self;
 
+    #[inline]
     fn neg(self) -> Self {
         Self(-self.0)
     }
@@ -127,6 +129,7 @@ impl std::ops::Neg for Usd {
 impl std::ops::Neg for Size {
     type Output = Self;
 
+    #[inline]
     fn neg(self) -> Self {
         Self(-self.0)
     }

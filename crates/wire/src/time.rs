@@ -33,6 +33,7 @@ impl Stamp {
 }
 
 impl Height {
+    #[inline]
     pub fn plus(self, heights: u64) -> Height {
         Height(self.0.saturating_add(heights))
     }

@@ -37,7 +37,7 @@ impl Venue {
         let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
         let mut positions = self.accounts[id].positions().to_vec();
         positions.retain(|it| self.listings[it.market].is_open());
-        positions.sort_by_cached_key(|it| -it.exposure(&self.listings[it.market]).maintenance);
+        positions.sort_by_cached_key(|it| -it.maintenance(&self.listings[it.market]));
         for position in &positions {
             let size = step_size(position, &self.listings[position.market]);
             let Some(taker) = self.forced_order(id, standing, position, size, kind) else {
@@ -89,7 +89,7 @@ impl Venue {
         let (market, side) = (&self.listings[position.market], position.closing_side());
         let edge = market.worst_price(side, Rate::ONE);
         market.book.best(side.opposite()).filter(|(best, _)| is_within(side, *best, edge))?;
-        let room = standing.solvency_behind(position.exposure(market).notional);
+        let room = standing.solvency_behind(position.notional(market));
         let room = mul_div_floor(room.0, MICRO, magnitude(position.size).wide());
         let bankruptcy = market.beyond_mark(side, room);
         let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };
@@ -128,7 +128,7 @@ impl Venue {
 
 fn step_size(position: &Position, market: &MarketState) -> Size {
     let (whole, lot) = (magnitude(position.size), market.terms.lot);
-    match position.exposure(market).notional > WHOLE_STEP_MAX {
+    match position.notional(market) > WHOLE_STEP_MAX {
         true => lots_floor(Size(whole.0 / STEPS), lot).max(lot),
         false => whole,
     }
