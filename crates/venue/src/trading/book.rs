@@ -1,16 +1,18 @@
 //! One market's order book in price-time order, and the orders that it holds for a trigger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Price, Side, Size};
+use wire::{NewOrder, Price, Side, Size};
 
 use super::orders::{Chain, List, Orders, Slot};
 use super::stops::Stops;
-use crate::collections::Sorted;
+use crate::ladder::Ladder;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Book {
     /// The bids and the asks, by [`rank`].
-    sides: [Sorted<u64, Level>; 2],
+    sides: [Ladder<Level>; 2],
+    /// The size of all levels together, on each side.
+    totals: [i128; 2],
     pub(super) stops: Stops,
 }
 
@@ -34,9 +36,10 @@ impl Book {
     }
 
     /// The best price on `side`, and the oldest order there.
+    #[inline]
     pub fn best(&self, side: Side) -> Option<(Price, Slot)> {
-        let (key, level) = self.sides[side as usize].get_min()?;
-        Some((Price(rank(side, *key)), level.orders.first?))
+        let (key, level) = self.sides[side as usize].first()?;
+        Some((Price(rank(side, key)), level.orders.first?))
     }
 
     /// Any order that is resting or held here.
@@ -51,45 +54,48 @@ impl Book {
             return Some((price, next));
         }
         let side = orders[slot].terms.side;
-        let (key, level) = self.sides[side as usize].get_next(&(rank(side, price.0) + 1))?;
-        Some((Price(rank(side, *key)), level.orders.first?))
+        let (key, level) = self.sides[side as usize].first_from(rank(side, price.0) + 1)?;
+        Some((Price(rank(side, key)), level.orders.first?))
     }
 
     pub fn levels(&self, side: Side) -> impl Iterator<Item = wire::Level> {
         let levels = self.sides[side as usize].iter();
-        levels.map(move |(key, it)| wire::Level { price: Price(rank(side, *key)), size: it.size })
+        levels.map(move |(key, it)| wire::Level { price: Price(rank(side, key)), size: it.size })
     }
 
-    pub fn size_at(&self, side: Side, price: Price) -> Size {
-        self.sides[side as usize].get(&rank(side, price.0)).map_or(Size::ZERO, |it| it.size)
+    /// Whether more than `most` rests at `price`.
+    pub fn has_more_than(&self, side: Side, price: Price, most: Size) -> bool {
+        let key = rank(side, price.0);
+        self.totals[side as usize] > most.wide()
+            && (self.sides[side as usize].first_from(key))
+                .is_some_and(|(found, level)| found == key && level.size > most)
     }
 
     /// Puts an order last at its price, and returns the size there.
     pub fn add(&mut self, orders: &mut Orders, slot: Slot, price: Price) -> Size {
-        let terms = orders[slot].terms;
-        let (levels, key) = (&mut self.sides[terms.side as usize], rank(terms.side, price.0));
-        let level = match levels.get_mut(&key) {
-            Some(level) => level,
-            None => levels.entry(key).or_default(),
-        };
-        orders.append(List::Level, &mut level.orders, slot);
-        level.size += terms.size;
-        level.size
+        let NewOrder { side, size, .. } = orders[slot].terms;
+        self.resize(side, price, size, |ends| orders.append(List::Level, ends, slot))
     }
 
     /// Accounts for an order that has become smaller `by` so much, and returns the size at its price.
     pub fn shrink(&mut self, orders: &mut Orders, slot: Slot, price: Price, by: Size) -> Size {
-        let terms = orders[slot].terms;
-        let (levels, key) = (&mut self.sides[terms.side as usize], rank(terms.side, price.0));
-        let level = levels.get_mut(&key).expect("a resting order has a level");
-        if terms.size == Size::ZERO {
-            orders.unlink(List::Level, &mut level.orders, slot);
-        }
-        level.size -= by;
-        let left = level.size;
-        if left == Size::ZERO {
-            levels.remove(&key);
-        }
-        left
+        let NewOrder { side, size: left, .. } = orders[slot].terms;
+        self.resize(side, price, -by, |ends| {
+            if left == Size::ZERO {
+                orders.unlink(List::Level, ends, slot);
+            }
+        })
+    }
+
+    fn resize(&mut self, side: Side, price: Price, by: Size, relink: impl FnOnce(&mut Chain)) -> Size {
+        let mut size = Size::ZERO;
+        self.totals[side as usize] += by.wide();
+        self.sides[side as usize].update(rank(side, price.0), |level| {
+            relink(&mut level.orders);
+            level.size += by;
+            size = level.size;
+            size > Size::ZERO
+        });
+        size
     }
 }

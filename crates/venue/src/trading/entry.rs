@@ -158,7 +158,7 @@ impl Venue {
             let [low, high] = [Side::Sell, Side::Buy].map(|it| market.worst_price(it, Rate::ONE));
             return Err(Refusal::OutsideBand { low, high });
         }
-        if can_rest(order) && market.book.size_at(side, limit) + order.size > RESTING_MAX {
+        if can_rest(order) && market.book.has_more_than(side, limit, RESTING_MAX - order.size) {
             return Err(Refusal::out_of_range("size at this price"));
         }
         let best = market.book.best(side.opposite());
