@@ -34,9 +34,10 @@ impl Venue {
     }
 
     fn close_one_pair(&mut self, context: &mut Context, market: MarketId) {
-        let listed = &self.listings[market];
+        let listed = &mut self.listings[market];
         let [long, short] = [Side::Sell, Side::Buy].map(|side| {
-            listed.holders.closing_on(side).next().expect("sizes sum to zero in each market")
+            let first = listed.holders.closing_from(side, Default::default()).next();
+            first.expect("sizes sum to zero in each market").account
         });
         let held = |id| magnitude(self.accounts[id].position(market).size);
         let (size, price) = (held(long).min(held(short)), listed.mark());

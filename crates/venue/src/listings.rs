@@ -39,6 +39,7 @@ pub(crate) struct MarketState {
     pub funding: Funding,
     pub open_interest: Size,
     pub book: Book,
+    #[borsh(skip)]
     pub holders: Holders,
     /// The latest trades, oldest first.
     pub trades: VecDeque<Trade>,
@@ -137,7 +138,7 @@ impl MarketState {
             funding: Funding::upgraded(old, venue.now.since(venue.settlement.settled)),
             open_interest: old.open_interest,
             book: Book::default(),
-            holders: same(&old.holders),
+            holders: Holders::default(),
             trades: old.trades.iter().map(upgraded_trade).collect(),
             fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
         }

@@ -86,7 +86,7 @@ impl Venue {
             "the lot can change only while the market has no positions or orders",
         )?;
         if terms.maintenance_margin != market.terms.maintenance_margin {
-            self.watch.suspect_holders(&market.holders);
+            self.watch.suspect_holders(&mut market.holders);
         }
         let old = std::mem::replace(&mut market.terms, terms.clone());
         if terms.maintenance_margin > old.maintenance_margin {

@@ -37,6 +37,7 @@ impl Venue {
             watch: Default::default(),
             touched: vec![],
         };
+        venue.reindex();
         venue.upgrade_orders(old);
         venue
     }

@@ -29,6 +29,7 @@ use crate::warm::WARM_BATCH;
 
 /// The venue's whole state. A clone is a cheap freeze.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(init = reindex)]
 pub struct Venue {
     /// The stamp of the block being executed, or of the last.
     pub(crate) now: Stamp,
@@ -209,6 +210,15 @@ fn is_report(command: &Command) -> bool {
 }
 
 impl Venue {
+    /// Rebuilds what follows from the stored state.
+    pub(crate) fn reindex(&mut self) {
+        for id in (0..self.accounts.len()).map(AccountId) {
+            for position in self.accounts[id].positions() {
+                self.listings[position.market].holders.add(id, position);
+            }
+        }
+    }
+
     /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
     fn advance(&mut self, context: &mut Context) -> Span {
         if self.now == Stamp(0) {

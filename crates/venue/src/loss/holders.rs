@@ -1,8 +1,9 @@
 //! Who holds each side of a market, best entry price first.
 //!
-//! That is the order of profit ratios whatever the mark is, so prices never reorder it.
-
-use std::io;
+//! That is the order of profit ratios whatever the mark is, so prices never reorder it. Every other fill
+//! moves a holder, and the order is seldom read. So moves are noted, and made a batch at a time.
+//!
+//! It follows from the positions, and is rebuilt on loading.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use roaring::RoaringBitmap;
@@ -16,17 +17,24 @@ use crate::stake::Position;
 
 /// Entry prices are ranked to this many bits, about 0.1%, so that most fills move nobody.
 const RANK_BITS: u32 = 10;
+/// Enough moves for many to share a rank, and few enough to make in some tens of microseconds.
+const BATCH: usize = 128;
 
 /// The shorts and the longs, each under the side that closes them.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Holders([Ranking; 2]);
 
-/// The accounts of each rank. It is encoded as an ordered list of ranks and accounts.
 #[derive(Clone, Default)]
-struct Ranking(Sorted<u32, Arc<RoaringBitmap>>);
+struct Ranking {
+    /// The accounts of each rank, but for `moves`.
+    ranks: Sorted<u32, Arc<RoaringBitmap>>,
+    /// Each is the taking of a place, or the leaving of one that was taken.
+    moves: Vec<Place>,
+    count: u64,
+}
 
 /// A holder's place in the order of one side.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Place {
     rank: u32,
     pub account: AccountId,
@@ -39,74 +47,80 @@ impl Place {
 }
 
 impl Ranking {
-    fn iter(&self) -> impl Iterator<Item = (u32, AccountId)> {
-        self.0.iter().flat_map(|(rank, ids)| ids.iter().map(|id| (*rank, AccountId(id))))
-    }
-
-    fn add(&mut self, rank: u32, id: AccountId) {
-        let ids = match self.0.get_mut(&rank) {
-            Some(ids) => ids,
-            None => self.0.entry(rank).or_default(),
-        };
-        Arc::make_mut(ids).insert(id.0);
-    }
-
-    fn remove(&mut self, rank: u32, id: AccountId) {
-        let Some(ids) = self.0.get_mut(&rank).map(Arc::make_mut) else { return };
-        if ids.remove(id.0) && ids.is_empty() {
-            self.0.remove(&rank);
+    fn note(&mut self, place: Place) {
+        self.moves.push(place);
+        if self.moves.len() == BATCH {
+            self.make_moves();
         }
     }
-}
 
-impl BorshSerialize for Ranking {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        Vec::from_iter(self.iter()).serialize(writer)
+    fn make_moves(&mut self) {
+        self.moves.sort_unstable_by_key(|it| u64::from(it.rank) << 32 | u64::from(it.account.0));
+        for moves in self.moves.chunk_by(|one, other| one.rank == other.rank) {
+            let rank = moves[0].rank;
+            let ids = Arc::make_mut(match self.ranks.get_mut(&rank) {
+                Some(ids) => ids,
+                None => self.ranks.entry(rank).or_default(),
+            });
+            for same in moves.chunk_by(Place::eq).filter(|same| same.len() % 2 == 1) {
+                if !ids.insert(same[0].account.0) {
+                    ids.remove(same[0].account.0);
+                }
+            }
+            if ids.is_empty() {
+                self.ranks.remove(&rank);
+            }
+        }
+        self.moves.clear();
     }
-}
 
-impl BorshDeserialize for Ranking {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut ranking = Self::default();
-        Vec::deserialize_reader(reader)?.into_iter().for_each(|(rank, id)| ranking.add(rank, id));
-        Ok(ranking)
-    }
-}
-
-impl Holders {
-    /// Those who would close by trading on `side`.
-    pub fn closing_on(&self, side: Side) -> impl Iterator<Item = AccountId> {
-        self.0[side as usize].iter().map(|(_, id)| id)
-    }
-
-    /// The same, starting at `from`.
-    pub fn closing_from(&self, side: Side, from: Place) -> impl Iterator<Item = Place> {
-        self.0[side as usize].0.range(from.rank..).flat_map(move |(&rank, ids)| {
+    fn places_from(&mut self, from: Place) -> impl Iterator<Item = Place> {
+        self.make_moves();
+        self.ranks.range(from.rank..).flat_map(move |(&rank, ids)| {
             let first = if rank == from.rank { from.account.0 } else { 0 };
             ids.range(first..).map(move |id| Place { rank, account: AccountId(id) })
         })
     }
+}
 
-    pub fn count(&self) -> u64 {
-        self.0.iter().flat_map(|side| side.0.values()).map(|ids| ids.len()).sum()
+impl Holders {
+    /// Those who would close by trading on `side`, starting at `from`.
+    pub fn closing_from(&mut self, side: Side, from: Place) -> impl Iterator<Item = Place> {
+        self.0[side as usize].places_from(from)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = AccountId> {
-        self.closing_on(Side::Buy).chain(self.closing_on(Side::Sell))
+    pub fn count(&self) -> u64 {
+        self.0.iter().map(|side| side.count).sum()
+    }
+
+    pub fn all(&mut self) -> impl Iterator<Item = AccountId> {
+        self.0.iter_mut().flat_map(|side| side.places_from(Place::default())).map(|it| it.account)
+    }
+
+    /// Lists a position that is ranked already.
+    pub fn add(&mut self, account: AccountId, position: &Position) {
+        let ranking = &mut self.0[position.closing_side() as usize];
+        ranking.count += 1;
+        ranking.note(Place { rank: position.rank, account });
+    }
+
+    fn remove(&mut self, account: AccountId, position: &Position) {
+        let ranking = &mut self.0[position.closing_side() as usize];
+        ranking.count -= 1;
+        ranking.note(Place { rank: position.rank, account });
     }
 
     /// Ranks `after`, and lists it in place of `before`.
     pub fn update(&mut self, id: AccountId, before: &Position, after: &mut Position) {
         after.rank = rank(after);
-        let entry = |it: &Position| (it.size != Size::ZERO).then(|| (it.closing_side(), it.rank));
-        if entry(before) == entry(after) {
+        if (before.size.0.signum(), before.rank) == (after.size.0.signum(), after.rank) {
             return;
         }
-        if let Some((side, rank)) = entry(before) {
-            self.0[side as usize].remove(rank, id);
+        if before.size != Size::ZERO {
+            self.remove(id, before);
         }
-        if let Some((side, rank)) = entry(after) {
-            self.0[side as usize].add(rank, id);
+        if after.size != Size::ZERO {
+            self.add(id, after);
         }
     }
 }
@@ -121,4 +135,32 @@ fn rank(position: &Position) -> u32 {
     let shift = entry.max(1).ilog2().saturating_sub(RANK_BITS);
     let coarse = (shift << RANK_BITS) + (entry >> shift) as u32;
     if position.size > Size::ZERO { coarse } else { !coarse }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use wire::Usd;
+
+    use super::*;
+
+    #[test]
+    fn holders_come_best_entry_first_however_many_moves_are_waiting() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut holders, mut positions) = (Holders::default(), [Position::default(); 40]);
+        for moves in [1, 2, BATCH - 1, BATCH, 20 * BATCH] {
+            for _ in 0..moves {
+                let id = random.random_range(0..positions.len());
+                let (size, entry) = (random.random_range(-1..=1), random.random_range(99..102));
+                let (size, cost) = (Size::whole(size), Usd::whole(i128::from(size) * entry));
+                let mut after = Position { size, cost, ..Position::default() };
+                holders.update(AccountId(id as u32), &positions[id], &mut after);
+                positions[id] = after;
+            }
+            let mut open = Vec::from_iter((0..).zip(positions).filter(|it| it.1.size != Size::ZERO));
+            open.sort_by_key(|(_, it)| (it.closing_side() as usize, it.cost));
+            assert_eq!(holders.count(), open.len() as u64);
+            assert!(holders.all().eq(open.iter().map(|(id, _)| AccountId(*id))));
+        }
+    }
 }

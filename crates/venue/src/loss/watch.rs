@@ -67,7 +67,7 @@ fn relative_ceil(old: Price, new: Price) -> u64 {
 }
 
 impl Watch {
-    pub fn charge(&mut self, moves: &Moves, listings: &Listings) {
+    pub fn charge(&mut self, moves: &Moves, listings: &mut Listings) {
         let mut steps: Vec<_> = moves.markets.iter().map(|(_, step)| *step).collect();
         steps.resize(listings.markets.len(), 0);
         steps.sort_unstable();
@@ -76,11 +76,11 @@ impl Watch {
         let common = moves.assets.max(ordinary.copied().unwrap_or(0));
         self.odometer += common;
         for (market, step) in moves.markets.iter().filter(|(_, step)| *step > common) {
-            self.charge_holders(&listings[*market].holders, step - common);
+            self.charge_holders(&mut listings[*market].holders, step - common);
         }
     }
 
-    fn charge_holders(&mut self, holders: &Holders, step: u64) {
+    fn charge_holders(&mut self, holders: &mut Holders, step: u64) {
         for id in holders.all() {
             for alarm in self.alarms.iter_mut().filter_map(|it| it.get_mut(id.0 as usize)) {
                 *alarm = alarm.saturating_sub(step);
@@ -93,7 +93,7 @@ impl Watch {
         self.odometer += share.0 as u64 * (WHOLE / Rate::ONE.0 as u64);
     }
 
-    pub fn suspect_holders(&mut self, holders: &Holders) {
+    pub fn suspect_holders(&mut self, holders: &mut Holders) {
         self.charge_holders(holders, u64::MAX);
     }
 

@@ -80,7 +80,7 @@ impl Venue {
         if markets.is_empty() && assets.is_empty() {
             return;
         }
-        self.watch.charge(&moves, &self.listings);
+        self.watch.charge(&moves, &mut self.listings);
         self.begin_sweep();
         self.listings.epoch += 1;
         context.emit(Event::Prices { markets, assets });
