@@ -27,6 +27,11 @@ use crate::trading::Timers;
 use crate::trading::orders::Orders;
 use crate::warm::WARM_BATCH;
 
+/// Room is made for this many events for each step of a block, so that they are seldom moved.
+const EVENTS_PER_STEP: usize = 4;
+/// An allowance may be far more than there is work for.
+const RESERVED_STEPS_MAX: usize = 512;
+
 /// The venue's whole state. A clone is a cheap freeze.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(init = reindex)]
@@ -106,6 +111,10 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
+        let steps = commands.iter().map(|it| it.action.steps()).sum::<usize>() + inbox.len();
+        let background = if self.has_trouble() { context.allowance as usize } else { 0 };
+        context.events.reserve(EVENTS_PER_STEP * (steps + background.min(RESERVED_STEPS_MAX)));
+
         let before = (self.listings.epoch, self.links.in_grace(), self.pause);
         let elapsed = self.advance(context);
         self.resume(context);

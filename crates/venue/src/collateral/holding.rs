@@ -1,6 +1,6 @@
 //! An account's claims and unconfirmed seizures in one asset, totalled by phase.
 
-use std::ops::{AddAssign, Index, IndexMut, SubAssign};
+use std::ops::{AddAssign, Index, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Amount, AssetId, Height, Seizure, Usd};
@@ -19,11 +19,13 @@ pub(crate) struct Tally {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Holding {
     pub asset: AssetId,
-    /// The upper height that `tallies` are right for.
+    /// The upper height that its tallies are right for.
     pub staged_at: Option<Height>,
     /// No lien in it expires before this.
     pub soonest: Height,
-    pub tallies: [Tally; 4],
+    backing: Tally,
+    /// The tallies of the later phases, unless all are empty, as they nearly always are.
+    later: Option<Box<[Tally; 3]>>,
     /// The room under the asset's cap that is kept for it. It is never more than its claims.
     pub reserve: Amount,
 }
@@ -58,7 +60,25 @@ impl Holding {
     pub fn upgraded(old: &venue_v1::collateral::holding::Holding) -> Self {
         let (asset, staged_at, soonest) = (old.asset, old.staged_at, old.soonest);
         let reserve = old.tallies.iter().map(|tally| tally.claimed).sum();
-        Self { asset, staged_at, soonest, tallies: same(&old.tallies), reserve }
+        let mut holding = Self { staged_at, reserve, ..Self::empty(asset, soonest) };
+        holding.set_tallies(same(&old.tallies));
+        holding
+    }
+
+    fn empty(asset: AssetId, soonest: Height) -> Self {
+        let (backing, reserve) = Default::default();
+        Self { asset, staged_at: None, soonest, backing, later: None, reserve }
+    }
+
+    /// In order of phase.
+    pub fn tallies(&self) -> [Tally; 4] {
+        let [expiring, lapsed, overdue] = self.later.as_deref().copied().unwrap_or_default();
+        [self.backing, expiring, lapsed, overdue]
+    }
+
+    pub fn set_tallies(&mut self, [backing, later @ ..]: [Tally; 4]) {
+        self.backing = backing;
+        self.later = (later != [Tally::default(); 3]).then(|| Box::new(later));
     }
 
     /// Whether its link has never had a fresh echo.
@@ -67,16 +87,19 @@ impl Holding {
     }
 
     /// The claims that give credit.
+    #[inline]
     pub fn live(&self) -> Amount {
         self[Phase::Backing].claimed + self[Phase::Expiring].claimed
     }
 
+    #[inline]
     pub fn lapsed(&self) -> Amount {
         self[Phase::Lapsed].claimed + self[Phase::Overdue].claimed
     }
 
     pub fn seized_value(&self) -> Usd {
-        self.tallies.iter().map(|tally| tally.seized_value).sum()
+        let later = self.later.iter().flat_map(|later| later.iter());
+        later.fold(self.backing.seized_value, |sum, tally| sum + tally.seized_value)
     }
 
     /// Whether the tallies are right for `upper` too. Usually every lien is far from expiry.
@@ -98,19 +121,19 @@ pub(super) fn retally(
     removed: Tally,
 ) {
     let index = holdings.binary_search_by_key(&asset, |it| it.asset).unwrap_or_else(|index| {
-        let (tallies, reserve) = Default::default();
-        let empty = Holding { asset, staged_at: upper, soonest: expiry, tallies, reserve };
         holdings.reserve_exact(1);
-        holdings.insert(index, empty);
+        holdings.insert(index, Holding::empty(asset, expiry));
         index
     });
     let holding = &mut holdings[index];
     holding.staged_at = upper;
     holding.soonest = holding.soonest.min(expiry);
-    let tally = &mut holding[links.phase(expiry, upper)];
+    let mut tallies = holding.tallies();
+    let tally = &mut tallies[links.phase(expiry, upper) as usize];
     *tally += added;
     *tally -= removed;
-    if holding.tallies == [Tally::default(); 4] {
+    holding.set_tallies(tallies);
+    if holding.backing == Tally::default() && holding.later.is_none() {
         holdings.remove(index);
     }
 }
@@ -118,13 +141,12 @@ pub(super) fn retally(
 impl Index<Phase> for Holding {
     type Output = Tally;
 
+    #[inline]
     fn index(&self, phase: Phase) -> &Tally {
-        &self.tallies[phase as usize]
-    }
-}
-
-impl IndexMut<Phase> for Holding {
-    fn index_mut(&mut self, phase: Phase) -> &mut Tally {
-        &mut self.tallies[phase as usize]
+        match (phase, &self.later) {
+            (Phase::Backing, _) => &self.backing,
+            (_, Some(later)) => &later[phase as usize - 1],
+            (_, None) => &Tally { claimed: Amount::ZERO, seized: Amount::ZERO, seized_value: Usd::ZERO },
+        }
     }
 }

@@ -48,9 +48,13 @@ impl Venue {
     /// Brings an account's tallies up to this block's bounds.
     #[inline]
     pub(crate) fn restage(&mut self, id: AccountId) {
-        if self.accounts[id].holdings.iter().all(|holding| self.is_staged(holding)) {
-            return;
+        if !self.accounts[id].holdings.iter().all(|holding| self.is_staged(holding)) {
+            self.restage_account(id);
         }
+    }
+
+    #[cold]
+    fn restage_account(&mut self, id: AccountId) {
         let mut holdings = std::mem::take(&mut self.accounts[id].holdings);
         let moved = self.restage_holdings(id, &mut holdings);
         self.accounts[id].holdings = holdings;
@@ -59,10 +63,12 @@ impl Venue {
         }
     }
 
+    #[inline]
     fn upper_for(&self, holding: &Holding) -> Option<Height> {
         self.links.bound(self.listings[holding.asset].terms.ledger).upper
     }
 
+    #[inline]
     fn is_staged(&self, holding: &Holding) -> bool {
         holding.is_staged_for(self.upper_for(holding), &self.links)
     }
@@ -71,9 +77,9 @@ impl Venue {
     pub(crate) fn restage_holdings(&self, id: AccountId, holdings: &mut [Holding]) -> bool {
         let mut moved = false;
         for holding in holdings.iter_mut().filter(|holding| !self.is_staged(holding)) {
-            let before = (holding.is_pending(), holding.tallies);
+            let before = (holding.is_pending(), holding.tallies());
             self.restage_holding(id, holding);
-            moved |= before != (holding.is_pending(), holding.tallies);
+            moved |= before != (holding.is_pending(), holding.tallies());
         }
         moved
     }
@@ -81,16 +87,17 @@ impl Venue {
     fn restage_holding(&self, id: AccountId, holding: &mut Holding) {
         let (asset, upper) = (holding.asset, self.upper_for(holding));
         let (old, new) = (self.links.thresholds(holding.staged_at), self.links.thresholds(upper));
-        let forwards = upper > holding.staged_at;
+        let (forwards, mut tallies) = (upper > holding.staged_at, holding.tallies());
         for line in if forwards { [0, 1, 2] } else { [2, 1, 0] } {
             let crossed = old[line].min(new[line])..old[line].max(new[line]);
             let mut sum =
                 Tally::claim(self.claims.of(id, asset, crossed.clone()).map(|it| it.1).sum());
             self.claims.seizures_of(id, asset, crossed).for_each(|it| sum += Tally::seizure(&it.1));
             let (from, to) = if forwards { (line, line + 1) } else { (line + 1, line) };
-            holding.tallies[from] -= sum;
-            holding.tallies[to] += sum;
+            tallies[from] -= sum;
+            tallies[to] += sum;
         }
+        holding.set_tallies(tallies);
         holding.staged_at = upper;
         let claim = self.claims.of(id, asset, ..).next().map(|(place, _)| place.expiry);
         let seizure = self.claims.seizures_of(id, asset, ..).next().map(|(place, _)| place.expiry);

@@ -1,5 +1,8 @@
 //! Closing a solvent account's positions against its will: on the book if possible, and its fee.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use ledger::Context;
 use wire::{FillKind, MICRO, MarketId, Price, Rate, Size, Span, Usd};
 
@@ -35,12 +38,17 @@ impl Venue {
     ) {
         self.clear_orders(context, id, budget);
         let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
-        let mut positions = self.accounts[id].positions().to_vec();
-        positions.retain(|it| self.listings[it.market].is_open());
-        positions.sort_by_cached_key(|it| -it.maintenance(&self.listings[it.market]));
-        for position in &positions {
-            let size = step_size(position, &self.listings[position.market]);
-            let Some(taker) = self.forced_order(id, standing, position, size, kind) else {
+        let sizes = self.accounts[id].positions().iter().filter_map(|it| {
+            let market = &self.listings[it.market];
+            market.is_open().then(|| (it.maintenance(market), Reverse(it.market)))
+        });
+        let mut largest_first = BinaryHeap::with_capacity(self.accounts[id].positions().len());
+        largest_first.extend(sizes);
+        let largest = largest_first.peek().map(|(_, Reverse(market))| *market);
+        while let Some((_, Reverse(market))) = largest_first.pop() {
+            let position = self.accounts[id].position(market);
+            let size = step_size(&position, &self.listings[market]);
+            let Some(taker) = self.forced_order(id, standing, &position, size, kind) else {
                 continue;
             };
             if self.take(context, &taker, budget).filled > Size::ZERO || budget.is_spent() {
@@ -49,10 +57,11 @@ impl Venue {
         }
         let deep = 3 * self.liquidation_equity(standing).0 < 2 * standing.exposure.maintenance.0;
         let crowded = self.trouble.in_breach > WAITING_MAX;
-        if let Some(largest) = positions.first().filter(|_| lapsed || deep || crowded) {
+        if let Some(market) = largest.filter(|_| lapsed || deep || crowded) {
+            let largest = &self.accounts[id].position(market);
             let size = match deep {
                 true => magnitude(largest.size),
-                false => step_size(largest, &self.listings[largest.market]),
+                false => step_size(largest, &self.listings[market]),
             };
             self.close_off_book(context, &Closing::new(id, largest, lapsed), size, budget);
         }

@@ -170,15 +170,18 @@ impl Venue {
 
     pub(crate) fn review_touched(&mut self, context: &mut Context) {
         while !self.touched.is_empty() {
-            let mut touched = std::mem::take(&mut self.touched);
-            touched.sort_unstable();
-            touched.dedup();
-            for batch in touched.chunks(WARM_BATCH) {
-                if touched.len() > WARM_BATCH {
+            self.touched.sort_unstable();
+            self.touched.dedup();
+            // A review may touch more accounts, which wait for the next pass.
+            let count = self.touched.len();
+            for place in 0..count {
+                if count > WARM_BATCH && place % WARM_BATCH == 0 {
+                    let batch = &self.touched[place..count.min(place + WARM_BATCH)];
                     self.accounts.warm_standings(batch, &self.listings);
                 }
-                batch.iter().for_each(|id| self.review(context, *id));
+                self.review(context, self.touched[place]);
             }
+            self.touched.drain(..count);
         }
     }
 
