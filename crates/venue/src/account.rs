@@ -14,7 +14,7 @@ use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
-use crate::prefetch::prefetch;
+use crate::warm::prefetch;
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -102,22 +102,6 @@ impl Account {
 
     pub fn quotes(&self) -> &[Quote] {
         &self.quotes
-    }
-
-    /// Warms what judging it will read, which is less if it has been judged at these prices.
-    #[inline]
-    pub fn warm_standing(&self, listings: &Listings) {
-        prefetch(self.holdings.as_slice());
-        if self.memo.0 != listings.epoch {
-            prefetch(self.positions());
-            prefetch(self.quotes());
-        }
-    }
-
-    #[inline]
-    pub fn warm_stake(&self, market: MarketId) {
-        self.positions.get(market).inspect(|it| prefetch(*it));
-        self.quotes.get(market).inspect(|it| prefetch(*it));
     }
 
     /// Whether it has positions or orders.
@@ -290,9 +274,24 @@ impl Accounts {
         self.ids.warm(key);
     }
 
-    #[inline]
-    pub fn warm(&self, id: AccountId) {
-        self.list.warm(id.0);
+    pub fn warm(&self, ids: &[AccountId]) {
+        self.warm_with_stakes_if(ids, |_| true);
+    }
+
+    /// Warms what judging some accounts will read, which is less for those judged at these prices.
+    pub fn warm_standings(&self, ids: &[AccountId], listings: &Listings) {
+        self.warm_with_stakes_if(ids, |account| account.memo.0 != listings.epoch);
+    }
+
+    fn warm_with_stakes_if(&self, ids: &[AccountId], wanted: impl Fn(&Account) -> bool) {
+        ids.iter().for_each(|id| self.list.warm(id.0));
+        for account in ids.iter().map(|id| &self[*id]) {
+            prefetch(account.holdings.as_slice());
+            if wanted(account) {
+                prefetch(account.positions());
+                prefetch(account.quotes());
+            }
+        }
     }
 
     pub fn open(&mut self, key: Key) -> AccountId {

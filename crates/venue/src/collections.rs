@@ -10,7 +10,7 @@ use ledger::stored::{read_map, write_map};
 use triomphe::Arc;
 use wire::MarketId;
 
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::warm::{prefetch, prefetch_line};
 
 /// An ordered map, or without a value a set, that has an encoding.
 #[derive(Clone)]

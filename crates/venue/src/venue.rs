@@ -25,7 +25,7 @@ use crate::oracle::Feed;
 use crate::settlement::Settlement;
 use crate::trading::Timers;
 use crate::trading::orders::Orders;
-use crate::warm::Requests;
+use crate::warm::WARM_BATCH;
 
 /// Room is made for this many events for each step of a block, so that they are seldom moved.
 const EVENTS_PER_STEP: usize = 4;
@@ -139,10 +139,9 @@ impl Rules for Venue {
         self.survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.
-        let mut ahead = Requests::of_messages(inbox);
-        for (source, message) in inbox {
-            ahead.before_message(self);
-            self.receive(context, *source, message);
+        for batch in inbox.chunks(WARM_BATCH) {
+            self.warm_messages(batch);
+            batch.iter().for_each(|(source, message)| self.receive(context, *source, message));
         }
         self.run_task(Task::Stages, |venue, budget| venue.age_claims(context, budget));
         self.run_task(Task::Revisits, Self::revisit_watched);
@@ -162,15 +161,18 @@ impl Rules for Venue {
         }
 
         self.run_home_releases(context, inbox);
-        let (mut ahead, mut reported) = (Requests::of_commands(commands), reported.into_iter());
-        let outcomes = Vec::from_iter(commands.iter().map(|command| {
-            ahead.before_command(self, command);
-            if is_report(command) {
-                return reported.next().expect("an outcome for each report");
-            }
-            self.require_current(command)?;
-            self.act(context, &command.signer, &command.action)
-        }));
+        let (mut outcomes, mut reported) =
+            (Vec::with_capacity(commands.len()), reported.into_iter());
+        for batch in commands.chunks(WARM_BATCH) {
+            self.warm_commands(batch);
+            outcomes.extend(batch.iter().map(|command| match is_report(command) {
+                true => reported.next().expect("an outcome for each report"),
+                false => {
+                    self.require_current(command)?;
+                    self.act(context, &command.signer, &command.action)
+                }
+            }));
+        }
         self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
         self.review_touched(context);
         self.close_empty_accounts();

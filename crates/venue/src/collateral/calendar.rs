@@ -58,8 +58,8 @@ impl Calendar {
         liens.filter(move |date| *date != dates.end)
     }
 
-    pub fn warm(&self, ledger: LedgerId, expiry: Height) {
-        self.liens.warm((ledger, (expiry, 0)).group());
+    pub fn warm(&self, expiries: &[(LedgerId, Height)]) {
+        self.liens.warm(expiries.iter().map(|(ledger, expiry)| (*ledger, (*expiry, 0)).group()));
     }
 
     fn is_empty_around(&self, ledger: LedgerId, date: Date) -> bool {

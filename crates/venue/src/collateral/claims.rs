@@ -104,19 +104,13 @@ impl Claims {
         (self.places, self.seized_places, self.calendar) = Default::default();
     }
 
-    pub fn warm(&self, account: AccountId) {
-        self.claimed.warm(account.0);
-        self.seized.warm(account.0);
+    pub fn warm(&self, accounts: &[AccountId]) {
+        self.claimed.warm(accounts.iter().map(|account| account.0));
+        self.seized.warm(accounts.iter().map(|account| account.0));
     }
 
-    /// The stage after [`warm`](Self::warm).
-    pub fn warm_lists(&self, account: AccountId) {
-        self.claimed.warm_list(account.0);
-        self.seized.warm_list(account.0);
-    }
-
-    pub fn warm_expiry(&self, ledger: LedgerId, expiry: Height) {
-        self.calendar.warm(ledger, expiry);
+    pub fn warm_expiries(&self, expiries: &[(LedgerId, Height)]) {
+        self.calendar.warm(expiries);
     }
 
     pub fn warm_seizure(&self, id: SeizureId) {

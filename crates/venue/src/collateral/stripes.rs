@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
 
 use crate::collections::{Pages, Sorted};
-use crate::prefetch::prefetch;
+use crate::warm::prefetch;
 
 const STRIPES_MAX: u32 = 1 << 16;
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
@@ -108,15 +108,13 @@ impl<K: Grouped, V: Copy> Stripes<K, V> {
         removed
     }
 
-    pub fn warm(&self, group: u32) {
-        if group % STRIPES_MAX < self.0.len() {
-            self.0.warm(group % STRIPES_MAX);
-        }
-    }
-
-    pub fn warm_list(&self, group: u32) {
-        if let Some(Stripe::List(list)) = self.of(group) {
-            prefetch(list.as_slice());
+    pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
+        let indexes = groups.map(|group| group % STRIPES_MAX).filter(|index| *index < self.0.len());
+        indexes.clone().for_each(|index| self.0.warm(index));
+        for index in indexes {
+            if let Stripe::List(list) = &self.0[index] {
+                prefetch(list.as_slice());
+            }
         }
     }
 

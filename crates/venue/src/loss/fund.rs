@@ -18,7 +18,7 @@ use crate::listings::AssetState;
 use crate::margin::Standing;
 use crate::math::{mul_div_ceil, mul_div_floor};
 use crate::upgrade::same;
-use crate::warm::Judging;
+use crate::warm::WARM_BATCH;
 
 /// Until the operators change it, the fund may put half its value at risk in all markets together.
 const TOTAL_CAP: Rate = Rate(500_000);
@@ -209,10 +209,9 @@ impl Venue {
         }
         let first = survey.next.0.max(1);
         let end = self.accounts.len().min(first + round_pace(elapsed) as u32);
-        let (ids, mut ahead) = (Vec::from_iter((first..end).map(AccountId)), Judging::default());
-        for id in &ids {
-            ahead.advance(self, &ids);
-            self.survey_account(*id);
+        for batch in Vec::from_iter((first..end).map(AccountId)).chunks(WARM_BATCH) {
+            self.accounts.warm(batch);
+            batch.iter().for_each(|id| self.survey_account(*id));
         }
         let survey = &mut self.fund.survey;
         survey.next = AccountId(end % self.accounts.len());

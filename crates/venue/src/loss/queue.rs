@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use triomphe::Arc;
 
 use crate::account::AccountId;
+use crate::warm::WARM_BATCH;
 
 const WORD: usize = u64::BITS as usize;
 
@@ -89,10 +90,11 @@ impl Queue {
         Some(id)
     }
 
-    /// Those that [`pop`](Self::pop) would give next, short of starting again.
-    pub fn next_two(&self) -> [Option<AccountId>; 2] {
-        let mut ahead = self.from(self.next);
-        [ahead.next(), ahead.next()]
+    /// The next few that [`pop`](Self::pop) would give, short of starting again.
+    pub fn ahead(&self) -> Vec<AccountId> {
+        let mut ahead = Vec::with_capacity(WARM_BATCH);
+        ahead.extend(self.from(self.next).take(WARM_BATCH));
+        ahead
     }
 
     fn from(&self, first: AccountId) -> impl Iterator<Item = AccountId> {
@@ -129,7 +131,7 @@ fn accounts_are_served_in_turn_across_words_and_gaps() {
     queue.add(AccountId(63));
 
     let mut queue: Queue = borsh::from_slice(&borsh::to_vec(&queue).unwrap()).unwrap();
-    assert_eq!((queue.len(), queue.next_two()[1]), (4, Some(AccountId(4_096))));
+    assert_eq!((queue.len(), queue.ahead().len()), (4, 3));
     let rest = Vec::from_iter(std::iter::from_fn(|| Some(queue.pop()?.0)));
     assert_eq!((rest, queue.is_empty()), (vec![4_095, 4_096, 9_000, 63], true));
 }

@@ -18,7 +18,7 @@ use crate::account::{Account, AccountId, FUND};
 use crate::budget::Budget;
 use crate::margin::Standing;
 use crate::upgrade::same;
-use crate::warm::Judging;
+use crate::warm::WARM_BATCH;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
 const ROUNDING_ALLOWANCE: i128 = 8;
@@ -27,8 +27,6 @@ const ROUND_STRIDE: u32 = 64;
 /// The steps that a round gets in a price's own block, before it draws on the allowance. They are
 /// enough for 4,096 accounts of which 512 are in breach.
 const ROUND_FIRST_STEPS: u32 = 4_096 / ROUND_STRIDE + 512;
-/// Up to this many accounts that have just been touched are all still in the nearest cache.
-const CACHED_MAX: usize = 32;
 
 /// The accounts that the venue has work to do on.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -110,12 +108,13 @@ impl Venue {
     /// Touches up to `most` of the accounts `among` that are past `line`. Returns how far it got.
     pub(super) fn find_past(&mut self, line: Line, among: Range<u32>, most: usize) -> u32 {
         let (end, mut found) = (among.end, 0);
-        let (suspects, mut ahead) = (self.watch.suspects(line, among), Judging::default());
-        for id in &suspects {
-            ahead.advance(self, &suspects);
-            found += usize::from(self.touch_if_past(*id, line));
-            if found == most {
-                return id.0 + 1;
+        for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
+            self.accounts.warm(batch);
+            for id in batch {
+                found += usize::from(self.touch_if_past(*id, line));
+                if found == most {
+                    return id.0 + 1;
+                }
             }
         }
         end
@@ -149,12 +148,12 @@ impl Venue {
     /// Touches the next of the accounts that were in trouble when prices last moved.
     pub(crate) fn revisit_watched(&mut self, budget: &mut Budget) {
         while self.trouble.due > 0 && budget.step() {
+            if budget.left() % WARM_BATCH == WARM_BATCH - 1 {
+                self.accounts.warm(&self.trouble.watched.ahead());
+            }
             self.trouble.due -= 1;
             match self.trouble.watched.pop() {
-                Some(id) => {
-                    self.warm_queue(self.trouble.watched.next_two(), false);
-                    self.touch(id);
-                }
+                Some(id) => self.touch(id),
                 None => self.trouble.due = 0,
             }
         }
@@ -174,10 +173,11 @@ impl Venue {
             self.touched.sort_unstable();
             self.touched.dedup();
             // A review may touch more accounts, which wait for the next pass.
-            let (count, mut ahead) = (self.touched.len(), Judging::default());
+            let count = self.touched.len();
             for place in 0..count {
-                if count > CACHED_MAX {
-                    ahead.advance(self, &self.touched[..count]);
+                if count > WARM_BATCH && place % WARM_BATCH == 0 {
+                    let batch = &self.touched[place..count.min(place + WARM_BATCH)];
+                    self.accounts.warm_standings(batch, &self.listings);
                 }
                 self.review(context, self.touched[place]);
             }

@@ -174,11 +174,6 @@ impl Orders {
         }
     }
 
-    /// The order in `slot`, if there still is one.
-    pub fn get(&self, slot: Slot) -> Option<&Order> {
-        if let Cell::Taken(order) = &self.cells[slot.0] { Some(order) } else { None }
-    }
-
     pub fn warm_name(&self, account: AccountId, order: OrderRef) {
         match order {
             OrderRef::Id(id) => self.by_id.warm(&id),
@@ -191,7 +186,8 @@ impl Orders {
     }
 
     /// Warms all else that removing an order changes.
-    pub fn warm_removal(&self, Order { account, id, terms, neighbours, .. }: &Order) {
+    pub fn warm_removal(&self, slot: Slot) {
+        let Order { account, id, terms, neighbours, .. } = &self[slot];
         self.by_id.warm(id);
         terms.client_id.inspect(|id| self.by_client_id.warm(&(*account, *id)));
         neighbours.iter().flat_map(|it| [it.first, it.last]).flatten().for_each(|it| self.warm(it));
