@@ -194,10 +194,42 @@ fn an_audit_from_exported_states_names_every_claim_that_has_no_lien() {
 #[test]
 fn a_link_may_be_suspended_in_the_block_of_its_repair() {
     let mut world = World::found(Span::hours(1));
-    world.lock(&trader("owner"), DOLLARS, 100, Span::hours(1));
+    let [loser, winner] = ["loser", "winner"].map(trader);
+    world.lock(&loser, DOLLARS, 1_100, Span::hours(1));
+    world.lock(&winner, COINS, 1_000, Span::hours(1));
+    world.pass(2);
+    world.trade(&loser, &winner, 100);
+    (world.marks[0], world.relayed[0]) = (Price::whole(92), (true, false));
+    world.pass(3);
     let [_, (_, half)] = world.plan_repair(FIRST, NO_LIMIT);
     let operations = [half, Operation::SuspendLink { peer: VENUE }];
     let signed = operations.map(|operation| world.collateral[0].sign_operation(operation));
     world.submit(signed.into()).unwrap();
+    assert_eq!(world.tape.of(FIRST).next_back().unwrap().effects.sent.len(), 1);
     assert_eq!(world.tape.audit().violations, []);
+}
+
+/// The backup ends in a lock that had not committed, and that a later leader overwrote with another.
+#[test]
+fn a_restore_may_keep_a_block_that_the_lost_history_had_overwritten() {
+    let mut world = World::found(Span::hours(1));
+    world.mint(DOLLARS, &trader("owner"), 100);
+    let lock =
+        |units| Action::Lock { asset: DOLLARS, amount: Amount::whole(units), life: Span::hours(1) };
+    let committed = world.collateral[0].clone();
+    world.run(FIRST, &trader("owner"), lock(30)).unwrap();
+    let (backup, tail) = (world.back_up(FIRST), world.tape.records.pop().unwrap());
+
+    world.collateral[0] = committed;
+    world.collateral[0].now.term += 1;
+    world.run(FIRST, &trader("owner"), lock(70)).unwrap();
+    *world.tape.records.last_mut().unwrap() = tail;
+    let proofs = world.collateral[0].proofs_for(&world.venue, URGENT_LANE);
+    world.commit_at_venue(proofs, vec![]);
+    world.restore(&backup);
+    world.repair(FIRST, NO_LIMIT);
+    let report = world.tape.audit();
+    assert_eq!(report.violations, []);
+    let cut: Vec<_> = differences(&report).iter().map(|it| (it.booked, it.stated)).collect();
+    assert_eq!(cut, [(Amount::whole(70), Amount::whole(30))]);
 }
