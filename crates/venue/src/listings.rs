@@ -10,6 +10,7 @@ use wire::{
     Rate, Refusal, Side, Size, Trade, Usd,
 };
 
+use crate::account::{AccountId, Accounts};
 use crate::collateral::expiries::Expiries;
 use crate::collateral::outflow::Outflow;
 use crate::collateral::supply::Supply;
@@ -79,6 +80,14 @@ impl Listings {
             markets: old.markets.iter().map(|it| MarketState::upgraded(it, venue)).collect(),
             assets: old.assets.iter().map(AssetState::upgraded).collect(),
             epoch: old.epoch,
+        }
+    }
+
+    /// Lists the holders of each market afresh.
+    pub fn index_holders(&mut self, accounts: &Accounts) {
+        self.markets.iter_mut().for_each(|market| market.holders = Holders::default());
+        for id in (0..accounts.len()).map(AccountId) {
+            accounts[id].positions().iter().for_each(|it| self[it.market].holders.add(id, it));
         }
     }
 

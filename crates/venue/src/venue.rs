@@ -1,7 +1,9 @@
 //! The venue's state, and the order of a block.
 
+use std::{io, thread};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use ledger::{Context, Listed, Reading, Rules};
 use wire::{
     Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
     Query, Refusal, Span, Stamp, Usd, VenueTerms, View,
@@ -32,9 +34,8 @@ const EVENTS_PER_STEP: usize = 4;
 /// An allowance may be far more than there is work for.
 const RESERVED_STEPS_MAX: usize = 512;
 
-/// The venue's whole state. A clone is a cheap freeze.
+/// The venue's whole state. All but its tables is cheap to clone.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-#[borsh(init = reindex)]
 pub struct Venue {
     /// The stamp of the block being executed, or of the last.
     pub(crate) now: Stamp,
@@ -189,9 +190,27 @@ impl Rules for Venue {
         self.accounts.keys().collect()
     }
 
-    fn drop_indexes(&mut self) {
-        self.claims.drop_indexes();
-        self.orders.drop_indexes();
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        self.begin_reading(context, query)
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        let mut tables = Vec::from(self.accounts.tables());
+        tables.extend(self.claims.tables());
+        tables.extend(self.orders.tables());
+        tables.extend(self.repairs.all_totals().map(|totals| totals.listed()));
+        tables
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        thread::scope(|scope| {
+            let others =
+                [scope.spawn(|| self.claims.reindex()), scope.spawn(|| self.orders.reindex())];
+            self.accounts.reindex()?;
+            self.listings.index_holders(&self.accounts);
+            self.repairs.all_totals().try_for_each(|totals| totals.reindex())?;
+            others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
+        })
     }
 
     fn has_work(&self) -> bool {
@@ -219,15 +238,6 @@ fn is_report(command: &Command) -> bool {
 }
 
 impl Venue {
-    /// Rebuilds what follows from the stored state.
-    pub(crate) fn reindex(&mut self) {
-        for id in (0..self.accounts.len()).map(AccountId) {
-            for position in self.accounts[id].positions() {
-                self.listings[position.market].holders.add(id, position);
-            }
-        }
-    }
-
     /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
     fn advance(&mut self, context: &mut Context) -> Span {
         if self.now == Stamp(0) {
