@@ -10,6 +10,7 @@ use wire::{
     Rate, Refusal, Side, Size, Trade, Usd,
 };
 
+use crate::account::{AccountId, Accounts};
 use crate::collateral::expiries::Expiries;
 use crate::collateral::outflow::Outflow;
 use crate::collateral::supply::Supply;
@@ -39,6 +40,7 @@ pub(crate) struct MarketState {
     pub funding: Funding,
     pub open_interest: Size,
     pub book: Book,
+    #[borsh(skip)]
     pub holders: Holders,
     /// The latest trades, oldest first.
     pub trades: VecDeque<Trade>,
@@ -78,6 +80,14 @@ impl Listings {
             markets: old.markets.iter().map(|it| MarketState::upgraded(it, venue)).collect(),
             assets: old.assets.iter().map(AssetState::upgraded).collect(),
             epoch: old.epoch,
+        }
+    }
+
+    /// Lists the holders of each market afresh.
+    pub fn index_holders(&mut self, accounts: &Accounts) {
+        self.markets.iter_mut().for_each(|market| market.holders = Holders::default());
+        for id in (0..accounts.len()).map(AccountId) {
+            accounts[id].positions().iter().for_each(|it| self[it.market].holders.add(id, it));
         }
     }
 
@@ -137,7 +147,7 @@ impl MarketState {
             funding: Funding::upgraded(old, venue.now.since(venue.settlement.settled)),
             open_interest: old.open_interest,
             book: Book::default(),
-            holders: same(&old.holders),
+            holders: Holders::default(),
             trades: old.trades.iter().map(upgraded_trade).collect(),
             fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
         }
@@ -233,6 +243,7 @@ impl AssetState {
     }
 
     /// The credit that `amount` gives.
+    #[inline]
     pub fn credit(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.feed.price, self.haircut())
     }
@@ -254,6 +265,7 @@ impl AssetState {
     }
 
     /// The cash that seizing `amount` raises.
+    #[inline]
     pub fn fetch(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.feed.price, self.terms.conversion_fee)
     }

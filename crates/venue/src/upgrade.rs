@@ -1,9 +1,11 @@
 //! Converts a state of version 1, at the start of the first block of version 2.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Rules;
 
 use crate::Venue;
 use crate::account::Accounts;
+use crate::collateral::stages::Ageing;
 use crate::collateral::statement::Repairs;
 use crate::links::Links;
 use crate::listings::Listings;
@@ -22,7 +24,7 @@ impl Venue {
             accounts: Accounts::upgraded(old),
             claims: same(&old.claims),
             repairs: Repairs::upgraded(old.links.bounds.len()),
-            ageing: same(&old.sweeps),
+            ageing: Ageing::upgraded(&old.sweeps),
             orders: Default::default(),
             timers: Default::default(),
             trouble: Trouble::upgraded(&old.trouble),
@@ -37,7 +39,7 @@ impl Venue {
             watch: Default::default(),
             touched: vec![],
         };
-        venue.claims.reindex().expect("each lien has one claim");
+        venue.reindex().expect("version 1 repeats no key");
         venue.upgrade_orders(old);
         venue
     }
