@@ -147,8 +147,9 @@ impl<R: Rules> Copy<R> {
         if let Some(damage) = contents.damage {
             return Err(bad(format!("{damage}; use another replica's copy")));
         }
-        let state =
-            contents.state.cuts.last().and_then(|whole| Ledger::<R>::load(&mut &whole[..]).ok());
+        let parts = Vec::from_iter(contents.state.cuts.iter().map(Vec::as_slice));
+        let state = Ledger::<R>::load_parts(&parts).ok().map(|(state, _)| state);
+        drop(contents.state);
         let state = state.filter(|state| (state.gate().deployment, state.gate().ledger) == of);
         let mut state = state.ok_or_else(|| bad("it is of another ledger or deployment".into()))?;
         for entry in contents.entries {

@@ -5,11 +5,12 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
+use table::{Listed, Table};
+use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
 
 use crate::Venue;
 use crate::collateral::holding::Holding;
-use crate::collections::{ByMarket, Pages, Sorted};
+use crate::collections::{ByMarket, Sorted};
 use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
@@ -132,11 +133,18 @@ impl Account {
         self.positions.get(market).copied().unwrap_or(Position { market, ..Position::default() })
     }
 
+    /// The size of its position.
+    #[inline]
+    pub fn size(&self, market: MarketId) -> Size {
+        self.positions.get(market).map_or(Size::ZERO, |it| it.size)
+    }
+
     #[inline]
     pub fn quote(&self, market: MarketId) -> Quote {
         self.quotes.get(market).copied().unwrap_or(Quote::empty(market))
     }
 
+    #[inline]
     pub fn stake(&self, market: MarketId) -> Stake {
         Stake { position: self.position(market), quote: self.quote(market) }
     }
@@ -159,37 +167,46 @@ impl Account {
 
     /// How much more margin its orders would reserve with `quote` in place of its own.
     pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
-        let (market, position) = (&listings[quote.market], self.position(quote.market).size);
+        let (market, position) = (&listings[quote.market], self.size(quote.market));
         let own = self.quotes.get(quote.market);
         quote.reserved(position, market) - own.map_or(Usd::ZERO, |it| it.reserved(position, market))
     }
 
     /// The exposure of its positions. `reserved` may be left out.
+    #[inline]
     pub fn position_exposure(&self, listings: &Listings) -> Exposure {
         if self.memo.0 == listings.epoch {
             return self.memo.1;
         }
-        let parts = self.positions.iter().map(|it| it.exposure(&listings[it.market]));
-        parts.fold(Exposure::default(), |total, part| total + part)
+        self.add_up_positions(listings)
+    }
+
+    fn add_up_positions(&self, listings: &Listings) -> Exposure {
+        let mut sum = Exposure::default();
+        self.positions.iter().for_each(|it| it.add_to(&mut sum, &listings[it.market]));
+        sum
     }
 
     /// The whole exposure, which is then remembered until prices move.
+    #[inline]
     pub fn exposure(&mut self, listings: &Listings) -> Exposure {
         if self.memo.0 != listings.epoch {
-            let reserved =
-                |it: &Quote| it.reserved(self.position(it.market).size, &listings[it.market]);
-            let reserved = self.quotes.iter().map(reserved).sum();
-            self.memo = (listings.epoch, Exposure { reserved, ..self.position_exposure(listings) });
+            self.revalue(listings);
         }
         self.memo.1
+    }
+
+    fn revalue(&mut self, listings: &Listings) {
+        let reserved = |it: &Quote| it.reserved(self.size(it.market), &listings[it.market]);
+        let reserved = self.quotes.iter().map(reserved).sum();
+        self.memo = (listings.epoch, Exposure { reserved, ..self.add_up_positions(listings) });
     }
 }
 
 /// The open accounts. Only a proven lock opens one, and it is closed when it is empty.
-#[derive(Clone, BorshSerialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Accounts {
-    /// One to a page, because a copy of an account is a copy of its lists too.
-    list: Pages<Account, 1>,
+    list: Table<Account>,
     #[borsh(skip)]
     ids: Lookup<Key, AccountId>,
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
@@ -200,26 +217,21 @@ pub(crate) struct Accounts {
     pub emptied: Vec<AccountId>,
 }
 
-impl BorshDeserialize for Accounts {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut accounts = Self::of(Pages::deserialize_reader(reader)?);
-        for id in (0..accounts.len()).map(AccountId) {
-            match accounts[id].key {
-                Key::FUND if id != FUND => accounts.vacant.add(id),
-                key => accounts.ids.restore(key, id)?,
-            }
-        }
-        Ok(accounts)
-    }
-}
-
 impl Accounts {
-    fn of(list: Pages<Account, 1>) -> Self {
-        Self { list, ids: Lookup::default(), vacant: Sorted::default(), emptied: vec![] }
+    pub fn tables(&mut self) -> [Listed<'_>; 2] {
+        [Listed::stored(&mut self.list), self.ids.listed()]
+    }
+
+    pub fn reindex(&mut self) -> io::Result<()> {
+        let places = || self.list.iter().map(|account| account.key).zip((0..).map(AccountId));
+        let is_vacant = |(key, id): &(Key, AccountId)| *key == Key::FUND && *id != FUND;
+        self.vacant = places().filter(is_vacant).map(|(_, id)| (id, ())).collect();
+        self.ids = Lookup::of(places().filter(|it| !is_vacant(it)))?;
+        Ok(())
     }
 
     pub fn with_fund() -> Self {
-        let mut accounts = Self::of(Pages::default());
+        let mut accounts = Self::default();
         accounts.open(Key::FUND);
         accounts
     }

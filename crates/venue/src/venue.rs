@@ -1,7 +1,9 @@
 //! The venue's state, and the order of a block.
 
+use std::{io, thread};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use ledger::{Context, Listed, Reading, Rules};
 use wire::{
     Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
     Query, Refusal, Span, Stamp, Usd, VenueTerms, View,
@@ -27,7 +29,12 @@ use crate::trading::Timers;
 use crate::trading::orders::Orders;
 use crate::warm::WARM_BATCH;
 
-/// The venue's whole state. A clone is a cheap freeze.
+/// Room is made for this many events for each step of a block, so that they are seldom moved.
+const EVENTS_PER_STEP: usize = 4;
+/// An allowance may be far more than there is work for.
+const RESERVED_STEPS_MAX: usize = 512;
+
+/// The venue's whole state. All but its tables is cheap to clone.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Venue {
     /// The stamp of the block being executed, or of the last.
@@ -105,6 +112,10 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
+        let steps = commands.iter().map(|it| it.action.steps()).sum::<usize>() + inbox.len();
+        let background = if self.has_trouble() { context.allowance as usize } else { 0 };
+        context.events.reserve(EVENTS_PER_STEP * (steps + background.min(RESERVED_STEPS_MAX)));
+
         let before = (self.listings.epoch, self.links.in_grace(), self.pause);
         let elapsed = self.advance(context);
         self.resume(context);
@@ -179,9 +190,27 @@ impl Rules for Venue {
         self.accounts.keys().collect()
     }
 
-    fn drop_indexes(&mut self) {
-        self.claims.drop_indexes();
-        self.orders.drop_indexes();
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        self.begin_reading(context, query)
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        let mut tables = Vec::from(self.accounts.tables());
+        tables.extend(self.claims.tables());
+        tables.extend(self.orders.tables());
+        tables.extend(self.repairs.all_totals().map(|totals| totals.listed()));
+        tables
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        thread::scope(|scope| {
+            let others =
+                [scope.spawn(|| self.claims.reindex()), scope.spawn(|| self.orders.reindex())];
+            self.accounts.reindex()?;
+            self.listings.index_holders(&self.accounts);
+            self.repairs.all_totals().try_for_each(|totals| totals.reindex())?;
+            others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
+        })
     }
 
     fn has_work(&self) -> bool {

@@ -1,67 +1,75 @@
-//! Cuts the state for snapshots, at the same blocks on every replica.
+//! Cuts the state at blocks that every replica picks alike, for snapshots and for comparing.
 
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
-use consensus::{Cut, Cuts, Position, Saved};
+use consensus::{Cut, CutSlot, Cuts, Position};
 use host::{Host, Worker};
-use ledger::{Ledger, Rules};
-use sha2::{Digest, Sha256};
+use ledger::{CUTS_KEPT, Cutting, Ledger, Recorder, Rules};
 use wire::{Span, Stamp};
 
 use super::History;
-use crate::fingerprint::starts_period;
-
-/// Each cut is whole, so the period doubles each time that the state doubles beyond this.
-const BYTES_PER_PERIOD: u64 = 32 << 20;
+use crate::fingerprint::{Fingerprint, Sink, Subject, starts_period};
 
 pub struct Cutter {
     period: Span,
+    /// Encodes and hashes what is copied.
+    recorder: Worker<Recorder>,
+    sink: Sink,
     history: Arc<dyn History>,
-    worker: Worker<()>,
     /// `None` until there is a state.
-    sink: Option<Cuts>,
-    /// Of the last cut.
-    size: Arc<AtomicU64>,
+    cuts: Option<Cuts>,
+    next_number: u64,
+    running: Option<(Cutting, Position, CutSlot)>,
 }
 
 impl Cutter {
-    pub fn new(host: &Host, period: Span, history: Arc<dyn History>) -> Self {
-        Self { period, history, worker: host.worker("cuts", ()), sink: None, size: Arc::default() }
+    pub fn new(host: &Host, period: Span, sink: Sink, history: Arc<dyn History>) -> Self {
+        let recorder = host.worker("cuts", Recorder::default());
+        Self { period, recorder, sink, history, cuts: None, next_number: 0, running: None }
     }
 
-    /// The state has been replaced, and its cuts go to `sink`.
-    pub fn restart(&mut self, sink: Cuts) {
-        self.sink = Some(sink);
+    /// Goes on with the chain of a state that has just been loaded.
+    pub fn restart(&mut self, recorder: Recorder, cuts: Cuts) {
+        (self.next_number, self.running, self.cuts) = (recorder.next_number(), None, Some(cuts));
+        self.recorder.submit(|old| *old = recorder);
     }
 
-    /// Cuts `ledger` if its last block, which followed one stamped `previous`, is due for it.
-    pub fn after_block<R: Rules>(&self, previous: Stamp, position: Position, ledger: &Ledger<R>) {
-        let periods = self.size.load(Relaxed).div_ceil(BYTES_PER_PERIOD).next_power_of_two();
-        if starts_period(previous, ledger.last().stamp, Span(self.period.0 * periods))
-            && let Some(slot) = self.sink.as_ref().and_then(Cuts::reserve)
+    /// Begins a cut if `ledger`'s last block, which followed one stamped `previous`, is due for it.
+    pub fn after_block<R: Rules>(
+        &mut self,
+        previous: Stamp,
+        position: Position,
+        ledger: &mut Ledger<R>,
+    ) {
+        if starts_period(previous, ledger.last().stamp, self.period)
+            && let Some(slot) = self.cuts.as_ref().and_then(Cuts::reserve)
         {
-            let (ledger, size) = (ledger.freeze(), self.size.clone());
-            let history = self.history.clone().save();
-            self.worker.submit(move |()| {
-                let mut bytes = Vec::new();
-                ledger.save(&mut bytes).expect("writing to memory cannot fail");
-                size.store(bytes.len() as u64, Relaxed);
-                let hash = Sha256::digest(&bytes).into();
-                slot.fill(Cut { position, hash, needs: 0, bytes, history });
-            });
+            self.running = Some((ledger.begin_cut(self.next_number), position, slot));
+            self.next_number += 1;
         }
     }
-}
 
-/// The state in a snapshot, checked against its hash.
-pub fn load<R: Rules>(saved: &Saved) -> io::Result<Ledger<R>> {
-    match &saved.cuts[..] {
-        [whole] if saved.hash.is_none_or(|hash| hash == *Sha256::digest(whole)) => {
-            Ledger::load(&mut &whole[..])
+    /// Copies rows until the cut is whole or `is_time_up`, and returns whether more are left.
+    pub fn work<R: Rules>(
+        &mut self,
+        ledger: &mut Ledger<R>,
+        is_time_up: impl Fn() -> bool,
+    ) -> bool {
+        let Some((cutting, ..)) = &mut self.running else { return false };
+        let mut pieces = vec![cutting.step(ledger)];
+        while !cutting.is_finished() && !is_time_up() {
+            pieces.push(cutting.step(ledger));
         }
-        _ => Err(io::ErrorKind::InvalidData.into()),
+        let finished = self.running.take_if(|(cutting, ..)| cutting.is_finished());
+        let (sink, history) = (self.sink.clone(), self.history.clone());
+        self.recorder.submit(move |recorder| {
+            let cut = pieces.into_iter().filter_map(|piece| recorder.add(piece)).last();
+            let Some((cut, (_, position, slot))) = cut.zip(finished) else { return };
+            let ledger::Cut { number, block, hash, bytes } = cut;
+            sink(Fingerprint { block: block.number, subject: Subject::State, hash });
+            let needs = (number as usize).min(CUTS_KEPT - 1);
+            slot.fill(Cut { position, hash: hash.0, needs, bytes, history: history.save() });
+        });
+        self.running.is_some()
     }
 }

@@ -5,6 +5,7 @@ mod cuts;
 mod executor;
 mod exports;
 mod machine;
+mod reader;
 mod recheck;
 
 use std::sync::Arc;
@@ -19,7 +20,8 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::{BlockInfo, Effects, Key, Operation, Protocol, ReplicaInfo, Restore, Span, Stamp};
 
 pub use exports::Exporter;
-pub use machine::{Copier, Machine, StateCopy};
+pub use machine::Machine;
+pub use reader::{LiveState, Reader};
 pub use recheck::Rechecks;
 
 use crate::fingerprint::Fingerprint;
