@@ -2,7 +2,7 @@
 
 use std::io;
 
-use consensus::{Consensus, Cuts, Entry, Position, Saved, StateMachine};
+use consensus::{Consensus, Cuts, Entry, Saved, StateMachine};
 use futures::future::{BoxFuture, join_all};
 use ledger::testing::key;
 use wire::stream::{Consistency, Request, Response};

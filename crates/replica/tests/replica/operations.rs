@@ -213,6 +213,7 @@ async fn readiness_follows_the_replicas_touch_with_its_leader() {
 async fn a_follower_is_not_ready_while_it_replays_its_leaders_term() {
     let mut group = Group::home().await;
     let [leader, follower, ..] = group.ranks().await;
+    let left_at = group.serving(follower).await.executed.number;
     group.seats[follower].kill();
     pass(30_000).await;
     let ahead = group.serving(leader).await;
@@ -221,7 +222,8 @@ async fn a_follower_is_not_ready_while_it_replays_its_leaders_term() {
     let replaying = until("it has executed a block of this term", async || {
         execution.step();
         let status = group.status(follower).await?;
-        (status.role == Role::Follower && status.executed.term == ahead.term).then_some(status)
+        let has_replayed = status.executed.term == ahead.term && status.executed.number > left_at;
+        (status.role == Role::Follower && has_replayed).then_some(status)
     })
     .await;
     assert!(replaying.executed.number < ahead.executed.number);

@@ -196,7 +196,8 @@ fn restart_with_records_on(seat: &mut Seat, volume: &Machine) {
 }
 
 /// A ledger with a follower that is due a snapshot, and whose records alone have met `fault`.
-async fn ledger_with_failing_records(fault: DiskFault) -> (Group, usize, Machine) {
+/// Also the last entry that it executed before that.
+async fn ledger_with_failing_records(fault: DiskFault) -> (Group, usize, Machine, f64) {
     let options = crate::frequent_snapshots();
     let mut group = Group::start(&World::new(2), HOME, options).await;
     let (seat, volume) = (group.ranks().await[1], group.world.machine("volume"));
@@ -204,6 +205,7 @@ async fn ledger_with_failing_records(fault: DiskFault) -> (Group, usize, Machine
     group.serving(seat).await;
     group.run(&alice(), add(alice().public(), 1)).await;
     pass(50).await;
+    let recorded = group.metric(seat, "executed_index").await;
     volume.fail_disk_after(0, fault);
     for _ in 0..200 {
         group.run(&alice(), add(alice().public(), 1)).await;
@@ -211,22 +213,22 @@ async fn ledger_with_failing_records(fault: DiskFault) -> (Group, usize, Machine
     pass(1_000).await;
     group.serving(seat).await;
     assert!(group.metric(seat, "record_failures_total").await > 0.0);
-    assert_eq!(group.metric(seat, "snapshot_index").await, 0.0);
-    (group, seat, volume)
+    assert!(group.metric(seat, "snapshot_index").await <= recorded);
+    (group, seat, volume, recorded)
 }
 
-async fn snapshot_taken(group: &Group, seat: usize) {
-    let taken = async || (group.metric(seat, "snapshot_index").await > 0.0).then_some(());
+async fn snapshot_taken(group: &Group, seat: usize, after: f64) {
+    let taken = async || (group.metric(seat, "snapshot_index").await > after).then_some(());
     until("it takes a snapshot", taken).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_waits_for_records_that_fail_for_a_while() {
     for fault in [DiskFault::Full, DiskFault::SyncFails] {
-        let (mut group, seat, volume) = ledger_with_failing_records(fault).await;
+        let (mut group, seat, volume, recorded) = ledger_with_failing_records(fault).await;
         let before = group.records().await;
         volume.mend_disk();
-        snapshot_taken(&group, seat).await;
+        snapshot_taken(&group, seat, recorded).await;
         group.seats[seat].power_off();
         volume.power_off();
         restart_with_records_on(&mut group.seats[seat], &volume);
@@ -240,9 +242,9 @@ async fn a_snapshot_waits_for_records_that_fail_for_a_while() {
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_can_keep_no_records_still_votes_and_takes_snapshots() {
-    let (mut group, seat, volume) = ledger_with_failing_records(DiskFault::Full).await;
+    let (mut group, seat, volume, recorded) = ledger_with_failing_records(DiskFault::Full).await;
     pass(30_000).await;
-    snapshot_taken(&group, seat).await;
+    snapshot_taken(&group, seat, recorded).await;
     let others = group.ranks().await.into_iter().skip(1).filter(|&other| other != seat);
     others.take(2).for_each(|other| group.seats[other].kill());
     group.run(&alice(), add(alice().public(), 1)).await.outcome.unwrap();

@@ -48,13 +48,15 @@ async fn assert_everywhere(group: &Group, total: u64) {
 #[tokio::test(start_paused = true)]
 async fn commands_are_answered_while_all_five_are_stuck_in_a_snapshot() {
     let (mut group, held) = ledger_holding("snapshot").await;
+    let stuck_at = group.metric(0, "executed_index").await;
     add_without_a_pause(&group).await;
     assert!(held.iter().all(Held::has_work));
-    assert_eq!(group.metric(0, "snapshot_index").await, 0.0);
+    assert!(group.metric(0, "snapshot_index").await <= stuck_at);
 
     // What is written at last is the state at the cut, so no command counts twice.
     held[0].release();
-    let written = async || Some(group.metric(0, "snapshot_index").await).filter(|it| *it > 0.0);
+    let written =
+        async || Some(group.metric(0, "snapshot_index").await).filter(|it| *it > stuck_at);
     assert!(until("the snapshot is written", written).await < COMMANDS as f64);
     group.seats.iter_mut().for_each(Seat::power_off);
     group.seats.iter_mut().for_each(Seat::start);
