@@ -249,7 +249,7 @@ fn one_dollar_passed_from_key_to_key_leaves_no_accounts_behind() {
     assert_eq!(sizes, [sizes[0]; 50]);
 
     let mut reloaded = desk.clone();
-    reloaded.venue = decode(&encode(&desk.venue)).unwrap();
+    reloaded.venue = reload(&desk.venue);
     for desk in [&mut desk, &mut reloaded] {
         desk.lock('A', USD, "1");
         desk.lock('B', USD, "2");

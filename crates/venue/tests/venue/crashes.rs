@@ -93,7 +93,7 @@ fn no_path_of_marks_leaves_a_debt_or_costs_the_fund_more_than_its_caps() {
             let (desk, mut restarted) = (&mut crash.desk, None);
             if seed % 4 == 0 {
                 let twin = restarted.insert(desk.clone());
-                twin.venue = decode(&encode(&desk.venue)).unwrap();
+                twin.venue = reload(&desk.venue);
                 twin.block_after(PACE, actions.clone());
             }
             desk.block_after(PACE, actions);

@@ -57,6 +57,12 @@ pub fn place(order: NewOrder) -> Action {
     trade([Instruction::Place { order }])
 }
 
+pub fn reload(venue: &Venue) -> Venue {
+    let mut loaded: Venue = decode(&encode(venue)).unwrap();
+    loaded.reindex().unwrap();
+    loaded
+}
+
 /// An order's id, what filled at once, and what is open.
 pub type Placed = (OrderId, Size, Size);
 

@@ -255,10 +255,7 @@ fn rechecking_by_slack_finds_exactly_what_a_full_scan_finds() {
 
 #[test]
 fn a_restored_venue_behaves_exactly_as_one_that_never_stopped() {
-    assert_twins_agree(|venue| {
-        let mut restored: tidewater_venue::Venue = decode(&encode(venue)).unwrap();
-        restored.reindex().map(|()| restored).unwrap()
-    });
+    assert_twins_agree(reload);
 }
 
 /// With so many accounts and breaches, each round of them takes several blocks.

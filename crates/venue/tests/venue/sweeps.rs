@@ -264,7 +264,7 @@ fn only_a_jump_in_what_very_many_hold_is_searched_across_blocks() {
     desk.report_marks(&["110"]);
     assert_eq!((desk.trades(), desk.risk().pause), (vec![], Some(Pause::Sweep)));
     let mut restarted = desk.clone();
-    restarted.venue = decode(&encode(&desk.venue)).unwrap();
+    restarted.venue = reload(&desk.venue);
     for desk in [&mut desk, &mut restarted] {
         let mut trades = vec![];
         while desk.risk().pause.is_some() {
