@@ -9,7 +9,7 @@ use std::io;
 use std::io::ErrorKind::{InvalidData, Unsupported};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Capture, RowHashes, Rows, hash_of};
+use table::{Capture, Part, RowHashes, Rows, hash_of};
 use wire::{BlockInfo, Hash};
 
 use crate::{Ledger, Rules};
@@ -97,9 +97,10 @@ impl Recorder {
             let header = encode();
             assert!(header.number == self.next && self.bytes.is_empty(), "a chain has no gaps");
             (self.block, self.shell_hash) = (block, hash_of(&header.shell));
+            self.rows.begin(&header.lengths);
             header.serialize(&mut self.bytes).expect("writing to memory cannot fail");
         }
-        self.rows.store(&piece.rows, &mut self.bytes);
+        self.rows.store(&piece.rows, part_of(self.next), &mut self.bytes);
         piece.is_last.then(|| {
             let (number, hash) = (self.next, self.hash());
             self.next += 1;
@@ -112,8 +113,7 @@ impl Recorder {
 impl<R: Rules> Ledger<R> {
     /// Begins the cut with this `number` in its chain, at the last block.
     pub fn begin_cut(&mut self, number: u64) -> Cutting {
-        let parts = if number == 0 { 1 } else { CUTS_KEPT };
-        let capture = Capture::changes(self.tables(), number as usize % parts, parts);
+        let capture = Capture::changes(self.tables(), part_of(number));
         let (shell, lengths) = (table::shell(self, Self::tables), capture.lengths().to_vec());
         let encode =
             move || Header { format: CUT_FORMAT, number, lengths, shell: wire::encode(&shell) };
@@ -166,6 +166,14 @@ impl<R: Rules> Ledger<R> {
         require(recorder.hash() == hash, "the cuts do not add up to their hash")?;
         ledger.reindex()?;
         Ok((ledger, recorder))
+    }
+}
+
+/// The rows that the cut with this `number` holds whether or not they have changed.
+fn part_of(number: u64) -> Part {
+    match number {
+        0 => Part::WHOLE,
+        _ => Part { number: number as usize % CUTS_KEPT, of: CUTS_KEPT },
     }
 }
 

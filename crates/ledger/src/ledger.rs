@@ -1,6 +1,6 @@
 //! Executing a block.
 
-use std::io;
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
@@ -117,7 +117,10 @@ impl<R: Rules> Ledger<R> {
     }
 
     pub(crate) fn reindex(&mut self) -> io::Result<()> {
-        self.receipts.reindex().and_then(|()| self.rules.reindex())
+        thread::scope(|scope| {
+            let receipts = scope.spawn(|| self.receipts.reindex());
+            self.rules.reindex().and(receipts.join().expect("indexing never panics"))
+        })
     }
 
     fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {

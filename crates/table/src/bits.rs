@@ -1,6 +1,21 @@
-//! A set of row numbers.
+//! Sets of row numbers.
 
 const WORD: u32 = u64::BITS;
+
+/// One of several interleaved parts of a table's rows.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub number: usize,
+    pub of: usize,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { number: 0, of: 1 };
+
+    pub(crate) fn contains(self, row: u32) -> bool {
+        (row / WORD) as usize % self.of == self.number
+    }
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct Bits(Vec<u64>);
@@ -38,9 +53,8 @@ impl Bits {
         self.0.fill(0);
     }
 
-    /// Adds one of `parts` interleaved parts of all rows.
-    pub fn with_part(mut self, part: usize, parts: usize) -> Self {
-        self.0.iter_mut().skip(part).step_by(parts).for_each(|word| *word = !0);
+    pub fn with(mut self, part: Part) -> Self {
+        self.0.iter_mut().skip(part.number).step_by(part.of).for_each(|word| *word = !0);
         self
     }
 

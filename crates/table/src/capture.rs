@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use crate::listed::stored_among;
 use crate::stored::Encoder;
 use crate::table::Ticket;
-use crate::{Listed, Row, Table};
+use crate::{Listed, Part, Row, Table};
 
 /// Rows of a state's stored tables, as they were when it began.
 pub struct Capture {
@@ -37,11 +37,11 @@ impl Capture {
         Self { ticket, lengths: tables.iter().map(|it| it.len()).collect(), is_finished: false }
     }
 
-    /// The rows written since the last capture of changes, and one of `parts` parts of the others.
+    /// The rows written since the last capture of changes, and `part` of the others.
     /// So once each part has had its turn, those captures hold every row.
-    pub fn changes(tables: Vec<Listed>, part: usize, parts: usize) -> Self {
+    pub fn changes(tables: Vec<Listed>, part: Part) -> Self {
         let (ticket, mut tables) = (Ticket::default(), stored_among(tables));
-        tables.iter_mut().for_each(|table| table.owe_changes(&ticket, part, parts));
+        tables.iter_mut().for_each(|table| table.owe_changes(&ticket, part));
         Self { ticket, lengths: tables.iter().map(|it| it.len()).collect(), is_finished: false }
     }
 

@@ -19,6 +19,7 @@ mod prefetch;
 mod stored;
 mod table;
 
+pub use bits::Part;
 pub use capture::{Capture, Pin, Rows};
 pub use listed::{Listed, shell, trial};
 pub use map::{Map, MapIndex};

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::capture::AnyRows;
 use crate::table::Ticket;
-use crate::{Row, Table, stored};
+use crate::{Part, Row, Table, stored};
 
 /// One of a state's tables. A state lists them in the same order each time, and new ones last.
 pub struct Listed<'a>(Kind<'a>);
@@ -77,7 +77,7 @@ fn put(tables: Vec<Listed>, taken: Vec<Box<dyn AnyTable>>) {
     tables.into_iter().zip(taken).for_each(|(listed, table)| listed.any().put(table));
 }
 
-pub(crate) trait AnyTable: Any {
+pub(crate) trait AnyTable: Any + Send {
     fn take(&mut self) -> Box<dyn AnyTable>;
     fn put(&mut self, table: Box<dyn Any>);
     fn begin_trial(&mut self);
@@ -105,7 +105,7 @@ impl<T: Row> AnyTable for Table<T> {
 pub(crate) trait StoredTable: AnyTable {
     fn len(&self) -> u32;
     fn owe_all(&mut self, ticket: &Ticket);
-    fn owe_changes(&mut self, ticket: &Ticket, part: usize, parts: usize);
+    fn owe_changes(&mut self, ticket: &Ticket, part: Part);
     fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn AnyRows>>;
     /// Takes rows that a table of the same type handed over.
     fn fill(&mut self, rows: Box<dyn Any>);
@@ -122,8 +122,8 @@ impl<T: Row + BorshSerialize + BorshDeserialize> StoredTable for Table<T> {
         Table::owe_all(self, ticket);
     }
 
-    fn owe_changes(&mut self, ticket: &Ticket, part: usize, parts: usize) {
-        Table::owe_changes(self, ticket, part, parts);
+    fn owe_changes(&mut self, ticket: &Ticket, part: Part) {
+        Table::owe_changes(self, ticket, part);
     }
 
     fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn AnyRows>> {

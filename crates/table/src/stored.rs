@@ -8,15 +8,15 @@ use std::{io, thread};
 use borsh::{BorshDeserialize, BorshSerialize};
 use twox_hash::XxHash3_128;
 
-use crate::listed::stored_among;
+use crate::listed::{StoredTable, stored_among};
 use crate::table::CHUNK;
-use crate::{Listed, Row, Rows, Table};
+use crate::{Listed, Part, Row, Rows, Table};
 
 type Header = (u16, u32, u32);
 const HEADER_BYTES: usize = 10;
 
 /// A large table is decoded on this many threads, and one that would give each fewer rows on fewer.
-const THREADS_MAX: usize = 4;
+const THREADS_MAX: usize = 8;
 const THREAD_ROWS_MIN: usize = 16 * CHUNK;
 
 /// It finds faults and not liars, so it is chosen for speed.
@@ -31,11 +31,14 @@ pub fn hash_of(bytes: &[u8]) -> u128 {
 #[derive(Default)]
 pub struct RowHashes {
     tables: Vec<Vec<u128>>,
+    /// How many rows each table had before the capture that is being stored.
+    known: Vec<usize>,
     sum: u128,
 }
 
 pub(crate) struct Encoder<'a> {
     table: usize,
+    part: Part,
     hashes: &'a mut RowHashes,
     bytes: &'a mut Vec<u8>,
 }
@@ -45,11 +48,18 @@ impl RowHashes {
         self.sum
     }
 
-    /// Appends `rows` to `bytes`, and hashes them in place of their older copies.
-    pub fn store(&mut self, rows: &Rows, bytes: &mut Vec<u8>) {
-        self.tables.resize(self.tables.len().max(rows.0.len()), vec![]);
+    /// Begins to store a capture of tables of these `lengths`.
+    pub fn begin(&mut self, lengths: &[u32]) {
+        self.tables.resize(lengths.len(), vec![]);
+        self.known = self.tables.iter().map(Vec::len).collect();
+        self.tables.iter_mut().zip(lengths).for_each(|(it, length)| it.resize(*length as usize, 0));
+    }
+
+    /// Hashes `rows` in place of their older copies, and appends them to `bytes`. A row that was
+    /// written with no change to its encoding is left out, unless it is in `part`.
+    pub fn store(&mut self, rows: &Rows, part: Part, bytes: &mut Vec<u8>) {
         for (table, rows) in rows.0.iter().enumerate() {
-            rows.encode(&mut Encoder { table, hashes: self, bytes });
+            rows.encode(&mut Encoder { table, part, hashes: self, bytes });
         }
     }
 
@@ -60,9 +70,11 @@ impl RowHashes {
         if tables.len() != lengths.len() {
             return Err(io::Error::new(InvalidData, "the stored state has other tables"));
         }
-        let loaded = tables.into_iter().zip(newest(lengths, stored)?);
-        let tables: Vec<_> = loaded.map(|(it, rows)| it.load(&rows)).collect::<Result<_, _>>()?;
-        Ok(Self { sum: tables.iter().flatten().fold(0, |sum, it| sum.wrapping_add(*it)), tables })
+        let loading = tables.into_iter().zip(newest(lengths, stored)?);
+        let load = |(table, rows): (&mut dyn StoredTable, Vec<_>)| table.load(&rows);
+        let tables: Vec<_> = in_parallel(loading, load).into_iter().collect::<io::Result<_>>()?;
+        let sum = tables.iter().flatten().fold(0_u128, |sum, it| sum.wrapping_add(*it));
+        Ok(Self { tables, known: vec![], sum })
     }
 }
 
@@ -77,15 +89,18 @@ impl Encoder<'_> {
             let length = u32::try_from(encoded.len()).expect("a row is under 4 GiB");
             (self.table as u16, *row, length).serialize(&mut header).expect("a header fits");
 
-            hashes.resize(hashes.len().max(*row as usize + 1), 0);
             let new = hash(encoded);
             let old = std::mem::replace(&mut hashes[*row as usize], new);
             self.hashes.sum = self.hashes.sum.wrapping_sub(old).wrapping_add(new);
+            let is_known = (*row as usize) < self.hashes.known[self.table];
+            if new == old && is_known && !self.part.contains(*row) {
+                self.bytes.truncate(start);
+            }
         }
     }
 }
 
-fn row_hasher<T: Row + BorshSerialize>() -> impl Fn(&[u8]) -> u128 + Copy + Send {
+fn row_hasher<T: Row + BorshSerialize>() -> impl Fn(&[u8]) -> u128 + Copy + Sync {
     let blank = hash_of(&borsh::to_vec(&T::default()).expect("writing to memory cannot fail"));
     move |encoded| hash_of(encoded).wrapping_sub(blank)
 }
@@ -110,6 +125,19 @@ fn newest<'a>(lengths: &[u32], stored: &[&'a [u8]]) -> io::Result<Vec<Vec<&'a [u
     Ok(tables)
 }
 
+/// Does the first of `jobs` on this thread, and each other on one of its own.
+fn in_parallel<J: Send, T: Send>(
+    mut jobs: impl Iterator<Item = J>,
+    work: impl Fn(J) -> T + Sync,
+) -> Vec<T> {
+    thread::scope(|scope| {
+        let own = jobs.next();
+        let others = Vec::from_iter(jobs.map(|job| scope.spawn(|| work(job))));
+        let others = others.into_iter().map(|it| it.join().expect("loading never panics"));
+        own.into_iter().map(&work).chain(others).collect()
+    })
+}
+
 /// The table with these encoded rows, and their hashes.
 pub(crate) fn decode<T>(rows: &[&[u8]]) -> io::Result<(Table<T>, Vec<u128>)>
 where
@@ -127,12 +155,7 @@ where
         chunks.collect::<io::Result<Vec<_>>>()
     };
     let share = rows.len().div_ceil(THREADS_MAX).max(THREAD_ROWS_MIN).next_multiple_of(CHUNK);
-    let mut shares = rows.chunks(share).zip(hashes.chunks_mut(share));
-    let chunks = thread::scope(|scope| {
-        let own = shares.next();
-        let others = Vec::from_iter(shares.map(|it| scope.spawn(move || decode_share(it))));
-        let others = others.into_iter().map(|it| it.join().expect("decoding never panics"));
-        own.into_iter().map(decode_share).chain(others).collect::<io::Result<Vec<_>>>()
-    })?;
+    let shares = in_parallel(rows.chunks(share).zip(hashes.chunks_mut(share)), decode_share);
+    let chunks: Vec<_> = shares.into_iter().collect::<io::Result<_>>()?;
     Ok((Table::of(chunks.into_iter().flatten().collect(), rows.len() as u32), hashes))
 }

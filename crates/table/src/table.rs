@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 
-use crate::bits::Bits;
+use crate::bits::{Bits, Part};
 use crate::prefetch;
 
 /// Rows are allocated this many at a time and never move, so growing never pauses a block.
@@ -142,11 +142,11 @@ impl<T: Row> Table<T> {
         self.owe(ticket, Bits::all(self.len));
     }
 
-    /// Owes `ticket` the dirty rows, which are then clean, and one of `parts` parts of the others.
-    pub(crate) fn owe_changes(&mut self, ticket: &Ticket, part: usize, parts: usize) {
+    /// Owes `ticket` the dirty rows, which are then clean, and `part` of the others.
+    pub(crate) fn owe_changes(&mut self, ticket: &Ticket, part: Part) {
         let dirty = std::mem::take(&mut self.dirty);
         self.grow_bits();
-        self.owe(ticket, dirty.with_part(part, parts).below(self.len));
+        self.owe(ticket, dirty.with(part).below(self.len));
     }
 
     fn owe(&mut self, ticket: &Ticket, owed: Bits) {

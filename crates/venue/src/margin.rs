@@ -110,7 +110,8 @@ impl Venue {
         for holding in account.holdings.iter().filter(|holding| !holding.is_pending()) {
             let asset = &self.listings[holding.asset];
             let (ledger, live, lapsed) = (asset.terms.ledger, holding.live(), holding.lapsed());
-            let (fetch, overdue) = (asset.fetch(live + lapsed), holding[Phase::Overdue].seized_value);
+            let (fetch, overdue) =
+                (asset.fetch(live + lapsed), holding[Phase::Overdue].seized_value);
             standing.credit += asset.credit(live);
             standing.fetch += fetch;
             if lapsed > Amount::ZERO || overdue != Usd::ZERO {

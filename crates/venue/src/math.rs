@@ -150,7 +150,10 @@ mod tests {
         let near = edges.into_iter().flat_map(|it| [it - 1, it, it + 1, -it - 1, -it, 1 - it]);
         for (a, b) in near.clone().flat_map(|a| near.clone().map(move |b| (a, b))) {
             let floor = |a: i128| (I256::new(a) * b).div_euclid(I256::new(MICRO)).as_i128();
-            assert_eq!((mul_div_floor(a, b, MICRO), mul_div_ceil(a, b, MICRO)), (floor(a), -floor(-a)));
+            assert_eq!(
+                (mul_div_floor(a, b, MICRO), mul_div_ceil(a, b, MICRO)),
+                (floor(a), -floor(-a))
+            );
             if a.checked_mul(b).is_some_and(|it| it > i128::MIN) {
                 assert_eq!((scale_floor(a, b).0, scale_ceil(a, b).0), (floor(a), -floor(-a)));
             }

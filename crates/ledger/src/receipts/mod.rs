@@ -75,15 +75,20 @@ impl Receipts {
     }
 
     pub fn reindex(&mut self) -> std::io::Result<()> {
-        self.pages.reindex()
+        self.pages.reindex().map(|()| self.index_pages())
+    }
+
+    fn index_pages(&mut self) {
+        self.index = Index::default();
+        for (id, page) in self.pages.iter() {
+            entries(page).for_each(|entry| self.index.insert(&entry.request, *id));
+        }
     }
 
     /// Moves on to a block of `commands` commands, and forgets some of what is old enough.
     pub fn advance(&mut self, now: Stamp, commands: usize) {
-        if self.index.is_empty() {
-            for (id, page) in self.pages.iter() {
-                entries(page).for_each(|entry| self.index.insert(&entry.request, *id));
-            }
+        if self.index.is_empty() && self.pages.first_key().is_some() {
+            self.index_pages();
         }
         if self.steps.is_empty() {
             self.steps.push_back(Stamp(0));

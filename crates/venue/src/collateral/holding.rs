@@ -146,7 +146,9 @@ impl Index<Phase> for Holding {
         match (phase, &self.later) {
             (Phase::Backing, _) => &self.backing,
             (_, Some(later)) => &later[phase as usize - 1],
-            (_, None) => &Tally { claimed: Amount::ZERO, seized: Amount::ZERO, seized_value: Usd::ZERO },
+            (_, None) => {
+                &Tally { claimed: Amount::ZERO, seized: Amount::ZERO, seized_value: Usd::ZERO }
+            }
         }
     }
 }

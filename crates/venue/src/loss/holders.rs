@@ -157,7 +157,8 @@ mod tests {
                 holders.update(AccountId(id as u32), &positions[id], &mut after);
                 positions[id] = after;
             }
-            let mut open = Vec::from_iter((0..).zip(positions).filter(|it| it.1.size != Size::ZERO));
+            let mut open =
+                Vec::from_iter((0..).zip(positions).filter(|it| it.1.size != Size::ZERO));
             open.sort_by_key(|(_, it)| (it.closing_side() as usize, it.cost));
             assert_eq!(holders.count(), open.len() as u64);
             assert!(holders.all().eq(open.iter().map(|(id, _)| AccountId(*id))));

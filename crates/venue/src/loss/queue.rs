@@ -125,7 +125,10 @@ impl BorshDeserialize for Queue {
 #[test]
 fn accounts_are_served_in_turn_across_words_and_gaps() {
     let mut queue = Queue::default();
-    [9_000, 4_096, 0, 63, 64, 4_095, 63, 70].map(AccountId).into_iter().for_each(|id| queue.add(id));
+    [9_000, 4_096, 0, 63, 64, 4_095, 63, 70]
+        .map(AccountId)
+        .into_iter()
+        .for_each(|id| queue.add(id));
     [70, 71, 1_000_000].map(AccountId).into_iter().for_each(|id| queue.remove(id));
     assert_eq!([(); 3].map(|()| queue.pop().unwrap().0), [0, 63, 64]);
     queue.add(AccountId(63));

@@ -87,7 +87,13 @@ impl Book {
         })
     }
 
-    fn resize(&mut self, side: Side, price: Price, by: Size, relink: impl FnOnce(&mut Chain)) -> Size {
+    fn resize(
+        &mut self,
+        side: Side,
+        price: Price,
+        by: Size,
+        relink: impl FnOnce(&mut Chain),
+    ) -> Size {
         let mut size = Size::ZERO;
         self.totals[side as usize] += by.wide();
         self.sides[side as usize].update(rank(side, price.0), |level| {
