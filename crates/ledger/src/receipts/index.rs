@@ -43,14 +43,33 @@ impl Clone for Index {
 }
 
 impl Index {
+    /// Indexes pages, given the requests in each. It fills one shard at a time, in the cache.
+    pub fn of(pages: impl Iterator<Item = (PageId, impl Iterator<Item = Digest>)>) -> Self {
+        let (mut index, mut slots) = (Self::default(), vec![vec![]; SHARDS]);
+        for (id, requests) in pages {
+            let page = index.number_of(id);
+            for (shard, tag) in requests.map(|request| index.locate(&request)) {
+                slots[shard].push(Slot { tag, page });
+            }
+        }
+        for (shard, slots) in index.shards.iter_mut().zip(slots) {
+            *shard = HashTable::with_capacity(slots.len());
+            slots.into_iter().for_each(|slot| add(shard, slot));
+        }
+        index
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }
 
     pub fn insert(&mut self, request: &Digest, id: PageId) {
-        let page = *self.numbers.entry(id).or_insert_with(|| self.pages.insert(id) as u32);
-        let (shard, tag) = self.locate(request);
-        self.shards[shard].insert_unique(spread(tag), Slot { tag, page }, |it| spread(it.tag));
+        let (page, (shard, tag)) = (self.number_of(id), self.locate(request));
+        add(&mut self.shards[shard], Slot { tag, page });
+    }
+
+    fn number_of(&mut self, id: PageId) -> u32 {
+        *self.numbers.entry(id).or_insert_with(|| self.pages.insert(id) as u32)
     }
 
     /// Every page that holds `request`, and very rarely another.
@@ -76,6 +95,10 @@ impl Index {
         let hash = self.hasher.hash_one(u128::from_le_bytes(*request));
         (hash as usize % SHARDS, (hash >> 32) as u32)
     }
+}
+
+fn add(shard: &mut HashTable<Slot>, slot: Slot) {
+    shard.insert_unique(spread(slot.tag), slot, |it| spread(it.tag));
 }
 
 /// A table takes its buckets from a hash's low bits, and filters on the high ones.

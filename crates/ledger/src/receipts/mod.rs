@@ -79,10 +79,8 @@ impl Receipts {
     }
 
     fn index_pages(&mut self) {
-        self.index = Index::default();
-        for (id, page) in self.pages.iter() {
-            entries(page).for_each(|entry| self.index.insert(&entry.request, *id));
-        }
+        let pages = self.pages.iter();
+        self.index = Index::of(pages.map(|(id, page)| (*id, entries(page).map(|it| it.request))));
     }
 
     /// Moves on to a block of `commands` commands, and forgets some of what is old enough.
