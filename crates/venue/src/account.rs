@@ -226,7 +226,8 @@ impl Accounts {
         let places = || self.list.iter().map(|account| account.key).zip((0..).map(AccountId));
         let is_vacant = |(key, id): &(Key, AccountId)| *key == Key::FUND && *id != FUND;
         self.vacant = places().filter(is_vacant).map(|(_, id)| (id, ())).collect();
-        self.ids = Lookup::of(places().filter(|it| !is_vacant(it)))?;
+        let open = places().filter(|it| !is_vacant(it)).map(|(_, id)| id);
+        self.ids = Lookup::of(open, |id| self[id].key)?;
         Ok(())
     }
 
@@ -262,7 +263,12 @@ impl Accounts {
     }
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
-        self.ids.get(key)
+        self.ids.get(key, |id| self[id].key)
+    }
+
+    /// Nearly always what [`find`](Self::find) would give, without reading the account.
+    pub fn guess(&self, key: &Key) -> Option<AccountId> {
+        self.ids.guess(key)
     }
 
     pub fn warm_key(&self, key: &Key) {
@@ -297,14 +303,14 @@ impl Accounts {
                 .unwrap_or_else(|| AccountId(self.list.push(Account::default())));
             self.vacant.remove(&id);
             self[id] = Account::new(key);
-            self.ids.insert(key, id);
+            self.ids.insert(&key, id);
             id
         })
     }
 
     fn close(&mut self, id: AccountId) {
         let key = std::mem::take(&mut self[id]).key;
-        self.ids.remove(&key);
+        self.ids.remove(&key, id);
         self.vacant.add(id);
     }
 }

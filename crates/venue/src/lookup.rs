@@ -1,11 +1,15 @@
 //! A hash index that is rebuilt on restore, and costs one trip to memory for each key.
 //!
+//! It keeps 32 bits of each key's hash and not the key, so that a bucket is about one line of memory.
+//! The caller, who has the keys in its rows, says which of the values under a hash is the right one.
+//!
 //! It grows by linear hashing, one bucket at a time, and keeps its buckets in a table. So it never
 //! pauses to rehash, and a trial is undone. Its order differs between replicas, so it cannot be
 //! iterated.
 
 use std::hash::{BuildHasher, Hash};
 use std::io;
+use std::marker::PhantomData;
 
 use foldhash::quality::RandomState;
 use smallvec::SmallVec;
@@ -21,7 +25,16 @@ const KEYS_PER_BUCKET: usize = 2;
 /// Numbers that are given out in order share neighbouring buckets in runs of this many.
 const RUN: u64 = 64;
 
-type Bucket<K, V> = SmallVec<[(K, V); 5]>;
+/// Hashes and values.
+#[derive(Clone)]
+#[repr(align(64))]
+struct Bucket<V>(SmallVec<[(u32, V); 5]>);
+
+impl<V> Default for Bucket<V> {
+    fn default() -> Self {
+        Self(SmallVec::new())
+    }
+}
 
 /// A key whose bucket nobody can choose without knowing `hasher`.
 pub(crate) trait Spread: Copy + Eq + Hash + Send + 'static {
@@ -62,9 +75,10 @@ impl<T: Copy + Send + Sync + 'static> Value for T {}
 
 #[derive(Clone)]
 pub(crate) struct Lookup<K: Spread, V: Value> {
-    buckets: Table<Bucket<K, V>>,
+    buckets: Table<Bucket<V>>,
     len: usize,
     hasher: RandomState,
+    keys: PhantomData<K>,
 }
 
 impl<K: Spread, V: Value> Default for Lookup<K, V> {
@@ -76,18 +90,21 @@ impl<K: Spread, V: Value> Default for Lookup<K, V> {
 impl<K: Spread, V: Value> Lookup<K, V> {
     fn with_room(keys: usize) -> Self {
         let mut buckets = Table::default();
-        (0..=keys / KEYS_PER_BUCKET).for_each(|_| _ = buckets.push(Bucket::new()));
-        Self { buckets, len: 0, hasher: Default::default() }
+        (0..=keys / KEYS_PER_BUCKET).for_each(|_| _ = buckets.push(Bucket::default()));
+        Self { buckets, len: 0, hasher: Default::default(), keys: PhantomData }
     }
 
     /// Indexes a stored state, which must not name a key twice.
-    pub fn of(entries: impl Iterator<Item = (K, V)>) -> io::Result<Self> {
-        let entries = Vec::from_iter(entries);
+    pub fn of(values: impl Iterator<Item = V>, key_of: impl Fn(V) -> K) -> io::Result<Self> {
+        let entries = Vec::from_iter(values.map(|value| (key_of(value), value)));
         let mut lookup = Self::with_room(entries.len());
         for batch in entries.chunks(WARM_BATCH) {
             batch.iter().for_each(|(key, _)| lookup.warm(key));
-            if !batch.iter().all(|(key, value)| lookup.insert_new(*key, *value)) {
-                return Err(io::Error::other("the stored state has a repeated key"));
+            for (key, value) in batch {
+                if lookup.get(key, &key_of).is_some() {
+                    return Err(io::Error::other("the stored state has a repeated key"));
+                }
+                lookup.insert(key, *value);
             }
         }
         Ok(lookup)
@@ -101,57 +118,70 @@ impl<K: Spread, V: Value> Lookup<K, V> {
         self.len
     }
 
-    pub fn get(&self, key: &K) -> Option<V> {
-        self.buckets[self.home(key)].iter().find(|(held, _)| held == key).map(|(_, value)| *value)
+    #[inline]
+    pub fn get(&self, key: &K, key_of: impl Fn(V) -> K) -> Option<V> {
+        self.candidates(key).find(|value| key_of(*value) == *key)
+    }
+
+    /// Nearly always what [`get`](Self::get) would find, and it reads no row. It is good for warming.
+    #[inline]
+    pub fn guess(&self, key: &K) -> Option<V> {
+        self.candidates(key).next()
+    }
+
+    #[inline]
+    fn candidates(&self, key: &K) -> impl Iterator<Item = V> {
+        let hash = self.hash(key);
+        self.buckets[self.home(hash)].0.iter().filter(move |it| it.0 == hash).map(|it| it.1)
     }
 
     /// Starts fetching `key`'s bucket from memory, and changes nothing.
+    #[inline]
     pub fn warm(&self, key: &K) {
-        self.buckets.warm(self.home(key));
+        self.buckets.warm(self.home(self.hash(key)));
     }
 
     /// Adds a key that it does not hold.
-    pub fn insert(&mut self, key: K, value: V) {
-        let home = self.home(&key);
-        debug_assert!(self.get(&key).is_none());
-        self.buckets[home].push((key, value));
+    pub fn insert(&mut self, key: &K, value: V) {
+        self.put((self.hash(key), value));
         self.len += 1;
         if self.len > KEYS_PER_BUCKET * self.buckets.len() as usize {
-            self.split();
+            let new = self.buckets.push(Bucket::default());
+            let split = std::mem::take(&mut self.buckets[new - (1 << new.ilog2())]);
+            split.0.into_iter().for_each(|entry| self.put(entry));
         }
     }
 
-    /// Adds a key unless it holds it already, and says whether it did.
-    pub fn insert_new(&mut self, key: K, value: V) -> bool {
-        let is_new = self.get(&key).is_none();
-        if is_new {
-            self.insert(key, value);
-        }
-        is_new
-    }
-
-    pub fn remove(&mut self, key: &K) {
-        let home = self.home(key);
-        let bucket = &mut self.buckets[home];
-        if let Some(place) = bucket.iter().position(|(held, _)| held == key) {
-            bucket.swap_remove(place);
+    /// Removes `key`, if it has `value`.
+    pub fn remove(&mut self, key: &K, value: V)
+    where
+        V: PartialEq,
+    {
+        let hash = self.hash(key);
+        let home = self.home(hash);
+        let Bucket(entries) = &mut self.buckets[home];
+        if let Some(place) = entries.iter().position(|it| *it == (hash, value)) {
+            entries.swap_remove(place);
             self.len -= 1;
         }
     }
 
-    /// The hash's low bits, or one bit fewer if the bucket that they name is yet to be split off.
-    fn home(&self, key: &K) -> u32 {
-        let (hash, count) = (key.spread(&self.hasher) as u32, self.buckets.len());
-        let mask = count.next_power_of_two() - 1;
-        hash & (mask >> u32::from(hash & mask >= count))
+    fn put(&mut self, entry: (u32, V)) {
+        let home = self.home(entry.0);
+        self.buckets[home].0.push(entry);
     }
 
-    fn split(&mut self) {
-        let new = self.buckets.push(Bucket::new());
-        for entry in std::mem::take(&mut self.buckets[new - (1 << new.ilog2())]) {
-            let home = self.home(&entry.0);
-            self.buckets[home].push(entry);
-        }
+    #[inline]
+    fn hash(&self, key: &K) -> u32 {
+        key.spread(&self.hasher) as u32
+    }
+
+    /// The hash's low bits, or one bit fewer if the bucket that they name is yet to be split off.
+    #[inline]
+    fn home(&self, hash: u32) -> u32 {
+        let count = self.buckets.len();
+        let mask = count.next_power_of_two() - 1;
+        hash & (mask >> u32::from(hash & mask >= count))
     }
 }
 
@@ -159,20 +189,31 @@ impl<K: Spread, V: Value> Lookup<K, V> {
 mod tests {
     use super::*;
 
-    impl Spread for u64 {}
+    /// Keys share their whole hash in threes.
+    impl Spread for u64 {
+        fn spread(&self, hasher: &RandomState) -> u64 {
+            hasher.hash_one(self / 3)
+        }
+    }
 
     #[test]
     fn keys_are_found_as_it_grows_and_a_clone_keeps_what_it_had() {
-        let mut lookup = Lookup::default();
-        (0..10_000u64).for_each(|key| lookup.insert(key, key + 7));
+        let (mut lookup, key_of) = (Lookup::default(), |value| value - 7);
+        (0..10_000u64).for_each(|key| lookup.insert(&key, key + 7));
         let frozen = lookup.clone();
-        (0..10_000).step_by(2).for_each(|key| lookup.remove(&key));
-        (10_000..30_000).for_each(|key| lookup.insert(key, key + 7));
+        (0..10_000).step_by(2).for_each(|key| lookup.remove(&key, key + 7));
+        (10_000..30_000).for_each(|key| lookup.insert(&key, key + 7));
         for key in 0..30_001 {
             let is_held = key < 30_000 && (key >= 10_000 || key % 2 == 1);
-            assert_eq!(lookup.get(&key), is_held.then_some(key + 7));
-            assert_eq!(frozen.get(&key), (key < 10_000).then_some(key + 7));
+            assert_eq!(lookup.get(&key, key_of), is_held.then_some(key + 7));
+            assert_eq!(frozen.get(&key, key_of), (key < 10_000).then_some(key + 7));
         }
         assert_eq!((lookup.len, frozen.len), (25_000, 10_000));
+    }
+
+    #[test]
+    fn a_stored_state_that_repeats_a_key_is_refused() {
+        let loads = |values: [u64; 2]| Lookup::of(values.into_iter(), |value| value / 10).is_ok();
+        assert_eq!([[0, 10], [10, 11]].map(loads), [true, false]);
     }
 }

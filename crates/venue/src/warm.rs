@@ -30,7 +30,7 @@ impl Venue {
         }
         let (mut accounts, mut named, mut slots) = (vec![], vec![], vec![]);
         for (key, instructions) in trades {
-            let Some(id) = self.accounts.find(key) else { continue };
+            let Some(id) = self.accounts.guess(key) else { continue };
             accounts.push(id);
             for instruction in instructions {
                 named.extend(instruction.order().map(|order| (id, order)));
@@ -40,7 +40,7 @@ impl Venue {
         named.iter().for_each(|(id, order)| self.orders.warm_name(*id, *order));
         slots.iter().for_each(|slot| self.orders.warm(*slot));
         let makers = slots.len();
-        slots.extend(named.iter().filter_map(|(id, order)| self.orders.slot_of(*id, *order)));
+        slots.extend(named.iter().filter_map(|(id, order)| self.orders.guess(*id, *order)));
         slots[makers..].iter().for_each(|slot| self.orders.warm(*slot));
         accounts.extend(slots[..makers].iter().map(|slot| self.orders[*slot].account));
         self.accounts.warm(&accounts);
@@ -75,7 +75,7 @@ impl Venue {
         for (source, message) in messages {
             match *message {
                 Message::Locked { ref owner, expiry, .. } => {
-                    owners.extend(self.accounts.find(owner));
+                    owners.extend(self.accounts.guess(owner));
                     expiries.push((*source, expiry));
                 }
                 Message::ReleaseRequested { lien, .. } => {

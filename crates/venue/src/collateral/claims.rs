@@ -46,7 +46,7 @@ pub(crate) struct Claims {
     #[borsh(skip)]
     places: Lookup<LienId, Place>,
     #[borsh(skip)]
-    seized_places: Lookup<SeizureId, Place>,
+    seized_places: Lookup<SeizureId, (Place, SeizureId)>,
     #[borsh(skip)]
     pub(super) calendar: Calendar,
 }
@@ -111,8 +111,8 @@ impl Claims {
         let mut places = Vec::from_iter(seized.filter(|place| self.get(place).is_none()));
         places.dedup();
         places.extend(self.claimed.iter().map(|(place, _)| place));
-        self.places = Lookup::of(places.iter().map(|place| (place.lien(), *place)))?;
-        self.seized_places = Lookup::of(self.seized.iter().map(|((place, id), _)| (id, place)))?;
+        self.places = Lookup::of(places.iter().copied(), |place| place.lien())?;
+        self.seized_places = Lookup::of(self.seized.iter().map(|(key, _)| key), |(_, id)| id)?;
         let dates = places.iter().map(|it| (it.ledger, (it.expiry, it.serial)));
         self.calendar = Calendar::of(dates.collect());
         Ok(())
@@ -147,7 +147,7 @@ impl Claims {
     }
 
     pub fn place(&self, lien: LienId) -> Option<Place> {
-        self.places.get(&lien)
+        self.places.get(&lien, |place| place.lien())
     }
 
     pub fn get(&self, place: &Place) -> Option<Claimed> {
@@ -192,18 +192,20 @@ impl Claims {
 
     /// The lien of an unconfirmed seizure.
     pub fn seized_place(&self, ledger: LedgerId, id: SeizureId) -> Option<Place> {
-        self.seized_places.get(&id).filter(|place| place.ledger == ledger)
+        let (place, _) = self.seized_places.get(&id, |(_, id)| id)?;
+        (place.ledger == ledger).then_some(place)
     }
 
     pub(super) fn remember(&mut self, place: Place) {
-        if self.places.insert_new(place.lien(), place) {
+        if self.place(place.lien()).is_none() {
+            self.places.insert(&place.lien(), place);
             self.calendar.add(place.ledger, (place.expiry, place.serial));
         }
     }
 
     fn forget_if_spent(&mut self, place: Place) {
         if self.get(&place).is_none() && self.seizures_on(place).next().is_none() {
-            self.places.remove(&place.lien());
+            self.places.remove(&place.lien(), place);
             self.calendar.remove(place.ledger, (place.expiry, place.serial));
         }
     }
@@ -269,7 +271,7 @@ impl Venue {
         self.retally_account(place, Tally::seizure(&seizure), Tally::default());
         self.listings[place.asset].in_flight += seizure.amount;
         self.claims.seized.insert((place, seizure.id), seizure);
-        self.claims.seized_places.insert_new(seizure.id, place);
+        self.claims.seized_places.insert(&seizure.id, (place, seizure.id));
     }
 
     /// Forgets a seizure, if `ledger` has yet to confirm it.
@@ -279,7 +281,7 @@ impl Venue {
         id: SeizureId,
     ) -> Option<(Place, Seizure)> {
         let place = self.claims.seized_place(ledger, id)?;
-        self.claims.seized_places.remove(&id);
+        self.claims.seized_places.remove(&id, (place, id));
         // Restaging moves its amount between tallies only while it is listed.
         self.restage(place.account);
         let seizure = self.claims.seized.remove(&(place, id)).expect("it had a place");

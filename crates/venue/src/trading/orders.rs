@@ -3,6 +3,7 @@
 //! Adding or removing one takes constant time, however long the lists are.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +18,19 @@ use crate::lookup::Lookup;
 
 /// Where an order is kept. It is reused once the order is gone.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Slot(u32);
+pub(crate) struct Slot(NonZeroU32);
+
+/// It counts from one, which makes an optional slot no larger.
+impl Slot {
+    fn at(row: u32) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(row))
+    }
+
+    #[inline]
+    fn row(self) -> u32 {
+        self.0.get() - 1
+    }
+}
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Order {
@@ -57,6 +70,7 @@ pub(crate) struct Chain {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[repr(align(64))]
 enum Cell {
     Taken(Order),
     Vacant { next: Option<Slot> },
@@ -112,6 +126,11 @@ impl Order {
         OpenOrder { id: self.id, order: self.terms }
     }
 
+    /// Its owner's name for it, which it must have.
+    fn name(&self) -> (AccountId, ClientOrderId) {
+        (self.account, self.terms.client_id.expect("it is indexed by its client id"))
+    }
+
     /// Its price, if it is on the book.
     pub fn resting_price(&self) -> Option<Price> {
         limit_of(self.terms.kind).filter(|_| self.terms.trigger.is_none())
@@ -136,7 +155,7 @@ impl Cell {
 impl Orders {
     fn index_client_id(&mut self, order: &Order, slot: Slot) {
         if let Some(client_id) = order.terms.client_id {
-            self.by_client_id.insert((order.account, client_id), slot);
+            self.by_client_id.insert(&(order.account, client_id), slot);
         }
     }
 
@@ -145,12 +164,12 @@ impl Orders {
     }
 
     pub fn reindex(&mut self) -> io::Result<()> {
-        let cells = || self.cells.iter().zip((0..).map(Slot));
+        let cells = || self.cells.iter().zip((0..).map(Slot::at));
         let orders = || cells().filter_map(|(cell, slot)| Some((cell.order()?, slot)));
-        let named =
-            orders().filter_map(|(it, slot)| Some(((it.account, it.terms.client_id?), slot)));
-        self.by_id = Lookup::of(orders().map(|(order, slot)| (order.id, slot)))?;
-        self.by_client_id = Lookup::of(named)?;
+        let named = orders().filter(|(order, _)| order.terms.client_id.is_some());
+        let by_id = Lookup::of(orders().map(|(_, slot)| slot), |slot| self[slot].id)?;
+        let by_client_id = Lookup::of(named.map(|(_, slot)| slot), |slot| self[slot].name())?;
+        (self.by_id, self.by_client_id) = (by_id, by_client_id);
         Ok(())
     }
 
@@ -163,7 +182,7 @@ impl Orders {
         let mut firsts = lists.into_iter().filter_map(|ends| ends.first);
         let next = move |last: Option<&Cell>| {
             let after = last.and_then(|it| it.order()?.neighbours[List::Account as usize].last);
-            after.or_else(|| firsts.next()).map(|slot| slot.0)
+            after.or_else(|| firsts.next()).map(|slot| slot.row())
         };
         let view = |cells: Vec<Cell>| view(cells.iter().flat_map(Cell::order).copied().collect());
         Reading::rows(self, |orders| &mut orders.cells, next, view)
@@ -181,14 +200,18 @@ impl Orders {
     }
 
     pub fn find(&self, account: AccountId, order: OrderRef) -> Option<Slot> {
-        self.slot_of(account, order).filter(|slot| self[*slot].account == account)
+        let slot = match order {
+            OrderRef::Id(id) => self.by_id.get(&id, |slot| self[slot].id),
+            OrderRef::ClientId(id) => self.by_client_id.get(&(account, id), |slot| self[slot].name()),
+        };
+        slot.filter(|slot| self[*slot].account == account)
     }
 
-    /// Like [`find`](Self::find), but an id may be that of another account's order.
-    pub fn slot_of(&self, account: AccountId, order: OrderRef) -> Option<Slot> {
+    /// Nearly always what [`find`](Self::find) would give, without reading the order.
+    pub fn guess(&self, account: AccountId, order: OrderRef) -> Option<Slot> {
         match order {
-            OrderRef::Id(id) => self.by_id.get(&id),
-            OrderRef::ClientId(id) => self.by_client_id.get(&(account, id)),
+            OrderRef::Id(id) => self.by_id.guess(&id),
+            OrderRef::ClientId(id) => self.by_client_id.guess(&(account, id)),
         }
     }
 
@@ -200,7 +223,7 @@ impl Orders {
     }
 
     pub fn warm(&self, slot: Slot) {
-        self.cells.warm(slot.0);
+        self.cells.warm(slot.row());
     }
 
     /// Warms all else that removing an order changes.
@@ -213,13 +236,13 @@ impl Orders {
 
     /// Keeps an order that is on no list yet.
     pub fn insert(&mut self, order: Order) -> Slot {
-        let slot = self.vacant.unwrap_or_else(|| Slot(self.cells.push(Cell::default())));
-        let Cell::Vacant { next } = std::mem::replace(&mut self.cells[slot.0], Cell::Taken(order))
+        let slot = self.vacant.unwrap_or_else(|| Slot::at(self.cells.push(Cell::default())));
+        let Cell::Vacant { next } = std::mem::replace(&mut self.cells[slot.row()], Cell::Taken(order))
         else {
             unreachable!("the list of vacant cells holds no order")
         };
         self.vacant = next;
-        self.by_id.insert(order.id, slot);
+        self.by_id.insert(&order.id, slot);
         self.index_client_id(&order, slot);
         slot
     }
@@ -227,10 +250,10 @@ impl Orders {
     /// Forgets an order that is on no list any more.
     pub fn remove(&mut self, slot: Slot) {
         let order = self[slot];
-        self.cells[slot.0] = Cell::Vacant { next: self.vacant.replace(slot) };
-        self.by_id.remove(&order.id);
+        self.cells[slot.row()] = Cell::Vacant { next: self.vacant.replace(slot) };
+        self.by_id.remove(&order.id, slot);
         if let Some(client_id) = order.terms.client_id {
-            self.by_client_id.remove(&(order.account, client_id));
+            self.by_client_id.remove(&(order.account, client_id), slot);
         }
     }
 
@@ -268,7 +291,7 @@ impl Index<Slot> for Orders {
 
     #[inline]
     fn index(&self, slot: Slot) -> &Order {
-        let Cell::Taken(order) = &self.cells[slot.0] else { unreachable!("the order is gone") };
+        let Cell::Taken(order) = &self.cells[slot.row()] else { unreachable!("the order is gone") };
         order
     }
 }
@@ -276,7 +299,7 @@ impl Index<Slot> for Orders {
 impl IndexMut<Slot> for Orders {
     #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut Order {
-        let Cell::Taken(order) = &mut self.cells[slot.0] else { unreachable!("the order is gone") };
+        let Cell::Taken(order) = &mut self.cells[slot.row()] else { unreachable!("the order is gone") };
         order
     }
 }
