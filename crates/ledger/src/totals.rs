@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Listed, Map};
+use table::{Listed, Map, RowHint};
 use wire::{Amount, AssetId, Key, PAGE_MAX, Totals, View};
 
 use crate::Reading;
@@ -27,7 +27,12 @@ impl TotalsByOwner {
     }
 
     pub fn add_seized(&mut self, owner: Key, asset: AssetId, amount: Amount) {
-        let (seized, _) = self.counts.get_or_default((owner, asset));
+        self.add_seized_near(owner, asset, amount, &mut RowHint::default());
+    }
+
+    /// The same, and quicker for a caller that keeps a `hint` for each owner and asset.
+    pub fn add_seized_near(&mut self, owner: Key, asset: AssetId, amount: Amount, hint: &mut RowHint) {
+        let (seized, _) = self.counts.get_or_default_near((owner, asset), hint);
         seized.0 = seized.0.wrapping_add(amount.0);
     }
 

@@ -21,7 +21,7 @@ mod table;
 
 pub use capture::{Capture, Pin, Rows};
 pub use listed::{Listed, shell, trial};
-pub use map::{Map, MapIndex};
+pub use map::{Map, MapIndex, RowHint};
 pub use prefetch::prefetch;
 pub use stored::{RowHashes, hash_of};
 pub use table::{Row, Table};

@@ -19,6 +19,10 @@ pub struct Map<K: Key, V: Value> {
 #[derive(Clone)]
 pub struct MapIndex<K>(imbl::OrdMap<K, u32>);
 
+/// The row in which a key was last found. A wrong one does no harm.
+#[derive(Clone, Copy, Default)]
+pub struct RowHint(u32);
+
 pub trait Value: Clone + Send + BorshSerialize + BorshDeserialize + 'static {}
 
 impl<T: Clone + Send + BorshSerialize + BorshDeserialize + 'static> Value for T {}
@@ -67,8 +71,19 @@ impl<K: Key, V: Value> Map<K, V> {
     where
         V: Default,
     {
-        let row = self.row_for(key);
-        &mut self.rows[row].get_or_insert_with(|| (key, V::default())).1
+        self.get_or_default_near(key, &mut RowHint::default())
+    }
+
+    /// The same, without a search if `hint` is right. It is right afterwards.
+    pub fn get_or_default_near(&mut self, key: K, RowHint(hint): &mut RowHint) -> &mut V
+    where
+        V: Default,
+    {
+        let holds_key = |entry: &(K, V)| entry.0 == key;
+        if *hint >= self.rows.len() || !self.rows[*hint].as_ref().is_some_and(holds_key) {
+            *hint = self.row_for(key);
+        }
+        &mut self.rows[*hint].get_or_insert_with(|| (key, V::default())).1
     }
 
     /// The row of `key`, which is vacant if the key is new.

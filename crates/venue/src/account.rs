@@ -9,13 +9,12 @@ use table::{Listed, Table};
 use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
 
 use crate::Venue;
-use crate::collateral::holding::Holding;
+use crate::collateral::holding::{Holding, Holdings};
 use crate::collections::{ByMarket, Sorted};
 use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
-use crate::warm::prefetch;
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,12 +25,13 @@ pub(crate) struct AccountId(pub u32);
 pub(crate) const FUND: AccountId = AccountId(0);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[repr(align(64))]
 pub(crate) struct Account {
     pub key: Key,
     pub cash: Usd,
-    positions: ByMarket<Position>,
-    quotes: ByMarket<Quote>,
-    pub holdings: Vec<Holding>,
+    positions: ByMarket<Position, 0>,
+    quotes: ByMarket<Quote, 1>,
+    pub holdings: Holdings,
     /// Void orders are not among them, though they stay in `quotes` until they are removed.
     pub open_orders: u32,
     pub claims: u32,
@@ -64,7 +64,7 @@ impl Account {
             cash: Usd::ZERO,
             positions: ByMarket::default(),
             quotes: ByMarket::default(),
-            holdings: vec![],
+            holdings: Holdings::default(),
             open_orders: 0,
             claims: 0,
             agents: vec![],
@@ -86,7 +86,7 @@ impl Account {
         Self {
             cash: old.cash,
             positions,
-            holdings: old.holdings.iter().map(Holding::upgraded).collect(),
+            holdings: Vec::from_iter(old.holdings.iter().map(Holding::upgraded)).into(),
             claims: old.claims,
             agents: old.agents.clone(),
             breached: old.breached,
@@ -287,10 +287,10 @@ impl Accounts {
     fn warm_with_stakes_if(&self, ids: &[AccountId], wanted: impl Fn(&Account) -> bool) {
         ids.iter().for_each(|id| self.list.warm(id.0));
         for account in ids.iter().map(|id| &self[*id]) {
-            prefetch(account.holdings.as_slice());
+            account.holdings.warm();
             if wanted(account) {
-                prefetch(account.positions());
-                prefetch(account.quotes());
+                account.positions.warm();
+                account.quotes.warm();
             }
         }
     }

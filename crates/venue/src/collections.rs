@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_map, write_map};
+use smallvec::SmallVec;
 use wire::MarketId;
 
 /// An ordered map, or without a value a set, that has an encoding and is cheap to clone.
@@ -63,6 +64,74 @@ where
     }
 }
 
+/// A list that keeps up to `N` items in its owner's row, so that they are fetched with it.
+#[derive(Clone)]
+pub(crate) struct Inline<T, const N: usize>(SmallVec<[T; N]>);
+
+impl<T, const N: usize> Inline<T, N> {
+    /// Doubling would waste a third of the venue's memory, so it grows by a quarter.
+    pub fn insert(&mut self, index: usize, item: T) {
+        if self.0.len() == self.0.capacity() {
+            self.0.reserve_exact(1 + self.0.len() / 4);
+        }
+        self.0.insert(index, item);
+    }
+
+    pub fn remove(&mut self, index: usize) {
+        self.0.remove(index);
+    }
+
+    /// Starts fetching the items, if they are not in the row.
+    #[inline]
+    pub fn warm(&self) {
+        if self.0.spilled() {
+            table::prefetch(self.0.as_slice());
+        }
+    }
+}
+
+impl<T, const N: usize> Default for Inline<T, N> {
+    fn default() -> Self {
+        Self(SmallVec::new())
+    }
+}
+
+impl<T, const N: usize> From<Vec<T>> for Inline<T, N> {
+    fn from(items: Vec<T>) -> Self {
+        let mut items = SmallVec::from_vec(items);
+        items.shrink_to_fit();
+        Self(items)
+    }
+}
+
+impl<T, const N: usize> Deref for Inline<T, N> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        &self.0
+    }
+}
+
+impl<T, const N: usize> DerefMut for Inline<T, N> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        &mut self.0
+    }
+}
+
+impl<T: BorshSerialize, const N: usize> BorshSerialize for Inline<T, N> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.as_slice().serialize(writer)
+    }
+}
+
+impl<T: BorshDeserialize, const N: usize> BorshDeserialize for Inline<T, N> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Vec::deserialize_reader(reader).map(Self::from)
+    }
+}
+
 /// Something that an account has at most one of in each market.
 pub(crate) trait PerMarket: Copy {
     fn market(&self) -> MarketId;
@@ -75,13 +144,13 @@ pub(crate) trait PerMarket: Copy {
 /// step of which would miss the cache.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_markets)]
-pub(crate) struct ByMarket<T: PerMarket> {
-    items: Vec<T>,
+pub(crate) struct ByMarket<T: PerMarket, const N: usize> {
+    items: Inline<T, N>,
     #[borsh(skip)]
     present: u128,
 }
 
-impl<T: PerMarket> ByMarket<T> {
+impl<T: PerMarket, const N: usize> ByMarket<T, N> {
     fn index_markets(&mut self) {
         self.present = self.items.iter().fold(0, |present, item| present | bit(item.market()));
     }
@@ -100,6 +169,11 @@ impl<T: PerMarket> ByMarket<T> {
         self.find(market).ok().map(|index| &self.items[index])
     }
 
+    #[inline]
+    pub fn warm(&self) {
+        self.items.warm();
+    }
+
     pub fn set(&mut self, item: T) {
         match (self.find(item.market()), item.is_empty()) {
             (Ok(index), false) => self.items[index] = item,
@@ -108,10 +182,6 @@ impl<T: PerMarket> ByMarket<T> {
                 self.present &= !bit(item.market());
             }
             (Err(index), false) => {
-                // Doubling would waste a third of the venue's memory.
-                if self.items.len() == self.items.capacity() {
-                    self.items.reserve_exact(1 + self.items.len() / 4);
-                }
                 self.items.insert(index, item);
                 self.present |= bit(item.market());
             }
@@ -125,7 +195,7 @@ fn bit(market: MarketId) -> u128 {
     1_u128.checked_shl(market.0.into()).unwrap_or(0)
 }
 
-impl<T: PerMarket> Deref for ByMarket<T> {
+impl<T: PerMarket, const N: usize> Deref for ByMarket<T, N> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {

@@ -131,7 +131,7 @@ impl Venue {
             let id = AccountId(place as u32);
             if let account @ Account { claims: 1.., .. } = &self.accounts[id] {
                 claims += account.claims as usize;
-                owners.accounts.push((id, account.key, account.holdings.clone()));
+                owners.accounts.push((id, account.key, account.holdings.to_vec()));
             }
         }
         owners

@@ -15,7 +15,7 @@ use wire::{
 };
 
 use super::calendar::Calendar;
-use super::holding::{Holding, Tally, retally};
+use super::holding::{Holdings, Tally, retally};
 use super::stripes::{Excerpt, Grouped, Stripes};
 use crate::Venue;
 use crate::account::AccountId;
@@ -229,7 +229,7 @@ impl Venue {
     /// Puts `added` in, and takes `removed` out of, the tally that `place` belongs to.
     pub(super) fn retally(
         &self,
-        holdings: &mut Vec<Holding>,
+        holdings: &mut Holdings,
         place: Place,
         added: Tally,
         removed: Tally,
@@ -240,9 +240,9 @@ impl Venue {
 
     fn retally_account(&mut self, place: Place, added: Tally, removed: Tally) {
         self.restage(place.account);
-        let mut holdings = std::mem::take(&mut self.accounts[place.account].holdings);
-        self.retally(&mut holdings, place, added, removed);
-        self.accounts[place.account].holdings = holdings;
+        let holdings = &mut self.accounts[place.account].holdings;
+        let upper = self.links.bound(place.ledger).upper;
+        retally(holdings, (place.asset, place.expiry), (upper, &self.links), added, removed);
     }
 
     /// Makes the claim at `place` `amount`. The caller announces it and touches the account.

@@ -3,8 +3,10 @@
 use std::ops::{AddAssign, Index, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use table::RowHint;
 use wire::{Amount, AssetId, Height, Seizure, Usd};
 
+use crate::collections::Inline;
 use crate::links::{Links, Phase};
 use crate::upgrade::same;
 
@@ -28,7 +30,13 @@ pub(crate) struct Holding {
     later: Option<Box<[Tally; 3]>>,
     /// The room under the asset's cap that is kept for it. It is never more than its claims.
     pub reserve: Amount,
+    /// Where its owner's totals for this asset were last found. It only saves a search.
+    #[borsh(skip)]
+    pub totals: RowHint,
 }
+
+/// An account's holdings, in order of asset. Most accounts have one or two.
+pub(crate) type Holdings = Inline<Holding, 2>;
 
 impl Tally {
     pub fn claim(claimed: Amount) -> Self {
@@ -66,8 +74,8 @@ impl Holding {
     }
 
     fn empty(asset: AssetId, soonest: Height) -> Self {
-        let (backing, reserve) = Default::default();
-        Self { asset, staged_at: None, soonest, backing, later: None, reserve }
+        let (backing, reserve, totals) = Default::default();
+        Self { asset, staged_at: None, soonest, backing, later: None, reserve, totals }
     }
 
     /// In order of phase.
@@ -114,14 +122,13 @@ impl Holding {
 /// Puts `added` in, and takes `removed` out of, the tally for a lien that expires at `expiry`.
 /// `holdings` must be staged for `upper`.
 pub(super) fn retally(
-    holdings: &mut Vec<Holding>,
+    holdings: &mut Holdings,
     (asset, expiry): (AssetId, Height),
     (upper, links): (Option<Height>, &Links),
     added: Tally,
     removed: Tally,
 ) {
     let index = holdings.binary_search_by_key(&asset, |it| it.asset).unwrap_or_else(|index| {
-        holdings.reserve_exact(1);
         holdings.insert(index, Holding::empty(asset, expiry));
         index
     });

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, LinkState, Reading, TotalsByOwner};
+use table::RowHint;
 use wire::{
-    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Statement,
+    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Seizure, Statement,
     StatementPage, Totals, Usd,
 };
 
@@ -76,10 +77,10 @@ impl Repairs {
         }
     }
 
-    pub fn count_seizure(&mut self, ledger: LedgerId, owner: Key, asset: AssetId, amount: Amount) {
+    pub fn count_seizure(&mut self, ledger: LedgerId, owner: Key, seizure: &Seizure, hint: &mut RowHint) {
         let books = self.of(ledger);
         if !books.skips_seizures {
-            books.totals.add_seized(owner, asset, amount);
+            books.totals.add_seized_near(owner, seizure.asset, seizure.amount, hint);
         }
     }
 
