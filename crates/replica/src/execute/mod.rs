@@ -7,6 +7,7 @@ mod exports;
 mod machine;
 mod reader;
 mod recheck;
+mod short;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
