@@ -59,11 +59,17 @@ async fn summaries_keep_to_their_own_bound_and_say_where_they_start() {
         blocks.push(group.run(&alice(), breach()).await.block);
     }
     pass(50).await;
-    let Err(Error::Refused(Refusal::RecordsGone { oldest })) = breaches(&group, 0).await else {
-        panic!("nothing was dropped");
+    // An idle block between two reads may push out one more file.
+    let mut starts = vec![0];
+    let found = loop {
+        match breaches(&group, starts[starts.len() - 1]).await {
+            Err(Error::Refused(Refusal::RecordsGone { oldest })) => starts.push(oldest),
+            found => break found.unwrap(),
+        }
+        assert!(starts.len() <= 3 && starts.is_sorted_by(|a, b| a < b), "{starts:?}");
     };
-    blocks.retain(|block| *block > oldest);
-    assert_eq!(breaches(&group, oldest).await.unwrap(), blocks);
+    blocks.retain(|block| *block > starts[starts.len() - 1]);
+    assert_eq!(found, blocks);
     assert!((200..400).contains(&blocks.len()), "{}", blocks.len());
     assert!(group.metric(0, "summary_bytes").await < 20_000.0);
 }
