@@ -23,9 +23,9 @@ const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Writes a ledger's first state into an empty folder. Each of its five founders does this once.
 pub async fn found<R: Rules>(host: &Host, config: &Config) -> Result<(), Error> {
-    let genesis = Ledger::<R>::found(&config.deployment, config.ledger)?;
-    let frozen = Box::new(move |mut writer: &mut dyn std::io::Write| genesis.save(&mut writer));
-    Ok(consensus::found(host, &config.for_consensus()?, frozen).await?)
+    let mut genesis = Vec::new();
+    Ledger::<R>::found(&config.deployment, config.ledger)?.save(&mut genesis)?;
+    Ok(consensus::found(host, &config.for_consensus()?, genesis).await?)
 }
 
 /// Runs a replica until `shutdown` completes, and then hands over leadership and frees its folder
@@ -99,15 +99,14 @@ async fn start<R: Rules>(
         head: watch::Sender::new(None),
         replicas: watch::Sender::new(vec![]),
         diverged: Arc::default(),
-        strained: Arc::default(),
         history: archive.clone(),
         metrics: metrics.clone(),
     };
     let (head, replicas) = (outputs.head.subscribe(), outputs.replicas.subscribe());
     let diverged = outputs.diverged.clone();
     let machine = Machine::<R>::new(&host, &config, outputs);
-    let (rechecks, copier) = (machine.rechecks(), machine.copier());
-    let monitors = monitors.map(|listener| (listener, machine.copier()));
+    let (rechecks, reader) = (machine.rechecks(), machine.reader());
+    tasks.spawn(machine.copy_between_blocks());
     let exports = serve::Exports::new(machine.exporter());
     rechecks.recall().await;
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
@@ -120,7 +119,7 @@ async fn start<R: Rules>(
         finals: sign::start(&node, for_sign, to_lead, tasks),
         reads: serve::start_reads(
             &node,
-            copier,
+            reader.clone(),
             archive.clone(),
             (to_feeds.clone(), for_feeds),
             tasks,
@@ -137,8 +136,8 @@ async fn start<R: Rules>(
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));
     tasks.spawn(notices::find_peers(node.clone()));
     tasks.spawn(follow_replacements(node.clone(), replicas));
-    if let Some((listener, copier)) = monitors {
-        tasks.spawn(monitor::serve(listener, node.clone(), copier));
+    if let Some(listener) = monitors {
+        tasks.spawn(monitor::serve(listener, node.clone(), reader));
     }
     Ok((node, archive))
 }

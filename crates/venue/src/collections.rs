@@ -1,18 +1,14 @@
-//! Collections that clone in constant time and copy a small piece on the first write after that.
-//!
-//! None of them ever moves all its items to grow, so growing never pauses a block.
+//! Small collections. Large ones are in a [`table::Table`].
 
 use std::io;
-use std::ops::{Deref, DerefMut, Index, IndexMut};
+use std::ops::{Deref, DerefMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_map, write_map};
-use triomphe::Arc;
+use smallvec::SmallVec;
 use wire::MarketId;
 
-use crate::warm::{prefetch, prefetch_line};
-
-/// An ordered map, or without a value a set, that has an encoding.
+/// An ordered map, or without a value a set, that has an encoding and is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);
 
@@ -68,83 +64,71 @@ where
     }
 }
 
-const PAGES_PER_SHELF: usize = 256;
+/// A list that keeps up to `N` items in its owner's row, so that they are fetched with it.
+#[derive(Clone)]
+pub(crate) struct Inline<T, const N: usize>(SmallVec<[T; N]>);
 
-/// A growing list, in shared pages of `PAGE` items on shared shelves.
-#[derive(Clone, Default)]
-pub(crate) struct Pages<T, const PAGE: usize> {
-    shelves: Vec<Arc<[Arc<[T; PAGE]>; PAGES_PER_SHELF]>>,
-    len: u32,
-}
-
-impl<T: Clone + Default, const PAGE: usize> Pages<T, PAGE> {
-    pub fn len(&self) -> u32 {
-        self.len
-    }
-
-    /// Appends `item`, and returns its index.
-    pub fn push(&mut self, item: T) -> u32 {
-        let index = self.len;
-        if Self::locate(index).0 == self.shelves.len() {
-            let blank = Arc::new(std::array::from_fn(|_| T::default()));
-            self.shelves.push(Arc::new(std::array::from_fn(|_| blank.clone())));
+impl<T, const N: usize> Inline<T, N> {
+    /// Doubling would waste a third of the venue's memory, so it grows by a quarter.
+    pub fn insert(&mut self, index: usize, item: T) {
+        if self.0.len() == self.0.capacity() {
+            self.0.reserve_exact(1 + self.0.len() / 4);
         }
-        self.len += 1;
-        self[index] = item;
-        index
+        self.0.insert(index, item);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        (0..self.len).map(|index| &self[index])
+    pub fn remove(&mut self, index: usize) {
+        self.0.remove(index);
     }
 
-    /// Starts fetching an item, and the count of its page's sharers, which a write looks at.
+    /// Starts fetching the items, if they are not in the row.
     #[inline]
-    pub fn warm(&self, index: u32) {
-        let (shelf, page, item) = Self::locate(index);
-        let page = &self.shelves[shelf][page];
-        prefetch_line(page.heap_ptr());
-        prefetch(&page[item]);
-    }
-
-    fn locate(index: u32) -> (usize, usize, usize) {
-        let page = index as usize / PAGE;
-        (page / PAGES_PER_SHELF, page % PAGES_PER_SHELF, index as usize % PAGE)
+    pub fn warm(&self) {
+        if self.0.spilled() {
+            table::prefetch(self.0.as_slice());
+        }
     }
 }
 
-impl<T: Clone + Default, const PAGE: usize> Index<u32> for Pages<T, PAGE> {
-    type Output = T;
-
-    #[inline]
-    fn index(&self, index: u32) -> &T {
-        let (shelf, page, item) = Self::locate(index);
-        &self.shelves[shelf][page][item]
+impl<T, const N: usize> Default for Inline<T, N> {
+    fn default() -> Self {
+        Self(SmallVec::new())
     }
 }
 
-impl<T: Clone + Default, const PAGE: usize> IndexMut<u32> for Pages<T, PAGE> {
-    #[inline]
-    fn index_mut(&mut self, index: u32) -> &mut T {
-        let (shelf, page, item) = Self::locate(index);
-        &mut Arc::make_mut(&mut Arc::make_mut(&mut self.shelves[shelf])[page])[item]
+impl<T, const N: usize> From<Vec<T>> for Inline<T, N> {
+    fn from(items: Vec<T>) -> Self {
+        let mut items = SmallVec::from_vec(items);
+        items.shrink_to_fit();
+        Self(items)
     }
 }
 
-impl<T: Clone + Default + BorshSerialize, const PAGE: usize> BorshSerialize for Pages<T, PAGE> {
+impl<T, const N: usize> Deref for Inline<T, N> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        &self.0
+    }
+}
+
+impl<T, const N: usize> DerefMut for Inline<T, N> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        &mut self.0
+    }
+}
+
+impl<T: BorshSerialize, const N: usize> BorshSerialize for Inline<T, N> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.len().serialize(writer)?;
-        self.iter().try_for_each(|item| item.serialize(writer))
+        self.0.as_slice().serialize(writer)
     }
 }
 
-impl<T: Clone + Default + BorshDeserialize, const PAGE: usize> BorshDeserialize for Pages<T, PAGE> {
+impl<T: BorshDeserialize, const N: usize> BorshDeserialize for Inline<T, N> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut pages = Self::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            pages.push(T::deserialize_reader(reader)?);
-        }
-        Ok(pages)
+        Vec::deserialize_reader(reader).map(Self::from)
     }
 }
 
@@ -160,13 +144,13 @@ pub(crate) trait PerMarket: Copy {
 /// step of which would miss the cache.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_markets)]
-pub(crate) struct ByMarket<T: PerMarket> {
-    items: Vec<T>,
+pub(crate) struct ByMarket<T: PerMarket, const N: usize> {
+    items: Inline<T, N>,
     #[borsh(skip)]
     present: u128,
 }
 
-impl<T: PerMarket> ByMarket<T> {
+impl<T: PerMarket, const N: usize> ByMarket<T, N> {
     fn index_markets(&mut self) {
         self.present = self.items.iter().fold(0, |present, item| present | bit(item.market()));
     }
@@ -185,6 +169,11 @@ impl<T: PerMarket> ByMarket<T> {
         self.find(market).ok().map(|index| &self.items[index])
     }
 
+    #[inline]
+    pub fn warm(&self) {
+        self.items.warm();
+    }
+
     pub fn set(&mut self, item: T) {
         match (self.find(item.market()), item.is_empty()) {
             (Ok(index), false) => self.items[index] = item,
@@ -193,10 +182,6 @@ impl<T: PerMarket> ByMarket<T> {
                 self.present &= !bit(item.market());
             }
             (Err(index), false) => {
-                // Doubling would waste a third of the venue's memory.
-                if self.items.len() == self.items.capacity() {
-                    self.items.reserve_exact(1 + self.items.len() / 4);
-                }
                 self.items.insert(index, item);
                 self.present |= bit(item.market());
             }
@@ -210,7 +195,7 @@ fn bit(market: MarketId) -> u128 {
     1_u128.checked_shl(market.0.into()).unwrap_or(0)
 }
 
-impl<T: PerMarket> Deref for ByMarket<T> {
+impl<T: PerMarket, const N: usize> Deref for ByMarket<T, N> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use consensus::{Consensus, Entry, Frozen, Position, StateMachine, Thawing};
+use consensus::{Consensus, Cuts, Entry, Saved, StateMachine};
 use futures::future::{BoxFuture, join_all};
 use ledger::testing::key;
 use wire::stream::{Consistency, Request, Response};
@@ -67,11 +67,7 @@ impl StateMachine for NoState {
         Box::pin(async {})
     }
 
-    fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        Box::pin(std::future::pending())
-    }
-
-    fn restore(&mut self, _: Position, _: Thawing) -> BoxFuture<'_, io::Result<()>> {
+    fn restore(&mut self, _: Saved, _: Cuts) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async { Ok(()) })
     }
 }
