@@ -254,7 +254,8 @@ async fn a_resend_gets_its_first_receipt_after_its_signers_have_been_replaced() 
     let [first, second, third] = [0, 1, 2].map(|index| key("operator", HOME, index));
     let operation = Operation::SetOperators { operators: key_set("heirs", HOME) };
     let signed = group.sign(&first, group.client.propose(operation).await.unwrap()).await;
-    let signed = signed.cosign(&second).cosign(&third);
+    let heirs = (0..KEYS).map(|index| key("heirs", HOME, index));
+    let signed = heirs.fold(signed.cosign(&second).cosign(&third), |it, heir| it.cosign(&heir));
     let receipt = group.client.submit(signed.clone()).await.unwrap();
     assert_eq!(receipt.outcome, Ok(Done::Accepted));
     assert_eq!(group.client.submit(signed).await.unwrap(), receipt);
