@@ -6,6 +6,8 @@ mod cutting;
 mod feeds;
 mod group;
 mod held;
+mod imports;
+mod lies;
 mod links;
 mod notebook;
 mod operations;

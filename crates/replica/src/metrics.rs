@@ -42,6 +42,9 @@ pub struct Metrics {
     pub certificates: Counter,
     pub state_comparisons: Counter,
     pub divergences: Counter,
+    pub signature_rechecks: Counter,
+    pub key_exchanges: Counter,
+    pub forged_commands: Counter,
     pub connections_cut: Counter,
     pub record_failures: Counter,
     pub history_kept_seconds: Gauge,
@@ -51,7 +54,7 @@ pub struct Metrics {
     pub feeds: Gauge,
     pub waiting_bytes: Gauge,
     pub missing_keys: Gauge,
-    pub(super) registry: Registry,
+    pub registry: Registry,
 }
 
 impl Metrics {
@@ -74,6 +77,9 @@ impl Metrics {
             certificates: metric(add, "certificates", "Checkpoints seen to become final"),
             state_comparisons: metric(add, "state_comparisons", "State hashes that three share"),
             divergences: metric(add, "divergences", "Times that this state differed"),
+            signature_rechecks: metric(add, "signature_rechecks", "Commands with no usable MAC"),
+            key_exchanges: metric(add, "key_exchanges", "Keys derived for signers' MACs"),
+            forged_commands: metric(add, "forged_commands", "Bad signatures that a leader logged"),
             connections_cut: metric(add, "connections_cut", "Connections ended to make room"),
             record_failures: metric(add, "record_failures", "Failures to keep records"),
             history_kept_seconds: metric(add, "history_kept_seconds", "A history's longest outage"),
@@ -98,7 +104,7 @@ impl Metrics {
 }
 
 /// A new metric, registered.
-pub(super) fn metric<M>(registry: &mut Registry, name: &str, help: &str) -> M
+pub fn metric<M>(registry: &mut Registry, name: &str, help: &str) -> M
 where
     M: prometheus_client::registry::Metric + Clone + Default,
 {
