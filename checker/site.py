@@ -97,7 +97,7 @@ class Site:
         for name in REPLICAS:
             digest = hashlib.sha256(bytes(self._data(name).resolve())).hexdigest()[:32]
             folder = Path(f"/dev/shm/tidewater-{os.getuid()}/{digest}")
-            found += (folder / "witness").exists()
+            found += any(folder.glob("witness*"))
             shutil.rmtree(folder, ignore_errors=True)
         return found
 

@@ -9,7 +9,7 @@ from checker.record import Feed
 from checker.units import VENUE, Json, millionths
 
 #: What a feed carries and the history does not keep.
-_NOT_KEPT = ("order", "balance")
+_NOT_KEPT = ("order", "orders_voided", "balance")
 
 
 def coverage(feed: Feed) -> Steps[bool]:
@@ -109,7 +109,7 @@ class Prices:
             if event["type"] == "prices":
                 moved |= {a["asset"]: a["price"] for a in event["assets"]}
                 moved.update((None, m["price"]) for m in event["markets"] if m["market"] == market)
-            elif event["market"] == market:
+            elif event["type"] == "funding" and event["market"] == market:
                 self.first_funding = min(self.first_funding, block)
         known = {name: millionths(price) for name, price in moved.items() if price}
         self._prices.set(block, self._prices.last | known)

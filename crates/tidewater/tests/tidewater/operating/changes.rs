@@ -211,3 +211,26 @@ async fn a_ledger_replaces_an_issuer_while_the_venue_is_down() {
     assert_eq!(minted.unwrap_err().code(), "not_allowed");
     new.mint(SALT, new.key(), Amount::whole(5)).await.unwrap();
 }
+
+#[tokio::test]
+async fn operators_change_a_cap_and_a_minimum_balance_and_end_a_grace() {
+    let rig = Rig::start().await;
+    let venue = rig.client.venue();
+    enact(&rig, VENUE, runbook("Change a supply cap").next(), &[]).await;
+    let cap = venue.risk().await.unwrap().value.assets[SALT.index()].supply_cap;
+    assert_eq!(cap, Amount::whole(200_000_000));
+
+    enact(&rig, SALTMARSH, runbook("Change a minimum balance").next(), &[]).await;
+    let query = Query::MinimumBalance { asset: SALT };
+    let minimum = rig.ledger(SALTMARSH).query(query, Default::default()).await.unwrap().value;
+    assert_eq!(minimum, View::MinimumBalance(Amount(100_000)));
+
+    // The venue comes back from an outage, and Saltmarsh does not.
+    let replicas = |ledger| (0..5).map(move |seat| replica(ledger, seat));
+    rig.cluster.kill_all(replicas(VENUE).chain(replicas(SALTMARSH)));
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    replicas(VENUE).for_each(|it| rig.cluster.start(it).unwrap());
+    enact(&rig, VENUE, runbook("End a grace").next(), &[]).await;
+    let again = rig.operate(VENUE, Operation::EndGrace).await;
+    assert_eq!(again.unwrap_err().code(), "invalid", "no grace is left to end");
+}
