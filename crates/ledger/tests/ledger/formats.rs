@@ -37,3 +37,41 @@ fn a_state_from_a_newer_format_is_refused_by_name() {
     let error = tidewater_ledger::Ledger::<Puppet>::load(&mut &bytes[..]).err().unwrap();
     assert_eq!(error.to_string(), "state format 3 needs a newer Tidewater");
 }
+
+#[test]
+fn a_block_or_a_checkpoint_of_a_later_version_is_refused_by_name() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    let mut block = encode(&Block::default());
+    let mut checkpoint = encode(&home.certificates[0].checkpoint);
+    assert_eq!(
+        (&block[..10], &checkpoint[16..20]),
+        (&b"\xff\xff\xff\xff\xff\xff\xff\xff\x02\0"[..], &b"\xff\xff\x02\0"[..])
+    );
+    (block[8], checkpoint[18]) = (3, 3);
+    for refusal in
+        [decode::<Block>(&block).unwrap_err(), decode::<Checkpoint>(&checkpoint).unwrap_err()]
+    {
+        assert!(refusal.to_string().ends_with("version 3 of the rules needs a newer Tidewater"));
+    }
+}
+
+#[test]
+fn a_link_with_one_end_upgraded_is_stale_and_loses_nothing() {
+    let found = |id| Solo::<Puppet>::found_v1(&deployment(1), id, &encode(&Puppet::default()));
+    let (mut venue, mut home) = (found(VENUE), found(HOME));
+    round_trip(&mut venue, &mut home);
+    assert!(bound(&venue).fresh);
+
+    venue.version = Version::CURRENT;
+    venue.wait(Span::seconds(3));
+    venue.commit(vec![], vec![]);
+    home.say(VENUE, notes(0..3));
+    assert_refused(&venue, HOME, &home.proofs_for(&venue, 0)[0], ProofFault::OldVersion);
+    assert!(!bound(&venue).fresh);
+
+    home.version = Version::CURRENT;
+    round_trip(&mut venue, &mut home);
+    assert!(bound(&venue).fresh);
+    assert_eq!(venue.received()[..3], notes(0..3));
+}

@@ -1,7 +1,7 @@
 //! Version 1 of what has changed since: for released logs and records, and for released clients.
 //!
 //! Any type that is not here is the same in both versions. Such a struct never gains a field, and
-//! such an enum gains variants only at its end. `tests/formats.rs` pins their bytes.
+//! such an enum gains variants only at its end. Released folders, kept as fixtures, pin their bytes.
 
 mod event;
 mod stream;

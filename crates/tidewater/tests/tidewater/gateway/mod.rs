@@ -5,6 +5,7 @@ mod guards;
 mod history;
 mod http;
 mod lies;
+mod released;
 mod stream;
 mod tls;
 pub mod web;
