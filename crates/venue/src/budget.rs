@@ -104,8 +104,13 @@ impl Allowance {
         work.matching = std::mem::take(&mut self.matching).steps;
     }
 
-    /// The steps of matching in the block so far.
-    pub fn matched(&self) -> u32 {
+    /// Leaves orders and releases only `steps` beyond those assured.
+    pub fn limit_matching(&mut self, steps: u32) {
+        self.matching.extra = BLOCK_MAKERS_MAX - steps;
+    }
+
+    /// The resting orders that were met or removed, and the claims that releases seized.
+    pub fn matching_steps(&self) -> u32 {
         self.matching.steps
     }
 

@@ -1,6 +1,7 @@
 //! Converts a state of version 1, at the start of the first block of version 2.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Rules;
 
 use crate::Venue;
 use crate::account::Accounts;
@@ -38,6 +39,7 @@ impl Venue {
             watch: Default::default(),
             touched: vec![],
         };
+        venue.reindex().expect("version 1 repeats no key");
         venue.upgrade_orders(old);
         venue
     }
