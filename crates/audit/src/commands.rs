@@ -80,13 +80,14 @@ impl Commands {
         let consistent = match &receipt.outcome {
             Err(
                 why @ (OutcomeForgotten
+                | BadSignature
                 | RequestReused
                 | DeadlinePassed
                 | DeadlineTooFar { .. }
                 | QuorumShort { .. }),
             ) => {
                 group.turned_away.insert((asked, told));
-                first.is_none() || *why == OutcomeForgotten
+                first.is_none() || matches!(why, OutcomeForgotten | BadSignature)
             }
             _ if first.is_none() => return group.decided.insert(asked, told).is_none(),
             _ => first == Some(told),

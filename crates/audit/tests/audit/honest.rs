@@ -116,3 +116,17 @@ fn an_audit_that_lacks_a_proven_block_says_so() {
     assert_eq!((&report.violations, report.is_whole()), (&vec![], false));
     assert!(report.to_string().contains("NOT checked: they need block 93 of ledger1."), "{report}");
 }
+
+#[test]
+fn a_forged_copy_of_a_command_does_not_count_as_its_verdict() {
+    let (mut world, payer) = (World::found(Span::hours(1)), trader("payer"));
+    world.mint(DOLLARS, &payer, 1_000);
+    let lock = Action::Lock { asset: DOLLARS, amount: Amount::whole(10), life: Span::hours(1) };
+    let good = world.sign(FIRST, &payer, lock);
+    let forged = Signed { signature: Signature([1; 64]), ..good.clone() };
+    assert_eq!(world.submit(vec![forged.clone()]), Err(Refusal::BadSignature));
+    world.submit(vec![good]).unwrap();
+    assert_eq!(world.submit(vec![forged]), Err(Refusal::BadSignature));
+    world.pass(3);
+    assert_eq!(world.tape.audit().violations, []);
+}

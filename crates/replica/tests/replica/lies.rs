@@ -188,6 +188,94 @@ async fn a_lying_leader_and_client_together_split_the_followers_and_are_reported
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bad_signature_that_all_accepted_is_refused_by_a_replica_that_lost_its_verdicts() {
+    let mut group = group_that_knows_alice().await;
+    let signed = badly_signed(&group, adding(&group, 10).await);
+    let liar = Liar::take_over(&mut group).await;
+    liar.log(&[signed]).await;
+    assert_counters(&group, &liar.honest, &[11; 4]).await;
+    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [0; 4]);
+
+    let seat = liar.honest[0];
+    let executed = group.status(seat).await.unwrap().executed.number;
+    group.seats[seat].kill();
+    let host = group.seats[seat].machine.start();
+    host.disk.folder("data/verdicts".as_ref()).unwrap().replace("newer", &[]).unwrap();
+    group.seats[seat].start_on(host);
+    let has_replayed = |status: &ReplicaStatus| status.executed.number >= executed;
+    until("it replays", async || group.status(seat).await.filter(has_replayed)).await;
+    assert_counters(&group, &liar.honest, &[1, 11, 11, 11]).await;
+    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [1, 0, 0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_with_other_macs_gets_the_first_receipt_even_from_a_new_leader() {
+    let group = group_that_knows_alice().await;
+    let (seats, good) = (group.ranks().await, adding(&group, 10).await);
+    let first = group.client.submit(spoiled(good.clone(), &seats[1..3])).await.unwrap();
+    for leader in [seats[0], seats[1]] {
+        group.operate(Operation::HandOver { to: ReplicaId(leader as u8) }).await.unwrap();
+        pass(500).await;
+        assert_eq!(group.leader().await, leader);
+        let stripped = Signed { authenticator: None, ..good.clone() };
+        for resent in [good.clone(), stripped, spoiled(good.clone(), &seats[3..])] {
+            assert_eq!(group.client.submit(resent).await.unwrap(), first);
+        }
+        let two_faced = spoiled(badly_signed(&group, good.clone()), &seats[3..]);
+        let answer = group.connect(leader).await.call(&Request::submit(two_faced)).await;
+        assert_eq!(answer, Some(Response::Refused(Refusal::BadSignature)));
+    }
+    pass(500).await;
+    assert_counters(&group, &seats, &[11; 5]).await;
+    assert_eq!(metrics(&group, &seats, FORGED).await, [0; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn macs_for_false_identities_only_have_signatures_checked() {
+    let group = group_that_knows_alice().await;
+    let (seats, mut rotated) = (group.ranks().await, group.client.identities());
+    rotated.rotate_left(1);
+    let invented = std::array::from_fn(|seat| key("gateway", HOME, seat).public());
+    for identities in [rotated, invented] {
+        let signed = adding(&group, 10).await.authenticate(&alice(), &identities);
+        assert_eq!(group.client.submit(signed).await.unwrap().outcome, Ok(Done::Accepted));
+    }
+    pass(500).await;
+    assert_counters(&group, &seats, &[21; 5]).await;
+    assert_eq!(metrics(&group, &seats, RECHECKS).await, [0, 3, 3, 3, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_anyone_can_sign_for_gets_one_verdict_everywhere() {
+    let group = group_that_knows_alice().await;
+    // The neutral point is both the key and the nonce, and the scalar is zero.
+    let weak = Key(std::array::from_fn(|at| u8::from(at == 0)));
+    let signature = Signature(std::array::from_fn(|at| u8::from(at == 0)));
+    for _ in 0..3 {
+        let mut signed = Signed { signature, ..adding(&group, 10).await };
+        signed.command.signer = weak;
+        assert_eq!(group.client.submit(signed).await.unwrap().outcome, Ok(Done::Accepted));
+        pass(500).await;
+    }
+    let seats = group.ranks().await;
+    assert_counters(&group, &seats, &[31; 5]).await;
+    assert_eq!(metrics(&group, &seats, RECHECKS).await, [0, 4, 4, 4, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forged_copy_does_not_use_up_a_request() {
+    let mut group = group_that_knows_alice().await;
+    let good = adding(&group, 10).await;
+    let liar = Liar::take_over(&mut group).await;
+    liar.log(&[Signed { signature: BAD_SIGNATURE, ..good.clone() }]).await;
+    assert_counters(&group, &liar.honest, &[1; 4]).await;
+    liar.log(&[spoiled(good.clone(), &liar.honest[2..])]).await;
+    liar.log(&[good.clone(), spoiled(good, &liar.honest[..2])]).await;
+    assert_counters(&group, &liar.honest, &[11; 4]).await;
+    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [1; 4]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restart_checks_only_the_blocks_that_it_had_not_found_good() {
     let mut group = group_that_knows_alice().await;
     let unauthenticated = Signed { authenticator: None, ..adding(&group, 10).await };
