@@ -46,6 +46,10 @@ backlog, after sixteen free changes.
 A limit on extensions alone would have left transfers between two keys, and lock and release cycles, just as free. A fixed
 allowance for each key is renewed by moving the funds to a new key. So commands mark units as spent, and the mark moves with
 them. Releases at the venue are charged when their drops arrive, and must be worth a cent, or one top-up would buy a million. The bound is loose for cheap assets: one SALT still buys about 5 MB of history an hour, until operators raise its minimum
-balance. A tighter default would be over $1 for dear ones, as the ledger has no prices.
+balance. A tighter default would be over $1 for more assets, as the ledger has no prices.
+
+Even 0.001 units is $60 of an asset that costs $60,000. A default that suits every price, 0.000001, would let dust back in. So the venue
+sends `LowerMinimum` when the default has become worth over $1. It goes by powers of ten and never back up, which makes three messages
+in an asset's life, and again after a repair. A lying venue can only loosen the limits on dust, and operators can overrule it.
 
 A strict minimum balance would refuse ordinary transfers that leave a remainder, so it applies only once an asset has 1,000 small holders.

@@ -275,9 +275,12 @@ impl Lanes {
         record: &Record,
         out: &mut Findings,
     ) {
-        use Message::{CountPayouts, CountSeizures, ReleaseRefused};
+        use Message::{CountPayouts, CountSeizures, LowerMinimum, ReleaseRefused};
         let moves_money = |sent: &&Sent| {
-            !matches!(sent.message, ReleaseRefused { .. } | CountSeizures | CountPayouts)
+            !matches!(
+                sent.message,
+                ReleaseRefused { .. } | LowerMinimum { .. } | CountSeizures | CountPayouts
+            )
         };
         let is_heard = |peer| record.block.version == Version::V1 || !self.end(source, peer).silent;
         // A repair carries unacknowledged results to its new lane, even if that freezes at once.

@@ -8,11 +8,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored;
-use wire::{Amount, AssetId, Key, Refusal, Span, Stamp};
+use wire::{Amount, AssetId, Key, MINIMUM_BALANCE_USUAL, Refusal, Span, Stamp};
 
-/// An asset's minimum balance until its ledger's operators set one. It is at most $1 for any asset
-/// that costs up to $1,000.
-pub const MINIMUM_BALANCE_USUAL: Amount = Amount(1_000);
 /// Transfers leave at most this many owners with less than an asset's minimum balance.
 pub const SMALL_HOLDERS_MAX: u64 = 1_000;
 /// How many commands an hour each minimum balance pays for.
@@ -27,6 +24,8 @@ pub(crate) struct Holders {
     minimums: BTreeMap<AssetId, Amount>,
     /// How many holders of each asset are small. No count here is zero.
     small: BTreeMap<AssetId, u64>,
+    /// The defaults that the venue has lowered. They apply where operators have set no minimum.
+    lowered: BTreeMap<AssetId, Amount>,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -62,11 +61,20 @@ impl Holders {
     }
 
     pub fn minimum(&self, asset: AssetId) -> Amount {
-        self.minimums.get(&asset).copied().unwrap_or(MINIMUM_BALANCE_USUAL)
+        let minimum = self.minimums.get(&asset).or_else(|| self.lowered.get(&asset));
+        minimum.copied().unwrap_or(MINIMUM_BALANCE_USUAL)
     }
 
+    /// Never raises it, and never takes it to zero, which would make commands free.
+    pub fn lower_default(&mut self, asset: AssetId, amount: Amount) {
+        let default = self.lowered.entry(asset).or_insert(MINIMUM_BALANCE_USUAL);
+        *default = amount.clamp(Amount(1), *default);
+    }
+
+    /// It is zero only if the minimum balance is.
     fn command_cost(&self, asset: AssetId) -> Amount {
-        Amount(self.minimum(asset).0 / COMMANDS_PER_MINIMUM)
+        let Amount(minimum) = self.minimum(asset);
+        Amount((minimum / COMMANDS_PER_MINIMUM).max(minimum.min(1)))
     }
 
     fn get(&self, owner: Key, asset: AssetId) -> Holder {

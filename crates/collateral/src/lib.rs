@@ -24,7 +24,7 @@ use wire::{
 
 use crate::backlog::Backlog;
 use crate::funds::Funds;
-pub use crate::holders::{COMMANDS_PER_MINIMUM, MINIMUM_BALANCE_USUAL, SMALL_HOLDERS_MAX};
+pub use crate::holders::{COMMANDS_PER_MINIMUM, SMALL_HOLDERS_MAX};
 use crate::liens::Liens;
 use crate::statement::Totals;
 

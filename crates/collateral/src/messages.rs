@@ -31,6 +31,9 @@ impl Collateral {
             Message::ReleaseRefused { lien, owner, ref refusal } => {
                 context.emit(Event::ReleaseRefused { owner, lien, refusal: refusal.clone() });
             }
+            Message::LowerMinimum { asset, amount } => {
+                self.funds.holders.lower_default(asset, amount);
+            }
             Message::CountPayouts if context.version > Version::V1 => {
                 self.totals.skips_payouts = false
             }

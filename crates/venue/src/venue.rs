@@ -116,6 +116,7 @@ impl Rules for Venue {
             .collect();
         self.update_prices(context);
         self.set_default_caps(context);
+        self.lower_minimums(context);
         self.refill_outflows(context, elapsed);
         self.settle(context);
         self.run_task(Task::Samples, |venue, budget| venue.take_samples(context, budget));

@@ -8,6 +8,9 @@ pub const URGENT_LANE: u8 = 0;
 /// The venue's lane for everything but seizures.
 pub const ORDINARY_LANE: u8 = 1;
 
+/// An asset's minimum balance until the venue lowers it, or its ledger's operators set one.
+pub const MINIMUM_BALANCE_USUAL: Amount = Amount(1_000);
+
 /// How many lanes leave `source` on each of its links.
 pub fn lanes_from(source: LedgerId) -> usize {
     if source == LedgerId::VENUE { 2 } else { 1 }
@@ -54,6 +57,8 @@ pub enum Message {
     CountSeizures,
     /// From the venue, once, when it is upgraded: the payouts after this count in the totals.
     CountPayouts,
+    /// From the venue: the asset has become so dear that its default minimum balance should be `amount`.
+    LowerMinimum { asset: AssetId, amount: Amount },
 }
 
 impl Message {
@@ -63,6 +68,7 @@ impl Message {
             Message::Drop { .. }
             | Message::Payout { .. }
             | Message::ReleaseRefused { .. }
+            | Message::LowerMinimum { .. }
             | Message::CountPayouts => ORDINARY_LANE,
             _ => URGENT_LANE,
         }

@@ -3,6 +3,7 @@
 mod doctored;
 mod extremes;
 mod honest;
+mod minimums;
 mod proposals;
 mod random;
 mod repairs;

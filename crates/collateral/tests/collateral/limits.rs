@@ -113,6 +113,24 @@ fn a_minimum_balance_can_be_read_and_an_outdated_proposal_does_not_undo_a_change
 }
 
 #[test]
+fn the_venue_can_lower_a_default_minimum_but_not_raise_it_or_override_operators() {
+    let mut world = World::new();
+    let after = |world: &mut World, amount| {
+        world.prove([Message::LowerMinimum { asset: USD, amount: Amount(amount) }]);
+        world.home.ledger.query(&Query::MinimumBalance { asset: USD }).unwrap()
+    };
+    for (sent, expected) in [(5_000, 1_000), (100, 100), (500, 100), (0, 1)] {
+        assert_eq!(after(&mut world, sent), View::MinimumBalance(Amount(expected)));
+    }
+    let bob = stranger(0);
+    world.ask(transfer(&bob, Amount(7))).unwrap();
+    assert_eq!(accepted(&mut world, &bob, (0..20).map(|_| transfer(&bob, Amount(1)))), 7);
+
+    world.home.operate(Operation::SetMinimumBalance { asset: USD, amount: Amount(700) }).unwrap();
+    assert_eq!(after(&mut world, 1), View::MinimumBalance(Amount(700)));
+}
+
+#[test]
 fn a_hundredth_of_a_unit_pays_for_a_hundred_commands_an_hour() {
     let (mut world, bob) = (World::new(), stranger(0));
     world.ask(transfer(&bob, Amount(10_000))).unwrap();

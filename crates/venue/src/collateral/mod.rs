@@ -10,6 +10,7 @@ mod comparison;
 pub(crate) mod expiries;
 pub(crate) mod holding;
 pub(crate) mod inbox;
+mod minimums;
 pub(crate) mod outflow;
 pub(crate) mod payout;
 pub(crate) mod release;

@@ -38,6 +38,7 @@ impl Venue {
         context.events.extend(events);
         if statement.applied {
             context.accept_statement(ledger);
+            self.forget_minimums(ledger);
             self.apply_statement(context, ledger, stated, &comparison);
         } else {
             context.refuse_statement(ledger);

@@ -31,6 +31,8 @@ pub(crate) struct Supply {
     lost: Amount,
     /// Deposits to the fund that found no room.
     pub deposits_waiting: Amount,
+    /// The lowest minimum balance that its ledger has been sent since the link was last repaired.
+    pub minimum_sent: Option<Amount>,
 }
 
 impl Supply {

@@ -88,7 +88,7 @@ pub struct Desk {
     /// Of the last block.
     pub events: Vec<Event>,
     pub work: ledger::Work,
-    /// Of every block.
+    /// Of every block after the first.
     pub sent: Vec<Message>,
     pub shadow: Option<Shadow>,
     liens: u64,
@@ -137,6 +137,7 @@ impl Desk {
             deployment,
         };
         desk.tick();
+        desk.sent.clear();
         desk
     }
 
