@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, LinkState, TotalsByOwner};
+use ledger::{Context, LinkState, Reading, TotalsByOwner};
+use table::RowHint;
 use wire::{
-    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Statement,
-    StatementPage, Totals, Usd,
+    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Seizure,
+    Statement, StatementPage, Totals, Usd,
 };
 
 use crate::Venue;
@@ -57,6 +58,17 @@ impl Repairs {
         Self(vec![LinkBooks { skips_seizures: true, ..LinkBooks::default() }; collateral_ledgers])
     }
 
+    pub fn all_totals(&mut self) -> impl Iterator<Item = &mut TotalsByOwner> {
+        self.0.iter_mut().map(|books| &mut books.totals)
+    }
+
+    pub fn read_totals(&mut self, ledger: LedgerId, after: Option<Totals>) -> Reading<Self> {
+        match self.find(ledger) {
+            Ok(_) => TotalsByOwner::read_page(self, move |it| &mut it.of(ledger).totals, after),
+            Err(refusal) => Reading::now(Err(refusal)),
+        }
+    }
+
     /// Begins to collect a statement for each of the block's repairs, and forgets any unfinished one.
     pub fn begin(&mut self, context: &Context) {
         for repair in &context.repairs {
@@ -65,10 +77,16 @@ impl Repairs {
         }
     }
 
-    pub fn count_seizure(&mut self, ledger: LedgerId, owner: Key, asset: AssetId, amount: Amount) {
+    pub fn count_seizure(
+        &mut self,
+        ledger: LedgerId,
+        owner: Key,
+        seizure: &Seizure,
+        hint: &mut RowHint,
+    ) {
         let books = self.of(ledger);
         if !books.skips_seizures {
-            books.totals.add_seized(owner, asset, amount);
+            books.totals.add_seized_near(owner, seizure.asset, seizure.amount, hint);
         }
     }
 
