@@ -34,3 +34,20 @@ known, and it was turned down for three reasons:
 It was measured by itself and not built into the product, so the five cores are an estimate. It is worth
 another look once it leaves ALPHA. Every check goes through `wire/src/crypto.rs`, but the prefix would change
 the signed bytes, which is a breaking change for clients.
+
+## Remembering decoded keys
+
+With [authenticators](checking-signatures-once.md) only the leader checks every signature, and that is its largest cost. zebra's batch takes keys
+as bytes, and decodes each anew. `wire/src/batch.rs` states the same equation on `curve25519-dalek`'s public interface, with a cache of decoded keys.
+It has no field or curve arithmetic. Its tests hold it to zebra's verdicts, on ZIP-215's 196 small-order cases, on mixed torsion and on every changed bit.
+zebra still signs, and checks single signatures.
+
+Processor microseconds a signature on a busy Zen 5, for Zipf traffic over 180,000 keys, as medians of five. Each cell is with IFMA / without.
+
+| Batch | 3 | 8 | 96 | 256 | 2,048 |
+| --- | --- | --- | --- | --- | --- |
+| zebra | 20.9 / 33.0 | 18.3 / 24.9 | 15.8 / 21.2 | 11.9 / 16.9 | 10.3 / 13.3 |
+| With the cache | 17.3 / 29.1 | 16.2 / 20.9 | 12.7 / 17.6 | 9.4 / 14.4 | 8.6 / 11.4 |
+
+It gains 11 to 21%, for at most 30 MB. That was measured by itself, and not in a cluster. What remains is decoding each signature's R and the
+multiscalar multiplication. Hints for R need a fork of dalek, and `ed25519-simd` needs a binary built for IFMA, so neither was tried.
