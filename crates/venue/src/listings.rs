@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use planted::Bug;
@@ -43,7 +44,7 @@ pub(crate) struct MarketState {
     #[borsh(skip)]
     pub holders: Holders,
     /// The latest trades, oldest first.
-    pub trades: VecDeque<Trade>,
+    pub trades: Arc<VecDeque<Trade>>,
     /// What the fund held here at the last settlement, and has taken over since.
     pub fund_risk: Usd,
 }
@@ -85,10 +86,10 @@ impl Listings {
 
     /// Lists the holders of each market afresh.
     pub fn index_holders(&mut self, accounts: &Accounts) {
-        self.markets.iter_mut().for_each(|market| market.holders = Holders::default());
-        for id in (0..accounts.len()).map(AccountId) {
-            accounts[id].positions().iter().for_each(|it| self[it.market].holders.add(id, it));
-        }
+        let ids = (0..accounts.len()).map(AccountId);
+        let positions = ids.flat_map(|id| accounts[id].positions().iter().map(move |it| (id, it)));
+        let holders = Holders::of(self.markets.len(), positions);
+        self.markets.iter_mut().zip(holders).for_each(|(market, holders)| market.holders = holders);
     }
 
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
@@ -131,7 +132,7 @@ impl MarketState {
             open_interest: Size::ZERO,
             book: Book::default(),
             holders: Holders::default(),
-            trades: VecDeque::new(),
+            trades: Arc::default(),
             fund_risk: Usd::ZERO,
         }
     }
@@ -148,7 +149,7 @@ impl MarketState {
             open_interest: old.open_interest,
             book: Book::default(),
             holders: Holders::default(),
-            trades: old.trades.iter().map(upgraded_trade).collect(),
+            trades: Arc::new(old.trades.iter().map(upgraded_trade).collect()),
             fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
         }
     }

@@ -3,8 +3,8 @@
 //! A claim is what was proven locked, less every `Seize` and `Drop` issued. A lien is remembered
 //! for as long as it has a claim or an unconfirmed seizure.
 
-use std::io;
 use std::ops::{Bound, RangeBounds};
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
@@ -111,11 +111,13 @@ impl Claims {
         let mut places = Vec::from_iter(seized.filter(|place| self.get(place).is_none()));
         places.dedup();
         places.extend(self.claimed.iter().map(|(place, _)| place));
-        self.places = Lookup::of(places.iter().copied(), |place| place.lien())?;
-        self.seized_places = Lookup::of(self.seized.iter().map(|(key, _)| key), |(_, id)| id)?;
-        let dates = places.iter().map(|it| (it.ledger, (it.expiry, it.serial)));
-        self.calendar = Calendar::of(dates.collect());
-        Ok(())
+        thread::scope(|scope| {
+            let dates = places.iter().map(|it| (it.ledger, (it.expiry, it.serial)));
+            scope.spawn(|| self.calendar = Calendar::of(dates.collect()));
+            self.places = Lookup::of(places.iter().copied(), |place| place.lien())?;
+            self.seized_places = Lookup::of(self.seized.iter().map(|(key, _)| key), |(_, id)| id)?;
+            Ok(())
+        })
     }
 
     pub fn excerpt(&self, accounts: &[AccountId]) -> ClaimsExcerpt {

@@ -97,8 +97,25 @@ impl Holders {
         self.0.iter_mut().flat_map(|side| side.places_from(Place::default())).map(|it| it.account)
     }
 
-    /// Lists a position that is ranked already.
-    pub fn add(&mut self, account: AccountId, position: &Position) {
+    /// The holders of each of so many markets, given every position, ranked already.
+    pub fn of<'a>(
+        markets: usize,
+        all: impl Iterator<Item = (AccountId, &'a Position)>,
+    ) -> Vec<Self> {
+        let mut markets = vec![Self::default(); markets];
+        for (account, position) in all {
+            let ranking = &mut markets[position.market.index()].0[position.closing_side() as usize];
+            ranking.moves.push(Place { rank: position.rank, account });
+        }
+        for ranking in markets.iter_mut().flat_map(|holders| &mut holders.0) {
+            ranking.count = ranking.moves.len() as u64;
+            ranking.make_moves();
+            ranking.moves.shrink_to_fit();
+        }
+        markets
+    }
+
+    fn add(&mut self, account: AccountId, position: &Position) {
         let ranking = &mut self.0[position.closing_side() as usize];
         ranking.count += 1;
         ranking.note(Place { rank: position.rank, account });

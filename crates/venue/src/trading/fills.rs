@@ -1,5 +1,7 @@
 //! Settling a trade, on the book or off it. What one side pays, the other side and the fund receive.
 
+use std::sync::Arc;
+
 use ledger::Context;
 use wire::{
     ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, TradeId, Usd,
@@ -64,7 +66,7 @@ impl Venue {
         for (party, side) in deal.legs() {
             self.fill(context, deal, party, side);
         }
-        let trades = &mut self.listings[market].trades;
+        let trades = Arc::make_mut(&mut self.listings[market].trades);
         if trades.len() == TRADES_KEPT {
             trades.pop_front();
         }
