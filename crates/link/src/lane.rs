@@ -57,7 +57,10 @@ impl Lane {
 
     /// The tree of the first `size` messages, unless that is past the end or already pruned.
     pub fn tree_at(&self, size: u64) -> Option<Tree> {
-        (self.pruned()..=self.size()).contains(&size).then(|| {
+        if size == self.size() {
+            return Some(self.whole.clone());
+        }
+        (self.pruned()..self.size()).contains(&size).then(|| {
             let roots = subtrees(0, size).map(|subtree| self.root_of(subtree)).collect();
             Frontier { size, roots }.try_into().expect("a subtree for each set bit")
         })
@@ -65,8 +68,11 @@ impl Lane {
 
     /// Whether a peer with this cursor has applied something that this lane never held.
     pub fn contradicts(&self, cursor: &TreeHead) -> bool {
-        cursor.size >= self.pruned()
-            && self.tree_at(cursor.size).is_none_or(|tree| tree.head() != *cursor)
+        match [&self.pruned, &self.whole].into_iter().find(|tree| tree.size() == cursor.size) {
+            Some(tree) => tree.head() != *cursor,
+            None if cursor.size < self.pruned() => false,
+            None => self.tree_at(cursor.size).is_none_or(|tree| tree.head() != *cursor),
+        }
     }
 
     /// Forgets the first `size` messages.

@@ -3,6 +3,8 @@
 //! Those O(log n) roots are enough to append leaves and to compute the root, so a receiver checks
 //! a run by appending it: two hashes a message, and no path from the relay.
 
+use std::sync::OnceLock;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Frontier, Hash, Payload, ProofFault, TreeHead};
 
@@ -57,22 +59,37 @@ impl Cover {
 }
 
 /// A [`Frontier`] that is known to have one root for each set bit of its size.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
-pub struct Tree(Frontier);
+#[derive(Clone, Debug, Default, BorshSerialize)]
+pub struct Tree {
+    frontier: Frontier,
+    /// Every proof and checkpoint asks for it, and most find the tree as the last one did.
+    #[borsh(skip)]
+    root: OnceLock<Hash>,
+}
+
+impl PartialEq for Tree {
+    fn eq(&self, other: &Self) -> bool {
+        self.frontier == other.frontier
+    }
+}
+
+impl Eq for Tree {}
 
 impl Tree {
     pub fn size(&self) -> u64 {
-        self.0.size
+        self.frontier.size
     }
 
     pub fn frontier(&self) -> &Frontier {
-        &self.0
+        &self.frontier
     }
 
     pub fn head(&self) -> TreeHead {
-        let roots = self.0.roots.iter().rev().copied();
-        let root = roots.reduce(|right, left| node_hash(&left, &right));
-        TreeHead { size: self.size(), root: root.unwrap_or_else(|| Hash::of(&[])) }
+        let root = self.root.get_or_init(|| {
+            let roots = self.frontier.roots.iter().rev().copied();
+            roots.reduce(|right, left| node_hash(&left, &right)).unwrap_or_else(|| Hash::of(&[]))
+        });
+        TreeHead { size: self.size(), root: *root }
     }
 
     pub fn push(&mut self, leaf: Hash) {
@@ -81,13 +98,14 @@ impl Tree {
 
     /// Appends a perfect subtree, and reports its root and that of each larger one it completes.
     pub(crate) fn graft(&mut self, level: u32, mut root: Hash, mut completed: impl FnMut(Hash)) {
+        self.root.take();
         completed(root);
-        for _ in 0..(self.0.size >> level).trailing_ones() {
-            root = node_hash(&self.0.roots.pop().expect("a root for each set bit"), &root);
+        for _ in 0..(self.frontier.size >> level).trailing_ones() {
+            root = node_hash(&self.frontier.roots.pop().expect("a root for each set bit"), &root);
             completed(root);
         }
-        self.0.roots.push(root);
-        self.0.size += 1 << level;
+        self.frontier.roots.push(root);
+        self.frontier.size += 1 << level;
     }
 
     /// This tree with `leaves` appended, provided that they and then `boundary` lead to `head`.
@@ -114,8 +132,11 @@ impl Tree {
             return Err(ProofFault::Misshapen);
         }
         let extended = self.grown(cover.end, &cover.roots);
-        let whole = extended.grown(head.size, boundary);
-        if whole.head() == *head { Ok(extended) } else { Err(ProofFault::WrongRoot) }
+        let reached = match boundary {
+            [] => extended.head(),
+            _ => extended.grown(head.size, boundary).head(),
+        };
+        if reached == *head { Ok(extended) } else { Err(ProofFault::WrongRoot) }
     }
 
     /// This tree at `size`, given the roots of the [`subtrees`] from here to there.
@@ -133,7 +154,7 @@ impl TryFrom<Frontier> for Tree {
 
     fn try_from(frontier: Frontier) -> Result<Self, ProofFault> {
         let fits = frontier.roots.len() == frontier.size.count_ones() as usize;
-        if fits { Ok(Self(frontier)) } else { Err(ProofFault::Misshapen) }
+        if fits { Ok(Self { frontier, root: OnceLock::new() }) } else { Err(ProofFault::Misshapen) }
     }
 }
 
