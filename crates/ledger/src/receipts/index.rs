@@ -1,4 +1,4 @@
-//! Finds the pages that may hold a request, in eight bytes for each.
+//! Finds the pages that may hold a request, with one trip to memory.
 //!
 //! It keeps part of a request's hash and not the request, so the page has the last word. Its hash
 //! is keyed, and differs between replicas.
@@ -6,9 +6,9 @@
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
-use hashbrown::HashTable;
 use slab::Slab;
 
+use super::shard::{Shard, Slot};
 use super::{Digest, PageId};
 
 /// It is in this many parts, so that growing it never pauses a block.
@@ -16,23 +16,17 @@ const SHARDS: usize = 256;
 
 /// A clone is empty, and is filled again if it ever executes.
 pub(super) struct Index {
-    shards: Vec<HashTable<Slot>>,
+    shards: Vec<Shard>,
     /// Each page by a short number, and the reverse.
     pages: Slab<PageId>,
     numbers: HashMap<PageId, u32>,
     hasher: foldhash::quality::RandomState,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-struct Slot {
-    tag: u32,
-    page: u32,
-}
-
 impl Default for Index {
     fn default() -> Self {
         let (pages, numbers, hasher) = Default::default();
-        Self { shards: vec![HashTable::new(); SHARDS], pages, numbers, hasher }
+        Self { shards: vec![Shard::default(); SHARDS], pages, numbers, hasher }
     }
 }
 
@@ -52,10 +46,7 @@ impl Index {
                 slots[shard].push(Slot { tag, page });
             }
         }
-        for (shard, slots) in index.shards.iter_mut().zip(slots) {
-            *shard = HashTable::with_capacity(slots.len());
-            slots.into_iter().for_each(|slot| add(shard, slot));
-        }
+        index.shards = slots.iter().map(|slots| Shard::of(slots)).collect();
         index
     }
 
@@ -65,7 +56,7 @@ impl Index {
 
     pub fn insert(&mut self, request: &Digest, id: PageId) {
         let (page, (shard, tag)) = (self.number_of(id), self.locate(request));
-        add(&mut self.shards[shard], Slot { tag, page });
+        self.shards[shard].insert(Slot { tag, page });
     }
 
     fn number_of(&mut self, id: PageId) -> u32 {
@@ -75,8 +66,13 @@ impl Index {
     /// Every page that holds `request`, and very rarely another.
     pub fn candidates(&self, request: &Digest) -> impl Iterator<Item = PageId> {
         let (shard, tag) = self.locate(request);
-        let slots = self.shards[shard].iter_hash(spread(tag)).filter(move |it| it.tag == tag);
-        slots.map(|it| self.pages[it.page as usize])
+        self.shards[shard].pages(tag).map(|page| self.pages[page as usize])
+    }
+
+    /// Starts fetching `request`'s place from memory.
+    pub fn warm(&self, request: &Digest) {
+        let (shard, tag) = self.locate(request);
+        self.shards[shard].warm(tag);
     }
 
     /// Forgets a page, given all the `requests` in it, and returns how many those are.
@@ -84,10 +80,8 @@ impl Index {
         let page = self.numbers.remove(&id).expect("every page is in the index");
         self.pages.remove(page as usize);
         let places: Vec<_> = requests.map(|request| self.locate(&request)).collect();
-        for &(shard, tag) in &places {
-            let slot = self.shards[shard].find_entry(spread(tag), |it| *it == Slot { tag, page });
-            slot.ok().expect("every request is in the index").remove();
-        }
+        places.iter().for_each(|&(shard, tag)| self.shards[shard].warm(tag));
+        places.iter().for_each(|&(shard, tag)| self.shards[shard].remove(Slot { tag, page }));
         places.len()
     }
 
@@ -95,15 +89,6 @@ impl Index {
         let hash = self.hasher.hash_one(u128::from_le_bytes(*request));
         (hash as usize % SHARDS, (hash >> 32) as u32)
     }
-}
-
-fn add(shard: &mut HashTable<Slot>, slot: Slot) {
-    shard.insert_unique(spread(slot.tag), slot, |it| spread(it.tag));
-}
-
-/// A table takes its buckets from a hash's low bits, and filters on the high ones.
-fn spread(tag: u32) -> u64 {
-    u64::from(tag) << 32 | u64::from(tag)
 }
 
 #[cfg(test)]

@@ -8,9 +8,9 @@
 //! The index that finds a request's page is no part of the state.
 
 mod index;
+mod shard;
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -108,10 +108,7 @@ impl Receipts {
 
     /// Fetches the index for many commands at once, which is quicker than waiting for each in turn.
     pub fn warm<'a>(&self, commands: impl Iterator<Item = &'a Verified>) {
-        let requests: Vec<_> = commands.map(|command| half(command.request())).collect();
-        for request in &requests {
-            black_box(self.index.candidates(request).next());
-        }
+        commands.for_each(|command| self.index.warm(&half(command.request())));
     }
 
     /// Says whether the same command has been seen, or refuses it.

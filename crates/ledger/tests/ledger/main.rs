@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod bound;
+mod cuts;
 mod formats;
 mod keys;
 mod proofs;

@@ -1,0 +1,54 @@
+//! Chains of cuts: what they hold, and which are refused.
+
+use std::io::ErrorKind::{self, InvalidData, Unsupported};
+
+use tidewater_ledger::testing::{Puppet, Solo, deployment, saved};
+use tidewater_ledger::{CUTS_KEPT, Ledger, Recorder};
+use wire::*;
+
+/// Ten cuts, with a remembered result before each.
+fn chain() -> (Solo<Puppet>, Vec<Vec<u8>>) {
+    let (mut solo, mut recorder) = (Solo::found(&deployment(1), LedgerId(1)), Recorder::default());
+    let cut = |_| {
+        let action = Action::DeadMansSwitch { account: None, after: None };
+        solo.run(&SecretKey::from_phrase("anyone"), action).unwrap();
+        solo.ledger.cut(&mut recorder).bytes
+    };
+    let cuts = (0..10).map(cut).collect();
+    (solo, cuts)
+}
+
+fn load(cuts: &[Vec<u8>]) -> Result<(Vec<u8>, u64), ErrorKind> {
+    let loaded = Ledger::<Puppet>::load_parts(&Vec::from_iter(cuts.iter().map(Vec::as_slice)));
+    loaded
+        .map(|(ledger, recorder)| (saved(&ledger), recorder.next_number()))
+        .map_err(|it| it.kind())
+}
+
+#[test]
+fn the_last_eight_cuts_are_the_state_and_fewer_are_refused() {
+    let (solo, mut cuts) = chain();
+    assert_eq!(load(&cuts[10 - CUTS_KEPT..]), Ok((saved(&solo.ledger), 10)));
+    assert_eq!(load(&[saved(&solo.ledger)]), Ok((saved(&solo.ledger), 0)));
+    assert_eq!(load(&cuts[11 - CUTS_KEPT..]), Err(InvalidData));
+    cuts.remove(5);
+    assert_eq!(load(&cuts), Err(InvalidData));
+}
+
+#[test]
+fn a_cut_with_any_bit_flipped_or_cut_short_is_refused() {
+    let whole = &chain().1[0];
+    for place in 0..whole.len() {
+        let mut damaged = whole.clone();
+        damaged[place] ^= 1 << (place % 8);
+        assert!(load(&[damaged]).is_err(), "byte {place}");
+        assert!(load(&[whole[..place].to_vec()]).is_err(), "{place} bytes");
+    }
+}
+
+#[test]
+fn a_newer_format_is_not_taken_for_damage() {
+    let (_, mut cuts) = chain();
+    cuts[9][0] = 4;
+    assert_eq!(load(&cuts), Err(Unsupported));
+}
