@@ -12,6 +12,7 @@ mod links;
 mod notebook;
 mod operations;
 mod overload;
+mod reads;
 mod records;
 mod snapshots;
 mod summaries;

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use ledger::{Context, Reading, Rules};
 use wire::*;
 
 /// The counter of the messages that a ledger has received.
 pub const RECEIVED: Key = Key([9; 32]);
+/// A counter that is read in as many steps as it counts.
+pub const SLOW: Key = Key([8; 32]);
 /// The first replica in this process to add this amount gets its sum wrong.
 pub const CURSED: u64 = 666_666;
 static CURSE_SPENT: AtomicBool = AtomicBool::new(false);
@@ -93,6 +95,19 @@ impl Rules for Notebook {
             context.sent.extend(std::iter::repeat_n((peer, message), count.0 as usize));
         }
         vec![Ok(Done::Accepted); commands.len()]
+    }
+
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        let answer = self.query(context, query);
+        let (Query::Holdings { owner: SLOW }, Some(&steps)) = (query, self.counters.get(&SLOW))
+        else {
+            return Reading::now(answer);
+        };
+        let mut steps = 1..steps;
+        Reading::Slow(Box::new(move |_| {
+            let answer = answer.clone();
+            steps.next().is_none().then(|| Box::new(|| answer) as _)
+        }))
     }
 
     fn query(&self, _: Context, query: &Query) -> Result<View, Refusal> {
