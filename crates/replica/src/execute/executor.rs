@@ -5,16 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use consensus::Position;
+use consensus::{Cuts, Position, Saved};
 use host::{Clock, Host};
-use ledger::{CheckedBlock, Ledger, Recorder, Rules};
+use ledger::{CheckedBlock, Ledger, Rules};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use wire::{Deployment, Event, Key, LedgerId, Query, View};
 
 use super::agreement::require_agreement;
 use super::cuts::Cutter;
 use super::exports::Exports;
-use super::strain::Strain;
 use super::{Executed, Head, Outputs, Progress};
 use crate::Config;
 use crate::metrics::Stage;
@@ -38,7 +37,6 @@ pub struct Executor<R> {
     state: Option<State<R>>,
     outputs: Outputs,
     cutter: Cutter,
-    strain: Strain,
     pub exports: Exports<R>,
     /// Told whenever rows are left to copy.
     pub rows_wait: Arc<Notify>,
@@ -55,12 +53,13 @@ struct State<R> {
 impl<R: Rules> Executor<R> {
     pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
         let publish = outputs.publish.clone();
+        let hashes = Arc::new(move |hash| publish(Progress::Hashed(hash)));
+        let period = config.options.snapshot_period;
         Self {
             clock: host.clock.clone(),
             file: (config.deployment.clone(), config.ledger),
             state: None,
-            cutter: Cutter::new(host, Arc::new(move |hash| publish(Progress::Hashed(hash)))),
-            strain: Strain::new(outputs.strained.clone(), host.clock.boot_micros()),
+            cutter: Cutter::new(host, period, hashes, outputs.history.clone()),
             outputs,
             exports: Exports::new(),
             rows_wait: Arc::default(),
@@ -72,22 +71,22 @@ impl<R: Rules> Executor<R> {
         self.state.as_mut().map(|state| &mut state.ledger)
     }
 
-    pub fn restore(
-        &mut self,
-        position: Position,
-        ledger: Ledger<R>,
-        recorder: Recorder,
-    ) -> io::Result<()> {
+    pub fn restore(&mut self, saved: Saved, cuts: Cuts) -> io::Result<()> {
+        let parts = Vec::from_iter(saved.cuts.iter().map(Vec::as_slice));
+        let (ledger, recorder) = Ledger::load_parts(&parts)?;
+        if saved.hash.is_some_and(|compared| compared != recorder.hash().0) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the state has another hash"));
+        }
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let outputs = &self.outputs;
         outputs.history.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         let state = State { privileged: privileged(&ledger), ledger };
-        outputs.head.send_replace(Some(state.head(position, 0)));
+        outputs.head.send_replace(Some(state.head(saved.position, 0)));
         outputs.diverged.store(false, Relaxed);
         self.state = Some(state);
-        self.cutter.restart(recorder);
+        self.cutter.restart(recorder, cuts);
         self.exports.restart();
         Ok(())
     }
@@ -118,9 +117,8 @@ impl<R: Rules> Executor<R> {
         metrics.commands.inc_by(block.commands.len() as u64);
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
-        self.strain.executed(executed.took, executed.head.executed_at);
         self.exports.after_block(previous, &mut state.ledger);
-        self.cutter.after_block(previous, &mut state.ledger);
+        self.cutter.after_block(previous, position, &mut state.ledger);
         self.copy_rows(executed.took / COPYING_SHARE);
     }
 

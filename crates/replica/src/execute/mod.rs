@@ -7,7 +7,7 @@ mod exports;
 mod machine;
 mod reader;
 mod recheck;
-mod strain;
+mod short;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -118,7 +118,6 @@ pub struct Outputs {
     pub head: watch::Sender<Option<Head>>,
     pub replicas: watch::Sender<Vec<ReplicaInfo>>,
     pub diverged: Arc<AtomicBool>,
-    pub strained: Arc<AtomicBool>,
     pub history: Arc<dyn History>,
     pub metrics: Arc<Metrics>,
 }
