@@ -37,7 +37,8 @@ pub(super) struct Stated {
     pub cash_max: Usd,
     /// By serial.
     pub liens: Sorted<u64, StatedLien>,
-    pub totals: TotalsByOwner,
+    /// Its table is not listed, so it is shared with previews and cuts.
+    pub totals: Arc<TotalsByOwner>,
     pub pools: Sorted<AssetId, Amount>,
 }
 
@@ -133,7 +134,9 @@ impl Venue {
             {
                 stated.liens.insert(lien.serial, StatedLien { owner, asset, remaining, expiry });
             }
-            (&Message::StatedTotals { totals }, Some(stated)) => stated.totals.set(totals),
+            (&Message::StatedTotals { totals }, Some(stated)) => {
+                Arc::make_mut(&mut stated.totals).set(totals)
+            }
             (&Message::StatedPool { asset, amount }, Some(stated)) => {
                 stated.pools.insert(asset, amount);
             }
