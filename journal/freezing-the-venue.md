@@ -1,5 +1,7 @@
 # Taking a snapshot of the venue without a pause
 
+Tables have since replaced the pages and the frozen copy: see [doing without the clone](tables.md).
+
 ## The problem
 
 At full size the venue is about 470 MB in memory and 221 MB encoded. Writing that takes 0.5 to 1.5 s, so it must be done

@@ -46,3 +46,8 @@ that holds the bytes. Only `execute`, whose one copy nobody else has, may call i
 The Rust client had the same fault twice more. A command that had gone unanswered, and was submitted again, could come
 back as `overloaded` or `unreachable`, both of which mean that nothing ran. It now says so only of a command that it
 signed itself and knows that it never got through.
+
+## One line of memory
+
+The index was a general hash table, which reads two lines for a key and cannot be asked to fetch them ahead. Its buckets are
+now one line each, fetched for a whole block at once. [Doing without the clone](tables.md) has the gain.
