@@ -78,6 +78,8 @@ pub(crate) struct Counts {
 }
 
 impl Rules for Venue {
+    const AWAITS_PROOFS: bool = true;
+
     fn found(deployment: &Deployment, _: LedgerId) -> Self {
         let collateral_ledgers = deployment.ledgers.len() - 1;
         Self {
@@ -127,6 +129,7 @@ impl Rules for Venue {
             .collect();
         self.update_prices(context);
         self.set_default_caps(context);
+        self.lower_minimums(context);
         self.refill_outflows(context, elapsed);
         self.settle(context);
         self.run_task(Task::Samples, |venue, budget| venue.take_samples(context, budget));
@@ -170,7 +173,12 @@ impl Rules for Venue {
                 true => reported.next().expect("an outcome for each report"),
                 false => {
                     self.require_current(command)?;
-                    self.act(context, &command.signer, &command.action)
+                    let before = self.allowance.matching_steps();
+                    let outcome = self.act(context, &command.signer, &command.action);
+                    if let steps @ 2.. = self.allowance.matching_steps() - before {
+                        context.work.matching_by.push((command.signer, command.request, steps));
+                    }
+                    outcome
                 }
             }));
         }

@@ -103,7 +103,7 @@ pub struct Desk {
     pub input: Input,
     pub events: Vec<Event>,
     pub work: ledger::Work,
-    /// Of every block.
+    /// Of every block after the first.
     pub sent: Vec<Message>,
     pub shadow: Option<Shadow>,
     liens: u64,
@@ -153,6 +153,7 @@ impl Desk {
             deployment,
         };
         desk.tick();
+        desk.sent.clear();
         desk
     }
 
