@@ -56,11 +56,13 @@ impl Pulse {
         FIRST_TURN + self.silence / TURNS_PER_SILENCE * ahead as u32
     }
 
-    /// Raft has started, or this replica has stopped leading. Any leader has time to be heard.
-    pub fn restart(&self) {
+    /// Raft has started, or this replica has stopped leading. Any leader has time to be heard,
+    /// counting from `since`.
+    pub fn restart(&self, since: Instant) {
         let mut times = self.times.lock();
         times.rounds = 0;
-        times.stand_at = Instant::now() + self.silence + self.turn_after(SEATS as Seat - 1);
+        times.stand_at =
+            (since + self.silence).max(Instant::now()) + self.turn_after(SEATS as Seat - 1);
     }
 
     /// Tells whether `leader` is news.
@@ -145,15 +147,18 @@ impl Pulse {
 }
 
 /// Stands for election whenever it is this replica's turn.
-pub(crate) async fn run(node: &Node, raft: &Raft) {
+///
+/// The time since it `began` to load its state counts as silence. That is wrong only if there is a
+/// leader, whose followers will refuse the pre-vote.
+pub(crate) async fn run(node: &Node, raft: &Raft, began: Instant) {
     // The status was reset when Raft started, so even the same leader is news.
     node.pulse.times.lock().leader = None;
-    node.pulse.restart();
+    node.pulse.restart(began);
     loop {
         if let Some(leader) = node.pulse.next_alarm().await {
             node.role.lost(leader);
         } else if node.role.won().is_some() || !node.role.status().is_sound() {
-            node.pulse.restart();
+            node.pulse.restart(Instant::now());
         } else {
             node.pulse.await_round();
             release_lease(raft).await;

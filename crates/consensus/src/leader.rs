@@ -55,7 +55,7 @@ async fn append(raft: &Raft, term: u64, block: Block) -> bool {
 async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Seat) {
     if node.role.resign(term) {
         tracing::info!(term, successor, "stepping down");
-        node.pulse.restart();
+        node.pulse.restart(Instant::now());
         drop(raft.trigger().transfer_leader(successor.into()).await);
     }
 }

@@ -221,7 +221,7 @@ async fn upkeep(
     let (node, raft) = (&service.node, service.raft.get().expect("Raft has started"));
     let duties = async {
         tokio::join!(
-            election::run(node, raft),
+            election::run(node, raft, service.began),
             leader::watch_majority(node, raft),
             leader::yield_while_behind(node, raft),
             leader::record_replacements(node, raft),

@@ -1,6 +1,5 @@
 //! What is read from a disk.
 
-use std::io::{Read, Write};
 use std::path::Path;
 
 use collateral::Collateral;

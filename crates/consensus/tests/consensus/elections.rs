@@ -154,3 +154,26 @@ async fn leadership_is_never_handed_to_an_absent_replica() {
     assert_eq!(group.leader().await, successor);
     assert_ne!(successor, a);
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_were_slow_to_load_elect_at_once_but_depose_nobody() {
+    let mut group = Group::new(30).await;
+    let restart = async |group: &mut Group, seat| {
+        group.start(seat).await;
+        group.replica(seat).list.0.lock().load_time = ms(1_000);
+    };
+    ALL.into_iter().for_each(|seat| group.kill(seat));
+    let began = Instant::now();
+    for seat in ALL {
+        restart(&mut group, seat).await;
+    }
+    let [leader, follower, ..] = group.cast().await;
+    assert!((ms(1_000)..ms(1_150)).contains(&began.elapsed()), "{:?}", began.elapsed());
+
+    let term = group.status(leader).leading;
+    group.kill(follower);
+    restart(&mut group, follower).await;
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+    assert_eq!(group.status(leader).leading, term);
+}

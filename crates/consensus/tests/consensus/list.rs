@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use tidewater_consensus::{Cut, Cuts, Entry, Position, Saved, StateHash, StateMachine};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// A cut holds the new blocks and one in this many of the others, so this many cuts hold them all.
 pub const CUTS_KEPT: usize = 3;
@@ -31,6 +32,8 @@ pub struct Delivered {
     pub restored: usize,
     /// Until then it is too busy to take more.
     pub busy_until: Option<Instant>,
+    /// How long a restore takes.
+    pub load_time: Duration,
     /// It cuts at the indexes that are multiples of this.
     pub cut_every: u64,
     /// Whether its cuts go wrong after they are hashed.
@@ -102,7 +105,13 @@ impl StateMachine for List {
     }
 
     fn restore(&mut self, saved: Saved, sink: Cuts) -> BoxFuture<'_, io::Result<()>> {
-        future::ready(self.0.lock().restore(saved, sink)).boxed()
+        Box::pin(async move {
+            let load_time = self.0.lock().load_time;
+            if !load_time.is_zero() {
+                sleep(load_time).await;
+            }
+            self.0.lock().restore(saved, sink)
+        })
     }
 
     fn disown(&mut self) {

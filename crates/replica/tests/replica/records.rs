@@ -201,6 +201,9 @@ async fn ledger_with_failing_records(fault: DiskFault) -> (Group, usize, Machine
     let options = crate::frequent_snapshots();
     let mut group = Group::start(&World::new(2), HOME, options).await;
     let (seat, volume) = (group.ranks().await[1], group.world.machine("volume"));
+    // Its first snapshot already relies on the records so far, so they move to the volume.
+    group.seats[seat].kill();
+    volume.restore_disk(&group.seats[seat].machine.disk_image());
     restart_with_records_on(&mut group.seats[seat], &volume);
     group.serving(seat).await;
     group.run(&alice(), add(alice().public(), 1)).await;
