@@ -1,5 +1,7 @@
 # Comparing a snapshot before it is kept
 
+This was replaced by [snapshots as chains of cuts](incremental-snapshots.md), whose hashes are compared.
+
 ## The problem
 
 Replicas that start fetch the newest snapshot in their group, and whole states were compared only once a minute. If one

@@ -148,10 +148,15 @@ impl<R: Rules> Copy<R> {
             return Err(bad(format!("{damage}; use another replica's copy")));
         }
         let parts = Vec::from_iter(contents.state.cuts.iter().map(Vec::as_slice));
-        let state = Ledger::<R>::load_parts(&parts).ok().map(|(state, _)| state);
+        let loaded = Ledger::<R>::load_parts(&parts);
         drop(contents.state);
-        let state = state.filter(|state| (state.gate().deployment, state.gate().ledger) == of);
-        let mut state = state.ok_or_else(|| bad("it is of another ledger or deployment".into()))?;
+        let is_ours = |state: &Ledger<R>| (state.gate().deployment, state.gate().ledger) == of;
+        let other = "it is of another ledger or deployment";
+        let mut state = match loaded {
+            Ok((state, _)) if is_ours(&state) => state,
+            Ok(_) => return Err(bad(other.into())),
+            Err(error) => return Err(bad(format!("{other}, or its state is wrong: {error}"))),
+        };
         for entry in contents.entries {
             let Some(bytes) = entry.block else { continue };
             let block = CheckedBlock::check(LogEntry::read(bytes)?.1, state.links());
