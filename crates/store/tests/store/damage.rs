@@ -1,6 +1,6 @@
 //! Torn writes, flipped bits and lost files.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use host::Random;
 use host::simulated::{DiskImage, Machine};
