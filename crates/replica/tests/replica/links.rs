@@ -74,7 +74,8 @@ async fn every_certificate_is_gathered_by_the_leader_and_by_followers_that_have_
     let paces = began.elapsed().as_millis() / 100;
     let [by_leader, by_read, by_unread] = [0, 1, 2].map(|it| after[it] - before[it]);
     assert!(by_leader >= 100 && by_read >= 100, "{by_leader} and {by_read}");
-    assert!(by_unread.abs_diff(paces) <= 1, "{by_unread} in {paces} paces");
+    // One for each pace that the time touches, which may be two more than it holds in full.
+    assert!((paces - 1..=paces + 2).contains(&by_unread), "{by_unread} in {paces} paces");
 }
 
 #[tokio::test(start_paused = true)]
