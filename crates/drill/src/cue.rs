@@ -45,7 +45,7 @@ pub struct Prepared {
     pub backlogging: Vec<Key>,
 }
 
-/// One sender's share of a drill: every trader whose rank is `number` modulo `of`.
+/// One sender's share of a drill.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Part {
     pub number: u64,

@@ -9,6 +9,7 @@ mod loading;
 mod orders;
 mod pace;
 mod plan;
+mod ranks;
 mod spread;
 mod stake;
 mod trader;
@@ -79,12 +80,13 @@ async fn run(post: &Post, caller: &Caller, mut cues: mpsc::UnboundedReceiver<Cue
     let client = |options| post.client(&part, options);
     let mut loader = Loader::new(&scenario, &part, &post.site, client(Options::default()), caller)?;
 
-    let traders = Planner::new(&scenario, &part, &mut random).traders();
+    let ranks = ranks::own_ranks(&scenario, &part);
+    let traders = Planner::new(&scenario, &part, &mut random).traders(&ranks);
     let people = &scenario.population;
     let accounts = loader.load("trader", &traders, people.positions + 8 * people.traders).await?;
     drop(traders);
     let wires = Wires::new(client, post.reach.connection_each, caller);
-    let mut traffic = Traffic::new(&scenario, &part, accounts, wires, random.fork()).await?;
+    let mut traffic = Traffic::new(&scenario, &part, ranks, accounts, wires, random.fork()).await?;
     caller.say(Word::Loaded { collateral: loader.collateral() });
 
     let Some(Cue::Prepare) = traffic.meanwhile(cues.recv()).await? else { return Err(gone()) };

@@ -84,12 +84,12 @@ impl<'a> Planner<'a> {
         Self { scenario, part, random, ledgers: ledgers.expect("the scenario checked the shares") }
     }
 
-    /// The traders, largest first.
-    pub fn traders(&mut self) -> Vec<Member> {
+    /// The traders that have these ranks.
+    pub fn traders(&mut self, ranks: &[u64]) -> Vec<Member> {
         let people = &self.scenario.population;
-        let sizes = zipf(self.part.own(people.traders), people.traders, people.size_skew);
-        let ranks = self.part.own(people.traders);
-        let mut sketches: Vec<_> = ranks.zip(sizes).map(|it| self.sketch(it.0, it.1)).collect();
+        let sizes = zipf(ranks.iter().copied(), people.traders, people.size_skew);
+        let sketch = |place: usize| self.sketch(place, ranks[place], sizes[place]);
+        let mut sketches: Vec<_> = (0..ranks.len()).map(sketch).collect();
         if let [.., before, last] = sketches.as_slice()
             && sketches.iter().all(|it| it.long == last.long)
         {
@@ -97,7 +97,7 @@ impl<'a> Planner<'a> {
             sketches.last_mut().expect("there are two").long = other;
         }
         let positions = self.even_out(&sketches);
-        let lien_ops = self.lien_ops();
+        let lien_ops = self.lien_ops(ranks);
         let all = sketches.iter().zip(positions).zip(lien_ops);
         all.map(|((sketch, positions), ops)| self.trader(sketch, positions, ops)).collect()
     }
@@ -153,7 +153,7 @@ impl<'a> Planner<'a> {
         self.scenario.life_min() + self.scenario.duration + Duration::from_hours(6)
     }
 
-    fn sketch(&mut self, rank: u64, share: f64) -> Sketch {
+    fn sketch(&mut self, place: usize, rank: u64, share: f64) -> Sketch {
         let people = &self.scenario.population;
         let credit = (share * people.traders as f64 * CREDIT_MEAN).max(CREDIT_MIN);
         let leverage = self.random.random_range(people.leverage[0]..=people.leverage[1]);
@@ -165,7 +165,7 @@ impl<'a> Planner<'a> {
         let worth = |market| (market, each * self.random.random_range(0.5..1.5));
         let holdings = markets.into_iter().map(worth).collect();
         // Taking turns keeps the share exact, and the largest accounts from being all on one side.
-        let turn = (rank / self.part.of) as f64 + self.part.number as f64 * 0.618;
+        let turn = place as f64 + self.part.number as f64 * 0.618;
         let long = (turn * people.long_share).fract() < people.long_share;
         Sketch { credit, leverage, long, holdings }
     }
@@ -228,12 +228,12 @@ impl<'a> Planner<'a> {
     }
 
     /// How many lien operations each trader can expect to send.
-    fn lien_ops(&self) -> Vec<f64> {
+    fn lien_ops(&self, ranks: &[u64]) -> Vec<f64> {
         let traders = self.scenario.population.traders;
-        let mut ops = vec![0.0; self.part.own(traders).count()];
+        let mut ops = vec![0.0; ranks.len()];
         for stretch in self.scenario.stretches() {
             let all = stretch.traffic.lien_ops_per_s * (stretch.until - stretch.from).as_secs_f64();
-            let shares = zipf(self.part.own(traders), traders, stretch.traffic.trader_skew);
+            let shares = zipf(ranks.iter().copied(), traders, stretch.traffic.trader_skew);
             ops.iter_mut().zip(shares).for_each(|(ops, share)| *ops += all * share);
         }
         ops

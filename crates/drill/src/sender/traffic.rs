@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use client::FeedItem;
 use rand::rngs::SmallRng;
-use tokio::time::{Instant, sleep_until, timeout};
-use wire::{Action, Amount, AssetId, Height, LedgerId, SecretKey, Stamp};
+use tokio::time::{Instant, timeout};
+use wire::{Action, Amount, AssetId, Height, LedgerId, Stamp};
 
 use super::crowd::Crowd;
 use super::liens::{Liens, PASSING_MAX};
@@ -34,7 +34,11 @@ const SETUP_QUIET: Duration = Duration::from_secs(60);
 pub struct Traffic<'a> {
     scenario: &'a Scenario,
     part: &'a Part,
+    /// Each trader's, among all senders' traders.
+    ranks: Vec<u64>,
     crowd: Crowd,
+    /// The trader and market skews that the crowd has.
+    skews: Option<[f64; 2]>,
     orders: Orders,
     liens: Liens,
     wires: Wires,
@@ -91,6 +95,7 @@ impl<'a> Traffic<'a> {
     pub async fn new(
         scenario: &'a Scenario,
         part: &'a Part,
+        ranks: Vec<u64>,
         accounts: Vec<Loaded>,
         mut wires: Wires,
         random: SmallRng,
@@ -119,7 +124,9 @@ impl<'a> Traffic<'a> {
         let mut traffic = Self {
             scenario,
             part,
+            ranks,
             crowd,
+            skews: None,
             orders,
             liens,
             wires,
@@ -221,10 +228,14 @@ impl<'a> Traffic<'a> {
     }
 
     fn set_skews(&mut self, traffic: &crate::scenario::Traffic) {
+        let skews = [traffic.trader_skew, traffic.market_skew];
+        if self.skews.replace(skews) == Some(skews) {
+            return;
+        }
         let people = &self.scenario.population;
         let (traders, markets) = (people.traders, people.markets as u64);
         self.crowd.busyness =
-            Popularity::new(zipf(self.part.own(traders), traders, traffic.trader_skew));
+            Popularity::new(zipf(self.ranks.iter().copied(), traders, traffic.trader_skew));
         self.crowd.markets = Popularity::new(zipf(0..markets, markets, traffic.market_skew));
     }
 
@@ -251,8 +262,7 @@ impl<'a> Traffic<'a> {
     }
 
     fn send(&mut self, trader: usize, ledger: LedgerId, action: Action, due: Duration) {
-        let key: &SecretKey = &self.crowd.traders[trader].key;
-        self.wires.send(trader, key, ledger, action, due);
+        self.wires.send(trader, &self.crowd.traders[trader].key, ledger, action, due);
     }
 
     /// Waits for every call, which the client ends by itself, and for credits and releases for as
@@ -302,8 +312,7 @@ impl<'a> Traffic<'a> {
 
     /// Takes in one turn of answers and feed items, or returns at `time` if there is none.
     async fn read_until(&mut self, time: Duration) -> Result<()> {
-        let due = self.start + time;
-        if due <= Instant::now() {
+        if self.start + time <= Instant::now() {
             tokio::task::yield_now().await;
             return std::iter::from_fn(|| self.wires.inputs.try_recv().ok())
                 .collect::<Vec<_>>()
@@ -311,14 +320,19 @@ impl<'a> Traffic<'a> {
                 .try_for_each(|input| self.take(input));
         }
         tokio::select! {
-            read = self.read() => read,
-            () = sleep_until(due) => Ok(()),
+            _ = self.wires.inputs.recv_many(&mut self.arrived, TURN_MAX) => {}
+            () = tokio::time::sleep_until(self.start + time) => {}
         }
+        self.take_arrived()
     }
 
     /// Cancel-safe.
     async fn read(&mut self) -> Result<()> {
         self.wires.inputs.recv_many(&mut self.arrived, TURN_MAX).await;
+        self.take_arrived()
+    }
+
+    fn take_arrived(&mut self) -> Result<()> {
         let mut arrived = std::mem::take(&mut self.arrived);
         arrived.drain(..).try_for_each(|input| self.take(input))?;
         self.arrived = arrived;

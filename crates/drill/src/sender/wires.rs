@@ -97,7 +97,7 @@ impl Wires {
     pub fn send(
         &mut self,
         trader: usize,
-        key: &SecretKey,
+        key: &Arc<SecretKey>,
         ledger: LedgerId,
         action: Action,
         due: Duration,
@@ -106,11 +106,12 @@ impl Wires {
         let ledger = own.map_or(&self.ledgers[ledger.index()], |own| &own[trader]).clone();
         let (caller, key, queue) = (self.caller.clone(), key.clone(), self.queue.clone());
         self.in_flight += 1;
-        tokio::spawn(async move {
+        // The future is large, and spawning would otherwise copy it several times.
+        tokio::spawn(Box::pin(async move {
             let began = Instant::now();
             let result = caller.call(&ledger, &key, action.clone()).await;
             let _ = queue.send(Input::Answer { trader, due, began, action, result });
-        });
+        }));
     }
 
     pub fn send_backlog(&mut self, key: &SecretKey, ledger: LedgerId, action: Action) {
