@@ -3,6 +3,7 @@
 //! It uses only the public client, signs every command, and knows only what its traders' own
 //! receipts and feeds tell it. Senders share nothing, so any number can run on any machines.
 
+mod alarm;
 mod crowd;
 mod liens;
 mod loading;

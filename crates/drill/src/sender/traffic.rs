@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use tokio::time::{Instant, timeout};
 use wire::{Action, Amount, AssetId, Height, LedgerId, Stamp};
 
+use super::alarm::Alarm;
 use super::crowd::Crowd;
 use super::liens::{Liens, PASSING_MAX};
 use super::loading::Loaded;
@@ -25,6 +26,8 @@ const RESTING_SECONDS: f64 = 2.5;
 const RESTING_PER_MARKET: f64 = 24.0;
 /// The most that is sent, or read, before the other gets a turn.
 const TURN_MAX: usize = 128;
+/// A sender wakes for what is due at most this often. Each wake-up costs it and the leader system calls.
+const GRAIN_MICROS: u64 = 250;
 const TALLY_EVERY: Duration = Duration::from_millis(250);
 /// After the measured time, what is outstanding is given up when nothing has ended for this long.
 const SETTLE_QUIET: Duration = Duration::from_secs(12);
@@ -42,6 +45,7 @@ pub struct Traffic<'a> {
     orders: Orders,
     liens: Liens,
     wires: Wires,
+    alarm: Alarm,
     start: Instant,
     /// The same moment on this machine's wall clock.
     start_stamp: Stamp,
@@ -130,6 +134,7 @@ impl<'a> Traffic<'a> {
             orders,
             liens,
             wires,
+            alarm: Alarm::new()?,
             start,
             start_stamp: Stamp(0),
             tallied: start,
@@ -319,9 +324,11 @@ impl<'a> Traffic<'a> {
                 .into_iter()
                 .try_for_each(|input| self.take(input));
         }
+        let micros = (time.as_nanos() as u64).div_ceil(1_000).next_multiple_of(GRAIN_MICROS);
+        let wake = self.start + Duration::from_micros(micros);
         tokio::select! {
             _ = self.wires.inputs.recv_many(&mut self.arrived, TURN_MAX) => {}
-            () = tokio::time::sleep_until(self.start + time) => {}
+            rung = self.alarm.until(wake) => rung?,
         }
         self.take_arrived()
     }
