@@ -5,16 +5,16 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
+use table::{Listed, Table};
+use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
 
 use crate::Venue;
-use crate::collateral::holding::Holding;
-use crate::collections::{ByMarket, Pages, Sorted};
+use crate::collateral::holding::{Holding, Holdings};
+use crate::collections::{ByMarket, Sorted};
 use crate::listings::Listings;
 use crate::lookup::Lookup;
 use crate::loss::fund::BadDebt;
 use crate::stake::{Exposure, Position, Quote, Stake};
-use crate::warm::prefetch;
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,12 +25,13 @@ pub(crate) struct AccountId(pub u32);
 pub(crate) const FUND: AccountId = AccountId(0);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[repr(align(64))]
 pub(crate) struct Account {
     pub key: Key,
     pub cash: Usd,
-    positions: ByMarket<Position>,
-    quotes: ByMarket<Quote>,
-    pub holdings: Vec<Holding>,
+    positions: ByMarket<Position, 0>,
+    quotes: ByMarket<Quote, 1>,
+    pub holdings: Holdings,
     /// Void orders are not among them, though they stay in `quotes` until they are removed.
     pub open_orders: u32,
     pub claims: u32,
@@ -63,7 +64,7 @@ impl Account {
             cash: Usd::ZERO,
             positions: ByMarket::default(),
             quotes: ByMarket::default(),
-            holdings: vec![],
+            holdings: Holdings::default(),
             open_orders: 0,
             claims: 0,
             agents: vec![],
@@ -85,7 +86,7 @@ impl Account {
         Self {
             cash: old.cash,
             positions,
-            holdings: old.holdings.iter().map(Holding::upgraded).collect(),
+            holdings: Vec::from_iter(old.holdings.iter().map(Holding::upgraded)).into(),
             claims: old.claims,
             agents: old.agents.clone(),
             breached: old.breached,
@@ -132,11 +133,18 @@ impl Account {
         self.positions.get(market).copied().unwrap_or(Position { market, ..Position::default() })
     }
 
+    /// The size of its position.
+    #[inline]
+    pub fn size(&self, market: MarketId) -> Size {
+        self.positions.get(market).map_or(Size::ZERO, |it| it.size)
+    }
+
     #[inline]
     pub fn quote(&self, market: MarketId) -> Quote {
         self.quotes.get(market).copied().unwrap_or(Quote::empty(market))
     }
 
+    #[inline]
     pub fn stake(&self, market: MarketId) -> Stake {
         Stake { position: self.position(market), quote: self.quote(market) }
     }
@@ -159,37 +167,46 @@ impl Account {
 
     /// How much more margin its orders would reserve with `quote` in place of its own.
     pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
-        let (market, position) = (&listings[quote.market], self.position(quote.market).size);
+        let (market, position) = (&listings[quote.market], self.size(quote.market));
         let own = self.quotes.get(quote.market);
         quote.reserved(position, market) - own.map_or(Usd::ZERO, |it| it.reserved(position, market))
     }
 
     /// The exposure of its positions. `reserved` may be left out.
+    #[inline]
     pub fn position_exposure(&self, listings: &Listings) -> Exposure {
         if self.memo.0 == listings.epoch {
             return self.memo.1;
         }
-        let parts = self.positions.iter().map(|it| it.exposure(&listings[it.market]));
-        parts.fold(Exposure::default(), |total, part| total + part)
+        self.add_up_positions(listings)
+    }
+
+    fn add_up_positions(&self, listings: &Listings) -> Exposure {
+        let mut sum = Exposure::default();
+        self.positions.iter().for_each(|it| it.add_to(&mut sum, &listings[it.market]));
+        sum
     }
 
     /// The whole exposure, which is then remembered until prices move.
+    #[inline]
     pub fn exposure(&mut self, listings: &Listings) -> Exposure {
         if self.memo.0 != listings.epoch {
-            let reserved =
-                |it: &Quote| it.reserved(self.position(it.market).size, &listings[it.market]);
-            let reserved = self.quotes.iter().map(reserved).sum();
-            self.memo = (listings.epoch, Exposure { reserved, ..self.position_exposure(listings) });
+            self.revalue(listings);
         }
         self.memo.1
+    }
+
+    fn revalue(&mut self, listings: &Listings) {
+        let reserved = |it: &Quote| it.reserved(self.size(it.market), &listings[it.market]);
+        let reserved = self.quotes.iter().map(reserved).sum();
+        self.memo = (listings.epoch, Exposure { reserved, ..self.add_up_positions(listings) });
     }
 }
 
 /// The open accounts. Only a proven lock opens one, and it is closed when it is empty.
-#[derive(Clone, BorshSerialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Accounts {
-    /// One to a page, because a copy of an account is a copy of its lists too.
-    list: Pages<Account, 1>,
+    list: Table<Account>,
     #[borsh(skip)]
     ids: Lookup<Key, AccountId>,
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
@@ -200,26 +217,22 @@ pub(crate) struct Accounts {
     pub emptied: Vec<AccountId>,
 }
 
-impl BorshDeserialize for Accounts {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut accounts = Self::of(Pages::deserialize_reader(reader)?);
-        for id in (0..accounts.len()).map(AccountId) {
-            match accounts[id].key {
-                Key::FUND if id != FUND => accounts.vacant.add(id),
-                key => accounts.ids.restore(key, id)?,
-            }
-        }
-        Ok(accounts)
-    }
-}
-
 impl Accounts {
-    fn of(list: Pages<Account, 1>) -> Self {
-        Self { list, ids: Lookup::default(), vacant: Sorted::default(), emptied: vec![] }
+    pub fn tables(&mut self) -> [Listed<'_>; 2] {
+        [Listed::stored(&mut self.list), self.ids.listed()]
+    }
+
+    pub fn reindex(&mut self) -> io::Result<()> {
+        let places = || self.list.iter().map(|account| account.key).zip((0..).map(AccountId));
+        let is_vacant = |(key, id): &(Key, AccountId)| *key == Key::FUND && *id != FUND;
+        self.vacant = places().filter(is_vacant).map(|(_, id)| (id, ())).collect();
+        let open = places().filter(|it| !is_vacant(it)).map(|(_, id)| id);
+        self.ids = Lookup::of(open, |id| self[id].key)?;
+        Ok(())
     }
 
     pub fn with_fund() -> Self {
-        let mut accounts = Self::of(Pages::default());
+        let mut accounts = Self::default();
         accounts.open(Key::FUND);
         accounts
     }
@@ -250,7 +263,12 @@ impl Accounts {
     }
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
-        self.ids.get(key)
+        self.ids.get(key, |id| self[id].key)
+    }
+
+    /// Nearly always what [`find`](Self::find) would give, without reading the account.
+    pub fn guess(&self, key: &Key) -> Option<AccountId> {
+        self.ids.guess(key)
     }
 
     pub fn warm_key(&self, key: &Key) {
@@ -269,10 +287,10 @@ impl Accounts {
     fn warm_with_stakes_if(&self, ids: &[AccountId], wanted: impl Fn(&Account) -> bool) {
         ids.iter().for_each(|id| self.list.warm(id.0));
         for account in ids.iter().map(|id| &self[*id]) {
-            prefetch(account.holdings.as_slice());
+            account.holdings.warm();
             if wanted(account) {
-                prefetch(account.positions());
-                prefetch(account.quotes());
+                account.positions.warm();
+                account.quotes.warm();
             }
         }
     }
@@ -285,14 +303,14 @@ impl Accounts {
                 .unwrap_or_else(|| AccountId(self.list.push(Account::default())));
             self.vacant.remove(&id);
             self[id] = Account::new(key);
-            self.ids.insert(key, id);
+            self.ids.insert(&key, id);
             id
         })
     }
 
     fn close(&mut self, id: AccountId) {
         let key = std::mem::take(&mut self[id]).key;
-        self.ids.remove(&key);
+        self.ids.remove(&key, id);
         self.vacant.add(id);
     }
 }

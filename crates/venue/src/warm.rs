@@ -4,6 +4,7 @@
 //! order needs the one before, but the same step of many orders can be waited for together. So work
 //! is taken a batch at a time, and each pointer is followed for the whole batch before the next.
 
+pub(crate) use table::prefetch;
 use wire::{Action, Command, Instruction, LedgerId, Message, OrderKind};
 
 use crate::Venue;
@@ -13,25 +14,6 @@ use crate::trading::orders::{Slot, limit_of};
 
 /// How many commands, messages or accounts to warm at a time.
 pub(crate) const WARM_BATCH: usize = 32;
-const LINE_BYTES: usize = 64;
-/// Enough for a full list of claims, which is searched. Anything longer is mostly read through.
-const PREFETCH_BYTES_MAX: usize = 3_072;
-
-/// Starts fetching `value`, and does not wait for it.
-#[inline]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    let skew = start.addr() % LINE_BYTES;
-    let bytes = size_of_val(value).min(PREFETCH_BYTES_MAX);
-    for offset in (0..if bytes > 0 { skew + bytes } else { 0 }).step_by(LINE_BYTES) {
-        prefetch_line(start.wrapping_add(offset).wrapping_sub(skew));
-    }
-}
-
-#[inline]
-pub(crate) fn prefetch_line<T>(address: *const T) {
-    branches::prefetch_read_data::<T, 0>(address);
-}
 
 impl Venue {
     /// Warms the senders of `commands`, the orders that they name, and the makers that they meet.
@@ -48,7 +30,7 @@ impl Venue {
         }
         let (mut accounts, mut named, mut slots) = (vec![], vec![], vec![]);
         for (key, instructions) in trades {
-            let Some(id) = self.accounts.find(key) else { continue };
+            let Some(id) = self.accounts.guess(key) else { continue };
             accounts.push(id);
             for instruction in instructions {
                 named.extend(instruction.order().map(|order| (id, order)));
@@ -58,7 +40,7 @@ impl Venue {
         named.iter().for_each(|(id, order)| self.orders.warm_name(*id, *order));
         slots.iter().for_each(|slot| self.orders.warm(*slot));
         let makers = slots.len();
-        slots.extend(named.iter().filter_map(|(id, order)| self.orders.slot_of(*id, *order)));
+        slots.extend(named.iter().filter_map(|(id, order)| self.orders.guess(*id, *order)));
         slots[makers..].iter().for_each(|slot| self.orders.warm(*slot));
         accounts.extend(slots[..makers].iter().map(|slot| self.orders[*slot].account));
         self.accounts.warm(&accounts);
@@ -93,7 +75,7 @@ impl Venue {
         for (source, message) in messages {
             match *message {
                 Message::Locked { ref owner, expiry, .. } => {
-                    owners.extend(self.accounts.find(owner));
+                    owners.extend(self.accounts.guess(owner));
                     expiries.push((*source, expiry));
                 }
                 Message::ReleaseRequested { lien, .. } => {

@@ -149,8 +149,7 @@ async fn announce_a_stranger(venue: &Group, place: usize) {
 
 #[tokio::test(start_paused = true)]
 async fn retired_keys_cannot_unseat_a_replica_that_is_slow_to_load() {
-    let mut options = Options::default();
-    options.tuning.snapshot_after_bytes = 8 << 10;
+    let options = crate::frequent_snapshots();
     let mut home = Group::start(&World::new(1), HOME, options).await;
     // With no relay, the venue never hears that the founding keys are retired.
     let venue = Group::start(&home.world, VENUE, Options::default()).await;
@@ -214,6 +213,7 @@ async fn readiness_follows_the_replicas_touch_with_its_leader() {
 async fn a_follower_is_not_ready_while_it_replays_its_leaders_term() {
     let mut group = Group::home().await;
     let [leader, follower, ..] = group.ranks().await;
+    let left_at = group.serving(follower).await.executed.number;
     group.seats[follower].kill();
     pass(30_000).await;
     let ahead = group.serving(leader).await;
@@ -222,7 +222,8 @@ async fn a_follower_is_not_ready_while_it_replays_its_leaders_term() {
     let replaying = until("it has executed a block of this term", async || {
         execution.step();
         let status = group.status(follower).await?;
-        (status.role == Role::Follower && status.executed.term == ahead.term).then_some(status)
+        let has_replayed = status.executed.term == ahead.term && status.executed.number > left_at;
+        (status.role == Role::Follower && has_replayed).then_some(status)
     })
     .await;
     assert!(replaying.executed.number < ahead.executed.number);
@@ -254,7 +255,8 @@ async fn a_resend_gets_its_first_receipt_after_its_signers_have_been_replaced() 
     let [first, second, third] = [0, 1, 2].map(|index| key("operator", HOME, index));
     let operation = Operation::SetOperators { operators: key_set("heirs", HOME) };
     let signed = group.sign(&first, group.client.propose(operation).await.unwrap()).await;
-    let signed = signed.cosign(&second).cosign(&third);
+    let heirs = (0..KEYS).map(|index| key("heirs", HOME, index));
+    let signed = heirs.fold(signed.cosign(&second).cosign(&third), |it, heir| it.cosign(&heir));
     let receipt = group.client.submit(signed.clone()).await.unwrap();
     assert_eq!(receipt.outcome, Ok(Done::Accepted));
     assert_eq!(group.client.submit(signed).await.unwrap(), receipt);

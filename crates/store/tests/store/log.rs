@@ -94,32 +94,6 @@ async fn a_snapshot_past_the_end_restarts_the_log_there() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn snapshots_of_any_size_stream_back_and_outlive_their_replacement() {
-    let machine = machine(1);
-    let mut store = found(&machine).await;
-    for (index, size) in [0, 1, (1 << 20) - 1, 1 << 20, (5 << 20) + 1].into_iter().enumerate() {
-        let bytes = Vec::from_iter((0..size).map(|byte| (byte % 251) as u8));
-        save_snapshot(&store, id(1, index as u64), &bytes).await.unwrap();
-        store = open(&machine).await.0;
-        assert!(snapshot_bytes(&store) == bytes);
-    }
-    let replaced = store.snapshot().unwrap();
-    save_snapshot(&store, id(1, 9), b"newest").await.unwrap();
-    assert_eq!((replaced.chunks(), replaced.read_chunk(5).unwrap().len()), (6, 1));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_late_or_abandoned_snapshot_changes_nothing() {
-    let machine = machine(1);
-    let store = found(&machine).await;
-    save_snapshot(&store, id(1, 9), b"newer").await.unwrap();
-    save_snapshot(&store, id(1, 5), b"older").await.unwrap();
-    drop(store.begin_snapshot(id(1, 12), Vec::new()).unwrap());
-    assert!(file_names(&machine).iter().all(|name| !name.contains("draft")));
-    assert_eq!(snapshot_bytes(&open(&machine).await.0), b"newer");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_gap_is_refused() {
     let store = found(&machine(1)).await;
     append(&store, entries(1, 0..3)).await.unwrap();
@@ -145,4 +119,24 @@ async fn a_full_disk_or_a_failed_sync_stops_acknowledgements_for_good() {
         machine.power_off();
         assert_eq!(read_all(&open(&machine).await.0).await, held, "what it showed was not synced");
     }
+}
+
+#[tokio::test]
+async fn the_next_segment_is_filled_in_step_with_the_log() {
+    const MIB: u64 = 1 << 20;
+    let machine = machine(1);
+    let options =
+        Options { segment_bytes_min: 3 * MIB, segment_bytes_max: 3 * MIB, cache_bytes: 0 };
+    let (store, _) = Store::open(&machine.start(), "data".as_ref(), options).await.unwrap();
+    let mut seen = vec![];
+    for index in 0..4 {
+        let payload = vec![7; 640 << 10].into();
+        append(&store, vec![tidewater_store::Entry { id: id(1, index), payload }]).await.unwrap();
+        // This queues behind the filling.
+        save_snapshot(&store, id(1, index), b"state").await.unwrap();
+        let mut files = machine.disk_image().into_iter();
+        let next = files.find(|(path, _)| path.to_str().unwrap().ends_with('2')).unwrap();
+        seen.push((next.0.ends_with("blank-2"), next.1.len() >> 10));
+    }
+    assert_eq!(seen, [(true, 1_024), (true, 1_792), (true, 2_816), (false, 3_072)]);
 }

@@ -60,9 +60,14 @@ impl Venue {
     /// Brings an account's tallies up to this block's bounds, and returns how many claims that took.
     #[inline]
     pub(crate) fn restage(&mut self, id: AccountId) -> usize {
-        if self.accounts[id].holdings.iter().all(|holding| self.is_staged(holding)) {
-            return 0;
+        match self.accounts[id].holdings.iter().all(|holding| self.is_staged(holding)) {
+            true => 0,
+            false => self.restage_account(id),
         }
+    }
+
+    #[cold]
+    fn restage_account(&mut self, id: AccountId) -> usize {
         let mut holdings = std::mem::take(&mut self.accounts[id].holdings);
         let (moved, summed) = self.restage_holdings(id, &mut holdings);
         self.accounts[id].holdings = holdings;
@@ -72,10 +77,12 @@ impl Venue {
         summed
     }
 
+    #[inline]
     fn upper_for(&self, holding: &Holding) -> Option<Height> {
         self.links.bound(self.listings[holding.asset].terms.ledger).upper
     }
 
+    #[inline]
     fn is_staged(&self, holding: &Holding) -> bool {
         holding.is_staged_for(self.upper_for(holding), &self.links)
     }
@@ -88,9 +95,9 @@ impl Venue {
     ) -> (bool, usize) {
         let (mut moved, mut summed) = (false, 0);
         for holding in holdings.iter_mut().filter(|holding| !self.is_staged(holding)) {
-            let before = (holding.is_pending(), holding.tallies);
+            let before = (holding.is_pending(), holding.tallies());
             summed += self.restage_holding(id, holding);
-            moved |= before != (holding.is_pending(), holding.tallies);
+            moved |= before != (holding.is_pending(), holding.tallies());
         }
         (moved, summed)
     }
@@ -98,16 +105,18 @@ impl Venue {
     fn restage_holding(&self, id: AccountId, holding: &mut Holding) -> usize {
         let (asset, upper) = (holding.asset, self.upper_for(holding));
         let (old, new) = (self.links.thresholds(holding.staged_at), self.links.thresholds(upper));
-        let (forwards, mut summed) = (upper > holding.staged_at, 0);
+        let (forwards, mut tallies) = (upper > holding.staged_at, holding.tallies());
+        let mut summed = 0;
         for line in if forwards { [0, 1, 2] } else { [2, 1, 0] } {
             let crossed = old[line].min(new[line])..old[line].max(new[line]);
             let claims = self.claims.of(id, asset, crossed.clone()).inspect(|_| summed += 1);
             let mut sum = Tally::claim(claims.map(|it| it.1).sum());
             self.claims.seizures_of(id, asset, crossed).for_each(|it| sum += Tally::seizure(&it.1));
             let (from, to) = if forwards { (line, line + 1) } else { (line + 1, line) };
-            holding.tallies[from] -= sum;
-            holding.tallies[to] += sum;
+            tallies[from] -= sum;
+            tallies[to] += sum;
         }
+        holding.set_tallies(tallies);
         holding.staged_at = upper;
         let claim = self.claims.of(id, asset, ..).next().map(|(place, _)| place.expiry);
         let seizure = self.claims.seizures_of(id, asset, ..).next().map(|(place, _)| place.expiry);
