@@ -106,12 +106,11 @@ impl Wires {
         let ledger = own.map_or(&self.ledgers[ledger.index()], |own| &own[trader]).clone();
         let (caller, key, queue) = (self.caller.clone(), key.clone(), self.queue.clone());
         self.in_flight += 1;
-        // The future is large, and spawning would otherwise copy it several times.
-        tokio::spawn(Box::pin(async move {
+        tokio::spawn(async move {
             let began = Instant::now();
             let result = caller.call(&ledger, &key, action.clone()).await;
             let _ = queue.send(Input::Answer { trader, due, began, action, result });
-        }));
+        });
     }
 
     pub fn send_backlog(&mut self, key: &SecretKey, ledger: LedgerId, action: Action) {
