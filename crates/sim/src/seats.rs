@@ -42,6 +42,7 @@ impl Cluster {
             self.world.machine(holder(seat, generation).1.peer_address.trim_end_matches(":1"));
         let drift = self.setup.random.range(0..2 * DRIFT_PPM_MAX) as i64 - DRIFT_PPM_MAX as i64;
         machine.set_drift(drift);
+        machine.set_step_time(crate::setup::step_time(self.setup.seed, machine.name()));
         let (config, shutdown) = (self.replica_config(seat, generation), Arc::new(Notify::new()));
         let (found, run) = match seat.0 {
             LedgerId::VENUE => programs::<InFaultyMemory<Versioned>>(config, shutdown.clone()),
@@ -68,7 +69,8 @@ impl Cluster {
     /// With a deployment file that lists this holder, and the present holders of the other seats.
     fn replica_config(&self, seat @ (ledger, replica): Seat, generation: u64) -> replica::Config {
         let mut options = replica::Options { monitoring: false, ..replica::Options::default() };
-        options.tuning.snapshot_after_bytes = self.setup.snapshot_after_bytes;
+        options.snapshot_period = self.setup.snapshot_period;
+        options.tuning.log_kept_bytes = self.setup.log_kept_bytes;
         let (identity, own) = holder(seat, generation);
         let mut deployment = self.logbook.updated(&self.setup.deployment);
         Arc::make_mut(&mut deployment).ledgers[ledger.index()].replicas[replica.index()] = own;

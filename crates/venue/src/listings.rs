@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use planted::Bug;
@@ -10,6 +11,7 @@ use wire::{
     Rate, Refusal, Side, Size, Trade, Usd,
 };
 
+use crate::account::{AccountId, Accounts};
 use crate::collateral::expiries::Expiries;
 use crate::collateral::outflow::Outflow;
 use crate::collateral::supply::Supply;
@@ -39,9 +41,10 @@ pub(crate) struct MarketState {
     pub funding: Funding,
     pub open_interest: Size,
     pub book: Book,
+    #[borsh(skip)]
     pub holders: Holders,
     /// The latest trades, oldest first.
-    pub trades: VecDeque<Trade>,
+    pub trades: Arc<VecDeque<Trade>>,
     /// What the fund held here at the last settlement, and has taken over since.
     pub fund_risk: Usd,
 }
@@ -79,6 +82,14 @@ impl Listings {
             assets: old.assets.iter().map(AssetState::upgraded).collect(),
             epoch: old.epoch,
         }
+    }
+
+    /// Lists the holders of each market afresh.
+    pub fn index_holders(&mut self, accounts: &Accounts) {
+        let ids = (0..accounts.len()).map(AccountId);
+        let positions = ids.flat_map(|id| accounts[id].positions().iter().map(move |it| (id, it)));
+        let holders = Holders::of(self.markets.len(), positions);
+        self.markets.iter_mut().zip(holders).for_each(|(market, holders)| market.holders = holders);
     }
 
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
@@ -121,7 +132,7 @@ impl MarketState {
             open_interest: Size::ZERO,
             book: Book::default(),
             holders: Holders::default(),
-            trades: VecDeque::new(),
+            trades: Arc::default(),
             fund_risk: Usd::ZERO,
         }
     }
@@ -137,8 +148,8 @@ impl MarketState {
             funding: Funding::upgraded(old, venue.now.since(venue.settlement.settled)),
             open_interest: old.open_interest,
             book: Book::default(),
-            holders: same(&old.holders),
-            trades: old.trades.iter().map(upgraded_trade).collect(),
+            holders: Holders::default(),
+            trades: Arc::new(old.trades.iter().map(upgraded_trade).collect()),
             fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
         }
     }
@@ -233,6 +244,7 @@ impl AssetState {
     }
 
     /// The credit that `amount` gives.
+    #[inline]
     pub fn credit(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.feed.price, self.haircut())
     }
@@ -254,6 +266,7 @@ impl AssetState {
     }
 
     /// The cash that seizing `amount` raises.
+    #[inline]
     pub fn fetch(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.feed.price, self.terms.conversion_fee)
     }

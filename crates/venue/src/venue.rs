@@ -1,7 +1,9 @@
 //! The venue's state, and the order of a block.
 
+use std::{io, thread};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Rules};
+use ledger::{Context, Listed, Reading, Rules};
 use wire::{
     Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
     Query, Refusal, Span, Stamp, Usd, VenueTerms, View,
@@ -27,7 +29,12 @@ use crate::trading::Timers;
 use crate::trading::orders::Orders;
 use crate::warm::WARM_BATCH;
 
-/// The venue's whole state. A clone is a cheap freeze.
+/// Room is made for this many events for each step of a block, so that they are seldom moved.
+const EVENTS_PER_STEP: usize = 4;
+/// An allowance may be far more than there is work for.
+const RESERVED_STEPS_MAX: usize = 512;
+
+/// The venue's whole state. All but its tables is cheap to clone.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Venue {
     /// The stamp of the block being executed, or of the last.
@@ -71,6 +78,8 @@ pub(crate) struct Counts {
 }
 
 impl Rules for Venue {
+    const AWAITS_PROOFS: bool = true;
+
     fn found(deployment: &Deployment, _: LedgerId) -> Self {
         let collateral_ledgers = deployment.ledgers.len() - 1;
         Self {
@@ -105,6 +114,10 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
+        let steps = commands.iter().map(|it| it.action.steps()).sum::<usize>() + inbox.len();
+        let background = if self.has_trouble() { context.allowance as usize } else { 0 };
+        context.events.reserve(EVENTS_PER_STEP * (steps + background.min(RESERVED_STEPS_MAX)));
+
         let before = (self.listings.epoch, self.links.in_grace(), self.pause);
         let elapsed = self.advance(context);
         self.resume(context);
@@ -116,6 +129,7 @@ impl Rules for Venue {
             .collect();
         self.update_prices(context);
         self.set_default_caps(context);
+        self.lower_minimums(context);
         self.refill_outflows(context, elapsed);
         self.settle(context);
         self.run_task(Task::Samples, |venue, budget| venue.take_samples(context, budget));
@@ -159,7 +173,12 @@ impl Rules for Venue {
                 true => reported.next().expect("an outcome for each report"),
                 false => {
                     self.require_current(command)?;
-                    self.act(context, &command.signer, &command.action)
+                    let before = self.allowance.matching_steps();
+                    let outcome = self.act(context, &command.signer, &command.action);
+                    if let steps @ 2.. = self.allowance.matching_steps() - before {
+                        context.work.matching_by.push((command.signer, command.request, steps));
+                    }
+                    outcome
                 }
             }));
         }
@@ -179,9 +198,27 @@ impl Rules for Venue {
         self.accounts.keys().collect()
     }
 
-    fn drop_indexes(&mut self) {
-        self.claims.drop_indexes();
-        self.orders.drop_indexes();
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        self.begin_reading(context, query)
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        let mut tables = Vec::from(self.accounts.tables());
+        tables.extend(self.claims.tables());
+        tables.extend(self.orders.tables());
+        tables.extend(self.repairs.all_totals().map(|totals| totals.listed()));
+        tables
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        thread::scope(|scope| {
+            let others =
+                [scope.spawn(|| self.claims.reindex()), scope.spawn(|| self.orders.reindex())];
+            self.accounts.reindex()?;
+            self.listings.index_holders(&self.accounts);
+            self.repairs.all_totals().try_for_each(|totals| totals.reindex())?;
+            others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
+        })
     }
 
     fn has_work(&self) -> bool {

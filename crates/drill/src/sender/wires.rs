@@ -97,7 +97,7 @@ impl Wires {
     pub fn send(
         &mut self,
         trader: usize,
-        key: &SecretKey,
+        key: &Arc<SecretKey>,
         ledger: LedgerId,
         action: Action,
         due: Duration,

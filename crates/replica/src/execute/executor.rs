@@ -5,19 +5,22 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use consensus::Position;
-use host::{Clock, Host};
+use consensus::{Cuts, Position, Saved};
+use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use wire::{Deployment, Event, Key, LedgerId, Query, View};
 
 use super::agreement::require_agreement;
-use super::exports::Awaited;
-use super::strain::Strain;
+use super::cuts::Cutter;
+use super::exports::Exports;
 use super::{Executed, Head, Outputs, Progress};
 use crate::Config;
-use crate::fingerprint::StateHasher;
 use crate::metrics::Stage;
+
+/// After a block, rows are copied for its time divided by this, so that a cut ends however busy
+/// execution is.
+const COPYING_SHARE: u64 = 4;
 
 /// A committed block whose signatures have been checked.
 pub struct Committed {
@@ -29,13 +32,14 @@ pub struct Committed {
 }
 
 pub struct Executor<R> {
-    clock: Arc<dyn Clock>,
+    host: Host,
     file: (Arc<Deployment>, LedgerId),
     state: Option<State<R>>,
     outputs: Outputs,
-    hasher: StateHasher,
-    strain: Strain,
-    pub exports: Awaited,
+    cutter: Cutter,
+    pub exports: Exports<R>,
+    /// Told whenever rows are left to copy.
+    pub rows_wait: Arc<Notify>,
     /// For planted bugs only: the state after the log's last entry, committed or not.
     ahead: Option<State<R>>,
 }
@@ -49,32 +53,41 @@ struct State<R> {
 impl<R: Rules> Executor<R> {
     pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
         let publish = outputs.publish.clone();
+        let hashes = Arc::new(move |hash| publish(Progress::Hashed(hash)));
+        let period = config.options.snapshot_period;
         Self {
-            clock: host.clock.clone(),
+            host: host.clone(),
             file: (config.deployment.clone(), config.ledger),
             state: None,
-            hasher: StateHasher::new(host, Arc::new(move |hash| publish(Progress::Hashed(hash)))),
-            strain: Strain::new(outputs.strained.clone(), host.clock.boot_micros()),
+            cutter: Cutter::new(host, period, hashes, outputs.history.clone()),
             outputs,
-            exports: Awaited::default(),
+            exports: Exports::new(),
+            rows_wait: Arc::default(),
             ahead: None,
         }
     }
 
-    pub fn ledger(&self) -> Option<&Ledger<R>> {
-        self.state.as_ref().map(|state| &state.ledger)
+    pub fn ledger(&mut self) -> Option<&mut Ledger<R>> {
+        self.state.as_mut().map(|state| &mut state.ledger)
     }
 
-    pub fn restore(&mut self, position: Position, ledger: Ledger<R>) -> io::Result<()> {
+    pub fn restore(&mut self, saved: Saved, cuts: Cuts) -> io::Result<()> {
+        let parts = Vec::from_iter(saved.cuts.iter().map(Vec::as_slice));
+        let (ledger, recorder) = Ledger::load_parts(&parts)?;
+        if saved.hash.is_some_and(|compared| compared != recorder.hash().0) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the state has another hash"));
+        }
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let outputs = &self.outputs;
         outputs.history.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         let state = State { privileged: privileged(&ledger), ledger };
-        outputs.head.send_replace(Some(state.head(position, 0)));
+        outputs.head.send_replace(Some(state.head(saved.position, 0)));
         outputs.diverged.store(false, Relaxed);
         self.state = Some(state);
+        self.cutter.restart(recorder, cuts);
+        self.exports.restart();
         Ok(())
     }
 
@@ -87,8 +100,9 @@ impl<R: Rules> Executor<R> {
         let Committed { position, bytes, block, committed_at, room } = committed;
         let state = self.state.as_mut().expect("a state is restored first");
         let previous = state.ledger.last().stamp;
-        let executed = state.apply(position, bytes, &block, &*self.clock);
-        let executed = Arc::new(Executed { _room: room, ..executed });
+        let began = self.host.clock.boot_micros();
+        let executed = state.apply(position, bytes, &block, &self.host);
+        let executed = Arc::new(Executed { _room: room, waited: began - committed_at, ..executed });
 
         let outputs = &self.outputs;
         outputs.head.send_replace(Some(executed.head.clone()));
@@ -97,16 +111,26 @@ impl<R: Rules> Executor<R> {
             outputs.replicas.send_replace(state.ledger.replicas().to_vec());
         }
 
-        let (metrics, began) = (&outputs.metrics, executed.head.executed_at - executed.took);
+        let metrics = &outputs.metrics;
         metrics.time(Stage::ExecutionWait, committed_at, began);
-        metrics.time(Stage::Execution, began, executed.head.executed_at);
+        metrics.time(Stage::Execution, began, began + executed.took);
         metrics.blocks.inc();
         metrics.commands.inc_by(block.commands.len() as u64);
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
-        self.strain.executed(executed.took, executed.head.executed_at);
-        self.exports.after_block(previous, &state.ledger);
-        self.hasher.after_block(previous, &state.ledger);
+        self.exports.after_block(previous, &mut state.ledger);
+        self.cutter.after_block(previous, position, &mut state.ledger);
+        self.copy_rows(executed.took / COPYING_SHARE);
+    }
+
+    /// Copies rows for the cut and the exports that are running, for about this long.
+    pub fn copy_rows(&mut self, micros: u64) {
+        let Some(State { ledger, .. }) = &mut self.state else { return };
+        let until = self.host.clock.boot_micros() + micros;
+        let is_time_up = || self.host.clock.boot_micros() >= until;
+        if self.cutter.work(ledger, is_time_up) | self.exports.work(ledger, is_time_up) {
+            self.rows_wait.notify_one();
+        }
     }
 
     /// The planted bugs that speak of a block as soon as it is in this replica's log.
@@ -117,7 +141,7 @@ impl<R: Rules> Executor<R> {
         let Some(mut state) = base.filter(same_term) else { return };
         let (entry, block) = wire::LogEntry::read(bytes).expect("a leader logs only blocks");
         let block = CheckedBlock::check(block, state.ledger.links());
-        let executed = Arc::new(state.apply(position, entry.block(), &block, &*self.clock));
+        let executed = Arc::new(state.apply(position, entry.block(), &block, &self.host));
         (self.outputs.publish)(Progress::Uncommitted(executed));
         self.ahead = Some(state);
     }
@@ -129,9 +153,10 @@ impl<R: Rules> State<R> {
         position: Position,
         bytes: Bytes,
         block: &CheckedBlock,
-        clock: &dyn Clock,
+        host: &Host,
     ) -> Executed {
-        let (began, is_upgrade) = (clock.boot_micros(), block.version != self.ledger.version());
+        let (began, is_upgrade) =
+            (host.clock.boot_micros(), block.version != self.ledger.version());
         let ledger::Executed { effects, checkpoints, work } =
             self.ledger.apply(position.index, position.term, block);
         let mut operations = vec![];
@@ -143,9 +168,20 @@ impl<R: Rules> State<R> {
             }));
             self.privileged = privileged(&self.ledger);
         }
-        let head = self.head(position, clock.boot_micros());
-        let (effects, took) = (Arc::new(effects), head.executed_at - began);
-        Executed { head, bytes, effects, checkpoints, operations, work, took, _room: None }
+        let head = self.head(position, host.clock.boot_micros());
+        let took = head.executed_at - began + host.threads.simulate_work(work.steps());
+        let effects = Arc::new(effects);
+        Executed {
+            head,
+            bytes,
+            effects,
+            checkpoints,
+            operations,
+            work,
+            took,
+            waited: 0,
+            _room: None,
+        }
     }
 
     fn head(&self, position: Position, executed_at: u64) -> Head {

@@ -1,12 +1,13 @@
 //! From a committed entry to what it did.
 
 mod agreement;
+mod cuts;
 mod executor;
 mod exports;
 mod machine;
+mod reader;
 mod recheck;
 mod short;
-mod strain;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -20,7 +21,8 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::{BlockInfo, Effects, Key, Operation, Protocol, ReplicaInfo, Restore, Span, Stamp};
 
 pub use exports::Exporter;
-pub use machine::{Copier, Machine, StateCopy};
+pub use machine::Machine;
+pub use reader::{LiveState, Reader};
 pub use recheck::Rechecks;
 
 use crate::fingerprint::Fingerprint;
@@ -76,6 +78,8 @@ pub struct Executed {
     pub work: ledger::Work,
     /// How many microseconds it took to execute here.
     pub took: u64,
+    /// How many it waited here between its commit and its execution.
+    pub waited: u64,
     /// Execution waits when too many blocks have not been dropped by everyone they were sent to.
     _room: Option<OwnedSemaphorePermit>,
 }
@@ -116,7 +120,6 @@ pub struct Outputs {
     pub head: watch::Sender<Option<Head>>,
     pub replicas: watch::Sender<Vec<ReplicaInfo>>,
     pub diverged: Arc<AtomicBool>,
-    pub strained: Arc<AtomicBool>,
     pub history: Arc<dyn History>,
     pub metrics: Arc<Metrics>,
 }

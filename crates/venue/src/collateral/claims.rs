@@ -4,17 +4,19 @@
 //! for as long as it has a claim or an unconfirmed seizure.
 
 use std::ops::{Bound, RangeBounds};
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
+use table::Listed;
 use wire::{
     Amount, AssetId, ClaimChange, Event, Height, LedgerId, LienId, Message, Seizure, SeizureId,
     Stage, Usd,
 };
 
 use super::calendar::Calendar;
-use super::holding::{Holding, Tally, retally};
-use super::stripes::{Grouped, Stripes};
+use super::holding::{Holdings, Tally, retally};
+use super::stripes::{Excerpt, Grouped, Stripes};
 use crate::Venue;
 use crate::account::AccountId;
 use crate::listings::AssetState;
@@ -38,17 +40,19 @@ pub(crate) struct Claimed {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-#[borsh(init = index_liens)]
 pub(crate) struct Claims {
     claimed: Stripes<Place, Claimed>,
     seized: Stripes<(Place, SeizureId), Seizure>,
     #[borsh(skip)]
     places: Lookup<LienId, Place>,
     #[borsh(skip)]
-    seized_places: Lookup<SeizureId, Place>,
+    seized_places: Lookup<SeizureId, (Place, SeizureId)>,
     #[borsh(skip)]
     pub(super) calendar: Calendar,
 }
+
+/// Some accounts' claims and seizures, as they were at one moment.
+pub(crate) struct ClaimsExcerpt(Excerpt<Place, Claimed>, Excerpt<(Place, SeizureId), Seizure>);
 
 impl Place {
     pub fn lien(&self) -> LienId {
@@ -91,17 +95,40 @@ impl Grouped for (Place, SeizureId) {
 }
 
 impl Claims {
-    fn index_liens(&mut self) {
-        let (claimed, seized) = (self.claimed.clone(), self.seized.clone());
-        claimed.iter().for_each(|(place, _)| self.remember(place));
-        for ((place, id), _) in seized.iter() {
-            self.remember(place);
-            self.seized_places.insert_new(id, place);
-        }
+    pub fn tables(&mut self) -> [Listed<'_>; 5] {
+        let Self { claimed, seized, places, seized_places, calendar } = self;
+        [
+            claimed.as_stored(),
+            seized.as_stored(),
+            places.listed(),
+            seized_places.listed(),
+            calendar.listed(),
+        ]
     }
 
-    pub fn drop_indexes(&mut self) {
-        (self.places, self.seized_places, self.calendar) = Default::default();
+    pub fn reindex(&mut self) -> io::Result<()> {
+        let seized = self.seized.iter().map(|((place, _), _)| place);
+        let mut places = Vec::from_iter(seized.filter(|place| self.get(place).is_none()));
+        places.dedup();
+        places.extend(self.claimed.iter().map(|(place, _)| place));
+        thread::scope(|scope| {
+            let dates = places.iter().map(|it| (it.ledger, (it.expiry, it.serial)));
+            scope.spawn(|| self.calendar = Calendar::of(dates.collect()));
+            self.places = Lookup::of(places.iter().copied(), |place| place.lien())?;
+            self.seized_places = Lookup::of(self.seized.iter().map(|(key, _)| key), |(_, id)| id)?;
+            Ok(())
+        })
+    }
+
+    pub fn excerpt(&self, accounts: &[AccountId]) -> ClaimsExcerpt {
+        let groups = accounts.iter().map(|account| account.0);
+        ClaimsExcerpt(self.claimed.excerpt(groups.clone()), self.seized.excerpt(groups))
+    }
+
+    /// Lets a shell list the claims and seizures of the excerpt's accounts.
+    pub fn adopt(&mut self, ClaimsExcerpt(claimed, seized): ClaimsExcerpt) {
+        self.claimed.adopt(claimed);
+        self.seized.adopt(seized);
     }
 
     pub fn warm(&self, accounts: &[AccountId]) {
@@ -122,7 +149,7 @@ impl Claims {
     }
 
     pub fn place(&self, lien: LienId) -> Option<Place> {
-        self.places.get(&lien)
+        self.places.get(&lien, |place| place.lien())
     }
 
     pub fn get(&self, place: &Place) -> Option<Claimed> {
@@ -167,18 +194,20 @@ impl Claims {
 
     /// The lien of an unconfirmed seizure.
     pub fn seized_place(&self, ledger: LedgerId, id: SeizureId) -> Option<Place> {
-        self.seized_places.get(&id).filter(|place| place.ledger == ledger)
+        let (place, _) = self.seized_places.get(&id, |(_, id)| id)?;
+        (place.ledger == ledger).then_some(place)
     }
 
     pub(super) fn remember(&mut self, place: Place) {
-        if self.places.insert_new(place.lien(), place) {
+        if self.place(place.lien()).is_none() {
+            self.places.insert(&place.lien(), place);
             self.calendar.add(place.ledger, (place.expiry, place.serial));
         }
     }
 
     fn forget_if_spent(&mut self, place: Place) {
         if self.get(&place).is_none() && self.seizures_on(place).next().is_none() {
-            self.places.remove(&place.lien());
+            self.places.remove(&place.lien(), place);
             self.calendar.remove(place.ledger, (place.expiry, place.serial));
         }
     }
@@ -202,7 +231,7 @@ impl Venue {
     /// Puts `added` in, and takes `removed` out of, the tally that `place` belongs to.
     pub(super) fn retally(
         &self,
-        holdings: &mut Vec<Holding>,
+        holdings: &mut Holdings,
         place: Place,
         added: Tally,
         removed: Tally,
@@ -213,9 +242,9 @@ impl Venue {
 
     fn retally_account(&mut self, place: Place, added: Tally, removed: Tally) {
         self.restage(place.account);
-        let mut holdings = std::mem::take(&mut self.accounts[place.account].holdings);
-        self.retally(&mut holdings, place, added, removed);
-        self.accounts[place.account].holdings = holdings;
+        let holdings = &mut self.accounts[place.account].holdings;
+        let upper = self.links.bound(place.ledger).upper;
+        retally(holdings, (place.asset, place.expiry), (upper, &self.links), added, removed);
     }
 
     /// Makes the claim at `place` `amount`. The caller announces it and touches the account.
@@ -244,7 +273,7 @@ impl Venue {
         self.retally_account(place, Tally::seizure(&seizure), Tally::default());
         self.listings[place.asset].in_flight += seizure.amount;
         self.claims.seized.insert((place, seizure.id), seizure);
-        self.claims.seized_places.insert_new(seizure.id, place);
+        self.claims.seized_places.insert(&seizure.id, (place, seizure.id));
     }
 
     /// Forgets a seizure, if `ledger` has yet to confirm it.
@@ -254,7 +283,7 @@ impl Venue {
         id: SeizureId,
     ) -> Option<(Place, Seizure)> {
         let place = self.claims.seized_place(ledger, id)?;
-        self.claims.seized_places.remove(&id);
+        self.claims.seized_places.remove(&id, (place, id));
         // Restaging moves its amount between tallies only while it is listed.
         self.restage(place.account);
         let seizure = self.claims.seized.remove(&(place, id)).expect("it had a place");
