@@ -19,7 +19,7 @@ clients and three relays. The venue cut 500 blocks a second and the collateral l
 | Execute short blocks inline | 842, 813, 1046 | 9.5 | 1417, 1360, 1739 | 13.8 | Yes |
 | Check small blocks inline | 891, 821, 1032 | 11.0 | 1479, 1343, 1720 | 15.2 | Yes |
 | Signatures to the leader | 932, 834, 996 | 11.7 | 1438, 1276, 1534 | 15.6 | Yes |
-| Light records every 50 ms | 932, 873, 901 | 11.7 | 1506, 1419, 1465 | 15.3 | Yes |
+| Light records every 50 ms | 932, 873, 901 | 11.7 | 1506, 1419, 1465 | 15.3 | At 25 ms, so that readers wait less |
 | No heartbeat after a recent append | 974, 887, 991 | 11.9 | 1583, 1436, 1602 | 16.2 | No |
 | Those kept, together | 782, 772, 775 | 8.1 | 1231, 1202, 1229 | 10.7 | |
 

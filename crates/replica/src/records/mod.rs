@@ -41,7 +41,7 @@ const WRITE_REST: Duration = Duration::from_millis(10);
 /// A write of fewer bytes of blocks costs mostly its wake-ups, so the next waits longer. Under heavy
 /// load that would make writes large enough to hold up the log's syncs.
 const LIGHT_WRITE_BYTES: usize = 64 << 10;
-const LIGHT_WRITE_REST: Duration = Duration::from_millis(50);
+const LIGHT_WRITE_REST: Duration = Duration::from_millis(25);
 /// How much is held back for another try while writes fail. Past that, the chain starts again.
 const RETRY_BYTES_MAX: usize = 64 << 20;
 /// How long a snapshot waits for records that cannot be written, and the rest between tries.
