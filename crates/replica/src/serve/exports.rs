@@ -11,7 +11,7 @@ use wire::{Refusal, Span, Stamp};
 use super::{Reply, Services};
 use crate::execute::Exporter;
 
-/// Each export holds a frozen copy of the state, so there are few, and none for long.
+/// Each export holds a copy of the state, so there are few, and none for long.
 const EXPORTS_MAX: usize = 2;
 const EXPORT_TIME_MAX: Duration = Duration::from_secs(600);
 /// How far ahead an export may be asked for.
