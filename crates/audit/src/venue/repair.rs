@@ -179,13 +179,13 @@ impl Venue {
 
     fn claims_that_differ(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Found {
         let mut found = Found::new();
-        for (owner, claim) in self.unexpired_claims(ledger, height) {
+        for (owner, claim) in self.unexpired_claims(ledger, Height(0)) {
             let lien = stated
                 .liens
                 .get(&claim.lien)
                 .filter(|(whose, it)| (*whose, it.asset) == (owner, claim.asset));
             let held = lien.map_or(Amount::ZERO, |(_, lien)| lien.amount);
-            if claim.amount > held {
+            if claim.amount > held && (claim.expiry > height || lien.is_some()) {
                 let subject = encode(&Subject::Claim { lien: claim.lien });
                 found.insert((owner, claim.asset, subject), (claim.amount, held));
             }

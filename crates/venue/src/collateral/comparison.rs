@@ -75,11 +75,12 @@ impl Venue {
             let place = self.claims.place(id).expect("every lien with an expiry has a place");
             let (account, asset) = (self.accounts[place.account].key, place.asset);
             comparison.in_flight.extend(self.claims.seizures_on(place));
-            if place.expiry <= height {
-                continue;
-            }
             let lien = stated.liens.get(&serial);
             let lien = lien.filter(|it| (it.owner, it.asset) == (account, asset));
+            // A stated lien is live, even if this venue has forgotten the extension that kept it so.
+            if place.expiry <= height && lien.is_none() {
+                continue;
+            }
             let remaining = lien.map_or(Amount::ZERO, |it| it.remaining);
             let lasts = lien.is_some_and(|it| it.expiry >= place.expiry);
             let booked = self.claims.amount(&place);

@@ -22,6 +22,24 @@ fn a_restored_venue_gives_no_credit_for_a_lien_that_was_released() {
 }
 
 #[test]
+fn a_claim_that_a_restored_venue_takes_for_expired_is_cut_to_its_extended_lien() {
+    let mut world = World::new();
+    let lien = world.lock(ANN, 1_000, Span::hours(2)).unwrap();
+    world.relay();
+    let backup = world.clone();
+    world.release(ANN, lien, 400).unwrap();
+    world.at_home(ANN, Action::Extend { lien, life: DAY }).unwrap();
+    world.relay();
+    world.pass(Span::hours(3));
+    world.restore_venue(&backup);
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!((world.claimed(ANN), world.locked(ANN)), (salt(5_600), salt(5_600)));
+    let lost = difference(public(ANN), Subject::Claim { lien }, [1_000, 600], 0);
+    assert_eq!(world.statement().1, [lost]);
+}
+
+#[test]
 fn the_claims_on_a_restored_ledger_lose_its_lost_locks_and_extensions() {
     let mut world = World::new();
     let backup = world.clone();
