@@ -31,7 +31,13 @@ impl TotalsByOwner {
     }
 
     /// The same, and quicker for a caller that keeps a `hint` for each owner and asset.
-    pub fn add_seized_near(&mut self, owner: Key, asset: AssetId, amount: Amount, hint: &mut RowHint) {
+    pub fn add_seized_near(
+        &mut self,
+        owner: Key,
+        asset: AssetId,
+        amount: Amount,
+        hint: &mut RowHint,
+    ) {
         let (seized, _) = self.counts.get_or_default_near((owner, asset), hint);
         seized.0 = seized.0.wrapping_add(amount.0);
     }

@@ -1,4 +1,4 @@
-//! The venue alone, on uneven traffic: how long blocks take, and what a snapshot costs them.
+//! The venue alone, on uneven traffic: how long blocks take, and how long loading it takes.
 //!
 //! `cargo bench -p tidewater-venue -- [SCALE]`. At scale 1 there are 180,000 traders with 2.4
 //! million positions in 64 markets. One trader sends a third of the orders and the rest follow
@@ -316,23 +316,14 @@ impl World {
         *risk
     }
 
-    /// Freezes the venue, and goes on trading while another thread writes it out.
-    fn snapshot(&mut self) {
-        let before = resident_megabytes();
-        let (frozen, freezing) = timed(|| self.venue.clone());
-        let writer = std::thread::spawn(move || (timed(|| borsh::object_length(&frozen)), frozen));
-        self.phase("while frozen", 1, 80, Weather::default());
-        let copied = resident_megabytes() - before;
-        drop(writer.join());
+    /// Writes the whole venue out, and goes on from what is read back.
+    fn reload(&mut self) {
         let (bytes, writing) = timed(|| encode(&self.venue));
         let (restored, reading) = timed(|| {
             let mut venue = decode::<Venue>(&bytes).expect("a sound snapshot");
             venue.reindex().map(|()| venue).expect("a sound snapshot")
         });
-        println!(
-            "snapshot: frozen in {freezing:.2?}, {copied} MB copied; {} MB written in {writing:.2?}, read in {reading:.2?}",
-            bytes.len() >> 20
-        );
+        println!("{} MB written in {writing:.2?}, read in {reading:.2?}", bytes.len() >> 20);
         self.venue = restored;
         println!("first block after a restore: {:.2?}", self.block());
     }
@@ -383,7 +374,7 @@ fn main() {
     let (calm, slide) = (Weather::default(), Weather { drift: -0.00064, extra_drift: 0.0 });
     world.phase("steady", 20, 40, calm);
     world.phase("fivefold", 5, 200, calm);
-    world.snapshot();
+    world.reload();
     world.stale_link = true;
     world.phase("a stale link", 5, 40, calm);
     world.stale_link = false;

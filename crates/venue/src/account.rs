@@ -105,6 +105,17 @@ impl Account {
         &self.quotes
     }
 
+    #[inline]
+    fn warm_lists(&self) {
+        self.holdings.warm();
+        self.positions.warm();
+        self.quotes.warm();
+    }
+
+    pub fn warm_quote(&self, market: MarketId) {
+        self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
+    }
+
     /// Whether it has positions or orders.
     pub fn is_engaged(&self) -> bool {
         !self.positions.is_empty() || self.open_orders > 0
@@ -275,24 +286,26 @@ impl Accounts {
         self.ids.warm(key);
     }
 
+    #[inline]
+    pub fn warm_row(&self, id: AccountId) {
+        self.list.warm(id.0);
+    }
+
+    /// The step after [`warm_row`](Self::warm_row).
+    pub fn warm_lists(&self, ids: &[AccountId]) {
+        ids.iter().for_each(|id| self[*id].warm_lists());
+    }
+
     pub fn warm(&self, ids: &[AccountId]) {
-        self.warm_with_stakes_if(ids, |_| true);
+        ids.iter().for_each(|id| self.warm_row(*id));
+        self.warm_lists(ids);
     }
 
     /// Warms what judging some accounts will read, which is less for those judged at these prices.
     pub fn warm_standings(&self, ids: &[AccountId], listings: &Listings) {
-        self.warm_with_stakes_if(ids, |account| account.memo.0 != listings.epoch);
-    }
-
-    fn warm_with_stakes_if(&self, ids: &[AccountId], wanted: impl Fn(&Account) -> bool) {
-        ids.iter().for_each(|id| self.list.warm(id.0));
-        for account in ids.iter().map(|id| &self[*id]) {
-            account.holdings.warm();
-            if wanted(account) {
-                account.positions.warm();
-                account.quotes.warm();
-            }
-        }
+        ids.iter().for_each(|id| self.warm_row(*id));
+        let accounts = ids.iter().map(|id| &self[*id]);
+        accounts.filter(|account| account.memo.0 != listings.epoch).for_each(Account::warm_lists);
     }
 
     pub fn open(&mut self, key: Key) -> AccountId {

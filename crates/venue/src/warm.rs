@@ -4,16 +4,19 @@
 //! order needs the one before, but the same step of many orders can be waited for together. So work
 //! is taken a batch at a time, and each pointer is followed for the whole batch before the next.
 
+use smallvec::SmallVec;
 pub(crate) use table::prefetch;
-use wire::{Action, Command, Instruction, LedgerId, Message, OrderKind};
+use wire::{Action, Command, Instruction, LedgerId, Message, OrderKind, Price, Size};
 
 use crate::Venue;
-use crate::account::AccountId;
 use crate::listings::is_within;
 use crate::trading::orders::{Slot, limit_of};
 
 /// How many commands, messages or accounts to warm at a time.
 pub(crate) const WARM_BATCH: usize = 32;
+
+/// What is found for one batch. It seldom needs the heap.
+type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;
 
 impl Venue {
     /// Warms the senders of `commands`, the orders that they name, and the makers that they meet.
@@ -28,23 +31,47 @@ impl Venue {
             self.accounts.warm_key(key);
             prefetch(instructions.as_slice());
         }
-        let (mut accounts, mut named, mut slots) = (vec![], vec![], vec![]);
+        let (mut judged, mut named, mut makers) = (Batch::new(), Batch::new(), Batch::new());
         for (key, instructions) in trades {
             let Some(id) = self.accounts.guess(key) else { continue };
-            accounts.push(id);
+            self.accounts.warm_row(id);
+            if instructions.iter().any(|it| !matches!(it, Instruction::Cancel { .. })) {
+                judged.push(id);
+            }
             for instruction in instructions {
                 named.extend(instruction.order().map(|order| (id, order)));
-                slots.extend(self.first_maker(instruction));
+                makers.extend(self.first_maker(instruction));
             }
         }
         named.iter().for_each(|(id, order)| self.orders.warm_name(*id, *order));
-        slots.iter().for_each(|slot| self.orders.warm(*slot));
-        let makers = slots.len();
-        slots.extend(named.iter().filter_map(|(id, order)| self.orders.guess(*id, *order)));
-        slots[makers..].iter().for_each(|slot| self.orders.warm(*slot));
-        accounts.extend(slots[..makers].iter().map(|slot| self.orders[*slot].account));
-        self.accounts.warm(&accounts);
-        slots.iter().for_each(|slot| self.orders.warm_removal(*slot));
+        makers.iter().for_each(|slot| self.orders.warm(*slot));
+        let named: Batch<_> =
+            named.iter().filter_map(|(id, it)| self.orders.guess(*id, *it)).collect();
+        named.iter().for_each(|slot| self.orders.warm(*slot));
+        for owner in makers.iter().map(|slot| self.orders[*slot].account) {
+            self.accounts.warm_row(owner);
+            judged.push(owner);
+        }
+        self.accounts.warm_lists(&judged);
+        for slot in makers.iter().chain(&named) {
+            let order = &self.orders[*slot];
+            self.orders.warm_removal(order);
+            self.accounts[order.account].warm_quote(order.terms.market);
+        }
+    }
+
+    /// Warms a maker's owner, all at once. If `wanted` would use the order up, it also starts on the
+    /// next order, and returns that.
+    pub(crate) fn warm_maker(&self, slot: Slot, price: Price, wanted: Size) -> Option<Slot> {
+        let order = &self.orders[slot];
+        self.accounts.warm_standings(&[order.account], &self.listings);
+        if wanted < order.terms.size {
+            return None;
+        }
+        self.orders.warm_removal(order);
+        let (_, next) = self.listings[order.terms.market].book.after(&self.orders, slot, price)?;
+        self.orders.warm(next);
+        Some(next)
     }
 
     fn first_maker(&self, instruction: &Instruction) -> Option<Slot> {
@@ -70,8 +97,7 @@ impl Venue {
                 _ => {}
             }
         }
-        let mut owners = Vec::with_capacity(messages.len());
-        let mut expiries = Vec::with_capacity(messages.len());
+        let (mut owners, mut expiries) = (Batch::new(), Batch::new());
         for (source, message) in messages {
             match *message {
                 Message::Locked { ref owner, expiry, .. } => {
@@ -92,11 +118,5 @@ impl Venue {
         self.claims.warm_expiries(&expiries);
         self.accounts.warm_standings(&owners, &self.listings);
         self.claims.warm(&owners);
-    }
-
-    /// Warms some accounts, and their claims.
-    pub(crate) fn warm_owners(&self, ids: &[AccountId]) {
-        self.accounts.warm(ids);
-        self.claims.warm(ids);
     }
 }

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, LinkState, Reading, TotalsByOwner};
 use table::RowHint;
 use wire::{
-    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Seizure, Statement,
-    StatementPage, Totals, Usd,
+    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Seizure,
+    Statement, StatementPage, Totals, Usd,
 };
 
 use crate::Venue;
@@ -77,7 +77,13 @@ impl Repairs {
         }
     }
 
-    pub fn count_seizure(&mut self, ledger: LedgerId, owner: Key, seizure: &Seizure, hint: &mut RowHint) {
+    pub fn count_seizure(
+        &mut self,
+        ledger: LedgerId,
+        owner: Key,
+        seizure: &Seizure,
+        hint: &mut RowHint,
+    ) {
         let books = self.of(ledger);
         if !books.skips_seizures {
             books.totals.add_seized_near(owner, seizure.asset, seizure.amount, hint);

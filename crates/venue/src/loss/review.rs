@@ -148,8 +148,8 @@ impl Venue {
     /// Touches the next of the accounts that were in trouble when prices last moved.
     pub(crate) fn revisit_watched(&mut self, budget: &mut Budget) {
         while self.trouble.due > 0 && budget.step() {
-            if budget.left() % WARM_BATCH == WARM_BATCH - 1 {
-                self.accounts.warm(&self.trouble.watched.ahead());
+            if budget.spent() as usize % WARM_BATCH == 1 {
+                self.accounts.warm(&self.trouble.watched.ahead(budget.left() + 1));
             }
             self.trouble.due -= 1;
             match self.trouble.watched.pop() {

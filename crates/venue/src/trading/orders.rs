@@ -202,7 +202,9 @@ impl Orders {
     pub fn find(&self, account: AccountId, order: OrderRef) -> Option<Slot> {
         let slot = match order {
             OrderRef::Id(id) => self.by_id.get(&id, |slot| self[slot].id),
-            OrderRef::ClientId(id) => self.by_client_id.get(&(account, id), |slot| self[slot].name()),
+            OrderRef::ClientId(id) => {
+                self.by_client_id.get(&(account, id), |slot| self[slot].name())
+            }
         };
         slot.filter(|slot| self[*slot].account == account)
     }
@@ -227,8 +229,7 @@ impl Orders {
     }
 
     /// Warms all else that removing an order changes.
-    pub fn warm_removal(&self, slot: Slot) {
-        let Order { account, id, terms, neighbours, .. } = &self[slot];
+    pub fn warm_removal(&self, Order { account, id, terms, neighbours, .. }: &Order) {
         self.by_id.warm(id);
         terms.client_id.inspect(|id| self.by_client_id.warm(&(*account, *id)));
         neighbours.iter().flat_map(|it| [it.first, it.last]).flatten().for_each(|it| self.warm(it));
@@ -237,7 +238,8 @@ impl Orders {
     /// Keeps an order that is on no list yet.
     pub fn insert(&mut self, order: Order) -> Slot {
         let slot = self.vacant.unwrap_or_else(|| Slot::at(self.cells.push(Cell::default())));
-        let Cell::Vacant { next } = std::mem::replace(&mut self.cells[slot.row()], Cell::Taken(order))
+        let Cell::Vacant { next } =
+            std::mem::replace(&mut self.cells[slot.row()], Cell::Taken(order))
         else {
             unreachable!("the list of vacant cells holds no order")
         };
@@ -299,7 +301,9 @@ impl Index<Slot> for Orders {
 impl IndexMut<Slot> for Orders {
     #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut Order {
-        let Cell::Taken(order) = &mut self.cells[slot.row()] else { unreachable!("the order is gone") };
+        let Cell::Taken(order) = &mut self.cells[slot.row()] else {
+            unreachable!("the order is gone")
+        };
         order
     }
 }
