@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Work;
 
-use crate::account::AccountId;
+use crate::state::account::AccountId;
 use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
 
 /// A kind of background work. They are listed in the order in which a block runs them.

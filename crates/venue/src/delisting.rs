@@ -7,8 +7,8 @@ use wire::{FillKind, MarketId, MarketStatus, OrderChange, Side, Size};
 
 use crate::Venue;
 use crate::budget::Budget;
-use crate::listings::MarketState;
 use crate::math::{magnitude, value_floor};
+use crate::state::listings::MarketState;
 use crate::trading::fills::{Deal, Party};
 
 impl Venue {

@@ -1,15 +1,16 @@
 //! The two ways an account is judged: for a breach, and more strictly for new risk.
 //!
-//! Upholds P2. Both read an account's holdings as staged, so callers [`Venue::restage`] it first.
+//! Upholds P2. Both read an account's holdings as staged. So new risk is checked only on a [`Staged`]
+//! account, and whatever acts on an account goes by its [`Venue::current_standing`].
 
 use wire::{Amount, AssetPrice, Figures, LedgerId, MarketPrice, Priced, Rate, Refusal, Usd};
 
 use crate::Venue;
-use crate::account::{Account, AccountId};
-use crate::collateral::holding::Holding;
-use crate::links::Phase;
 use crate::math::{mul_div_floor, worth_floor};
-use crate::stake::Exposure;
+use crate::state::account::{Account, AccountId};
+use crate::state::holding::Holding;
+use crate::state::links::Phase;
+use crate::state::stake::Exposure;
 
 /// An account as the test for a breach sees it.
 #[derive(Clone, Copy, Default)]
@@ -98,8 +99,21 @@ impl Backing {
     }
 }
 
+/// An account whose tallies have just been brought up to this block's bounds.
+pub(crate) struct Staged {
+    id: AccountId,
+    pub exposure: Exposure,
+}
+
 impl Venue {
-    pub(crate) fn standing(&self, account: &Account) -> Standing {
+    #[inline]
+    pub(crate) fn staged(&mut self, id: AccountId) -> Staged {
+        self.restage(id);
+        Staged { id, exposure: self.accounts[id].exposure(&self.listings) }
+    }
+
+    /// Judges an account for a breach, with its claims in the stages that they were last seen in.
+    pub(crate) fn last_standing(&self, account: &Account) -> Standing {
         let exposure = account.position_exposure(&self.listings);
         let mut standing = Standing {
             exposure,
@@ -153,9 +167,8 @@ impl Venue {
 
     /// Restages the account, and judges it for a breach.
     pub(crate) fn current_standing(&mut self, id: AccountId) -> Standing {
-        self.restage(id);
-        self.accounts[id].exposure(&self.listings);
-        self.standing(&self.accounts[id])
+        self.staged(id);
+        self.last_standing(&self.accounts[id])
     }
 
     /// The equity that liquidation goes by.
@@ -165,6 +178,7 @@ impl Venue {
 
     /// Judges `holdings` and `net_cash`. `engaged` says whether there are positions or orders.
     pub(crate) fn backing(&self, holdings: &[Holding], net_cash: Usd, engaged: bool) -> Backing {
+        debug_assert!(holdings.iter().all(|holding| self.is_staged(holding)));
         let mut backing = Backing { cash: net_cash, ..Backing::default() };
         for holding in holdings {
             let (asset, tally) = (&self.listings[holding.asset], &holding[Phase::Backing]);
@@ -238,10 +252,11 @@ impl Venue {
     /// Refuses unless `account`, with `cash` and `exposure` in place of its own, has initial margin.
     pub(crate) fn check_new_risk(
         &self,
-        account: &Account,
+        account: &Staged,
         cash: Usd,
         exposure: &Exposure,
     ) -> Result<(), Refusal> {
+        let account = &self.accounts[account.id];
         let backing = self.backing(&account.holdings, exposure.net_cash(cash), true);
         match self.cover(account, &backing, exposure.required()) {
             Err(Refusal::MarginShort { .. })

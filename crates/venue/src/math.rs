@@ -125,6 +125,10 @@ pub(crate) fn magnitude(size: Size) -> Size {
     Size(size.0.abs())
 }
 
+pub(crate) fn gap(old: Price, new: Price) -> Price {
+    Price(old.0.abs_diff(new.0))
+}
+
 /// `size`, rounded down to whole lots.
 pub(crate) fn lots_floor(size: Size, lot: Size) -> Size {
     Size(size.0 - size.0 % lot.0)

@@ -7,9 +7,10 @@ use wire::{
 };
 
 use crate::Venue;
-use crate::account::FUND;
-use crate::listings::{AssetState, MarketState};
-use crate::oracle::{Feed, check_price};
+use crate::oracle::check_price;
+use crate::state::account::FUND;
+use crate::state::feed::Feed;
+use crate::state::listings::{AssetState, MarketState};
 
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.

@@ -4,7 +4,7 @@ use ledger::{Context, Reading, Rules};
 use wire::{Query, View};
 
 use crate::Venue;
-use crate::account::AccountId;
+use crate::state::account::AccountId;
 use crate::views::{book_view, list_orders, order_lists};
 
 /// An answer with no more entries than this is made at once, in about a tenth of a millisecond.

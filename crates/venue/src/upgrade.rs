@@ -1,17 +1,17 @@
 //! Converts a state of version 1, at the start of the first block of version 2.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Rules;
 
 use crate::Venue;
-use crate::account::Accounts;
 use crate::collateral::stages::Ageing;
 use crate::collateral::statement::Repairs;
-use crate::links::Links;
-use crate::listings::Listings;
 use crate::loss::fund::Fund;
 use crate::loss::review::Trouble;
 use crate::settlement::Settlement;
+use crate::state::account::Accounts;
+use crate::state::links::Links;
+use crate::state::listings::Listings;
+use crate::state::upgrade::same;
 
 impl Venue {
     pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
@@ -43,9 +43,4 @@ impl Venue {
         venue.upgrade_orders(old);
         venue
     }
-}
-
-/// Today's form of a part whose encoding has not changed.
-pub(crate) fn same<T: BorshDeserialize>(old: &impl BorshSerialize) -> T {
-    wire::decode(&wire::encode(old)).expect("both versions encode it alike")
 }

@@ -5,29 +5,29 @@ use std::{io, thread};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules};
 use wire::{
-    Action, CashReason, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
-    Query, Refusal, Span, Stamp, Usd, VenueTerms, View,
+    Action, Command, Deployment, Done, Key, LedgerId, Message, Outcome, Pause, Query, Refusal,
+    Span, Stamp, VenueTerms, View,
 };
 
-use crate::account::{AccountId, Accounts};
 use crate::budget::{Allowance, Task};
 use crate::collateral::calls::Calls;
-use crate::collateral::claims::Claims;
 use crate::collateral::release::Release;
 use crate::collateral::stages::Ageing;
 use crate::collateral::statement::Repairs;
-use crate::links::Links;
-use crate::listings::Listings;
 use crate::loss::fund::Fund;
 use crate::loss::review::Trouble;
 use crate::loss::sweep::Sweep;
 use crate::loss::watch::Watch;
 use crate::loss::write_down::WriteDowns;
-use crate::oracle::Feed;
 use crate::settlement::Settlement;
+use crate::state::WARM_BATCH;
+use crate::state::account::{AccountId, Accounts};
+use crate::state::claims::Claims;
+use crate::state::feed::Feed;
+use crate::state::links::Links;
+use crate::state::listings::Listings;
+use crate::state::orders::Orders;
 use crate::trading::Timers;
-use crate::trading::orders::Orders;
-use crate::warm::WARM_BATCH;
 
 /// Room is made for this many events for each step of a block, so that they are seldom moved.
 const EVENTS_PER_STEP: usize = 4;
@@ -153,7 +153,6 @@ impl Rules for Venue {
         self.run_task(Task::Switches, |venue, budget| venue.fire_switches(context, budget));
         self.run_task(Task::Bankruptcies, |venue, budget| {
             venue.sweep_bankrupt(context, budget);
-            venue.reckon();
             venue.write_down(context, budget);
         });
         self.pause_if_unfinished(context);
@@ -323,18 +322,5 @@ impl Venue {
             | Action::Extend { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
-    }
-
-    /// Changes an account's cash other than by a fill. The caller touches the account.
-    pub(crate) fn move_cash(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        change: Usd,
-        reason: CashReason,
-    ) {
-        let account = &mut self.accounts[id];
-        account.cash += change;
-        context.emit(Event::Cash { account: account.key, reason, change, cash: account.cash });
     }
 }

@@ -7,7 +7,7 @@ use ledger::{Context, Listed, Reading, Rules};
 use wire::{Command, Deployment, Event, LedgerId, Message, Outcome, Query, Refusal, Version, View};
 
 use crate::Venue;
-use crate::upgrade::same;
+use crate::state::upgrade::same;
 
 /// The venue as replicas run it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -7,13 +7,13 @@ use wire::{
 };
 
 use crate::Venue;
-use crate::account::{Account, AccountId};
-use crate::collateral::holding::Holding;
-use crate::listings::{AssetState, MarketState};
 use crate::math::mul_div_floor;
-use crate::stake::Position;
-use crate::trading::book::Book;
-use crate::trading::orders::{Chain, List, Order};
+use crate::state::account::{Account, AccountId};
+use crate::state::book::Book;
+use crate::state::holding::Holding;
+use crate::state::listings::{AssetState, MarketState};
+use crate::state::orders::{Chain, List, Order};
+use crate::state::stake::Position;
 
 /// How far ahead the risk view counts expiries.
 const HORIZONS: [Span; 5] =
@@ -58,7 +58,7 @@ impl Venue {
         let mut account: Account = self.accounts[id].clone();
         self.restage_holdings(id, &mut account.holdings);
         let exposure = account.exposure(&self.listings);
-        let standing = self.standing(&account);
+        let standing = self.last_standing(&account);
         let cash = exposure.net_cash(account.cash);
         let backing = self.backing(&account.holdings, cash, account.is_engaged());
         Margin {

@@ -5,15 +5,13 @@
 //! is taken a batch at a time, and each pointer is followed for the whole batch before the next.
 
 use smallvec::SmallVec;
-pub(crate) use table::prefetch;
+use table::prefetch;
 use wire::{Action, Command, Instruction, LedgerId, Message, OrderKind, Price, Size};
 
 use crate::Venue;
-use crate::listings::is_within;
-use crate::trading::orders::{Slot, limit_of};
-
-/// How many commands, messages or accounts to warm at a time.
-pub(crate) const WARM_BATCH: usize = 32;
+use crate::state::WARM_BATCH;
+use crate::state::listings::is_within;
+use crate::state::orders::{Slot, limit_of};
 
 /// What is found for one batch. It seldom needs the heap.
 type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;

@@ -9,9 +9,9 @@ use wire::{Amount, AssetId, SeizureReason, Usd};
 
 use super::seizure::Plan;
 use crate::Venue;
-use crate::account::AccountId;
 use crate::budget::Budget;
-use crate::collections::Sorted;
+use crate::state::account::AccountId;
+use crate::state::collections::Sorted;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Calls(Sorted<AssetId, Call>);

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use ledger::count_between;
 use wire::{Amount, AssetId, Difference, Height, Key, LedgerId, LienId, Seizure, Subject, Usd};
 
-use super::claims::Place;
 use super::statement::Stated;
 use crate::Venue;
-use crate::listings::AssetState;
+use crate::state::claims::Place;
+use crate::state::listings::AssetState;
 
 /// What applying a statement would do.
 pub(super) struct Comparison {

@@ -8,7 +8,8 @@ use wire::{
     Amount, AssetId, ClaimChange, Event, Height, Key, LedgerId, LienId, Message, ReturnCause,
 };
 
-use super::claims::Place;
+use crate::change::Changing;
+use crate::state::claims::Place;
 use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN, Venue};
 
 impl Venue {
@@ -46,15 +47,24 @@ impl Venue {
         if foreign || mismatched || owner == Key::FUND || known.is_none() && added == Amount::ZERO {
             return;
         }
-        let place = match known {
-            Some(known) => self.extend(known, expiry),
-            None => Place { account: self.accounts.open(owner), asset, expiry, ledger, serial },
-        };
-        self.admit_claim(context, place, added);
+        let account = known.map_or_else(|| self.accounts.open(owner), |known| known.account);
+        self.change(account, |venue, owner| {
+            let place = match known {
+                Some(known) => venue.extend(owner, known, expiry),
+                None => Place { account, asset, expiry, ledger, serial },
+            };
+            venue.admit_claim(context, owner, place, added);
+        });
     }
 
     /// Adds to a claim as much of `added` as can be kept, and drops the rest back to its owner.
-    pub(super) fn admit_claim(&mut self, context: &mut Context, place: Place, added: Amount) {
+    fn admit_claim(
+        &mut self,
+        context: &mut Context,
+        owner: &Changing,
+        place: Place,
+        added: Amount,
+    ) {
         let Place { account: id, asset, .. } = place;
         let (account, lien) = (self.accounts[id].key, place.lien());
         let resets_reserve = added > Amount::ZERO && self.listings.asset(asset).is_ok();
@@ -66,7 +76,7 @@ impl Venue {
         let total = claimed.map_or(Amount::ZERO, |it| it.amount) + amount;
         let claim = self.claim_view(place, total);
         if total > Amount::ZERO || added == Amount::ZERO {
-            self.replace_claim(place, claimed, total);
+            self.replace_claim(owner, place, claimed, total);
             self.ageing.admit(&place);
             context.emit(Event::Claim { account, claim, change: ClaimChange::Locked, amount });
         }
@@ -78,7 +88,6 @@ impl Venue {
             context.emit(Event::LockReturned { account, claim, amount, cause });
             context.send(lien.ledger, Message::Drop { lien, amount });
         }
-        self.touch(id);
     }
 
     /// How much of `added` can be kept, and why any more cannot.
@@ -102,18 +111,18 @@ impl Venue {
     }
 
     /// Moves a lien's claim and seizures to `expiry`, if that is later, and returns their place.
-    fn extend(&mut self, old: Place, expiry: Height) -> Place {
+    fn extend(&mut self, owner: &Changing, old: Place, expiry: Height) -> Place {
         if expiry <= old.expiry {
             return old;
         }
         let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));
         let seizures: Vec<_> = self.claims.seizures_on(old).collect();
         let reserve = self.free_reserve(old.account, old.asset);
-        seizures.iter().for_each(|seizure| _ = self.take_seizure(old.ledger, seizure.id));
-        self.set_claim(old, Amount::ZERO);
-        self.set_claim(new, amount);
+        seizures.iter().for_each(|seizure| _ = self.take_seizure(owner, old, seizure.id));
+        self.replace_claim(owner, old, self.claims.get(&old), Amount::ZERO);
+        self.replace_claim(owner, new, None, amount);
         self.claims.remember(new);
-        seizures.iter().for_each(|seizure| self.add_seizure(new, *seizure));
+        seizures.iter().for_each(|seizure| self.add_seizure(owner, new, *seizure));
         self.set_reserve(new.account, new.asset, reserve);
         self.ageing.admit(&new);
         new

@@ -4,15 +4,28 @@ use ledger::Context;
 use planted::Bug;
 use wire::{
     Amount, AssetId, CashReason, Done, Event, Key, Message, Outcome, Payout, PayoutId, Rate,
-    Refusal, Usd,
+    Refusal, Span, Usd,
 };
 
 use super::release::check_backlog;
-use crate::account::{AccountId, FUND};
+use crate::change::Changing;
+use crate::loss::fund::Reckoned;
 use crate::math::amount_floor;
+use crate::state::account::{AccountId, FUND};
 use crate::{CLAIM_VALUE_MIN, Venue};
 
 impl Venue {
+    pub(crate) fn refill_outflows(&mut self, context: &mut Context, elapsed: Span) {
+        for asset in &mut self.listings.assets {
+            if let Some(price) = asset.feed.known_price()
+                && asset.outflow.refill(self.now, elapsed, asset.pool, price)
+            {
+                let (asset, size) = (asset.terms.id, asset.outflow.size);
+                context.emit(Event::OutflowLimit { asset, size });
+            }
+        }
+    }
+
     pub(crate) fn pay_out(
         &mut self,
         context: &mut Context,
@@ -24,7 +37,7 @@ impl Venue {
         if !(Rate::ZERO..=Rate::ONE).contains(&cut_max) {
             return Err(Refusal::out_of_range("largest cut"));
         }
-        self.check_payable(context, asset, value)?;
+        let fund = self.check_payable(context, asset, value)?;
         let no_cash = Refusal::CashShort { needed: value, available: Usd::ZERO };
         let id = self.accounts.find(owner).filter(|id| *id != FUND).ok_or(no_cash)?;
         self.check_withdrawal(id, value)?;
@@ -34,11 +47,11 @@ impl Venue {
                 "a payout must be at least ${CLAIM_VALUE_MIN}, or all of the account's cash"
             ),
         )?;
-        let cut = self.fund.reckoning.cut_ceil();
+        let cut = fund.cut_ceil();
         if cut > cut_max {
             return Err(Refusal::CutTooLarge { cut });
         }
-        let payout = self.plan_payout(*owner, asset, self.fund.reckoning.share_floor(value))?;
+        let payout = self.plan_payout(*owner, asset, fund.share_floor(value))?;
         for position in self.accounts[id].positions().to_vec() {
             self.pay_funding(context, id, position.market);
         }
@@ -59,8 +72,8 @@ impl Venue {
             owed == Usd::ZERO,
             format_args!("the fund must first repay the ${owed} that it wrote down"),
         )?;
-        self.check_payable(context, asset, value)?;
-        let available = self.fund.reckoning.drawable();
+        let fund = self.check_payable(context, asset, value)?;
+        let available = fund.drawable();
         if value > available {
             return Err(Refusal::CashShort { needed: value, available });
         }
@@ -73,7 +86,7 @@ impl Venue {
         context: &Context,
         asset: AssetId,
         value: Usd,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Reckoned, Refusal> {
         let listed = self.listings.asset(asset)?;
         let ledger = listed.terms.ledger;
         if value <= Usd::ZERO {
@@ -81,20 +94,20 @@ impl Venue {
         }
         self.require_running()?;
         listed.feed.require_usable(&listed.terms.name)?;
-        self.reckon();
-        self.require_priced_fund()?;
+        let fund = self.reckon();
+        self.require_priced_fund(&fund)?;
         check_backlog(context, ledger)?;
         if !self.links.bound(ledger).fresh {
             return Err(Refusal::LinkStale { ledger });
         }
-        if self.awaiting_write_off() > self.fund.reckoning.drawable() {
+        if self.awaiting_write_off() > fund.drawable() {
             return Err(Refusal::Backlogged);
         }
         // Nobody is cut by a deficit that is only the worst case.
-        let guessed = self.fund.survey.is_blind() && self.fund.reckoning.deficit() > Usd::ZERO;
+        let guessed = self.fund.survey.is_blind() && fund.deficit() > Usd::ZERO;
         match self.links.first_stale() {
             Some(ledger) if guessed => Err(Refusal::LinkStale { ledger }),
-            _ => Ok(()),
+            _ => Ok(fund),
         }
     }
 
@@ -155,12 +168,13 @@ impl Venue {
         self.counts.last_payout += 1;
         self.fund.booked -= value;
         context.emit(Event::Payout { account: self.accounts[from].key, payout });
-        self.move_cash(context, from, -value, CashReason::Payout { payout: id });
-        if cut > Usd::ZERO {
-            self.move_cash(context, from, -cut, CashReason::PayoutCut { payout: id });
-            self.move_cash(context, FUND, cut, CashReason::PayoutCut { payout: id });
-        }
-        self.touch(from);
+        self.change(from, |venue, from| {
+            venue.move_cash(context, from, -value, CashReason::Payout { payout: id });
+            if cut > Usd::ZERO {
+                venue.move_cash(context, from, -cut, CashReason::PayoutCut { payout: id });
+                venue.move_cash(context, Changing::FUND, cut, CashReason::PayoutCut { payout: id });
+            }
+        });
         self.reckon();
         Done::Payout { payout }
     }

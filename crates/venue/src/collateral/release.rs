@@ -6,12 +6,12 @@ use wire::{
     Amount, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal, SeizureReason, Usd,
 };
 
-use super::claims::Place;
-use super::holding::{Holding, Tally};
-use crate::account::AccountId;
-use crate::links::Phase;
 use crate::math::{amount_ceil, share_ceil};
-use crate::stake::Exposure;
+use crate::state::account::AccountId;
+use crate::state::claims::Place;
+use crate::state::holding::{Holding, Tally};
+use crate::state::links::Phase;
+use crate::state::stake::Exposure;
 use crate::trading::deposits::order_deposit;
 use crate::{CLAIM_VALUE_MIN, Venue};
 
@@ -90,8 +90,9 @@ impl Venue {
 
         self.issue_seizures(context, id, &plan);
         if amount > Amount::ZERO {
-            self.cut_claim(context, place, amount, ClaimChange::Released);
-            self.touch(id);
+            self.change(id, |venue, owner| {
+                venue.cut_claim(context, owner, place, amount, ClaimChange::Released)
+            });
         }
         let seizures = plan.seizures.iter().map(|(_, seizure)| *seizure).collect();
         Ok(Done::Released { lien, amount, seizures })

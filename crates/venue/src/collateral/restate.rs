@@ -72,8 +72,9 @@ impl Venue {
             self.book_difference(context, difference);
         }
         for &(place, amount) in &comparison.cuts {
-            self.cut_claim(context, place, amount, ClaimChange::Lost);
-            self.touch(place.account);
+            self.change(place.account, |venue, owner| {
+                venue.cut_claim(context, owner, place, amount, ClaimChange::Lost)
+            });
         }
         // Liens that are claimed already go first, in case not all fit under a cap.
         let liens = stated.liens.iter().map(|(&serial, lien)| (LienId { ledger, serial }, lien));
@@ -102,8 +103,9 @@ impl Venue {
         let Difference { account, asset, cash, .. } = *difference;
         let id = self.accounts.open(account);
         self.fund.booked += cash;
-        self.move_cash(context, id, cash, CashReason::Restated { asset });
-        self.touch(id);
+        self.change(id, |venue, owner| {
+            venue.move_cash(context, owner, cash, CashReason::Restated { asset })
+        });
     }
 
     /// Claims whatever more the lien holds, or lasts, as if that had just been locked.

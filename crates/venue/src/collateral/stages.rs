@@ -7,14 +7,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{Amount, ClaimChange, Height, LedgerId, LienId, Usd};
 
-use super::calendar::Date;
-use super::claims::Place;
-use super::holding::{Holding, Tally};
 use crate::Venue;
-use crate::account::AccountId;
 use crate::budget::Budget;
-use crate::listings::AssetState;
-use crate::upgrade::same;
+use crate::change::Changing;
+use crate::state::account::AccountId;
+use crate::state::calendar::Date;
+use crate::state::claims::Place;
+use crate::state::holding::{Holding, Tally};
+use crate::state::listings::AssetState;
+use crate::state::upgrade::same;
 
 /// A point in one ledger's liens, ordered by expiry and serial. Those before it have been aged.
 type Cursor = Date;
@@ -83,7 +84,7 @@ impl Venue {
     }
 
     #[inline]
-    fn is_staged(&self, holding: &Holding) -> bool {
+    pub(crate) fn is_staged(&self, holding: &Holding) -> bool {
         holding.is_staged_for(self.upper_for(holding), &self.links)
     }
 
@@ -196,10 +197,12 @@ impl Venue {
         let Some(claimed) = self.claims.get(&place) else { return };
         if place.expiry <= self.links.bound(lien.ledger).proven {
             self.count_write_off(place.account, place.asset, claimed.amount);
-            self.cut_claim(context, place, claimed.amount, ClaimChange::WrittenOff);
-            self.touch(place.account);
+            self.change(place.account, |venue, owner| {
+                venue.cut_claim(context, owner, place, claimed.amount, ClaimChange::WrittenOff);
+            });
         } else if claimed.told != self.links.stage(lien.ledger, place.expiry) {
-            self.cut_claim(context, place, Amount::ZERO, ClaimChange::Stage);
+            let owner = Changing::neutral(place.account);
+            self.cut_claim(context, &owner, place, Amount::ZERO, ClaimChange::Stage);
         }
     }
 }

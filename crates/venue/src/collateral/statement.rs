@@ -14,7 +14,7 @@ use wire::{
 };
 
 use crate::Venue;
-use crate::collections::Sorted;
+use crate::state::collections::Sorted;
 
 /// One for each collateral ledger.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -4,14 +4,14 @@
 //! Each holder has a reserve: room under the cap that is kept so that it can double its claims.
 //! So a flood of locks cannot shut out a rescue.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{Amount, AssetId, CashReason, Event, LedgerId, Rate, Refusal, Usd};
 
 use crate::Venue;
-use crate::account::{AccountId, FUND};
-use crate::listings::AssetState;
+use crate::change::Changing;
 use crate::math::{amount_ceil, amount_floor, clamp_unsigned};
+use crate::state::account::AccountId;
+use crate::state::listings::AssetState;
 
 /// What an asset's cap is worth at its first price, unless operators have set one.
 const DEFAULT_CAP: Usd = Usd::whole(50_000_000);
@@ -21,41 +21,7 @@ const HEADROOM: i128 = 4;
 /// Keeps every sum of an asset's units within 64 bits.
 const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Supply {
-    /// Nothing is admitted until there is one.
-    pub cap: Option<Amount>,
-    /// The sum of the holders' reserves.
-    pub reserved: Amount,
-    /// Units that debtors traded against and the venue never received.
-    lost: Amount,
-    /// Deposits to the fund that found no room.
-    pub deposits_waiting: Amount,
-}
-
-impl Supply {
-    /// Every holder gets its full reserve. The default cap follows in the same block.
-    pub fn upgraded(claimed: Amount) -> Self {
-        Self { reserved: claimed, ..Self::default() }
-    }
-
-    pub(super) fn lose(&mut self, amount: Amount) {
-        self.lost = Amount(self.lost.0.saturating_add(amount.0));
-    }
-}
-
 impl AssetState {
-    fn held(&self) -> i128 {
-        self.claimed.wide() + self.pool.wide() + self.in_flight.wide()
-    }
-
-    /// What is left under the cap, outside the holders' reserves.
-    pub fn room(&self) -> Amount {
-        let Supply { cap, reserved, lost, .. } = self.supply;
-        let used = self.held() + reserved.wide() + lost.wide();
-        Amount(clamp_unsigned(cap.unwrap_or_default().wide() - used))
-    }
-
     fn default_cap(&self) -> Option<Amount> {
         let worth = amount_floor(DEFAULT_CAP, self.feed.known_price()?);
         Some(worth.max(Amount(clamp_unsigned(HEADROOM * self.held()))).min(CAP_MAX))
@@ -122,7 +88,12 @@ impl Venue {
             listed.pool += amount;
             listed.outflow.add_deposit(amount, listed.pool);
             self.fund.booked += value;
-            self.move_cash(context, FUND, value, CashReason::PoolFunded { asset, amount });
+            self.move_cash(
+                context,
+                Changing::FUND,
+                value,
+                CashReason::PoolFunded { asset, amount },
+            );
         }
     }
 

@@ -8,12 +8,12 @@ use wire::{FillKind, MICRO, MarketId, Price, Rate, Size, Span, Usd};
 
 use super::backstop::Closing;
 use crate::Venue;
-use crate::account::AccountId;
 use crate::budget::Budget;
-use crate::listings::{MarketState, is_within};
 use crate::margin::Standing;
 use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, value_floor};
-use crate::stake::Position;
+use crate::state::account::AccountId;
+use crate::state::listings::{MarketState, is_within};
+use crate::state::stake::Position;
 use crate::trading::matching::Taker;
 
 /// A position worth more than this is closed a fifth at a time.

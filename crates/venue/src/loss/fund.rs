@@ -8,17 +8,19 @@
 //!
 //! During a sweep, positions are valued at the anchors.
 
+use std::ops::Deref;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{ASSETS_MAX, Amount, AssetId, LedgerId, MICRO, Priced, Rate, Refusal, Span, Usd};
 
 use crate::Venue;
-use crate::account::{AccountId, FUND};
-use crate::collections::Sorted;
-use crate::listings::AssetState;
 use crate::margin::Standing;
 use crate::math::{mul_div_ceil, mul_div_floor};
-use crate::upgrade::same;
-use crate::warm::WARM_BATCH;
+use crate::state::WARM_BATCH;
+use crate::state::account::{AccountId, BadDebt, FUND};
+use crate::state::collections::Sorted;
+use crate::state::listings::AssetState;
+use crate::state::upgrade::same;
 
 /// Until the operators change it, the fund may put half its value at risk in all markets together.
 const TOTAL_CAP: Rate = Rate(500_000);
@@ -34,16 +36,6 @@ pub(crate) struct Fund {
     pub reckoning: Reckoning,
     /// Deposits of assets that their ledger listed before the venue did.
     unlisted: Sorted<(LedgerId, AssetId), Amount>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BadDebt {
-    /// What is owed beyond all that can be seized.
-    certain: Usd,
-    /// What is owed and can be seized only over stale links.
-    doubtful: Usd,
-    /// What more could not be seized if collateral prices in doubt took their worse values.
-    unpriced: Usd,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -77,20 +69,13 @@ pub(crate) struct Reckoning {
     held: Usd,
 }
 
+/// A reckoning that has just been made. Only this says what may leave the fund or the pools.
+pub(crate) struct Reckoned(Reckoning);
+
 /// How many accounts a round may visit in a block that comes `elapsed` after the last. Going by
 /// time keeps a round's share of the thread the same however many blocks there are.
 pub(crate) fn round_pace(elapsed: Span) -> u64 {
     (elapsed.0 / 4).clamp(64, 2_048)
-}
-
-impl BadDebt {
-    pub fn upgraded(old: &venue_v1::loss::fund::BadDebt) -> Self {
-        Self { certain: old.certain, doubtful: old.doubtful, unpriced: Usd::ZERO }
-    }
-
-    pub fn is_certain(&self) -> bool {
-        self.certain > Usd::ZERO
-    }
 }
 
 impl Default for Fund {
@@ -148,16 +133,6 @@ impl Survey {
 }
 
 impl Reckoning {
-    /// The most that could be drawn from the fund.
-    pub fn drawable(&self) -> Usd {
-        (self.cautious - self.unpriced).max(Usd::ZERO)
-    }
-
-    /// Whether the deficit is the same even if the prices in doubt take their worse values.
-    fn is_priced(&self) -> bool {
-        self.unpriced <= self.cautious.max(Usd::ZERO)
-    }
-
     pub fn deficit(&self) -> Usd {
         (-self.cautious).max(Usd::ZERO)
     }
@@ -168,6 +143,26 @@ impl Reckoning {
             return cash;
         }
         Usd(mul_div_floor(cash.0, self.held.0, (self.held + self.deficit()).0))
+    }
+}
+
+impl Deref for Reckoned {
+    type Target = Reckoning;
+
+    fn deref(&self) -> &Reckoning {
+        &self.0
+    }
+}
+
+impl Reckoned {
+    /// The most that could be drawn from the fund.
+    pub fn drawable(&self) -> Usd {
+        (self.cautious - self.unpriced).max(Usd::ZERO)
+    }
+
+    /// Whether the deficit is the same even if the prices in doubt take their worse values.
+    fn is_priced(&self) -> bool {
+        self.unpriced <= self.cautious.max(Usd::ZERO)
     }
 
     /// The share of a payout that would be cut.
@@ -232,7 +227,7 @@ impl Venue {
         if account.bad_debt.doubtful + account.bad_debt.unpriced > Usd::ZERO
             || account.holdings.iter().any(|it| is_unsure(&self.listings[it.asset]))
         {
-            let standing = self.standing(account);
+            let standing = self.last_standing(account);
             self.count_bad_debt(id, &standing);
         }
     }
@@ -250,8 +245,8 @@ impl Venue {
     }
 
     /// Refuses a payout while a price in doubt could yet cause a deficit, and names such a price.
-    pub(crate) fn require_priced_fund(&self) -> Result<(), Refusal> {
-        if self.fund.reckoning.is_priced() {
+    pub(crate) fn require_priced_fund(&self, fund: &Reckoned) -> Result<(), Refusal> {
+        if fund.is_priced() {
             return Ok(());
         }
         let at_risk =
@@ -264,18 +259,19 @@ impl Venue {
     }
 
     pub(crate) fn fund_balance(&self) -> Usd {
-        self.standing(&self.accounts[FUND]).balance
+        self.last_standing(&self.accounts[FUND]).balance
     }
 
     /// Works out the fund's value and the deficit from the running totals.
-    pub(crate) fn reckon(&mut self) {
+    pub(crate) fn reckon(&mut self) -> Reckoned {
         self.aim_survey();
         self.accounts[FUND].exposure(&self.listings);
         self.fund.reckoning = self.reckoning();
+        Reckoned(self.fund.reckoning.clone())
     }
 
     pub(super) fn reckoning(&self) -> Reckoning {
-        let own = self.standing(&self.accounts[FUND]);
+        let own = self.last_standing(&self.accounts[FUND]);
         let balance = own.balance - self.gain_from_anchors(&self.accounts[FUND]);
         let ([mut held, mut stale], mut unpriced) = ([Usd::ZERO; 2], own.unpriced);
         let [mut stale_claims, mut claims_at_risk] = [Usd::ZERO; 2];

@@ -9,14 +9,14 @@ use ledger::Context;
 use wire::{Amount, ClaimChange, MICRO, MarketId, Size, Usd};
 
 use crate::Venue;
-use crate::account::AccountId;
 use crate::budget::Budget;
-use crate::collateral::claims::Place;
-use crate::collateral::holding::Holding;
-use crate::links::Phase;
 use crate::margin::Standing;
 use crate::math::{magnitude, mul_div_ceil, mul_div_floor};
-use crate::stake::Position;
+use crate::state::account::AccountId;
+use crate::state::claims::Place;
+use crate::state::holding::Holding;
+use crate::state::links::Phase;
+use crate::state::stake::Position;
 
 /// One close frees at least the margin to free divided by this. Each close's fee widens the gap
 /// again, and without a floor the closes would shrink without end.
@@ -150,11 +150,12 @@ impl Venue {
             .take(budget.left())
             .collect();
         budget.spend(lapsed.len());
-        for (place, amount) in &lapsed {
-            self.cut_claim(context, *place, *amount, ClaimChange::Lapsed);
-        }
         if !lapsed.is_empty() {
-            self.touch(id);
+            self.change(id, |venue, owner| {
+                for (place, amount) in lapsed {
+                    venue.cut_claim(context, owner, place, amount, ClaimChange::Lapsed);
+                }
+            });
         }
     }
 }

@@ -1,15 +1,13 @@
 //! The loss path. `watch` says whom to look at, and `review` finds breaches and bankruptcies. The
 //! `sweep` closes bankrupt accounts, and `liquidation` attends to the rest. Positions go to the book
-//! (`closing`), and then to the `fund` and to opposite `holders` (`backstop`). What the fund cannot
+//! (`closing`), and then to the `fund` and to opposite holders (`backstop`). What the fund cannot
 //! bear ends in a `write_down`.
 
 mod backstop;
 mod closing;
 pub(crate) mod fund;
-pub(crate) mod holders;
 mod lapses;
 pub(crate) mod liquidation;
-pub(crate) mod queue;
 pub(crate) mod review;
 pub(crate) mod sweep;
 pub(crate) mod watch;

@@ -11,14 +11,14 @@ use ledger::Context;
 use wire::{Event, Stamp, Usd};
 
 use super::liquidation::Need;
-use super::queue::Queue;
 use super::watch::Line;
 use crate::Venue;
-use crate::account::{Account, AccountId, FUND};
 use crate::budget::Budget;
 use crate::margin::Standing;
-use crate::upgrade::same;
-use crate::warm::WARM_BATCH;
+use crate::state::WARM_BATCH;
+use crate::state::account::{Account, AccountId, FUND};
+use crate::state::queue::Queue;
+use crate::state::upgrade::same;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
 const ROUNDING_ALLOWANCE: i128 = 8;
@@ -64,7 +64,7 @@ impl Venue {
     pub(crate) fn touch(&mut self, id: AccountId) {
         if id != FUND {
             self.accounts[id].exposure(&self.listings);
-            let standing = self.standing(&self.accounts[id]);
+            let standing = self.last_standing(&self.accounts[id]);
             self.count_bad_debt(id, &standing);
             self.touched.push(id);
         }
@@ -122,7 +122,7 @@ impl Venue {
 
     fn touch_if_past(&mut self, id: AccountId, line: Line) -> bool {
         let account = &self.accounts[id];
-        let standing = self.standing(account);
+        let standing = self.last_standing(account);
         let slack = slack(id, account, &standing, line);
         let past = slack.is_some_and(|slack| slack < Usd::ZERO);
         if past {

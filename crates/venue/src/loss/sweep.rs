@@ -9,16 +9,17 @@ use ledger::Context;
 use wire::{Anchor, Event, FinePrice, MICRO, MarketId, Pause, Rate, Side, Size, Usd};
 
 use super::backstop::Closing;
-use super::holders::Place;
 use super::watch::Line;
 use crate::Venue;
-use crate::account::{Account, AccountId, FUND};
 use crate::budget::{Budget, VISITS_PER_STEP};
-use crate::collections::Sorted;
-use crate::listings::MarketState;
+use crate::math::gap;
 use crate::math::{FINE_UNIT, fine, fine_value_floor, magnitude, mul_div_floor, value_floor};
-use crate::oracle::{Feed, gap};
-use crate::stake::Position;
+use crate::state::account::{Account, AccountId, FUND};
+use crate::state::collections::Sorted;
+use crate::state::feed::Feed;
+use crate::state::holders::Place;
+use crate::state::listings::MarketState;
+use crate::state::stake::Position;
 
 /// The whole way from the anchors to the marks. It is fine enough to order accounts by micro-dollars.
 const WHOLE_WAY: i128 = 10_i128.pow(30);

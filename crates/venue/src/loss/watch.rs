@@ -12,10 +12,10 @@ use std::ops::Range;
 
 use wire::{MarketId, Price, Rate, Usd};
 
-use super::holders::Holders;
-use crate::account::AccountId;
-use crate::listings::Listings;
 use crate::math::{clamp_unsigned, mul_div_floor};
+use crate::state::account::AccountId;
+use crate::state::holders::Holders;
+use crate::state::listings::Listings;
 
 /// The odometer's reading for a move of 100%, which is more than any account can be sure to stand.
 const WHOLE: u64 = 1_000_000_000;

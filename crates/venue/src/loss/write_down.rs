@@ -6,11 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
 
+use super::fund::Reckoned;
 use crate::Venue;
-use crate::account::{AccountId, FUND};
 use crate::budget::{Budget, VISITS_PER_STEP};
-use crate::collections::Sorted;
+use crate::change::Changing;
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
+use crate::state::account::{AccountId, FUND};
+use crate::state::collections::Sorted;
 
 /// A loss within this share of the pools is left to the cut on payouts, as it is not worth a pause.
 const TOLERATED: Rate = Rate(10_000);
@@ -81,21 +83,21 @@ impl WriteDowns {
     }
 }
 
-impl Venue {
-    /// The fund's loss, if it is large enough to write down.
-    fn loss_to_write_down(&self) -> Option<Usd> {
-        let reckoning = &self.fund.reckoning;
-        let tolerated = share_floor(reckoning.pooled, TOLERATED) + ROUNDING_ALLOWANCE;
-        Some(-reckoning.value).filter(|loss| *loss > tolerated)
-    }
+/// The fund's loss, if it is large enough to write down.
+fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
+    let tolerated = share_floor(fund.pooled, TOLERATED) + ROUNDING_ALLOWANCE;
+    Some(-fund.value).filter(|loss| *loss > tolerated)
+}
 
-    /// Starts or continues a write-down. The fund must have been reckoned since the sweep.
+impl Venue {
+    /// Starts or continues a write-down.
     pub(crate) fn write_down(&mut self, context: &mut Context, budget: &mut Budget) {
+        let fund = &self.reckon();
         if context.held || self.sweep.is_unfinished() {
             return;
         }
         if self.pause.is_none()
-            && self.loss_to_write_down().is_some()
+            && loss_to_write_down(fund).is_some()
             && !self.links.in_grace()
             && self.since(self.write_downs.began) >= SPACING
         {
@@ -108,7 +110,7 @@ impl Venue {
         while let Some(round) = self.write_downs.round
             && budget.step()
         {
-            self.write_downs.round = self.continue_write_down(context, round, budget);
+            self.write_downs.round = self.continue_write_down(context, fund, round, budget);
         }
         self.balance_with_fund(context, before, CashReason::WriteDown);
     }
@@ -117,12 +119,13 @@ impl Venue {
     fn continue_write_down(
         &mut self,
         context: &mut Context,
+        fund: &Reckoned,
         mut round: Round,
         budget: &mut Budget,
     ) -> Option<Round> {
         let end = self.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
         for id in (round.next.0..end).map(AccountId) {
-            let gain = self.standing(&self.accounts[id]).balance.max(Usd::ZERO);
+            let gain = self.last_standing(&self.accounts[id]).balance.max(Usd::ZERO);
             match round.loss {
                 None => round.gains += gain,
                 Some(loss) if gain > Usd::ZERO => {
@@ -138,7 +141,7 @@ impl Venue {
         }
         let Round { gains, loss: None, .. } = round else { return None };
         // A deposit may have arrived during the first round.
-        let loss = self.loss_to_write_down().filter(|_| gains > Usd::ZERO)?;
+        let loss = loss_to_write_down(fund).filter(|_| gains > Usd::ZERO)?;
         context.emit(Event::WriteDown { loss, gains });
         Some(Round { next: AccountId(1), gains, loss: Some(loss) })
     }
@@ -146,9 +149,8 @@ impl Venue {
     /// Starts or continues a repayment. It ends early if the fund can no longer spare it.
     pub(crate) fn repay(&mut self, context: &mut Context, budget: &mut Budget) {
         let Some(repayment) = self.write_downs.repayment.take() else { return };
-        self.reckon();
         let before = self.write_downs.total;
-        let spare = self.fund.reckoning.drawable() - self.awaiting_write_off();
+        let spare = self.reckon().drawable() - self.awaiting_write_off();
         let (mut next, value, owed) = match repayment {
             Repayment::Paying { next, value, owed } => (next, value, owed),
             Repayment::Due if spare <= Usd::ZERO => return,
@@ -181,15 +183,14 @@ impl Venue {
     ) {
         if change != Usd::ZERO {
             self.write_downs.add(id, change);
-            self.move_cash(context, id, -change, reason);
-            self.touch(id);
+            self.change(id, |venue, owner| venue.move_cash(context, owner, -change, reason));
         }
     }
 
     /// Moves to the fund what accounts have given since the total was `before`, or the reverse.
     fn balance_with_fund(&mut self, context: &mut Context, before: Usd, reason: CashReason) {
         if self.write_downs.total != before {
-            self.move_cash(context, FUND, self.write_downs.total - before, reason);
+            self.move_cash(context, Changing::FUND, self.write_downs.total - before, reason);
             self.review_touched(context);
             self.reckon();
         }

@@ -2,7 +2,7 @@
 
 use wire::{Agent, Done, Key, Outcome, Refusal, Span};
 
-use crate::account::AccountId;
+use crate::state::account::AccountId;
 use crate::{AGENT_LIFE_MAX, AGENTS_MAX, Venue};
 
 pub(super) fn no_account() -> Refusal {

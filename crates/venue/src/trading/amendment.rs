@@ -6,10 +6,10 @@ use wire::{NewOrder, OrderChange, OrderKind, OrderRef, Price, Refusal, Size, Tri
 use super::entry::{Answer, placed};
 use super::form::{check_limit, check_size, trigger_mark};
 use super::matching::{Taken, change_for};
-use super::orders::{Slot, Ticket, limit_of};
 use crate::Venue;
-use crate::account::AccountId;
 use crate::oracle::check_price;
+use crate::state::account::AccountId;
+use crate::state::orders::{Slot, Ticket, limit_of};
 
 /// What is to change. `total` counts what has filled.
 #[derive(Clone, Copy)]

@@ -4,9 +4,9 @@
 use ledger::Context;
 use wire::{OrderChange, Refusal, Usd};
 
-use crate::account::AccountId;
 use crate::budget::Budget;
 use crate::margin::Standing;
+use crate::state::account::AccountId;
 use crate::{ACCOUNT_ORDERS_MAX, VENUE_ORDERS_MAX, Venue};
 
 /// For each order or agent. Filling the venue with orders then takes $1.5 million.

@@ -9,12 +9,12 @@ use ledger::Context;
 use wire::{FillKind, MICRO, MarketId, NewOrder, OrderChange, Price, Refusal, Side, Size};
 
 use super::matching::Taker;
-use super::orders::Slot;
-use crate::account::FUND;
 use crate::budget::Budget;
 use crate::funding::IMPACT_NOTIONAL;
-use crate::listings::is_within;
 use crate::math::mul_div_ceil;
+use crate::state::account::FUND;
+use crate::state::listings::is_within;
+use crate::state::orders::Slot;
 use crate::{MAKERS_MAX, Venue};
 
 impl Venue {

@@ -9,12 +9,13 @@ use wire::{
 use super::amendment::Changes;
 use super::form::{check_form, trigger_mark};
 use super::matching::{Taken, Taker, change_for};
-use super::orders::{Slot, Ticket, limit_of};
-use crate::account::AccountId;
 use crate::budget::Budget;
-use crate::listings::is_within;
+use crate::margin::Staged;
 use crate::math::{share_ceil, value_ceil, value_floor};
-use crate::stake::Exposure;
+use crate::state::account::AccountId;
+use crate::state::listings::is_within;
+use crate::state::orders::{Slot, Ticket, limit_of};
+use crate::state::stake::Exposure;
 use crate::{MAKERS_ASSURED, Venue};
 
 /// The most that may rest at one price, or on one side for one account.
@@ -191,8 +192,7 @@ impl Venue {
         limit: Price,
         replaced: Option<Slot>,
     ) -> Result<(), Refusal> {
-        self.restage(id);
-        let exposure = self.accounts[id].exposure(&self.listings);
+        let staged @ Staged { exposure, .. } = self.staged(id);
         let (account, market, side) =
             (&self.accounts[id], &self.listings[order.market], order.side);
         let mut quote = account.quote(order.market);
@@ -214,7 +214,7 @@ impl Venue {
             return Err(Refusal::MarketReduceOnly);
         }
         let reserved = exposure.reserved + account.extra_reserve(&quote, &self.listings);
-        self.check_new_risk(account, account.cash, &Exposure { reserved, ..exposure })
+        self.check_new_risk(&staged, account.cash, &Exposure { reserved, ..exposure })
     }
 
     /// Fills what it can and rests what it may. Returns the order as it then is on the book.

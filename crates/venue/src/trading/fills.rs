@@ -8,7 +8,8 @@ use wire::{
 };
 
 use crate::Venue;
-use crate::account::{AccountId, FUND};
+use crate::change::Changing;
+use crate::state::account::{AccountId, FUND};
 
 /// How many trades a market remembers.
 const TRADES_KEPT: usize = 64;
@@ -64,7 +65,7 @@ impl Venue {
         let id = Some(TradeId(self.orders.trades));
         context.emit(Event::Trade { id, market, side, price, size, kind });
         for (party, side) in deal.legs() {
-            self.fill(context, deal, party, side);
+            self.change(party.id, |venue, owner| venue.fill(context, owner, deal, party, side));
         }
         let trades = Arc::make_mut(&mut self.listings[market].trades);
         if trades.len() == TRADES_KEPT {
@@ -73,11 +74,18 @@ impl Venue {
         trades.push_back(Trade { id, stamp: self.now, side, price, size, kind });
     }
 
-    fn fill(&mut self, context: &mut Context, deal: &Deal, party: &Party, side: Side) {
+    fn fill(
+        &mut self,
+        context: &mut Context,
+        owner: &Changing,
+        deal: &Deal,
+        party: &Party,
+        side: Side,
+    ) {
         let (size, notional) = (side.signed(deal.size), deal.cost(side));
         self.accounts[FUND].cash += party.fee;
         let market = &mut self.listings[deal.market];
-        let account = &mut self.accounts[party.id];
+        let account = &mut self.accounts[owner.id()];
         let before = account.position(deal.market);
         let mut after = before;
         after.funded_to = market.funding.index;
@@ -107,6 +115,5 @@ impl Venue {
             cash: account.cash,
         };
         context.emit(Event::Fill { account: account.key, fill });
-        self.touch(party.id);
     }
 }

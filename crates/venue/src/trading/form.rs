@@ -2,9 +2,9 @@
 
 use wire::{MarketStatus, NewOrder, OrderKind, Price, Rate, Refusal, Side, Size, Trigger};
 
-use super::orders::limit_of;
-use crate::listings::MarketState;
 use crate::oracle::check_price;
+use crate::state::listings::MarketState;
+use crate::state::orders::limit_of;
 
 pub(super) fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), Refusal> {
     if market.status == MarketStatus::Delisted {

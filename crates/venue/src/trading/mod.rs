@@ -1,26 +1,23 @@
-//! Orders: `entry` admits them, `matching` meets them with the `book`, and `fills` settles trades.
-//! `triggers` does the same for those that wait in `stops`, and `voiding` cancels many at once.
+//! Orders: `entry` admits them, `matching` meets them with the book, and `fills` settles trades.
+//! `triggers` does the same for those that are held as stops, and `voiding` cancels many at once.
 
 pub(crate) mod agents;
 mod amendment;
-pub(crate) mod book;
 pub(crate) mod deposits;
 mod depth;
 pub(crate) mod entry;
 pub(crate) mod fills;
 mod form;
 pub(crate) mod matching;
-pub(crate) mod orders;
 pub(crate) mod resting;
-mod stops;
 pub(crate) mod switches;
 mod triggers;
-pub(crate) mod upgrade;
+mod upgrade;
 pub(crate) mod voiding;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::loss::queue::Queue;
+use crate::state::queue::Queue;
 
 /// What is left to do about orders without a command.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -4,10 +4,10 @@
 use ledger::Context;
 use wire::{Event, Level, NewOrder, OpenOrder, OrderChange, Size};
 
-use super::orders::{List, Order, Slot, Ticket};
-use super::stops::Due;
 use crate::Venue;
-use crate::account::AccountId;
+use crate::state::account::AccountId;
+use crate::state::orders::{List, Order, Slot, Ticket};
+use crate::state::stops::Due;
 
 impl Venue {
     /// Puts an order on the book, or holds it if it has a trigger. The caller announces it.

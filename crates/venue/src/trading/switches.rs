@@ -5,9 +5,9 @@ use ledger::Context;
 use wire::{Done, OrderChange, Outcome, Refusal, Span, Stamp};
 
 use super::agents::no_account;
-use crate::account::AccountId;
 use crate::budget::Budget;
-use crate::collections::Sorted;
+use crate::state::account::AccountId;
+use crate::state::collections::Sorted;
 use crate::{SWITCH_DELAY_MAX, SWITCH_DELAY_MIN, Venue};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

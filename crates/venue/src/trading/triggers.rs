@@ -5,11 +5,11 @@ use ledger::Context;
 use wire::{MarketId, NewOrder, OrderChange, OrderKind, Refusal, Size, Span, Stamp, Trigger};
 
 use super::matching::change_for;
-use super::orders::{Slot, Ticket};
-use super::stops::Due;
-use crate::account::AccountId;
 use crate::budget::Budget;
-use crate::listings::MarketState;
+use crate::state::account::AccountId;
+use crate::state::listings::MarketState;
+use crate::state::orders::{Slot, Ticket};
+use crate::state::stops::Due;
 use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
 
 /// How soon a fired order is tried again. Marks move no more often by default.

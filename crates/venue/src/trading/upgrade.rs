@@ -1,16 +1,11 @@
 //! Carries the open orders and switches of version 1 over, in their places in every queue.
 
 use venue_v1::trading::orders::Cell;
-use wire::{Size, Trade};
+use wire::Size;
 
-use super::orders::{Order, Ticket};
-use crate::account::AccountId;
+use crate::state::account::AccountId;
+use crate::state::orders::{Order, Ticket};
 use crate::{SWITCH_DELAY_MAX, Venue};
-
-pub(crate) fn upgraded_trade(old: &venue_v1::trading::fills::Trade) -> Trade {
-    let venue_v1::trading::fills::Trade { stamp, side, price, size, kind } = *old;
-    Trade { id: None, stamp, side, price, size, kind }
-}
 
 impl Venue {
     /// `self` has its accounts and markets, with no orders. Version 1 did not record what an order

@@ -6,10 +6,10 @@
 use ledger::Context;
 use wire::{Event, MarketId, OrderChange, OrderRef};
 
-use super::orders::Slot;
 use crate::Venue;
-use crate::account::AccountId;
 use crate::budget::Budget;
+use crate::state::account::AccountId;
+use crate::state::orders::Slot;
 
 /// How many orders an account has removed in one turn. Its pages are warm after the first.
 const REMOVALS_PER_TURN: u32 = 16;

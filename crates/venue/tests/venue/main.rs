@@ -10,6 +10,7 @@ mod faults;
 mod funding;
 mod histories;
 mod lapses;
+mod layout;
 mod liens;
 mod losses;
 mod matcher;

@@ -10,10 +10,10 @@ use roaring::RoaringBitmap;
 use triomphe::Arc;
 use wire::{MICRO, Side, Size};
 
-use crate::account::AccountId;
-use crate::collections::Sorted;
+use super::account::AccountId;
+use super::collections::Sorted;
+use super::stake::Position;
 use crate::math::{clamp_unsigned, mul_div_floor};
-use crate::stake::Position;
 
 /// Entry prices are ranked to this many bits, about 0.1%, so that most fills move nobody.
 const RANK_BITS: u32 = 10;

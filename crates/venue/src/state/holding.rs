@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use table::RowHint;
 use wire::{Amount, AssetId, Height, Seizure, Usd};
 
-use crate::collections::Inline;
-use crate::links::{Links, Phase};
-use crate::upgrade::same;
+use super::collections::Inline;
+use super::links::{Links, Phase};
+use super::upgrade::same;
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tally {
@@ -121,7 +121,7 @@ impl Holding {
 
 /// Puts `added` in, and takes `removed` out of, the tally for a lien that expires at `expiry`.
 /// `holdings` must be staged for `upper`.
-pub(super) fn retally(
+pub(crate) fn retally(
     holdings: &mut Holdings,
     (asset, expiry): (AssetId, Height),
     (upper, links): (Option<Height>, &Links),

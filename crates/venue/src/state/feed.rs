@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Doubt, MICRO, MarketStatus, Price, Rate, Refusal, Span, Stamp, VenueTerms};
 
-use super::gap;
 use super::guard::Guard;
+use crate::math::gap;
 
 /// How far apart the lowest and the highest possible median of all reporters may be: 1%.
 const SPREAD_MAX: Rate = Rate(10_000);
@@ -31,7 +31,7 @@ pub(crate) struct Feed {
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Report {
+pub(crate) struct Report {
     pub seat: u8,
     pub price: Price,
     pub stamp: Stamp,
@@ -117,14 +117,14 @@ impl Feed {
         self.guard = Guard::starting(price, now);
     }
 
-    pub(super) fn hear(&mut self, report: Report) {
+    pub fn hear(&mut self, report: Report) {
         self.reports.retain(|earlier| earlier.seat != report.seat);
         self.reports.push(report);
         self.unread = true;
     }
 
     /// Judges the median of any new reports. Returns whether it differs from the last.
-    pub(super) fn read(&mut self, now: Stamp, terms: &VenueTerms) -> bool {
+    pub fn read(&mut self, now: Stamp, terms: &VenueTerms) -> bool {
         let Some((median, heard)) = self.take_median(now, terms) else { return false };
         let before = (self.guard.accepted, self.guard.suspect());
         self.heard = Some(heard);
@@ -148,13 +148,13 @@ impl Feed {
     }
 
     /// Puts the accepted price in force, and returns the old one if it differs.
-    pub(super) fn advance(&mut self) -> Option<Price> {
+    pub fn advance(&mut self) -> Option<Price> {
         let old = std::mem::replace(&mut self.price, self.guard.accepted);
         (old != self.price).then_some(old)
     }
 
     /// Works out whether the price is in doubt, and returns whether the answer has changed.
-    pub(super) fn assess(&mut self, now: Stamp, age_max: Span, status: MarketStatus) -> bool {
+    pub fn assess(&mut self, now: Stamp, age_max: Span, status: MarketStatus) -> bool {
         let is_old =
             self.price == Price::ZERO || self.heard.is_none_or(|it| now.since(it) > age_max);
         let doubt = match status {

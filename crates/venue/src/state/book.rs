@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{NewOrder, Price, Side, Size};
 
+use super::ladder::Ladder;
 use super::orders::{Chain, List, Orders, Slot};
 use super::stops::Stops;
-use crate::ladder::Ladder;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Book {
@@ -13,7 +13,7 @@ pub(crate) struct Book {
     sides: [Ladder<Level>; 2],
     /// The size of all levels together, on each side.
     totals: [i128; 2],
-    pub(super) stops: Stops,
+    pub stops: Stops,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -23,7 +23,7 @@ struct Level {
 }
 
 /// Puts the best price first on either side. It is its own inverse.
-pub(super) fn rank(side: Side, price: u64) -> u64 {
+pub(crate) fn rank(side: Side, price: u64) -> u64 {
     match side {
         Side::Buy => !price,
         Side::Sell => price,

@@ -7,8 +7,8 @@ use std::ops::{Range, RangeInclusive};
 
 use wire::{Height, LedgerId};
 
+use super::collections::Sorted;
 use super::stripes::{Grouped, Stripes};
-use crate::collections::Sorted;
 
 /// Liens share a list with those that expire in the same step of this many heights.
 const STEP: u64 = 64;
@@ -16,10 +16,10 @@ const STEP: u64 = 64;
 const LEDGERS_APART: u64 = 4;
 
 /// An expiry and a serial.
-pub(super) type Date = (Height, u64);
+pub(crate) type Date = (Height, u64);
 
 #[derive(Clone, Default)]
-pub(super) struct Calendar {
+pub(crate) struct Calendar {
     liens: Stripes<(LedgerId, Date), ()>,
     steps: Sorted<(LedgerId, u64)>,
 }

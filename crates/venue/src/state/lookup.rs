@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 use table::{Listed, Table};
 use wire::{ClientOrderId, Key, LienId, OrderId, SeizureId};
 
-use crate::account::AccountId;
-use crate::warm::WARM_BATCH;
+use super::WARM_BATCH;
+use super::account::AccountId;
 
 /// A bucket is added for each this many keys.
 const KEYS_PER_BUCKET: usize = 2;

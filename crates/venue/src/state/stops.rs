@@ -6,10 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Price, Side, Stamp, Trigger};
 
+use super::account::AccountId;
 use super::book::rank;
+use super::collections::Sorted;
 use super::orders::{Order, Slot};
-use crate::account::AccountId;
-use crate::collections::Sorted;
 
 /// What an order waits for: the mark to fall, the mark to rise, or the time of its next try.
 type Wait = u8;
@@ -31,7 +31,7 @@ pub(crate) struct Stops {
 
 /// For each wait, the highest rank that is due.
 #[derive(Clone, Copy)]
-pub(super) struct Due([u64; WAITS.len()]);
+pub(crate) struct Due([u64; WAITS.len()]);
 
 impl Due {
     pub fn at(mark: Price, now: Stamp) -> Self {
@@ -73,7 +73,7 @@ impl Stops {
 
     /// An order that is due already goes straight to the queue. Otherwise a stream of such orders
     /// could stay ahead of all others in `firsts`.
-    pub(super) fn hold(&mut self, order: &Order, slot: Slot, due: Due) {
+    pub fn hold(&mut self, order: &Order, slot: Slot, due: Due) {
         let key @ (account, wait, (rank, _)) = key_of(order);
         if due.covers(wait, rank) {
             self.enqueue(account);
@@ -81,23 +81,23 @@ impl Stops {
         self.reindex(account, wait, |stops| stops.held.insert(key, slot));
     }
 
-    pub(super) fn let_go(&mut self, order: &Order) {
+    pub fn let_go(&mut self, order: &Order) {
         let key @ (account, wait, _) = key_of(order);
         self.reindex(account, wait, |stops| stops.held.remove(&key));
     }
 
     /// The latest time that any of an account's fired orders is waiting for.
-    pub(super) fn last_retry(&self, account: AccountId) -> Option<Stamp> {
+    pub fn last_retry(&self, account: AccountId) -> Option<Stamp> {
         let ((owner, wait, (at, _)), _) = self.held.get_prev(&(account, RETRY, (u64::MAX, 0)))?;
         ((*owner, *wait) == (account, RETRY)).then_some(Stamp(*at))
     }
 
-    pub(super) fn has_turns(&self, due: Due) -> bool {
+    pub fn has_turns(&self, due: Due) -> bool {
         !self.queue.is_empty() || WAITS.iter().any(|wait| self.first_due(*wait, due).is_some())
     }
 
     /// Queues accounts whose first order has fallen due, and returns the one whose turn it is.
-    pub(super) fn begin_turn(&mut self, due: Due) -> Option<AccountId> {
+    pub fn begin_turn(&mut self, due: Due) -> Option<AccountId> {
         for wait in WAITS {
             self.first_due(wait, due).into_iter().for_each(|account| self.enqueue(account));
         }
@@ -108,7 +108,7 @@ impl Stops {
     }
 
     /// An order of `account` that is due.
-    pub(super) fn due_order(&self, account: AccountId, due: Due) -> Option<Slot> {
+    pub fn due_order(&self, account: AccountId, due: Due) -> Option<Slot> {
         WAITS.into_iter().find_map(|wait| {
             let ((rank, _), slot) = self.first_of(account, wait)?;
             due.covers(wait, rank).then_some(slot)
@@ -116,7 +116,7 @@ impl Stops {
     }
 
     /// Takes `account` out of the queue, unless it has more that is due.
-    pub(super) fn end_turn(&mut self, account: AccountId, due: Due) {
+    pub fn end_turn(&mut self, account: AccountId, due: Due) {
         if self.due_order(account, due).is_none() {
             self.queue.remove(&account);
             WAITS.into_iter().for_each(|wait| self.index(account, wait));

@@ -6,11 +6,11 @@ use std::ops::{Add, Sub};
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{FinePrice, MarketId, OrderChange, Price, Side, Size, Usd};
 
-use crate::collections::PerMarket;
-use crate::funding::upgraded_index;
-use crate::listings::MarketState;
+use super::collections::PerMarket;
+use super::funding::upgraded_index;
+use super::listings::MarketState;
+use super::orders::Chain;
 use crate::math::{fine_value_floor, magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
-use crate::trading::orders::Chain;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Position {

@@ -11,17 +11,16 @@ use wire::{
     Rate, Refusal, Side, Size, Trade, Usd,
 };
 
-use crate::account::{AccountId, Accounts};
-use crate::collateral::expiries::Expiries;
-use crate::collateral::outflow::Outflow;
-use crate::collateral::supply::Supply;
-use crate::funding::Funding;
-use crate::loss::holders::Holders;
+use super::account::{AccountId, Accounts};
+use super::book::Book;
+use super::expiries::Expiries;
+use super::feed::Feed;
+use super::funding::Funding;
+use super::holders::Holders;
+use super::outflow::Outflow;
+use super::supply::Supply;
+use super::upgrade::{same, upgraded_trade};
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, worth_floor};
-use crate::oracle::Feed;
-use crate::trading::book::Book;
-use crate::trading::upgrade::upgraded_trade;
-use crate::upgrade::same;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {

@@ -3,10 +3,8 @@
 //! Its size is also its hourly refill. What debtors pay in may leave again at once.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::Context;
-use wire::{Amount, Event, Price, Span, Stamp, Usd};
+use wire::{Amount, Price, Span, Stamp, Usd};
 
-use crate::Venue;
 use crate::math::{amount_floor, clamp_unsigned, mul_div_floor};
 
 const HOUR: Span = Span::hours(1);
@@ -26,24 +24,24 @@ pub(crate) struct Outflow {
 }
 
 impl Outflow {
-    pub(super) fn add_seizure(&mut self, amount: Amount) {
+    pub fn add_seizure(&mut self, amount: Amount) {
         self.tokens = Amount(self.tokens.0.saturating_add(amount.0));
     }
 
     /// `pool` includes the deposit.
-    pub(super) fn add_deposit(&mut self, amount: Amount, pool: Amount) {
+    pub fn add_deposit(&mut self, amount: Amount, pool: Amount) {
         self.size = self.size.max(Amount(pool.0 / POOL_DIVISOR));
         self.add_seizure(Amount(amount.0 / POOL_DIVISOR));
     }
 
     /// Whether `amount` may leave now. If not, the bucket does not shrink when the hour ends.
-    pub(super) fn allows(&mut self, amount: Amount) -> bool {
+    pub fn allows(&mut self, amount: Amount) -> bool {
         self.refused |= amount > self.tokens;
         amount <= self.tokens
     }
 
     /// Adds the tokens of the last `elapsed`, and returns whether a new hour has begun.
-    fn refill(&mut self, now: Stamp, elapsed: Span, pool: Amount, price: Price) -> bool {
+    pub fn refill(&mut self, now: Stamp, elapsed: Span, pool: Amount, price: Price) -> bool {
         let new_size = || Amount(pool.0 / POOL_DIVISOR).max(amount_floor(SIZE_MIN, price));
         let Some(hour) = self.hour else {
             let size = new_size();
@@ -64,18 +62,5 @@ impl Outflow {
         let hour = Some(hour.after(Span(age - age % HOUR.0)));
         *self = Self { size, tokens: self.tokens.min(size), hour, refused: false };
         true
-    }
-}
-
-impl Venue {
-    pub(crate) fn refill_outflows(&mut self, context: &mut Context, elapsed: Span) {
-        for asset in &mut self.listings.assets {
-            if let Some(price) = asset.feed.known_price()
-                && asset.outflow.refill(self.now, elapsed, asset.pool, price)
-            {
-                let (asset, size) = (asset.terms.id, asset.outflow.size);
-                context.emit(Event::OutflowLimit { asset, size });
-            }
-        }
     }
 }

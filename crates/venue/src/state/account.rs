@@ -8,13 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Table};
 use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
 
-use crate::Venue;
-use crate::collateral::holding::{Holding, Holdings};
-use crate::collections::{ByMarket, Sorted};
-use crate::listings::Listings;
-use crate::lookup::Lookup;
-use crate::loss::fund::BadDebt;
-use crate::stake::{Exposure, Position, Quote, Stake};
+use super::collections::{ByMarket, Sorted};
+use super::holding::{Holding, Holdings};
+use super::listings::Listings;
+use super::lookup::Lookup;
+use super::stake::{Exposure, Position, Quote, Stake};
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,6 +47,26 @@ pub(crate) struct Account {
     /// The exposure, and the epoch of the listings that it holds for.
     #[borsh(skip)]
     memo: (u64, Exposure),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BadDebt {
+    /// What is owed beyond all that can be seized.
+    pub certain: Usd,
+    /// What is owed and can be seized only over stale links.
+    pub doubtful: Usd,
+    /// What more could not be seized if collateral prices in doubt took their worse values.
+    pub unpriced: Usd,
+}
+
+impl BadDebt {
+    pub fn upgraded(old: &venue_v1::loss::fund::BadDebt) -> Self {
+        Self { certain: old.certain, doubtful: old.doubtful, unpriced: Usd::ZERO }
+    }
+
+    pub fn is_certain(&self) -> bool {
+        self.certain > Usd::ZERO
+    }
 }
 
 impl Default for Account {
@@ -321,25 +339,10 @@ impl Accounts {
         })
     }
 
-    fn close(&mut self, id: AccountId) {
+    pub fn close(&mut self, id: AccountId) {
         let key = std::mem::take(&mut self[id]).key;
         self.ids.remove(&key, id);
         self.vacant.add(id);
-    }
-}
-
-impl Venue {
-    /// Closes the accounts that this block has emptied, so that nothing is kept for free. Their
-    /// agents and dead-man's switches go with them.
-    pub(crate) fn close_empty_accounts(&mut self) {
-        for id in std::mem::take(&mut self.accounts.emptied) {
-            let account = &self.accounts[id];
-            let is_done = account.is_empty() && self.write_downs.owed_to(id) == Usd::ZERO;
-            if is_done && account.key != Key::FUND && account.quotes.is_empty() {
-                self.move_switch(id, None);
-                self.accounts.close(id);
-            }
-        }
     }
 }
 

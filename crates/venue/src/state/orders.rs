@@ -13,8 +13,8 @@ use wire::{
     ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Size, Stamp, View,
 };
 
-use crate::account::AccountId;
-use crate::lookup::Lookup;
+use super::account::AccountId;
+use super::lookup::Lookup;
 
 /// Where an order is kept. It is reused once the order is gone.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

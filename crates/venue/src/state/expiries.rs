@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use triomphe::Arc;
 use wire::{Amount, Height};
 
-use crate::collections::Sorted;
+use super::collections::Sorted;
 use crate::math::clamp_unsigned;
 
 /// Heights to a step.

@@ -5,8 +5,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use triomphe::Arc;
 
-use crate::account::AccountId;
-use crate::warm::WARM_BATCH;
+use super::WARM_BATCH;
+use super::account::AccountId;
 
 const WORD: usize = u64::BITS as usize;
 

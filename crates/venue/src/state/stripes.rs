@@ -6,11 +6,10 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
-use table::{Listed, Table};
+use table::{Listed, Table, prefetch};
 
-use crate::collections::Sorted;
-use crate::lookup::Value;
-use crate::warm::prefetch;
+use super::collections::Sorted;
+use super::lookup::Value;
 
 const STRIPES_MAX: u32 = 1 << 16;
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.

@@ -7,7 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::collections::Sorted;
+use super::collections::Sorted;
 
 /// Enough for the levels of a busy book, and little enough to move in a fraction of a microsecond.
 const NEAR_MAX: usize = 256;

@@ -1,8 +1,5 @@
-//! Prices. Reports become a median (`feed`), which is accepted unless it jumps (`guard`), and
+//! Prices. Reports become a median, which is accepted unless it jumps, and
 //! accepted prices become marks and collateral prices, at most once a `pace`.
-
-mod feed;
-mod guard;
 
 use ledger::Context;
 use wire::{
@@ -10,11 +7,10 @@ use wire::{
     Span, Stamp,
 };
 
-pub(crate) use self::feed::Feed;
-use self::feed::Report;
 use crate::Venue;
 use crate::loss::watch::Moves;
-use crate::math::{fine, magnitude, value_ceil, worth_floor};
+use crate::math::{fine, gap, magnitude, value_ceil, worth_floor};
+use crate::state::feed::{Feed, Report};
 
 impl Venue {
     pub(crate) fn report(
@@ -112,10 +108,6 @@ impl Venue {
     pub(crate) fn since(&self, earlier: Stamp) -> Span {
         self.now.since(earlier)
     }
-}
-
-pub(crate) fn gap(old: Price, new: Price) -> Price {
-    Price(old.0.abs_diff(new.0))
 }
 
 pub(crate) fn check_price(price: Price) -> Result<(), Refusal> {

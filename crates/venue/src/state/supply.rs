@@ -1,0 +1,43 @@
+//! How much of an asset is counted against its supply cap.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::Amount;
+
+use super::listings::AssetState;
+use crate::math::clamp_unsigned;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Supply {
+    /// Nothing is admitted until there is one.
+    pub cap: Option<Amount>,
+    /// The sum of the holders' reserves.
+    pub reserved: Amount,
+    /// Units that debtors traded against and the venue never received.
+    lost: Amount,
+    /// Deposits to the fund that found no room.
+    pub deposits_waiting: Amount,
+}
+
+impl Supply {
+    /// Every holder gets its full reserve. The default cap follows in the same block.
+    pub fn upgraded(claimed: Amount) -> Self {
+        Self { reserved: claimed, ..Self::default() }
+    }
+
+    pub fn lose(&mut self, amount: Amount) {
+        self.lost = Amount(self.lost.0.saturating_add(amount.0));
+    }
+}
+
+impl AssetState {
+    pub fn held(&self) -> i128 {
+        self.claimed.wide() + self.pool.wide() + self.in_flight.wide()
+    }
+
+    /// What is left under the cap, outside the holders' reserves.
+    pub fn room(&self) -> Amount {
+        let Supply { cap, reserved, lost, .. } = self.supply;
+        let used = self.held() + reserved.wide() + lost.wide();
+        Amount(clamp_unsigned(cap.unwrap_or_default().wide() - used))
+    }
+}
