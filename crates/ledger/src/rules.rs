@@ -129,7 +129,10 @@ impl Context {
         self.peers.iter().find(|peer| peer.ledger == ledger)
     }
 
+    #[inline]
     pub fn emit(&mut self, event: Event) {
+        // Each block's events go to memory that is not in the cache.
+        self.events.spare_capacity_mut().get(4).inspect(|later| table::prefetch(*later));
         self.events.push(event);
     }
 

@@ -38,7 +38,7 @@ impl Venue {
                 book_view(&self.listings.market(*market)?.book, *depth as usize)
             }
             Query::Trades { market } => {
-                View::Trades(self.listings.market(*market)?.trades.iter().copied().collect())
+                View::Trades(self.listings.market(*market)?.trades.to_vec())
             }
             Query::Claims { from } => View::Claims(self.claim_page(&self.owners_from(*from))),
             Query::Listings => View::Listings(self.listings_view()),

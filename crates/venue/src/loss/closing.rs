@@ -1,10 +1,10 @@
 //! Closing a solvent account's positions against its will: on the book if possible, and its fee.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 use ledger::Context;
-use wire::{FillKind, MICRO, MarketId, Price, Rate, Size, Span, Usd};
+use smallvec::SmallVec;
+use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
 
 use super::backstop::Closing;
 use crate::Venue;
@@ -38,14 +38,22 @@ impl Venue {
     ) {
         self.clear_orders(context, id, budget);
         let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
-        let sizes = self.accounts[id].positions().iter().filter_map(|it| {
-            let market = &self.listings[it.market];
-            market.is_open().then(|| (it.maintenance(market), Reverse(it.market)))
+        let (mut largest, mut offered) = (None, SmallVec::<[_; 16]>::new());
+        for position in self.accounts[id].positions() {
+            let market = &self.listings[position.market];
+            if market.is_open() {
+                let rank = (position.maintenance(market), Reverse(position.market));
+                largest = largest.max(Some(rank));
+                offered.extend(band_edge(market, position.closing_side()).map(|_| rank));
+            }
+        }
+        // The largest is nearly always taken, so the others are sorted only if it is not.
+        let first = offered.iter().copied().max();
+        let rest = std::iter::once_with(move || {
+            offered.sort_unstable();
+            offered.into_iter().rev().skip(1)
         });
-        let mut largest_first = BinaryHeap::with_capacity(self.accounts[id].positions().len());
-        largest_first.extend(sizes);
-        let largest = largest_first.peek().map(|(_, Reverse(market))| *market);
-        while let Some((_, Reverse(market))) = largest_first.pop() {
+        for (_, Reverse(market)) in first.into_iter().chain(rest.flatten()) {
             let position = self.accounts[id].position(market);
             let size = step_size(&position, &self.listings[market]);
             let Some(taker) = self.forced_order(id, standing, &position, size, kind) else {
@@ -57,7 +65,7 @@ impl Venue {
         }
         let deep = 3 * self.liquidation_equity(standing).0 < 2 * standing.exposure.maintenance.0;
         let crowded = self.trouble.in_breach > WAITING_MAX;
-        if let Some(market) = largest.filter(|_| lapsed || deep || crowded) {
+        if let Some((_, Reverse(market))) = largest.filter(|_| lapsed || deep || crowded) {
             let largest = &self.accounts[id].position(market);
             let size = match deep {
                 true => magnitude(largest.size),
@@ -96,8 +104,7 @@ impl Venue {
         kind: FillKind,
     ) -> Option<Taker> {
         let (market, side) = (&self.listings[position.market], position.closing_side());
-        let edge = market.worst_price(side, Rate::ONE);
-        market.book.best(side.opposite()).filter(|(best, _)| is_within(side, *best, edge))?;
+        let edge = band_edge(market, side)?;
         let room = standing.solvency_behind(position.notional(market));
         let room = mul_div_floor(room.0, MICRO, magnitude(position.size).wide());
         let bankruptcy = market.beyond_mark(side, room);
@@ -133,6 +140,12 @@ impl Venue {
     pub(crate) fn waive_liquidation_fees(&mut self) {
         self.trouble.free_until = self.now.after(FEE_WAIVER);
     }
+}
+
+/// The worst price within the band for `side`, if the book has anything that good.
+fn band_edge(market: &MarketState, side: Side) -> Option<Price> {
+    let (best, _) = market.book.best(side.opposite())?;
+    Some(market.worst_price(side, Rate::ONE)).filter(|edge| is_within(side, best, *edge))
 }
 
 fn step_size(position: &Position, market: &MarketState) -> Size {

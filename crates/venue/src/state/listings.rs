@@ -1,14 +1,12 @@
 //! Markets and assets: their terms, prices and totals.
 
-use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use planted::Bug;
 use wire::{
     Amount, Asset, AssetId, Doubt, FinePrice, MICRO, Market, MarketId, MarketStatus, Price, Priced,
-    Rate, Refusal, Side, Size, Trade, Usd,
+    Rate, Refusal, Side, Size, Usd,
 };
 
 use super::account::{AccountId, Accounts};
@@ -19,8 +17,9 @@ use super::funding::Funding;
 use super::holders::Holders;
 use super::outflow::Outflow;
 use super::supply::Supply;
+use super::trades::Trades;
 use super::upgrade::{same, upgraded_trade};
-use crate::math::{clamp_unsigned, fine, mul_div_ceil, worth_floor};
+use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
@@ -42,8 +41,7 @@ pub(crate) struct MarketState {
     pub book: Book,
     #[borsh(skip)]
     pub holders: Holders,
-    /// The latest trades, oldest first.
-    pub trades: Arc<VecDeque<Trade>>,
+    pub trades: Trades,
     /// What the fund held here at the last settlement, and has taken over since.
     pub fund_risk: Usd,
 }
@@ -131,7 +129,7 @@ impl MarketState {
             open_interest: Size::ZERO,
             book: Book::default(),
             holders: Holders::default(),
-            trades: Arc::default(),
+            trades: Trades::default(),
             fund_risk: Usd::ZERO,
         }
     }
@@ -148,7 +146,7 @@ impl MarketState {
             open_interest: old.open_interest,
             book: Book::default(),
             holders: Holders::default(),
-            trades: Arc::new(old.trades.iter().map(upgraded_trade).collect()),
+            trades: old.trades.iter().map(upgraded_trade).collect(),
             fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
         }
     }
@@ -181,9 +179,10 @@ impl MarketState {
     }
 
     /// The worst price for `side` that is within both `slippage` and the band of the mark.
+    #[inline]
     pub fn worst_price(&self, side: Side, slippage: Rate) -> Price {
-        let room = self.mark().wide() * slippage.min(self.terms.band).wide() / MICRO;
-        self.beyond_mark(side, room)
+        let room = share_floor(Usd(self.mark().wide()), slippage.min(self.terms.band));
+        self.beyond_mark(side, room.0)
     }
 
     /// The price that is `distance` worse than the mark for `side`, or better if that is negative.

@@ -1,7 +1,7 @@
 //! How the venue's state is laid out. Nothing here imports a rule, or the [`Venue`](crate::Venue).
 //!
 //! An `account` has a `stake` in each market and a `holding` in each asset, which sum up its `orders`
-//! and `claims`. Among the `listings`, a market has a `book`, `stops`, `holders` and `funding`, an
+//! and `claims`. Among the `listings`, a market has a `book`, `stops`, `holders`, `trades` and `funding`, an
 //! asset has `expiries`, a `supply` and an `outflow`, and each has a price `feed`. The `links` bound
 //! each ledger's height. The rest are containers.
 
@@ -27,6 +27,7 @@ pub(crate) mod stake;
 pub(crate) mod stops;
 mod stripes;
 pub(crate) mod supply;
+mod trades;
 pub(crate) mod upgrade;
 
 /// How many commands, messages or rows to fetch from memory at a time.

@@ -1,7 +1,5 @@
 //! Settling a trade, on the book or off it. What one side pays, the other side and the fund receive.
 
-use std::sync::Arc;
-
 use ledger::Context;
 use wire::{
     ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, TradeId, Usd,
@@ -10,9 +8,6 @@ use wire::{
 use crate::Venue;
 use crate::change::Changing;
 use crate::state::account::{AccountId, FUND};
-
-/// How many trades a market remembers.
-const TRADES_KEPT: usize = 64;
 
 /// A trade that both sides have been cleared for. `size` and `notional` are not negative.
 pub(crate) struct Deal {
@@ -67,11 +62,7 @@ impl Venue {
         for (party, side) in deal.legs() {
             self.change(party.id, |venue, owner| venue.fill(context, owner, deal, party, side));
         }
-        let trades = Arc::make_mut(&mut self.listings[market].trades);
-        if trades.len() == TRADES_KEPT {
-            trades.pop_front();
-        }
-        trades.push_back(Trade { id, stamp: self.now, side, price, size, kind });
+        self.listings[market].trades.push(Trade { id, stamp: self.now, side, price, size, kind });
     }
 
     fn fill(
