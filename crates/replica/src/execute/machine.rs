@@ -1,17 +1,18 @@
 //! A ledger as replication sees it: committed entries in, snapshots in and out.
 
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use consensus::{Entry, Frozen, Position, Preview, StateMachine, Thawing};
+use consensus::{Cuts, Entry, Preview, Saved, StateMachine};
 use futures::future::BoxFuture;
 use host::{Host, Worker};
-use ledger::{Ledger, Recorder, Rules};
+use ledger::Rules;
 use planted::Bug;
 use tokio::sync::Semaphore;
 
 use super::executor::{Committed, Executor};
+use super::short::{SHORT_BLOCKS_MAX, is_short};
 use super::{Outputs, Progress, Reader, Rechecks};
 use crate::Config;
 
@@ -23,7 +24,6 @@ const BLOCK_OVERHEAD_BYTES: usize = 4 << 10;
 const BLOCKS_CHECKED_AHEAD: usize = 16;
 /// The longest that copying rows keeps a block waiting.
 const TURN_MICROS: u64 = 200;
-const BUFFER_BYTES: usize = 256 << 10;
 
 pub struct Machine<R> {
     host: Host,
@@ -95,8 +95,16 @@ impl<R: Rules> Machine<R> {
             }
             let room = self.room.clone().acquire_many_owned(weight).await.ok();
             let (bytes, block) = checking.finish().await;
+            let head = self.outputs.head.borrow();
+            let is_short = entries.len() <= SHORT_BLOCKS_MAX
+                && head.as_ref().is_some_and(|head| is_short(&block, position, head));
+            drop(head);
             let committed = Committed { position, bytes, block, committed_at, room };
-            self.executor.submit(|executor| executor.execute(committed));
+            let execute = |executor: &mut Executor<R>| executor.execute(committed);
+            match is_short {
+                true => self.executor.submit_short(execute),
+                false => self.executor.submit(execute),
+            }
         }
     }
 }
@@ -114,37 +122,16 @@ impl<R: Rules> StateMachine for Machine<R> {
         })
     }
 
-    fn freeze(&mut self) -> BoxFuture<'_, Frozen> {
-        let copy = self.executor.run(|it| it.ledger().cloned());
-        Box::pin(async move {
-            let ledger = copy.await.expect("a state is restored first");
-            Box::new(move |writer: &mut dyn Write| {
-                let mut writer = io::BufWriter::with_capacity(BUFFER_BYTES, writer);
-                ledger.save(&mut writer)?;
-                writer.flush()
-            }) as Frozen
-        })
+    fn restore(&mut self, saved: Saved, cuts: Cuts) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(self.executor.run(|executor| executor.restore(saved, cuts)))
     }
 
-    fn save_history(&self) -> BoxFuture<'static, ()> {
-        Box::pin(self.outputs.history.clone().save())
-    }
-
-    fn restore(&mut self, position: Position, state: Thawing) -> BoxFuture<'_, io::Result<()>> {
-        Box::pin(self.executor.run(move |executor| {
-            let mut reader = io::BufReader::with_capacity(BUFFER_BYTES, state);
-            let ledger = Ledger::load(&mut reader)?;
-            io::copy(&mut reader, &mut io::sink())?;
-            executor.restore(position, ledger, Recorder::default())
-        }))
+    fn disown(&mut self) {
+        self.outputs.diverged.store(true, Relaxed);
     }
 
     fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
         Box::pin(self.outputs.history.last_on_disk())
-    }
-
-    fn strained(&self) -> Arc<AtomicBool> {
-        self.outputs.strained.clone()
     }
 
     fn preview(&self) -> Preview {

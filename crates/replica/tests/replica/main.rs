@@ -12,6 +12,7 @@ mod links;
 mod notebook;
 mod operations;
 mod overload;
+mod reads;
 mod records;
 mod snapshots;
 mod summaries;
@@ -40,4 +41,11 @@ async fn until<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
         }
     }
     panic!("gave up waiting until {what}");
+}
+
+/// Settings under which a few dozen commands bring a snapshot and a purge.
+fn frequent_snapshots() -> tidewater_replica::Options {
+    let mut options = tidewater_replica::Options::default();
+    (options.snapshot_period, options.tuning.log_kept_bytes) = (wire::Span::millis(250), 8 << 10);
+    options
 }
