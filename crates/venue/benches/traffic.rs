@@ -328,6 +328,19 @@ impl World {
         println!("first block after a restore: {:.2?}", self.block());
     }
 
+    /// Makes one funding payment fall due. It then stays unpaid on each position until that trades.
+    fn charge_funding(&mut self) {
+        let usual = self.deployment.venue.clone();
+        for terms in [VenueTerms { settlement_interval: Span::seconds(1), ..usual.clone() }, usual]
+        {
+            self.send(
+                key(0),
+                Action::Operate { operation: Box::new(Operation::SetTerms { terms }) },
+            );
+            self.block();
+        }
+    }
+
     fn backlog(&mut self) {
         let blocks = (0..500).map(|block| {
             (0..1_000).for_each(|_| self.lock(self.traders * 2 + block % 10, 1, 1.0));
@@ -374,6 +387,9 @@ fn main() {
     let (calm, slide) = (Weather::default(), Weather { drift: -0.00064, extra_drift: 0.0 });
     world.phase("steady", 20, 40, calm);
     world.phase("fivefold", 5, 200, calm);
+    world.charge_funding();
+    world.phase("a settlement", 5, 40, calm);
+    world.phase("unpaid funding", 5, 200, calm);
     world.reload();
     world.stale_link = true;
     world.phase("a stale link", 5, 40, calm);
