@@ -1,12 +1,13 @@
 //! Liens as the venue sees them: `inbox` makes `claims` of them within each asset's `supply` cap,
 //! `stages` ages them, and `seizure` and `release` end them. `payout` is the way out for gains,
-//! within a limit on outflow, which `calls` supplies. A repair's `statement` goes through a `comparison`,
-//! and `restate` applies it.
+//! and `calls` supplies it. A repair's `statement` goes through a `comparison`, and `restate`
+//! applies it.
 
 pub(crate) mod calls;
 mod claims;
 mod comparison;
 pub(crate) mod inbox;
+mod minimums;
 pub(crate) mod payout;
 pub(crate) mod release;
 mod requests;
