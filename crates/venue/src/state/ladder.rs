@@ -48,7 +48,9 @@ impl<V: Copy + Default> Ladder<V> {
     /// Runs `change` on the value at `key`, or on a default. The entry is kept if that returns true.
     #[inline]
     pub fn update(&mut self, key: u64, change: impl FnOnce(&mut V) -> bool) {
-        if self.near.first().is_some_and(|(most, _)| key > *most) && !self.far.is_empty() {
+        if self.near.first().is_some_and(|(most, _)| key > *most)
+            && self.far.get_min().is_some_and(|(least, _)| key >= *least)
+        {
             if !change(self.far.entry(key).or_default()) {
                 self.far.remove(&key);
             }
@@ -65,16 +67,16 @@ impl<V: Copy + Default> Ladder<V> {
         if !change(&mut self.near[place].1) {
             self.near.remove(place);
         }
-        if !(1..=NEAR_MAX).contains(&self.near.len()) {
+        if self.near.len() > NEAR_MAX || self.near.is_empty() && !self.far.is_empty() {
             self.rebalance();
         }
     }
 
-    /// Moves a few entries out of a list that is too long, or into one that is empty.
+    /// Moves entries out of a list that is too long, or into one that is empty.
     #[cold]
     fn rebalance(&mut self) {
         if self.near.is_empty() {
-            self.near = Vec::from_iter(self.iter().take(NEAR_MAX / 8));
+            self.near = Vec::from_iter(self.iter().take(NEAR_MAX / 2));
             self.near.reverse();
             self.near.iter().for_each(|(key, _)| _ = self.far.remove(key));
         } else {
