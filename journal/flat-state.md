@@ -9,7 +9,8 @@ the execution time over a whole `cascade`. **Both were missed: the venue now tak
 
 A record of `cascade` at a quarter of its size, on `ee26742`: after loading, 994,000 instructions, 438,000 trades and 182,000 seizures
 in 22,166 blocks. The figures are the processor time of `Venue::execute` alone, without the ledger's frame, and every block
-matched the record after every change. Builds were optimised, without LTO.
+matched the record after every change. The venue has since begun to send `LowerMinimum`, which the record lacks, so the last
+check ran with that call left out. Builds were optimised, without LTO.
 
 The host had a load of 80 to 120 on 32 threads, and one build took from 4.6 to 8.3 s. So each pair of builds shared one core, once, where two
 runs of one build agreed within about 1%. Sharing a core makes caches colder than a replica's. The host has no hardware counters, so
