@@ -179,7 +179,11 @@ impl Venue {
 
     fn claims_that_differ(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Found {
         let mut found = Found::new();
-        for (owner, claim) in self.unexpired_claims(ledger, height) {
+        let extended = stated.liens.iter().filter_map(|(id, (owner, lien))| {
+            let claim = self.book(*owner).claim(*id)?;
+            (claim.expiry < lien.expiry).then_some((*owner, claim))
+        });
+        for (owner, claim) in self.unexpired_claims(ledger, height).chain(extended) {
             let lien = stated
                 .liens
                 .get(&claim.lien)

@@ -61,7 +61,8 @@ impl Venue {
         comparison
     }
 
-    /// Claims on liens that have expired are left to be written off as usual.
+    /// Claims on liens that have expired are left to be written off as usual. One whose lien has
+    /// been extended will count again, so it is compared however old it is.
     fn compare_claims(
         &self,
         ledger: LedgerId,
@@ -75,11 +76,11 @@ impl Venue {
             let place = self.claims.place(id).expect("every lien with an expiry has a place");
             let (account, asset) = (self.accounts[place.account].key, place.asset);
             comparison.in_flight.extend(self.claims.seizures_on(place));
-            if place.expiry <= height {
-                continue;
-            }
             let lien = stated.liens.get(&serial);
             let lien = lien.filter(|it| (it.owner, it.asset) == (account, asset));
+            if place.expiry <= height && lien.is_none_or(|it| it.expiry <= place.expiry) {
+                continue;
+            }
             let remaining = lien.map_or(Amount::ZERO, |it| it.remaining);
             let lasts = lien.is_some_and(|it| it.expiry >= place.expiry);
             let booked = self.claims.amount(&place);

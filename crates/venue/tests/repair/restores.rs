@@ -22,6 +22,22 @@ fn a_restored_venue_gives_no_credit_for_a_lien_that_was_released() {
 }
 
 #[test]
+fn an_expired_claim_whose_lien_was_extended_comes_back_with_only_what_is_locked() {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.at_home(ANN, Action::Extend { lien: ANNS, life: Span::hours(48) }).unwrap();
+    world.relay();
+    world.release(ANN, ANNS, 2_000).unwrap();
+    world.relay();
+    world.pass(Span::hours(25));
+    world.restore_venue(&backup);
+    world.repair(0);
+    assert_eq!([world.claimed(ANN), world.locked(ANN)], [salt(3_000); 2]);
+    let lost = difference(public(ANN), Subject::Claim { lien: ANNS }, [5_000, 3_000], 0);
+    assert_eq!(world.statement().1, [lost]);
+}
+
+#[test]
 fn the_claims_on_a_restored_ledger_lose_its_lost_locks_and_extensions() {
     let mut world = World::new();
     let backup = world.clone();
