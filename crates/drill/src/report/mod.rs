@@ -211,7 +211,9 @@ impl Report {
             troubles.push("the senders fell behind; give them more cores, or use --scale".into());
         }
         let stale = seen.stale
-            || ["link_stale", "prices_stale"].iter().any(|it| self.refusals.contains_key(*it));
+            || ["link_stale", "prices_stale", "price_in_doubt"]
+                .iter()
+                .any(|it| self.refusals.contains_key(*it));
         let Measured { accepted, market_orders_filled: filled, .. } = self.measured;
         if !stale && accepted.is_some_and(|it| it < ACCEPTED_MIN) {
             troubles.push(format!("only {} of the traffic was accepted", text::percent(accepted)));
