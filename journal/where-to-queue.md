@@ -1,5 +1,7 @@
 # Where an overloaded venue keeps its queue
 
+The [governor](../docs/limits.md#the-governor) has since replaced these rules, and snapshots are [no longer put off](incremental-snapshots.md).
+
 ## The problem
 
 A proof goes first in the next block, but nothing overtakes a block that is already cut. So the time from a lock to its

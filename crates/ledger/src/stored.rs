@@ -1,4 +1,4 @@
-//! Encodings for the copy-on-write collections that replicated state is kept in.
+//! Encodings for the copy-on-write collections that hold the state outside tables.
 
 use std::io;
 
