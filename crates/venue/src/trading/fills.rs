@@ -1,17 +1,13 @@
 //! Settling a trade, on the book or off it. What one side pays, the other side and the fund receive.
 
-use std::sync::Arc;
-
 use ledger::Context;
 use wire::{
     ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, TradeId, Usd,
 };
 
 use crate::Venue;
-use crate::account::{AccountId, FUND};
-
-/// How many trades a market remembers.
-const TRADES_KEPT: usize = 64;
+use crate::change::Changing;
+use crate::state::account::{AccountId, FUND};
 
 /// A trade that both sides have been cleared for. `size` and `notional` are not negative.
 pub(crate) struct Deal {
@@ -64,20 +60,23 @@ impl Venue {
         let id = Some(TradeId(self.orders.trades));
         context.emit(Event::Trade { id, market, side, price, size, kind });
         for (party, side) in deal.legs() {
-            self.fill(context, deal, party, side);
+            self.change(party.id, |venue, owner| venue.fill(context, owner, deal, party, side));
         }
-        let trades = Arc::make_mut(&mut self.listings[market].trades);
-        if trades.len() == TRADES_KEPT {
-            trades.pop_front();
-        }
-        trades.push_back(Trade { id, stamp: self.now, side, price, size, kind });
+        self.listings[market].trades.push(Trade { id, stamp: self.now, side, price, size, kind });
     }
 
-    fn fill(&mut self, context: &mut Context, deal: &Deal, party: &Party, side: Side) {
+    fn fill(
+        &mut self,
+        context: &mut Context,
+        owner: &Changing,
+        deal: &Deal,
+        party: &Party,
+        side: Side,
+    ) {
         let (size, notional) = (side.signed(deal.size), deal.cost(side));
         self.accounts[FUND].cash += party.fee;
         let market = &mut self.listings[deal.market];
-        let account = &mut self.accounts[party.id];
+        let account = &mut self.accounts[owner.id()];
         let before = account.position(deal.market);
         let mut after = before;
         after.funded_to = market.funding.index;
@@ -107,6 +106,5 @@ impl Venue {
             cash: account.cash,
         };
         context.emit(Event::Fill { account: account.key, fill });
-        self.touch(party.id);
     }
 }

@@ -13,8 +13,8 @@ use wire::{
     ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Size, Stamp, View,
 };
 
-use crate::account::AccountId;
-use crate::lookup::Lookup;
+use super::account::AccountId;
+use super::lookup::Lookup;
 
 /// Where an order is kept. It is reused once the order is gone.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -229,8 +229,7 @@ impl Orders {
     }
 
     /// Warms all else that removing an order changes.
-    pub fn warm_removal(&self, slot: Slot) {
-        let Order { account, id, terms, neighbours, .. } = &self[slot];
+    pub fn warm_removal(&self, Order { account, id, terms, neighbours, .. }: &Order) {
         self.by_id.warm(id);
         terms.client_id.inspect(|id| self.by_client_id.warm(&(*account, *id)));
         neighbours.iter().flat_map(|it| [it.first, it.last]).flatten().for_each(|it| self.warm(it));
