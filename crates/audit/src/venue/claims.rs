@@ -26,7 +26,12 @@ impl Venue {
                 self.take_lock(lien, amount);
                 Some(claim.into())
             }
-            ClaimChange::Locked => self.claim_after_lock(account, lien, amount, before),
+            ClaimChange::Locked => {
+                if before.is_none() {
+                    self.skip_extensions_before(lien, claim.expiry);
+                }
+                self.claim_after_lock(account, lien, amount, before)
+            }
             ClaimChange::Stage => before,
             _ => before
                 .filter(|it| amount <= it.amount)
@@ -105,6 +110,14 @@ impl Venue {
         require!(out, is_true, WrongClaim, "{amount} of {lien} was sent back, and not locked");
         self.block.due.push((lien.ledger, Message::Drop { lien, amount }));
         true
+    }
+
+    /// A lien with only a seizure left has no claim here, so a statement seems to extend it even
+    /// when the venue knows that expiry already, and has no event for it.
+    fn skip_extensions_before(&mut self, lien: LienId, end: Height) {
+        let Some(locks) = self.block.locks.get_mut(&lien) else { return };
+        let is_earlier = |lock: &mut Message| matches!(lock, Message::Locked { added: Amount::ZERO, expiry, .. } if *expiry < end);
+        while locks.pop_front_if(is_earlier).is_some() {}
     }
 
     /// The next proven lock of a lien, for an event that adds `amount`.
