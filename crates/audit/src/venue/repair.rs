@@ -179,11 +179,13 @@ impl Venue {
 
     fn claims_that_differ(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Found {
         let mut found = Found::new();
-        for (owner, claim) in self.unexpired_claims(ledger, height) {
-            let lien = stated
-                .liens
-                .get(&claim.lien)
-                .filter(|(whose, it)| (*whose, it.asset) == (owner, claim.asset));
+        for (owner, claim) in self.unexpired_claims(ledger, Height(0)) {
+            let lien = stated.liens.get(&claim.lien);
+            let was_extended = lien.is_some_and(|(_, it)| it.expiry > claim.expiry);
+            if claim.expiry <= height && !was_extended {
+                continue;
+            }
+            let lien = lien.filter(|(whose, it)| (*whose, it.asset) == (owner, claim.asset));
             let held = lien.map_or(Amount::ZERO, |(_, lien)| lien.amount);
             if claim.amount > held {
                 let subject = encode(&Subject::Claim { lien: claim.lien });

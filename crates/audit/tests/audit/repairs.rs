@@ -50,6 +50,27 @@ fn with_a_forgotten_payout() -> World {
 }
 
 #[test]
+fn a_claim_that_seemed_expired_is_cut_to_its_lien_when_a_repair_shows_that_it_was_extended() {
+    let mut world = World::found(Span::hours(1));
+    let (owner, protocol) = (trader("owner"), world.tape.deployment.protocol);
+    let life = Span(3 * protocol.seizure_window.0);
+    let lien = world.lock(&owner, DOLLARS, 1_000, life);
+    world.pass(2);
+    let backup = world.back_up(VENUE);
+    world.run(FIRST, &owner, Action::Extend { lien, life: Span::hours(24) }).unwrap();
+    world.run(VENUE, &owner, Action::Release { lien, amount: Some(Amount::whole(400)) }).unwrap();
+    world.pass(3);
+    world.restore(&backup);
+    world.pass(protocol.heights(life) as usize);
+    [FIRST, SECOND].into_iter().for_each(|ledger| world.repair(ledger, NO_LIMIT));
+    for report in reports(&world) {
+        let cuts = Vec::from_iter(differences(&report).iter().map(|it| (it.booked, it.stated)));
+        assert_eq!(cuts, [(Amount::whole(1_000), Amount::whole(600))]);
+        assert_eq!(report.violations, []);
+    }
+}
+
+#[test]
 fn every_lost_lien_is_listed_and_the_audit_is_then_clean() {
     let (mut world, lost) = with_lost_liens();
     for report in reports(&world) {

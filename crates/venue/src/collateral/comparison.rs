@@ -75,10 +75,11 @@ impl Venue {
             let place = self.claims.place(id).expect("every lien with an expiry has a place");
             let (account, asset) = (self.accounts[place.account].key, place.asset);
             comparison.in_flight.extend(self.claims.seizures_on(place));
-            if place.expiry <= height {
+            let lien = stated.liens.get(&serial);
+            // An extension that the venue never heard of will bring the claim back to life.
+            if place.expiry <= height && lien.is_none_or(|it| it.expiry <= place.expiry) {
                 continue;
             }
-            let lien = stated.liens.get(&serial);
             let lien = lien.filter(|it| (it.owner, it.asset) == (account, asset));
             let remaining = lien.map_or(Amount::ZERO, |it| it.remaining);
             let lasts = lien.is_some_and(|it| it.expiry >= place.expiry);
