@@ -1,0 +1,58 @@
+# One governor for the leader
+
+**Problem.** Fourteen overload rules with 35 constants each guessed at the time that execution had to spare: three spacing curves,
+four windows and three holds. Orders stopped for up to 3 s behind a backlog, a cancel was shed with its sender's orders, and a longer
+route to one follower slowed the ledger for a whole term. Nine in ten of the slowest locks waited behind a block of over 3 ms.
+In the simulator a block took no time, so none of this was tested there.
+
+**Floor.** A lock waits for a block on two ledgers, on average half a gap each, and for the block ahead of it at the venue. One shared
+disk queues at about 4,000 blocks a second. Gaps of 2 ms on three collateral ledgers and 1 ms at the venue make 2,500, and cost a
+lock 1.5 ms on average. The old 5 ms and 2 ms cost it 3.5.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| The unit | Microseconds, learned for each kind of step | Steps. A trace had 0.5 µs for a step of the search for breaches, 10 for a seizure and 15 for an order |
+| The response to a wait | Gaps widen in proportion, with no memory | Additive increase and multiplicative decrease, as reviewed. Not built: any fixed delay above its target, such as a follower's signature checks, would drive it to its floor |
+| Whose wait | The leader's, and the second quickest follower's | The worst within a cutoff. A follower that is a little slow stays within it, and sets the ledger's speed |
+| Sharing | Start-time fair queueing between classes | Fixed parts of a block. A run of 1,024 messages cannot be split, so shares must carry over |
+| Where commands wait | Before and after the check, in turns | A bounded first-come queue after it. One sweeper's commands would fill it |
+| Timers | tokio's, with lateness taken off the next gap | A timer descriptor. Not built: a busy leader is woken by commands and commits thousands of times a second anyway |
+
+## Measured
+
+A 16 s cut of `cascade`: 120,000 traders, one collateral ledger, 10,000 orders/s and 10,000 breaches in a second, on 12 threads of a host whose load
+average was 85 to 150. Every run is listed, and each served every order with a clean audit. *Sending* is the load generator's own p99, and shows how busy the host was.
+
+| Rules | Lock p99, ms | Median second's lock p99 | Order p99 | Slowest seizure | Sending | Cores: venue; collateral |
+| --- | --- | --- | --- | --- | --- | --- |
+| Old (`488edc9`) | 102 | 38 | 88 | 289 | 6.2 | 4.2; 1.9 |
+| Old | 68 | 31 | 53 | 237 | 4.7 | 4.8; 2.2 |
+| First governor, with blocks of 1 ms always | 57 | 25 | 42 | 266 | 4.2 | 4.7; 2.7 |
+| The same | 91 | 59 | 252 | 774 | 10.4 | 4.7; 2.7 |
+| Blocks that lengthen with commits, before the bound on the allowance below | 128 | 57 | 358 | 463 | 12.2 | 3.6; 2.4 |
+
+**These do not resolve a gain or a loss in latency:** the figures follow the host. What they do show is the price of shorter gaps, a quarter to
+two fifths more processor time at the collateral ledger. Blocks that lengthen give some of that back on a busy host. The old rules
+ran with the allowance in steps, and without the experiment that kept two blocks in flight. The first two governors have no commit.
+
+A 30 s cut of `short-stall`, with backlogs of 150,000, ran once each on the same host, where the generator was 63 and 156 ms late. The old rules
+drained in 3.0 s, with orders' p99 at 346, 303 and 229 ms in those seconds. The governor, with other speed work, drained in 2.6 s at 320, 180 and 69 ms.
+
+## Wrong guesses
+
+- **One price for background work is enough.** The search for breaches taught the leader 0.5 µs a step, and then a block of 3,729 steps
+  met seizures and took 38 ms. A background step now counts as at least half a message.
+- **The leader's own wait is instant feedback.** A change of gap shows only after a commit. In the model, at an 80 ms round trip, blocks of
+  1.1 ms waited 3.4 ms. The response is now scaled by the round trip.
+- **One debt for each signer.** A review found that a cancel after each batch paid it off in the cancels' idle turns, for a hundred
+  times the work of an honest sender. Each kind now has its own.
+- **Simulated durations would only test the governor.** They moved the seeds, and one then found a repair that credited more than was locked.
+
+## Left
+
+- A proof's run has at least 1,024 messages, so a block in a drain takes 1,024 messages' time, whatever the governor wants.
+- A price's own block does work outside the allowance.
+- Replays of a signer's unexpired commands through its gateway still queue ahead of its new ones.
+- Relays keep their own window and their precedence for seizures.
