@@ -51,7 +51,8 @@ fn with_a_forgotten_payout() -> World {
 
 #[test]
 fn a_claim_that_seemed_expired_is_cut_to_its_lien_when_a_repair_shows_that_it_was_extended() {
-    let mut world = World::found(Span::hours(1));
+    let short_window = |it: &mut Deployment| it.protocol.seizure_window = Span::seconds(5);
+    let mut world = World::found_with(Version::CURRENT, short_window);
     let (owner, protocol) = (trader("owner"), world.tape.deployment.protocol);
     let life = Span(3 * protocol.seizure_window.0);
     let lien = world.lock(&owner, DOLLARS, 1_000, life);
@@ -61,7 +62,7 @@ fn a_claim_that_seemed_expired_is_cut_to_its_lien_when_a_repair_shows_that_it_wa
     world.run(VENUE, &owner, Action::Release { lien, amount: Some(Amount::whole(400)) }).unwrap();
     world.pass(3);
     world.restore(&backup);
-    world.pass(protocol.heights(life) as usize);
+    world.pass(protocol.heights_ceil(life) as usize);
     [FIRST, SECOND].into_iter().for_each(|ledger| world.repair(ledger, NO_LIMIT));
     for report in reports(&world) {
         let cuts = Vec::from_iter(differences(&report).iter().map(|it| (it.booked, it.stated)));
