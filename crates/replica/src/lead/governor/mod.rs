@@ -2,7 +2,8 @@
 //!
 //! The scarce thing is time on the thread of execution, and nothing overtakes a block once it is
 //! cut. So blocks hold about a millisecond of work, and are cut no faster than they are executed.
-//! Whatever does not fit waits at the leader, where the classes take turns by weight.
+//! Whatever does not fit waits at the leader, where the classes take turns by weight. Short blocks
+//! cost throughput, so they grow for as long as traders' commands do not fit.
 //!
 //! [`Costs`] turns steps into time. That is only an estimate, and only for this replica, so the gaps
 //! between blocks also widen in proportion to how long committed blocks wait for execution.
@@ -29,8 +30,15 @@ use crate::limits::BLOCK_STEPS_MAX;
 /// The work in a full block. A lock waits for about two blocks at the venue, so they should be short.
 /// But each also costs every replica a sync and half a millisecond on other threads.
 const BLOCK_TIME: f64 = 1_000.0;
-/// The same when commits are slow. Longer blocks would save little more.
-const BLOCK_TIME_MAX: f64 = 4.0 * BLOCK_TIME;
+/// Blocks also last as long as a commit, up to this. Longer ones would save little more.
+const SLOW_COMMIT_BLOCK_TIME: f64 = 4.0 * BLOCK_TIME;
+/// While traders' commands are left waiting, blocks grow by an eighth each, up to this. That is about
+/// a thousand orders on a slow machine, beside which a block's own cost no longer matters.
+const SATURATED_BLOCK_TIME: f64 = 12.0 * BLOCK_TIME;
+const GROWTH: f64 = 1.125;
+/// Such blocks are cut at this part of their estimated time. Execution then never idles on an
+/// estimate that is too high, and the wait for it sets the pace.
+const SATURATED_GAP: f64 = 0.7;
 /// The gap between blocks while nothing is in a hurry. Half as many blocks cost half as much, and a
 /// command waits half a millisecond more for its own.
 const RELAXED_GAP: f64 = 2.0 * BLOCK_TIME;
@@ -64,12 +72,13 @@ pub enum Class {
 const CLASSES: usize = Class::VARIANTS.len();
 
 impl Class {
-    /// Its share while every class has work. Margin depends on the first four. Traders together still
-    /// get a fifth of the thread, and half of it beside a backlog alone or liquidation alone.
+    /// Its share while every class has work. Margin depends on prices and proofs, which need little.
+    /// Traders keep three quarters of the thread beside liquidation, and two thirds beside a backlog.
     fn weight(self) -> f64 {
         match self {
-            Self::Prices | Self::Proofs | Self::Backlog | Self::Background => 2.0,
-            Self::Cancels | Self::Orders => 1.0,
+            Self::Prices | Self::Proofs => 4.0,
+            Self::Backlog | Self::Cancels | Self::Orders => 3.0,
+            Self::Background => 2.0,
         }
     }
 }
@@ -97,6 +106,9 @@ pub struct Governor {
     /// The work in the last block, and whether it left any waiting.
     last_work: f64,
     was_full: bool,
+    /// Whether it left traders' commands waiting, and how long that has made blocks.
+    is_saturated: bool,
+    grown_time: f64,
     /// Start-time fair queueing (Goyal, Vin and Cheng, 1996): the work that each class has had,
     /// divided by its weight, and where the newest turn began on that scale.
     served: [f64; CLASSES],
@@ -124,6 +136,8 @@ impl Governor {
             free_at: now,
             last_work: 0.0,
             was_full: false,
+            is_saturated: false,
+            grown_time: BLOCK_TIME,
             served: [0.0; CLASSES],
             virtual_now: 0.0,
             has_background: false,
@@ -175,6 +189,9 @@ impl Governor {
             room = room.saturating_sub(steps);
         }
         (self.last_work, self.was_full) = (work, work >= self.block_time() || room == 0);
+        self.is_saturated = !is_empty[Class::Cancels as usize] || !is_empty[Class::Orders as usize];
+        let growth = if self.is_saturated { GROWTH } else { 1.0 / GROWTH };
+        self.grown_time = (self.grown_time * growth).clamp(BLOCK_TIME, SATURATED_BLOCK_TIME);
         self.blocks.push_back(Cut { work, since: now });
         // A price in this block may make work that nobody knows of yet.
         let spare = (BLOCK_TIME - work).max(0.0) / self.costs.of_step(Class::Background);
@@ -205,17 +222,20 @@ impl Governor {
         self.followers.heard(from, waited, now);
     }
 
-    /// The work in a full block, such that about two await their commit. Slow commits mean that disks
-    /// or processors are short, or that replicas are far apart. Longer blocks then cost less, and add
-    /// little to the wait.
+    /// The work in a full block. Slow commits mean that disks or processors are short, or that replicas
+    /// are far apart. Longer blocks then cost less, and add little to the wait.
     fn block_time(&self) -> f64 {
-        (self.round_trip / 2.0).clamp(BLOCK_TIME, BLOCK_TIME_MAX)
+        self.round_trip.min(SLOW_COMMIT_BLOCK_TIME).max(self.grown_time)
     }
 
     /// The free time that must pass between the last block and the next.
     fn gap(&self, demand: Demand) -> f64 {
-        let is_hurried = demand.hurried || self.was_full || self.has_background;
-        self.last_work.max(self.block_time()).max(if is_hurried { 0.0 } else { RELAXED_GAP })
+        let full = self.last_work.max(self.block_time());
+        match demand.hurried || self.was_full || self.has_background {
+            _ if self.is_saturated => full * SATURATED_GAP,
+            true => full,
+            false => full.max(RELAXED_GAP),
+        }
     }
 
     fn advance(&mut self, now: u64) {
@@ -226,13 +246,14 @@ impl Governor {
     /// How many times wider the gaps must be, for execution to catch up here and at a quorum.
     ///
     /// They double at a wait as long as it takes a change of gap to show in that wait. A sharper
-    /// response would oscillate.
+    /// response would oscillate. A follower may wait for two blocks' time, since it checks each first.
     fn slowdown(&self, now: u64) -> f64 {
+        let (block_time, round_trip) = (self.block_time(), self.round_trip);
         let oldest = self.blocks.front().filter(|_| self.committed > 0);
-        let own = oldest.map_or(0.0, |it| (now - it.since) as f64 - it.work.max(BLOCK_TIME));
-        let quorum = self.followers.quorum_wait(self.round_trip as u64, now) as f64;
-        let for_quorum = 1.0 + quorum / (REPORT_EVERY as f64 + self.round_trip);
-        for_quorum.min(QUORUM_SLOWDOWN_MAX).max(1.0 + own / (BLOCK_TIME + self.round_trip))
+        let own = oldest.map_or(0.0, |it| (now - it.since) as f64 - it.work.max(block_time));
+        let quorum = self.followers.quorum_wait(round_trip as u64, now) as f64 - 2.0 * block_time;
+        let for_quorum = 1.0 + quorum / (REPORT_EVERY as f64 + round_trip + 2.0 * block_time);
+        for_quorum.clamp(1.0, QUORUM_SLOWDOWN_MAX).max(1.0 + own / (block_time + round_trip))
     }
 
     fn next_turn(&self, is_empty: [bool; CLASSES]) -> Option<Class> {
