@@ -33,8 +33,8 @@ const BLOCK_TIME: f64 = 1_000.0;
 /// Blocks also last as long as a commit, up to this. Longer ones would save little more.
 const SLOW_COMMIT_BLOCK_TIME: f64 = 4.0 * BLOCK_TIME;
 /// While traders' commands are left waiting, blocks grow by an eighth each, up to this. That is about
-/// a thousand orders on a slow machine, beside which a block's own cost no longer matters.
-const SATURATED_BLOCK_TIME: f64 = 12.0 * BLOCK_TIME;
+/// three thousand orders on a slow machine, beside which a block's own cost no longer matters.
+const SATURATED_BLOCK_TIME: f64 = 24.0 * BLOCK_TIME;
 const GROWTH: f64 = 1.125;
 /// Such blocks are cut at this part of their estimated time. Execution then never idles on an
 /// estimate that is too high, and the wait for it sets the pace.
@@ -47,6 +47,11 @@ const CATCH_UP_MAX: f64 = BLOCK_TIME / 2.0;
 /// Followers that lag for a reason of their own, such as a replay, leave the ledger this part of its
 /// speed. One in sixteen is still enough for prices, proofs and cancels.
 const QUORUM_SLOWDOWN_MAX: f64 = 16.0;
+/// The other followers serve feeds, and may ask for this much. With [`SATURATED_GAP`], that leaves the
+/// ledger seven tenths of its speed.
+const FEED_SLOWDOWN_MAX: f64 = 2.0;
+/// A follower's blocks may wait for this many blocks' time, since it checks each one first.
+const FOLLOWER_BLOCKS: f64 = 3.0;
 /// The weight of the newest commit in their average time, as for TCP's round trips (RFC 6298).
 const ROUND_TRIP_GAIN: f64 = 0.125;
 /// Background work is given out this many steps at a turn.
@@ -246,14 +251,17 @@ impl Governor {
     /// How many times wider the gaps must be, for execution to catch up here and at a quorum.
     ///
     /// They double at a wait as long as it takes a change of gap to show in that wait. A sharper
-    /// response would oscillate. A follower may wait for two blocks' time, since it checks each first.
+    /// response would oscillate.
     fn slowdown(&self, now: u64) -> f64 {
         let (block_time, round_trip) = (self.block_time(), self.round_trip);
         let oldest = self.blocks.front().filter(|_| self.committed > 0);
         let own = oldest.map_or(0.0, |it| (now - it.since) as f64 - it.work.max(block_time));
-        let quorum = self.followers.quorum_wait(round_trip as u64, now) as f64 - 2.0 * block_time;
-        let for_quorum = 1.0 + quorum / (REPORT_EVERY as f64 + round_trip + 2.0 * block_time);
-        for_quorum.clamp(1.0, QUORUM_SLOWDOWN_MAX).max(1.0 + own / (block_time + round_trip))
+        let tolerated = FOLLOWER_BLOCKS * block_time;
+        let [quorum, slowest] = self.followers.waits(round_trip as u64, now).map(|wait| {
+            1.0 + (wait as f64 - tolerated) / (REPORT_EVERY as f64 + round_trip + tolerated)
+        });
+        let for_followers = quorum.min(QUORUM_SLOWDOWN_MAX).max(slowest.min(FEED_SLOWDOWN_MAX));
+        for_followers.max(1.0 + own / (block_time + round_trip)).max(1.0)
     }
 
     fn next_turn(&self, is_empty: [bool; CLASSES]) -> Option<Class> {
