@@ -235,7 +235,8 @@ impl Governor {
 
     /// The free time that must pass between the last block and the next.
     fn gap(&self, demand: Demand) -> f64 {
-        let full = self.last_work.max(self.block_time());
+        // A block that reached its bound on steps was full with less work.
+        let full = self.last_work.max(if self.was_full { BLOCK_TIME } else { self.block_time() });
         match demand.hurried || self.was_full || self.has_background {
             _ if self.is_saturated => full * SATURATED_GAP,
             true => full,
