@@ -40,8 +40,30 @@ ran with the allowance in steps, and without the experiment that kept two blocks
 A 30 s cut of `short-stall`, with backlogs of 150,000, ran once each on the same host, where the generator was 63 and 156 ms late. The old rules
 drained in 3.0 s, with orders' p99 at 346, 303 and 229 ms in those seconds. The governor, with other speed work, drained in 2.6 s at 320, 180 and 69 ms.
 
+### At full size
+
+`cascade` on a separate slow host with 32 cores and no IFMA, one run for each row. *Stolen* is the time for which its processors waited for the host's.
+
+| Rules | Served | Lock p99, ms | Order p99 | Slowest seizure, s | Stolen, s |
+| --- | --- | --- | --- | --- | --- |
+| Old (`7841186`) | 95.6% | 369 | | 4.5 | |
+| Blocks of 1 to 4 ms (`bfa4fde`) | 55.6% | 172 | never | 2.8 | |
+| The same with blocks of 1 ms always | 32% | 1,200 | | | |
+| The same with gaps of 1 ms | 54.5% | 268 | | | |
+| Saturated blocks grow to 12 ms, followers may wait two blocks, traders weigh three times as much (`9ef66f1`) | 99.99% | 827 | 4.1 s | 5.9 | 11 |
+| **To 24 ms and three blocks: kept** | 100% | 377 | 725 ms | 3.8 | 4 |
+| And the slowest follower may double the gaps (`0fdfa3d`) | 54.6% | 2,900 | never | 10.9 | 1,156 |
+| And triple them, after two blocks | 79.4% | 1,080 | never | 5.6 | 1,052 |
+
+The kept row passed the scenario, which the old rules did not, with about the same lock p99. It is the better of two single runs, and later rows have
+other speed work too. Its slowest locks spent 531 ms between their proof's block and the feed, which points to a follower outside the quorum. The last
+two rows tried to cure that, but their host lost a third of its processor time, so they show nothing, and the rule was left out. Since the kept run,
+a block that reaches its bound on steps is spaced by its own work, which only the model has checked. No fast host was measured.
+
 ## Wrong guesses
 
+- **Short blocks are always better.** Widening the gaps between blocks of a fixed size cuts throughput, and a follower's ordinary wait for its
+  checks was enough to halve it. The small runs never saturated the thread, so they hid this.
 - **One price for background work is enough.** The search for breaches taught the leader 0.5 µs a step, and then a block of 3,729 steps
   met seizures and took 38 ms. A background step now counts as at least half a message.
 - **The leader's own wait is instant feedback.** A change of gap shows only after a commit. In the model, at an 80 ms round trip, blocks of
@@ -53,6 +75,7 @@ drained in 3.0 s, with orders' p99 at 346, 303 and 229 ms in those seconds. The 
 ## Left
 
 - A proof's run has at least 1,024 messages, so a block in a drain takes 1,024 messages' time, whatever the governor wants.
+- Followers three times slower than their leader and 80 ms away wait up to a second in the model, and the ledger then gets 70% of their speed.
 - A price's own block does work outside the allowance.
 - Replays of a signer's unexpired commands through its gateway still queue ahead of its new ones.
 - Relays keep their own window and their precedence for seizures.

@@ -87,6 +87,7 @@ mod tests {
         honest.charge_junk(COST);
         assert!(!honest.is_spent());
         crowd[99].restored().await;
-        assert_eq!(start.elapsed(), COST * 100 * 10 / 4);
+        // It waits for the junk of the others and its own first piece, and then for nine at its own rate.
+        assert_eq!(start.elapsed(), COST * (99 * 10 + 1) / 4 + COST * 9);
     }
 }

@@ -68,7 +68,7 @@ async fn send(venue: &Group, commands: impl Iterator<Item = (String, Action)>) -
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_block_holds_a_millisecond_of_work_of_which_one_signers_cancels_get_half() {
+async fn blocks_grow_to_their_bound_in_a_flood_and_one_signers_cancels_get_half_of_each() {
     let venue = slow_venue().await;
     let instant = Duration::ZERO..Duration::from_micros(1);
     venue.world.set_delay(instant.clone());
@@ -77,16 +77,16 @@ async fn a_full_block_holds_a_millisecond_of_work_of_which_one_signers_cancels_g
         0 => (format!("one of a crowd {}", number % 100), orders(10)),
         _ => ("the canceller".to_owned(), cancels(10)),
     };
-    send(&venue, (0..4_000).map(command)).await;
+    send(&venue, (0..12_000).map(command)).await;
     let records = venue.records().await;
     let blocks = records.iter().map(|record| &record.block).filter(|it| !it.commands.is_empty());
     let (mut cancelled, mut placed) = (0, 0);
-    for block in blocks.skip(100).take(200) {
-        assert!((9..=11).contains(&block.commands.len()), "{}", block.commands.len());
+    for block in blocks.skip(40).take(15) {
+        assert!((220..=250).contains(&block.commands.len()), "{}", block.commands.len());
         let cancels = block.commands.iter().filter(|it| it.command.action.reduces_risk()).count();
         (cancelled, placed) = (cancelled + cancels, placed + block.commands.len() - cancels);
     }
-    assert!(placed >= 900 && placed.abs_diff(cancelled) <= 2, "{cancelled} {placed}");
+    assert!(placed >= 1_600 && placed.abs_diff(cancelled) <= 2, "{cancelled} {placed}");
 }
 
 #[tokio::test(start_paused = true)]

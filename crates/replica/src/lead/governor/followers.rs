@@ -1,16 +1,14 @@
 //! How long the leader's blocks wait for execution at its followers.
 //!
 //! A commit needs only their disks, but a checkpoint needs two of them to have executed the block.
-//! So the leader slows down for the second quickest. It slows only a little for the others, whose
-//! feeds would show credit late. Each follower measures its own wait, so distance does not count as lag.
+//! So the leader slows down for the second quickest, and for no other. Each follower measures its
+//! own wait, so distance does not count as lag.
 
 use consensus::Seat;
 use wire::{KEYS, QUORUM};
 
 /// A follower reports at most this often, in microseconds: once for five to ten blocks.
 pub const REPORT_EVERY: u64 = 10_000;
-/// A follower that is this far behind is dead or replaying, and its readers have left it.
-const ABANDONED: u64 = 1_000_000;
 
 pub struct Followers {
     /// By seat. The leader's own stays silent, and so counts as the slowest.
@@ -43,18 +41,15 @@ impl Followers {
         }
     }
 
-    /// The wait at the second quickest follower and at the slowest that has readers, when commits take a `round_trip`.
-    pub fn waits(&self, round_trip: u64, now: u64) -> [u64; 2] {
+    /// The wait at the second quickest follower, when commits take a `round_trip`.
+    pub fn quorum_wait(&self, round_trip: u64, now: u64) -> u64 {
         let mut waits = self.seats.map(|follower| {
             // One whose execution has stopped says nothing, so an overdue report counts as a wait.
             let silence = follower.owes_since.map_or(0, |since| now - since);
             follower.waited.max(silence.saturating_sub(round_trip))
         });
         waits.sort_unstable();
-        // Silence may mean death, which is no reason to slow down.
-        let reported =
-            self.seats.iter().filter(|it| now - it.heard_at < ABANDONED).map(|it| it.waited);
-        [waits[QUORUM - 2], reported.filter(|wait| *wait < ABANDONED).max().unwrap_or(0)]
+        waits[QUORUM - 2]
     }
 }
 

@@ -47,9 +47,6 @@ const CATCH_UP_MAX: f64 = BLOCK_TIME / 2.0;
 /// Followers that lag for a reason of their own, such as a replay, leave the ledger this part of its
 /// speed. One in sixteen is still enough for prices, proofs and cancels.
 const QUORUM_SLOWDOWN_MAX: f64 = 16.0;
-/// The other followers serve feeds, and may ask for this much. With [`SATURATED_GAP`], that leaves the
-/// ledger seven tenths of its speed.
-const FEED_SLOWDOWN_MAX: f64 = 2.0;
 /// A follower's blocks may wait for this many blocks' time, since it checks each one first.
 const FOLLOWER_BLOCKS: f64 = 3.0;
 /// The weight of the newest commit in their average time, as for TCP's round trips (RFC 6298).
@@ -258,11 +255,9 @@ impl Governor {
         let oldest = self.blocks.front().filter(|_| self.committed > 0);
         let own = oldest.map_or(0.0, |it| (now - it.since) as f64 - it.work.max(block_time));
         let tolerated = FOLLOWER_BLOCKS * block_time;
-        let [quorum, slowest] = self.followers.waits(round_trip as u64, now).map(|wait| {
-            1.0 + (wait as f64 - tolerated) / (REPORT_EVERY as f64 + round_trip + tolerated)
-        });
-        let for_followers = quorum.min(QUORUM_SLOWDOWN_MAX).max(slowest.min(FEED_SLOWDOWN_MAX));
-        for_followers.max(1.0 + own / (block_time + round_trip)).max(1.0)
+        let quorum = self.followers.quorum_wait(round_trip as u64, now) as f64 - tolerated;
+        let for_quorum = 1.0 + quorum / (REPORT_EVERY as f64 + round_trip + tolerated);
+        for_quorum.clamp(1.0, QUORUM_SLOWDOWN_MAX).max(1.0 + own / (block_time + round_trip))
     }
 
     fn next_turn(&self, is_empty: [bool; CLASSES]) -> Option<Class> {

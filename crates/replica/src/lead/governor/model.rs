@@ -175,16 +175,27 @@ fn for_seeds(check: impl Fn(Setup)) {
     (0..60).map(Setup::draw).for_each(check);
 }
 
+/// Requires each block to hold at most about `time` of work and one item more, and to wait little.
+fn check_blocks(setup: &Setup, time: u64) {
+    let waiting = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] != Load::Idle);
+    let largest = waiting.map(|class| setup.item(*class)).map(|(steps, cost)| steps * cost);
+    let (bound, outcome) = (time * 5 / 4 + largest.max().unwrap(), setup.run());
+    assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
+    let longest_wait = *outcome.block_waits.iter().max().unwrap();
+    assert!(longest_wait <= 2 * bound + setup.round_trip, "{setup:?} {outcome:?}");
+}
+
 #[test]
-fn a_block_holds_its_time_of_work_and_one_item_more() {
-    for_seeds(|setup| {
-        let waiting = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] != Load::Idle);
-        let largest = waiting.map(|class| setup.item(*class)).map(|(steps, cost)| steps * cost);
-        let bound = (setup.round_trip / 2).clamp(1_000, 4_000) * 5 / 4 + largest.max().unwrap();
-        let outcome = setup.run();
-        assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
-        assert!(outcome.block_waits.iter().all(|wait| *wait <= bound + 1_000), "{outcome:?}");
+fn blocks_stay_short_under_any_other_load_while_traders_commands_fit() {
+    for_seeds(|mut setup| {
+        setup.loads[Class::Cancels as usize..].fill(Load::Light(500));
+        check_blocks(&setup, setup.round_trip.clamp(1_200, 4_000));
     });
+}
+
+#[test]
+fn blocks_grow_no_further_than_their_bound_under_a_flood_of_orders() {
+    for_seeds(|setup| check_blocks(&setup, 24_000));
 }
 
 #[test]
@@ -192,12 +203,12 @@ fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
     for_seeds(|setup| {
         let outcome = setup.run();
         let busy = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] == Load::Endless);
-        let of_orders = outcome.time[Class::Orders as usize] as f64;
+        let of_orders = outcome.time[Class::Orders as usize] as f64 / Class::Orders.weight();
         for class in busy {
             let ratio = outcome.time[*class as usize] as f64 / class.weight() / of_orders;
             assert!((0.85..1.15).contains(&ratio), "{class:?} {ratio} {setup:?} {outcome:?}");
         }
-        assert!(outcome.busy() >= 85, "{setup:?} {outcome:?}");
+        assert!(outcome.busy() >= 95, "{setup:?} {outcome:?}");
         let bound = 2 * outcome.longest_block;
         assert!(outcome.item_wait <= bound, "{setup:?} {outcome:?}");
     });
@@ -207,22 +218,25 @@ fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
 fn two_followers_that_are_slow_far_or_silent_change_nothing() {
     for_seeds(|mut setup| {
         let before = setup.run();
-        setup.followers[0].0 = 300;
+        setup.followers[0].1 = 60_000;
         setup.followers[1] = [(100, 60_000), (100, END)][setup.costs[0] as usize % 2];
         let after = setup.run();
         assert!(after.busy() + 1 >= before.busy(), "{setup:?} {before:?} {after:?}");
+        setup.followers[..2].fill((300, 500));
+        assert!(setup.run().busy() + 1 >= before.busy(), "{setup:?}");
     });
 }
 
 #[test]
-fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_short() {
+fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_bounded() {
     for_seeds(|mut setup| {
         let percent = 110 + 20 * setup.costs[0];
         setup.followers.iter_mut().for_each(|follower| follower.0 = percent);
         let outcome = setup.run();
-        let bound = 2 * (REPORT_EVERY + setup.round_trip + outcome.longest_block) * percent / 100;
+        // Twice the wait at which the gaps, which begin at 70%, match their speed.
+        let bound = 2 * (REPORT_EVERY + setup.round_trip + 3 * 24_000) * percent / 70;
         assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
-        assert!(outcome.busy() * percent / 100 >= 80, "{setup:?} {outcome:?}");
+        assert!(outcome.busy() * percent / 100 >= 65, "{setup:?} {outcome:?}");
     });
 }
 
@@ -231,7 +245,7 @@ fn a_quorum_that_has_stopped_executing_leaves_every_class_a_share() {
     for_seeds(|mut setup| {
         setup.followers.iter_mut().for_each(|follower| follower.0 = 1_000_000_000);
         let outcome = setup.run();
-        assert!((4..=7).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+        assert!((7..=13).contains(&outcome.busy()), "{setup:?} {outcome:?}");
         for (load, time) in setup.loads.iter().zip(outcome.time) {
             assert_eq!(*load == Load::Idle, time == 0, "{setup:?} {outcome:?}");
         }
