@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use ledger::count_between;
 use wire::{Amount, AssetId, Difference, Height, Key, LedgerId, LienId, Seizure, Subject, Usd};
 
-use super::claims::Place;
 use super::statement::Stated;
 use crate::Venue;
-use crate::listings::AssetState;
+use crate::state::claims::Place;
+use crate::state::listings::AssetState;
 
 /// What applying a statement would do.
 pub(super) struct Comparison {
@@ -76,11 +76,11 @@ impl Venue {
             let (account, asset) = (self.accounts[place.account].key, place.asset);
             comparison.in_flight.extend(self.claims.seizures_on(place));
             let lien = stated.liens.get(&serial);
-            // An extension that the venue never heard of will bring the claim back to life.
-            if place.expiry <= height && lien.is_none_or(|it| it.expiry <= place.expiry) {
+            let lien = lien.filter(|it| (it.owner, it.asset) == (account, asset));
+            // A stated lien is live, even if this venue has forgotten the extension that kept it so.
+            if place.expiry <= height && lien.is_none() {
                 continue;
             }
-            let lien = lien.filter(|it| (it.owner, it.asset) == (account, asset));
             let remaining = lien.map_or(Amount::ZERO, |it| it.remaining);
             let lasts = lien.is_some_and(|it| it.expiry >= place.expiry);
             let booked = self.claims.amount(&place);
