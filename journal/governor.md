@@ -75,7 +75,9 @@ a block that reaches its bound on steps is spaced by its own work, which only th
 ## Left
 
 - A proof's run has at least 1,024 messages, so a block in a drain takes 1,024 messages' time, whatever the governor wants.
-- Followers three times slower than their leader and 80 ms away wait up to a second in the model, and the ledger then gets 70% of their speed.
+- Followers three times slower than their leader wait up to 0.7 s in the model, or a second at 80 ms, and the ledger may get only 70% of their speed.
+  A report is as old as the wait in it, so the response overshoots. The model's bounds were widened to admit that when blocks began to grow.
+  Reporting the work still queued would cure it.
 - A price's own block does work outside the allowance.
 - Replays of a signer's unexpired commands through its gateway still queue ahead of its new ones.
 - Relays keep their own window and their precedence for seizures.

@@ -108,14 +108,15 @@ async fn two_slow_followers_do_not_hold_the_ledger_to_their_speed_and_three_do()
         for seat in &venue.ranks().await[1..][..slow] {
             venue.seats[*seat].machine.set_step_time(Duration::from_micros(50));
         }
-        let answers = send(&venue, (0..500).map(|_| ("busy".to_owned(), orders(100)))).await;
+        let answers =
+            send(&venue, (0..2_000).map(|it| (format!("busy {}", it % 8), orders(100)))).await;
         let stamp = |index: usize| match &answers[index] {
             Response::Receipt(receipt) => receipt.stamp,
             other => panic!("{other:?}"),
         };
-        spans.push(stamp(499).since(stamp(100)).0);
+        spans.push(stamp(1_999).since(stamp(499)).0);
     }
-    assert!(spans[1] < spans[0] * 11 / 10 && spans[2] > 399 * 4_500, "{spans:?}");
+    assert!(spans[1] < spans[0] * 11 / 10 && spans[2] > 1_500 * 4_500, "{spans:?}");
 }
 
 #[tokio::test(start_paused = true)]

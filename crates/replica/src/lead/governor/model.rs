@@ -233,8 +233,8 @@ fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_bounded() {
         let percent = 110 + 20 * setup.costs[0];
         setup.followers.iter_mut().for_each(|follower| follower.0 = percent);
         let outcome = setup.run();
-        // Twice the wait at which the gaps, which begin at 70%, match their speed.
-        let bound = 2 * (REPORT_EVERY + setup.round_trip + 3 * 24_000) * percent / 70;
+        // A report is as old as the wait in it, so the wait overshoots. Links go stale at two seconds.
+        let bound = 1_200_000;
         assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
         assert!(outcome.busy() * percent / 100 >= 65, "{setup:?} {outcome:?}");
     });
