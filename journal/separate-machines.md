@@ -58,7 +58,7 @@ A wait is the worst p99 in the drill's timeline. Away from faults, that of order
 | The leader's machine is destroyed | 1 | Orders waited 0.3 s. Its [replacement](../docs/runbook.md#replace-a-replica) was ready 7 s after it started |
 
 - **Restarting all five takes as long as the log since the newest snapshot takes to execute.** That was 10,000 to 12,000 blocks
-  in the three slower cases, and under 3,000 in the others. [Performance](../docs/performance.md#costs) has a restart at the peak of a crash.
+  in the three slower cases, and under 3,000 in the others. [The figures of version 1](figures-of-version-1.md#costs) has a restart at the peak of a crash.
 - While the whole venue was down, orders waited up to 10 s, and the queue had gone within 3 s of its return. Over those seven
   outages, 990,000 orders were refused as `overloaded`.
 - Whenever the venue lost its leader, over 1% of the releases then due failed, as one does that is told to try again.
@@ -96,7 +96,7 @@ The rest of this section is of the two commits in the table, which saturate at a
 The first row's medians were 18 ms for an order and 38 ms for a credit. So 140,000 holds, though not within 100 ms
 and 250 ms.
 
-[Performance](../docs/performance.md#ten-times-the-state) has memory and restart time at this size.
+[The figures of version 1](figures-of-version-1.md#ten-times-the-state) has memory and restart time at this size.
 
 The limit is the venue's one thread of execution. At saturation it is fully busy, while the replica as a whole uses about
 two of its eight cores. Its profile near saturation is flat:

@@ -1,0 +1,40 @@
+# `cascade` at full size, from version 2 of the rules to the governor
+
+All on a separate slow host with 32 cores and no IFMA, and all with clean audits. Rows from different sittings had different neighbours.
+
+| Code | Runs | Lock p99, ms | Served, % | Slowest seizure, s | Venue's cores |
+| --- | --- | --- | --- | --- | --- |
+| ebb9798 | 3 | 901, 463, 414 | 83, 87, 92 | 4.6, 3.7, 4.5 | 13.7 to 13.9 |
+| Version 2, no speed work (`21a6d6a`), alternately with that | 3 | 295, 299, 358 | 81, 86, 84 | 6.5, 6.0, 7.9 | 13.6 to 13.9 |
+| With MACs, cheaper blocks, tables and cuts (`7841186`) | 1 | 369 | 95.6 | 4.5 | 10.8 |
+| The first governor, without tables (`bfa4fde`) | 1 | 172 | 55.6 | 2.8 | 8.2 |
+| Everything (`7536b88`) | 3 | 1,040, 365, 287 | 99.92, 100, 100 | 5.7, 3.0, 2.3 | 9.8 to 10.0 |
+| ebb9798, alternately with that | 3 | 545, 408, 422 | 89, 91, 91 | 4.1, 4.3, 3.8 | 13.9 to 14.2 |
+
+The new rules caused no pause for a sweep. The speed work bought throughput, and no headline: the time that it freed went into serving the orders that used to be shed.
+
+## Where the slowest locks wait
+
+Mean milliseconds in two runs of `7536b88`, on a busy host with IFMA:
+
+| Until | All locks | Slowest 1% | All locks, worse run | Slowest 1%, worse run |
+| --- | --- | --- | --- | --- |
+| It is signed | 1.0 | 4.8 | 2.2 | 2.1 |
+| Its block is cut | 4.0 | 7.7 | 5.8 | 6.5 |
+| Its receipt comes | 6.4 | 11.4 | 10.6 | 12.3 |
+| Its proof's block is cut | 13.9 | 22.2 | 19.3 | 34.4 |
+| **The feed shows the claim** | 62.9 | 464 | 177 | 3,018 |
+
+So over nine tenths of the tail is the venue's commit, execution and feed. The governor steers by the leader and the second quickest follower,
+while feeds are spread over all followers. The old rules slowed down for the slowest one. That is the likely cause of the bad runs, and it is not confirmed.
+
+## What to try next
+
+1. Steer by the followers that serve feeds. `0fdfa3d` does, but its only runs were on a host that lost a third of its processor time.
+2. Make execution cheaper. An order takes 2.6 µs against a goal of 1, and huge pages gained 11% in a replay.
+3. Find what took the drill from 5 cores to 7. It serves more orders, adds MACs and audits more, and it competes with the replicas.
+4. Find what raised a venue replica's memory from 1.7 GB to 2.2.
+
+## A wrong guess
+
+Short blocks and a pure model looked enough to tune the governor. At full size on a slow host its first form served half the orders, which no smaller run had shown.
