@@ -191,7 +191,7 @@ impl Governor {
         (self.last_work, self.was_full) = (work, work >= self.block_time() || room == 0);
         self.is_saturated = !is_empty[Class::Cancels as usize] || !is_empty[Class::Orders as usize];
         let growth = if self.is_saturated { GROWTH } else { 1.0 / GROWTH };
-        self.grown_time = (self.grown_time * growth).clamp(BLOCK_TIME, SATURATED_BLOCK_TIME);
+        self.grown_time = (self.grown_time * growth).clamp(BLOCK_TIME, *MAX);
         self.blocks.push_back(Cut { work, since: now });
         // A price in this block may make work that nobody knows of yet.
         let spare = (BLOCK_TIME - work).max(0.0) / self.costs.of_step(Class::Background);
@@ -232,7 +232,7 @@ impl Governor {
     fn gap(&self, demand: Demand) -> f64 {
         let full = self.last_work.max(self.block_time());
         match demand.hurried || self.was_full || self.has_background {
-            _ if self.is_saturated => full * SATURATED_GAP,
+            _ if self.is_saturated => full * *DRIVE,
             true => full,
             false => full.max(RELAXED_GAP),
         }
@@ -251,8 +251,8 @@ impl Governor {
         let (block_time, round_trip) = (self.block_time(), self.round_trip);
         let oldest = self.blocks.front().filter(|_| self.committed > 0);
         let own = oldest.map_or(0.0, |it| (now - it.since) as f64 - it.work.max(block_time));
-        let quorum = self.followers.quorum_wait(round_trip as u64, now) as f64 - 2.0 * block_time;
-        let for_quorum = 1.0 + quorum / (REPORT_EVERY as f64 + round_trip + 2.0 * block_time);
+        let quorum = self.followers.quorum_wait(round_trip as u64, now) as f64 - *TOL * block_time;
+        let for_quorum = 1.0 + quorum / (REPORT_EVERY as f64 + round_trip + *TOL * block_time);
         for_quorum.clamp(1.0, QUORUM_SLOWDOWN_MAX).max(1.0 + own / (block_time + round_trip))
     }
 
@@ -275,3 +275,10 @@ impl Governor {
         work
     }
 }
+
+fn tune(name: &str, default: f64) -> f64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
+static MAX: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| tune("G_MAX", SATURATED_BLOCK_TIME));
+static DRIVE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| tune("G_DRIVE", SATURATED_GAP));
+static TOL: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| tune("G_TOL", 2.0));
