@@ -209,13 +209,13 @@ impl Governor {
     /// or processors are short, or that replicas are far apart. Longer blocks then cost less, and add
     /// little to the wait.
     fn block_time(&self) -> f64 {
-        (self.round_trip / 2.0).clamp(BLOCK_TIME, BLOCK_TIME_MAX)
+        (self.round_trip / 2.0).clamp(*MIN, *MAX)
     }
 
     /// The free time that must pass between the last block and the next.
     fn gap(&self, demand: Demand) -> f64 {
         let is_hurried = demand.hurried || self.was_full || self.has_background;
-        self.last_work.max(self.block_time()).max(if is_hurried { 0.0 } else { RELAXED_GAP })
+        self.last_work.max(self.block_time()).max(if is_hurried { 0.0 } else { *GAP })
     }
 
     fn advance(&mut self, now: u64) {
@@ -254,3 +254,10 @@ impl Governor {
         work
     }
 }
+
+fn tune(name: &str, default: f64) -> f64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
+static MIN: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| tune("G_MIN", BLOCK_TIME));
+static MAX: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| tune("G_MAX", BLOCK_TIME_MAX));
+static GAP: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| tune("G_GAP", RELAXED_GAP));
