@@ -38,3 +38,8 @@ while feeds are spread over all followers. The old rules slowed down for the slo
 ## A wrong guess
 
 Short blocks and a pure model looked enough to tune the governor. At full size on a slow host its first form served half the orders, which no smaller run had shown.
+
+## The checker
+
+`python -m checker --seed 1` is clean at full size on `7536b88`, timed: 37,202 commands, 38,298 reads and 41 faults, beside 40,000 orders/s.
+Away from faults, the slowest proof of a lock took 455 ms. It has not been extended to the new rules, and only accepts them.
