@@ -9,7 +9,7 @@ its connections, but a paused or cut-off one does not, and a cut-off one still a
 **Chosen.** Suspicion is cheap and acting on it is not, so they are separate. 100 ms without progress starts a survey of
 the five replicas, with at most one question outstanding to each. Calls move only when one leads in a later term.
 
-**Evidence**, on a simulated clock, in `crates/client/tests/client/failover.rs`: the successor answers within 60 ms of
+**Evidence**, on a simulated clock, in `crates/access/client/tests/client/failover.rs`: the successor answers within 60 ms of
 its election whether the leader was killed, paused or cut off; and with 600 to 800 ms round trips, ten commands are
 sent ten times.
 

@@ -5,7 +5,7 @@ audit check one rule at a time. Neither shows that the rules together keep each 
 
 ## What is searched
 
-`crates/audit/tests/search` runs the real venue and two real collateral ledgers, with real proofs and the audit beside them.
+`crates/checks/audit/tests/search` runs the real venue and two real collateral ledgers, with real proofs and the audit beside them.
 A history has 40 steps of 29 kinds, up to 32 colluding keys, 1 to 8 markets and 3 assets. The steps trade, hedge, shift credit, quote,
 set stops, amend, withdraw, mint floods, jump or silence prices, break links, stop the venue, let liens lapse, draw on the fund,
 change terms and cut the block allowance down to 1. The pace is 5 s and the seizure window 100 s, so a history takes about 0.1 s.

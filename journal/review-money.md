@@ -1,7 +1,7 @@
 # A review of the money rules
 
 The venue, the collateral ledger, the frame and the links were read against the design, by a model that wrote none of them.
-Each fault below was first shown by a failing test in `crates/venue/tests/venue/abuse.rs`. Reading found none in `collateral`,
+Each fault below was first shown by a failing test in `crates/rules/venue/tests/venue/abuse.rs`. Reading found none in `collateral`,
 `ledger` or `link`. The worked examples assert the published values.
 
 ## What was wrong

@@ -13,7 +13,7 @@ have replayed to another state. Twice a fix had been given up for that reason, a
 | Require a snapshot of the whole log before upgrading | No old rules at all | A folder that was killed under load has a log tail, and must open |
 | **A frozen copy, and a conversion** | The live venue knows one version | A second venue, which nobody may edit |
 
-The copy is `crates/venue-v1`. Queries, prefetching, planted bugs and tests were cut from it. The checks on markets, assets and
+The copy is `crates/rules/venue-v1`. Queries, prefetching, planted bugs and tests were cut from it. The checks on markets, assets and
 terms were shared through `wire`, and are frozen too: version 2 allows a haircut of 100%, which a version 1 block must still refuse.
 The link, the ledger's frame and the collateral ledger changed little, and branch on the version.
 

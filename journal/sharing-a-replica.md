@@ -5,7 +5,7 @@
 A crash brings the most orders just when proofs and prices matter most, and some senders are hostile. One
 connection may be a single trader or a gateway with thousands, and before its signature is checked a command's
 signer is only a claim. The options here were weighed by argument and by tests on simulated time
-(`crates/replica/tests/replica/overload.rs`), not by timing each.
+(`crates/runtime/replica/tests/replica/overload.rs`), not by timing each.
 
 | Option | Why not |
 | --- | --- |

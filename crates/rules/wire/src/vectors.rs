@@ -21,7 +21,7 @@ struct Vector {
 
 #[test]
 fn every_published_vector_encodes_and_signs_as_written() {
-    let text = include_str!("../../../docs/signing-vectors.json");
+    let text = include_str!("../../../../docs/signing-vectors.json");
     let Vectors { identities, vectors } = serde_json::from_str(text).unwrap();
     let mut tags = std::collections::BTreeSet::new();
     for Vector { name, seed, command, bytes, signature, authenticator } in vectors {

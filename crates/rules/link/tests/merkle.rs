@@ -158,7 +158,7 @@ fn consistent(case: &Value) -> Option<()> {
 
 #[test]
 fn verdicts_agree_with_the_published_rfc_6962_cases() {
-    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/data/rfc6962-proofs.json");
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../shared/data/rfc6962-proofs.json");
     let Ok(text) = std::fs::read_to_string(file) else {
         return eprintln!("skipped: ../shared/data/rfc6962-proofs.json is absent");
     };

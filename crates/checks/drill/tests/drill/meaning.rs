@@ -90,7 +90,7 @@ fn a_backlog_takes_fifteen_seconds_or_ends_a_second_before_what_holds_it() {
 
 #[test]
 fn our_drills_use_every_event_and_every_hostile_relay() {
-    let scenarios = read_folder("../../drills");
+    let scenarios = read_folder("../../../drills");
     let mut kinds: Vec<_> = scenarios.iter().flat_map(|it| &it.events).map(Event::kind).collect();
     kinds.sort();
     kinds.dedup();

@@ -102,7 +102,7 @@ pub(crate) fn scenario(bytes: &[u8]) {
 }
 
 pub(crate) fn scenario_examples() -> Vec<Vec<u8>> {
-    let drills = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../drills"));
+    let drills = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../drills"));
     let mut paths =
         Vec::from_iter(drills.expect("it is in the repository").flatten().map(|it| it.path()));
     paths.sort();
