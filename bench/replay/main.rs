@@ -134,7 +134,7 @@ fn report(blocks: Receiver<Executed>, options: &Options) -> Result<String> {
             recorded.is_none_or(|recorded| recorded == effects),
             "block {number} did not do what the record says"
         );
-        digest = digest.wrapping_add(table::hash_of(&wire::encode(&effects)));
+        digest = digest.wrapping_add(twox_hash::XxHash3_128::oneshot(&wire::encode(&effects)));
         let age = block.stamp.since(*first.get_or_insert(block.stamp));
         if age >= until {
             std::mem::take(&mut stretch).print(until, every);

@@ -147,8 +147,7 @@ impl<R: Rules> Copy<R> {
         if let Some(damage) = contents.damage {
             return Err(bad(format!("{damage}; use another replica's copy")));
         }
-        let parts = Vec::from_iter(contents.state.cuts.iter().map(Vec::as_slice));
-        let loaded = Ledger::<R>::load_parts(&parts);
+        let loaded = Ledger::<R>::load_parts(contents.state.cuts);
         drop(contents.state);
         let is_ours = |state: &Ledger<R>| (state.gate().deployment, state.gate().ledger) == of;
         let other = "it is of another ledger or deployment";

@@ -2,20 +2,22 @@
 //!
 //! A cut is the state after one block. It holds the ledger's shell, the rows written since the last
 //! cut, and a rotating part of the other rows. So the last [`CUTS_KEPT`] cuts of a chain hold the
-//! whole state, and nothing is ever merged. The thread that executes only copies rows, and a
-//! [`Recorder`] encodes and hashes them elsewhere.
+//! whole state, and nothing is ever merged. The thread that executes only encodes rows, and a
+//! [`Recorder`] hashes and writes them elsewhere.
+//!
+//! Its bytes are its format, a header, the shell, the rows and the state's hash.
 
-use std::io;
-use std::io::ErrorKind::{InvalidData, Unsupported};
+use std::io::ErrorKind::{InvalidData, UnexpectedEof, Unsupported};
+use std::io::{self, BufRead, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Capture, Part, RowHashes, Rows, hash_of};
+use table::{Batch, Changes, Contents, Digest, Part, RowHashes, hash_of, in_parallel, require};
 use wire::{BlockInfo, Hash};
 
 use crate::{Ledger, Rules};
 
 /// How many cuts in a row hold a whole state. More would make each smaller, and loading slower.
-pub const CUTS_KEPT: usize = 8;
+pub const CUTS_KEPT: usize = 16;
 /// A cut's first two bytes, where a whole state has the version of its encoding.
 const CUT_FORMAT: u16 = 3;
 /// How many rows one step copies, which takes about a tenth of a millisecond.
@@ -27,45 +29,44 @@ pub struct Cut {
     pub block: BlockInfo,
     /// Of the whole state. It is the same on every replica, whatever its chain.
     pub hash: Hash,
-    /// A header, rows, and the hash.
-    pub bytes: Vec<u8>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
-    format: u16,
     number: u64,
-    lengths: Vec<u32>,
-    shell: Vec<u8>,
+    contents: Contents,
+    shell_bytes: u64,
 }
 
 /// A cut whose rows are being copied. It must be finished before the ledger's next cut begins.
 pub struct Cutting {
-    capture: Capture,
+    changes: Changes,
     start: Option<Start>,
 }
 
 struct Start {
+    number: u64,
     block: BlockInfo,
-    encode: Box<dyn FnOnce() -> Header + Send>,
+    contents: Contents,
+    encode_shell: Box<dyn FnOnce() -> Vec<u8> + Send>,
 }
 
 /// What one step of a cut copied.
 pub struct Piece {
     start: Option<Start>,
-    rows: Rows,
+    rows: Batch,
     is_last: bool,
 }
 
 impl Cutting {
     /// Copies a few more rows of the ledger that it was begun on.
     pub fn step<R: Rules>(&mut self, ledger: &mut Ledger<R>) -> Piece {
-        let rows = self.capture.step(ledger.tables(), STEP_ROWS);
+        let rows = self.changes.step(ledger.tables(), STEP_ROWS);
         Piece { start: self.start.take(), rows, is_last: self.is_finished() }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.capture.is_finished()
+        self.changes.is_finished()
     }
 }
 
@@ -74,9 +75,9 @@ impl Cutting {
 pub struct Recorder {
     next: u64,
     rows: RowHashes,
-    shell_hash: u128,
+    shell_hash: Digest,
     block: BlockInfo,
-    bytes: Vec<u8>,
+    hash: Digest,
 }
 
 impl Recorder {
@@ -85,88 +86,97 @@ impl Recorder {
         self.next
     }
 
-    /// The state's hash at the last cut. It means nothing between the pieces of one.
+    /// The state's hash at the last cut.
     pub fn hash(&self) -> Hash {
-        let halves = [self.shell_hash, self.rows.sum()].map(u128::to_le_bytes);
-        Hash(halves.as_flattened().try_into().expect("two halves make a hash"))
+        Hash(self.hash)
     }
 
-    /// Takes the next piece, and returns the cut if that was its last.
-    pub fn add(&mut self, piece: Piece) -> Option<Cut> {
-        if let Some(Start { block, encode }) = piece.start {
-            let header = encode();
-            assert!(header.number == self.next && self.bytes.is_empty(), "a chain has no gaps");
-            (self.block, self.shell_hash) = (block, hash_of(&header.shell));
-            self.rows.begin(&header.lengths);
-            header.serialize(&mut self.bytes).expect("writing to memory cannot fail");
+    /// Writes the next piece to `memory`, and returns the cut if that was its last.
+    pub fn add(&mut self, piece: Piece, memory: &mut impl Write) -> Option<Cut> {
+        self.write(piece, memory).expect("writing to memory cannot fail")
+    }
+
+    fn write(&mut self, piece: Piece, out: &mut impl Write) -> io::Result<Option<Cut>> {
+        if let Some(Start { number, block, contents, encode_shell }) = piece.start {
+            assert_eq!(number, self.next, "a chain has no gaps");
+            let shell = encode_shell();
+            (self.block, self.shell_hash) = (block, hash_of(&shell));
+            (CUT_FORMAT, Header { number, contents, shell_bytes: shell.len() as u64 })
+                .serialize(out)?;
+            out.write_all(&shell)?;
         }
-        self.rows.store(&piece.rows, part_of(self.next), &mut self.bytes);
-        piece.is_last.then(|| {
-            let (number, hash) = (self.next, self.hash());
-            self.next += 1;
-            self.bytes.extend(hash.0);
-            Cut { number, block: self.block, hash, bytes: std::mem::take(&mut self.bytes) }
-        })
+        piece.rows.store(&mut self.rows, out)?;
+        if !piece.is_last {
+            return Ok(None);
+        }
+        self.hash = self.rows.digest(self.shell_hash);
+        self.hash.serialize(out)?;
+        self.next += 1;
+        Ok(Some(Cut { number: self.next - 1, block: self.block, hash: self.hash() }))
     }
 }
 
 impl<R: Rules> Ledger<R> {
     /// Begins the cut with this `number` in its chain, at the last block.
     pub fn begin_cut(&mut self, number: u64) -> Cutting {
-        let capture = Capture::changes(self.tables(), part_of(number));
-        let (shell, lengths) = (table::shell(self, Self::tables), capture.lengths().to_vec());
-        let encode =
-            move || Header { format: CUT_FORMAT, number, lengths, shell: wire::encode(&shell) };
-        Cutting { capture, start: Some(Start { block: self.last, encode: Box::new(encode) }) }
+        let (changes, contents) = Changes::begin(self.tables(), part_of(number));
+        let shell = table::shell(self, Self::tables);
+        let encode_shell = Box::new(move || wire::encode(&shell));
+        Cutting { changes, start: Some(Start { number, block: self.last, contents, encode_shell }) }
     }
 
-    /// Makes the next cut of `recorder`'s chain in one go.
-    pub fn cut(&mut self, recorder: &mut Recorder) -> Cut {
-        let mut cutting = self.begin_cut(recorder.next);
-        loop {
-            if let Some(cut) = recorder.add(cutting.step(self)) {
-                return cut;
-            }
-        }
+    /// Makes the next cut of `recorder`'s chain in one go, and returns its bytes.
+    pub fn cut(&mut self, recorder: &mut Recorder) -> Vec<u8> {
+        let (mut cutting, mut bytes) = (self.begin_cut(recorder.next), vec![]);
+        while recorder.add(cutting.step(self), &mut bytes).is_none() {}
+        bytes
     }
 
-    /// Reads either one whole state or a chain of cuts, and returns what records the next cut.
-    pub fn load_parts(parts: &[&[u8]]) -> io::Result<(Self, Recorder)> {
-        match parts {
-            &[mut whole] if !whole.starts_with(&CUT_FORMAT.to_le_bytes()) => {
-                Ok((Self::load(&mut whole)?, Recorder::default()))
-            }
-            cuts => Self::load_cuts(cuts),
+    /// Reads either one whole state or the last cuts of a chain, oldest first, which are checked
+    /// against the newest's hash. Also returns what records the next cut.
+    pub fn load_parts(mut parts: Vec<impl BufRead + Send>) -> io::Result<(Self, Recorder)> {
+        if let [whole] = &mut parts[..]
+            && !whole.fill_buf()?.starts_with(&CUT_FORMAT.to_le_bytes())
+        {
+            return Ok((Self::load(whole)?, Recorder::default()));
         }
+        Self::load_cuts(parts).map_err(|error| match error.kind() {
+            UnexpectedEof => io::Error::new(InvalidData, error),
+            _ => error,
+        })
     }
 
-    /// Reads the last cuts of a chain, oldest first, and checks the state against the newest's hash.
-    pub fn load_cuts(cuts: &[&[u8]]) -> io::Result<(Self, Recorder)> {
-        let (mut newest, mut rows) = (None::<(Header, Hash)>, vec![]);
-        for cut in cuts {
-            let (mut rest, hash) = cut.split_last_chunk().ok_or(InvalidData)?;
-            if !rest.starts_with(&CUT_FORMAT.to_le_bytes()) {
-                return Err(io::Error::new(Unsupported, "a cut needs a newer Tidewater"));
-            }
-            let header = Header::deserialize(&mut rest)?;
-            let follows =
-                |(last, _): (Header, _)| header.number.checked_sub(1) == Some(last.number);
-            require(newest.is_none_or(follows), "the cuts are not consecutive")?;
-            newest = Some((header, Hash(*hash)));
-            rows.push(rest);
-        }
-        let (header, hash) = newest.ok_or_else(|| io::Error::other("there are no cuts"))?;
+    fn load_cuts(mut cuts: Vec<impl BufRead + Send>) -> io::Result<(Self, Recorder)> {
+        let (newest, older) = cuts.split_last_mut().ok_or(InvalidData)?;
+        let headers = in_parallel(older, |cut| read_start(cut, &mut io::sink()));
+        let (mut headers, mut shell) =
+            (headers.into_iter().collect::<io::Result<Vec<_>>>()?, vec![]);
+        let header = read_start(newest, &mut shell)?;
         let next = header.number.saturating_add(1);
+        headers.push(header);
+        let is_chain =
+            headers.is_sorted_by(|old, new| new.number.checked_sub(1) == Some(old.number));
+        require(is_chain, "the cuts are not consecutive")?;
         require(cuts.len() as u64 >= next.min(CUTS_KEPT as u64), "an earlier cut is missing")?;
 
-        let mut ledger = Self::try_from_slice(&header.shell)?;
-        let rows = RowHashes::load(ledger.tables(), &header.lengths, &rows)?;
-        let recorder =
-            Recorder { next, rows, shell_hash: hash_of(&header.shell), ..Recorder::default() };
-        require(recorder.hash() == hash, "the cuts do not add up to their hash")?;
+        let mut ledger = Self::try_from_slice(&shell)?;
+        let saved = headers.iter().map(|it| &it.contents).zip(&mut cuts);
+        let rows = table::load(ledger.tables(), saved.collect())?;
+        let hash = Digest::try_from_reader(cuts.last_mut().expect("there is a newest"))?;
+        require(rows.digest(hash_of(&shell)) == hash, "the cuts do not add up to their hash")?;
         ledger.reindex()?;
-        Ok((ledger, recorder))
+        Ok((ledger, Recorder { next, rows, hash, ..Recorder::default() }))
     }
+}
+
+/// Reads a cut as far as its rows.
+fn read_start(cut: &mut impl Read, shell: &mut impl Write) -> io::Result<Header> {
+    if u16::deserialize_reader(cut)? != CUT_FORMAT {
+        return Err(io::Error::new(Unsupported, "a cut needs a newer Tidewater"));
+    }
+    let header = Header::deserialize_reader(cut)?;
+    let copied = io::copy(&mut cut.take(header.shell_bytes), shell)?;
+    require(copied == header.shell_bytes, "a cut has no whole shell").map(|()| header)
 }
 
 /// The rows that the cut with this `number` holds whether or not they have changed.
@@ -175,8 +185,4 @@ fn part_of(number: u64) -> Part {
         0 => Part::WHOLE,
         _ => Part { number: number as usize % CUTS_KEPT, of: CUTS_KEPT },
     }
-}
-
-fn require(is_sound: bool, otherwise: &str) -> io::Result<()> {
-    is_sound.then_some(()).ok_or_else(|| io::Error::new(InvalidData, otherwise))
 }

@@ -22,6 +22,10 @@ const STATE_FORMAT: u16 = 2;
 /// How many key rotations may wait for their signatures at once.
 const UNSIGNED_HANDOVERS_MAX: usize = 16;
 
+/// What a block and a proof count for in [`Ledger::effort`], beside their steps.
+const BLOCK_EFFORT: u64 = 4;
+const PROOF_EFFORT: u64 = 8;
+
 /// A restore from a backup skips this many terms, which elections never do. That tells every replica,
 /// through the log itself and from the very first block, that some history may have been lost.
 pub const TERMS_SKIPPED_BY_RESTORE: u64 = 1_000_000;
@@ -36,6 +40,7 @@ pub struct Ledger<R> {
     replicas: Vec<ReplicaInfo>,
     pub(crate) last: BlockInfo,
     clock_offset: Span,
+    effort: u64,
     pub(crate) links: Vec<Link>,
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
@@ -80,6 +85,7 @@ impl<R: Rules> Ledger<R> {
             replicas: info.replicas.clone(),
             last: BlockInfo::default(),
             clock_offset: Span(0),
+            effort: 0,
             links: deployment
                 .peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
@@ -135,6 +141,7 @@ impl<R: Rules> Ledger<R> {
             replicas,
             last,
             clock_offset: Span(0),
+            effort: 0,
             links,
             restores: vec![],
             receipts,
@@ -167,6 +174,11 @@ impl<R: Rules> Ledger<R> {
     /// See [`wire::Block::clock_offset`].
     pub fn clock_offset(&self) -> Span {
         self.clock_offset
+    }
+
+    /// Roughly how many steps of work its blocks have taken, since the first of version 2.
+    pub fn effort(&self) -> u64 {
+        self.effort
     }
 
     /// One link for each peer, in order of ledger.
@@ -240,6 +252,11 @@ impl<R: Rules> Ledger<R> {
             .iter_mut()
             .filter_map(|link| link.finish_block(&now, block.version))
             .collect();
+        if self.version > Version::V1 {
+            let refused = (block.commands.len() - new.len()) as u64;
+            let proofs = PROOF_EFFORT * block.proofs.len() as u64;
+            self.effort += BLOCK_EFFORT + proofs + refused + context.work.steps();
+        }
         Executed { effects, checkpoints, work: context.work }
     }
 

@@ -14,6 +14,7 @@ pub struct Meddler<R> {
     pub checked: BTreeMap<&'static str, usize>,
     recorder: Recorder,
     cuts: Vec<Vec<u8>>,
+    unfinished: Vec<u8>,
     /// Each has what it must come to.
     cutting: Option<(Cutting, Vec<u8>, Hash)>,
     copying: Option<(Copying<R>, Vec<u8>)>,
@@ -22,8 +23,8 @@ pub struct Meddler<R> {
 
 impl<R> Default for Meddler<R> {
     fn default() -> Self {
-        let (checked, recorder, cuts, readings) = Default::default();
-        Self { checked, recorder, cuts, cutting: None, copying: None, readings }
+        let (checked, recorder, cuts, unfinished, readings) = Default::default();
+        Self { checked, recorder, cuts, unfinished, cutting: None, copying: None, readings }
     }
 }
 
@@ -47,13 +48,17 @@ impl<R: Rules> Meddler<R> {
 
     fn go_on_cutting(&mut self, ledger: &mut Ledger<R>, twin: &Ledger<R>) {
         let Some((cutting, state, hash)) = &mut self.cutting else {
-            let hash = twin.clone().cut(&mut Recorder::default()).hash;
+            let mut whole = Recorder::default();
+            twin.clone().cut(&mut whole);
+            let hash = whole.hash();
             self.cutting = Some((ledger.begin_cut(self.recorder.next_number()), saved(twin), hash));
             return;
         };
-        let Some(cut) = self.recorder.add(cutting.step(ledger)) else { return };
+        let Some(cut) = self.recorder.add(cutting.step(ledger), &mut self.unfinished) else {
+            return;
+        };
         assert_eq!(cut.hash, *hash, "equal states have different hashes");
-        self.cuts.push(cut.bytes);
+        self.cuts.push(std::mem::take(&mut self.unfinished));
         let state = std::mem::take(state);
         assert!(saved(&self.load().0) == state, "the cuts differ from the state at the last");
         self.cutting = None;
@@ -62,7 +67,7 @@ impl<R: Rules> Meddler<R> {
 
     fn load(&self) -> (Ledger<R>, Recorder) {
         let kept = &self.cuts[self.cuts.len().saturating_sub(CUTS_KEPT)..];
-        Ledger::load_parts(&Vec::from_iter(kept.iter().map(Vec::as_slice))).expect("sound cuts")
+        Ledger::load_parts(kept.iter().map(Vec::as_slice).collect()).expect("sound cuts")
     }
 
     fn go_on_copying(&mut self, ledger: &mut Ledger<R>, twin: &Ledger<R>) {
@@ -101,19 +106,19 @@ impl<R: Rules> Meddler<R> {
         while self.cutting.is_some() {
             self.go_on_cutting(ledger, twin);
         }
-        self.cuts.push(ledger.cut(&mut self.recorder).bytes);
+        self.cuts.push(ledger.cut(&mut self.recorder));
         self.resume(ledger, self.load());
     }
 
     fn restart_whole(&mut self, ledger: &mut Ledger<R>) {
         self.cuts.clear();
-        let loaded = Ledger::load_parts(&[&saved(ledger)]).expect("a sound state");
+        let loaded = Ledger::load_parts(vec![&saved(ledger)[..]]).expect("a sound state");
         self.resume(ledger, loaded);
     }
 
     fn resume(&mut self, ledger: &mut Ledger<R>, loaded: (Ledger<R>, Recorder)) {
         (*ledger, self.recorder) = loaded;
-        (self.cutting, self.copying) = (None, None);
+        (self.cutting, self.copying, self.unfinished) = (None, None, vec![]);
         for (mut step, _) in self.readings.drain(..) {
             assert_eq!(
                 step(ledger).expect("it ends")().map_err(|it| it.code()),

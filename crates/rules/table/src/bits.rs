@@ -1,5 +1,7 @@
 //! Sets of row numbers.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 const WORD: u32 = u64::BITS;
 
 /// One of several interleaved parts of a table's rows.
@@ -11,13 +13,9 @@ pub struct Part {
 
 impl Part {
     pub const WHOLE: Self = Self { number: 0, of: 1 };
-
-    pub(crate) fn contains(self, row: u32) -> bool {
-        (row / WORD) as usize % self.of == self.number
-    }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bits(Vec<u64>);
 
 impl Bits {
@@ -47,6 +45,22 @@ impl Bits {
             self.0[(row / WORD) as usize] &= !bit(row);
         }
         was_there
+    }
+
+    /// Adds `other`'s rows, and returns those that are new.
+    pub fn add_all(&mut self, other: &Self) -> Self {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        let add = |(own, other): (&mut u64, &u64)| other & !std::mem::replace(own, *own | other);
+        Self(self.0.iter_mut().zip(&other.0).map(add).collect())
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    /// Whether these are exactly the rows below `len`.
+    pub fn is_all(&self, len: u32) -> bool {
+        self.count() == u64::from(len) && self.clone().below(len).count() == u64::from(len)
     }
 
     pub fn clear(&mut self) {

@@ -2,52 +2,27 @@
 
 use std::any::Any;
 
-use borsh::BorshSerialize;
 use foldhash::HashMap;
 
 use crate::listed::stored_among;
-use crate::stored::Encoder;
 use crate::table::Ticket;
-use crate::{Listed, Part, Row, Table};
+use crate::{Listed, Row, Table};
 
 /// Rows of a state's stored tables, as they were when it began.
 pub struct Capture {
     ticket: Ticket,
-    lengths: Vec<u32>,
+    tables: usize,
     is_finished: bool,
 }
 
 /// What one step of a [`Capture`] copied, by table.
-pub struct Rows(pub(crate) Vec<Box<dyn AnyRows>>);
-
-pub(crate) trait AnyRows: Any + Send {
-    fn encode(&self, encoder: &mut Encoder);
-}
-
-impl<T: Row + BorshSerialize> AnyRows for Vec<(u32, T)> {
-    fn encode(&self, encoder: &mut Encoder) {
-        encoder.write(self);
-    }
-}
+pub struct Rows(Vec<Box<dyn Any + Send>>);
 
 impl Capture {
     pub fn everything(tables: Vec<Listed>) -> Self {
         let (ticket, mut tables) = (Ticket::default(), stored_among(tables));
         tables.iter_mut().for_each(|table| table.owe_all(&ticket));
-        Self { ticket, lengths: tables.iter().map(|it| it.len()).collect(), is_finished: false }
-    }
-
-    /// The rows written since the last capture of changes, and `part` of the others.
-    /// So once each part has had its turn, those captures hold every row.
-    pub fn changes(tables: Vec<Listed>, part: Part) -> Self {
-        let (ticket, mut tables) = (Ticket::default(), stored_among(tables));
-        tables.iter_mut().for_each(|table| table.owe_changes(&ticket, part));
-        Self { ticket, lengths: tables.iter().map(|it| it.len()).collect(), is_finished: false }
-    }
-
-    /// How many rows each table had.
-    pub fn lengths(&self) -> &[u32] {
-        &self.lengths
+        Self { ticket, tables: tables.len(), is_finished: false }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -56,7 +31,7 @@ impl Capture {
 
     /// Copies up to `rows` more rows, and hands them over with those that writes have copied.
     pub fn step(&mut self, tables: Vec<Listed>, mut rows: usize) -> Rows {
-        let tables = stored_among(tables).into_iter().take(self.lengths.len());
+        let tables = stored_among(tables).into_iter().take(self.tables);
         let copied = tables.map(|table| table.hand_over(&self.ticket, &mut rows));
         let copied = copied.collect::<Option<_>>().expect("a listed table is never replaced");
         self.is_finished = rows > 0;

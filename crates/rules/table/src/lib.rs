@@ -6,6 +6,7 @@
 //!
 //! - a [`trial`], which puts the old rows back;
 //! - a [`Capture`], which hands over rows as they were at one moment, a few at a time;
+//! - [`Changes`], which does the same for the rows that must be saved, and encodes them;
 //! - a [`Pin`], through which a slow reader finds any row as it was.
 //!
 //! A table that is not listed is part of the shell: still right, but cloned each time. A listed
@@ -13,16 +14,21 @@
 
 mod bits;
 mod capture;
+mod changes;
+mod encoded;
+mod hashes;
 mod listed;
+mod load;
 mod map;
 mod prefetch;
-mod stored;
 mod table;
 
 pub use bits::Part;
 pub use capture::{Capture, Pin, Rows};
+pub use changes::{Batch, Changes, Contents};
+pub use hashes::{Digest, RowHashes, hash_of};
 pub use listed::{Listed, shell, trial};
+pub use load::{in_parallel, load, require};
 pub use map::{Map, MapIndex, RowHint};
 pub use prefetch::prefetch;
-pub use stored::{RowHashes, hash_of};
 pub use table::{Row, Table};

@@ -1,25 +1,36 @@
 //! A state's tables, whatever their rows are, and what is done to all of them at once.
 
 use std::any::Any;
-use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::capture::AnyRows;
+use crate::bits::Bits;
+use crate::changes::Buffer;
+use crate::encoded::{Encoder, encode_large};
+use crate::hashes::{Digest, Shape, hash_of};
+use crate::load::{Chunks, Filling};
 use crate::table::Ticket;
-use crate::{Part, Row, Table, stored};
+use crate::{Part, Row, Table};
 
 /// One of a state's tables. A state lists them in the same order each time, and new ones last.
 pub struct Listed<'a>(Kind<'a>);
 
 enum Kind<'a> {
-    Stored(&'a mut dyn StoredTable),
+    Stored { table: &'a mut dyn StoredTable, is_numbered: bool },
     Index(&'a mut dyn AnyTable),
 }
 
 impl<'a> Listed<'a> {
     pub fn stored<T: Row + BorshSerialize + BorshDeserialize>(table: &'a mut Table<T>) -> Self {
-        Self(Kind::Stored(table))
+        Self(Kind::Stored { table, is_numbered: true })
+    }
+
+    /// A stored table in which replicas may give the same item different rows.
+    pub(crate) fn unnumbered<T>(table: &'a mut Table<T>) -> Self
+    where
+        T: Row + BorshSerialize + BorshDeserialize,
+    {
+        Self(Kind::Stored { table, is_numbered: false })
     }
 
     /// A table that is never saved, since it is rebuilt from the others.
@@ -27,9 +38,14 @@ impl<'a> Listed<'a> {
         Self(Kind::Index(table))
     }
 
+    pub(crate) fn shape(&self) -> Option<Shape> {
+        let Kind::Stored { ref table, is_numbered } = self.0 else { return None };
+        Some(Shape { len: table.len(), blank: table.blank(), is_numbered })
+    }
+
     fn any(self) -> &'a mut dyn AnyTable {
         match self.0 {
-            Kind::Stored(table) => table,
+            Kind::Stored { table, .. } => table,
             Kind::Index(table) => table,
         }
     }
@@ -37,7 +53,7 @@ impl<'a> Listed<'a> {
 
 pub(crate) fn stored_among(tables: Vec<Listed<'_>>) -> Vec<&mut dyn StoredTable> {
     let stored = tables.into_iter().filter_map(|listed| match listed.0 {
-        Kind::Stored(table) => Some(table),
+        Kind::Stored { table, .. } => Some(table),
         Kind::Index(_) => None,
     });
     stored.collect()
@@ -105,12 +121,15 @@ impl<T: Row> AnyTable for Table<T> {
 pub(crate) trait StoredTable: AnyTable {
     fn len(&self) -> u32;
     fn owe_all(&mut self, ticket: &Ticket);
-    fn owe_changes(&mut self, ticket: &Ticket, part: Part);
-    fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn AnyRows>>;
+    fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn Any + Send>>;
     /// Takes rows that a table of the same type handed over.
     fn fill(&mut self, rows: Box<dyn Any>);
-    /// Becomes the table with these encoded rows, and returns their hashes.
-    fn load(&mut self, rows: &[&[u8]]) -> io::Result<Vec<u128>>;
+    fn owe_changes(&mut self, ticket: &Ticket, number: u16, part: Part) -> Bits;
+    /// Hands over the changes that it owes, as `hand_over` does rows.
+    fn encode(&mut self, ticket: &Ticket, number: u16, more: &mut usize) -> Vec<Buffer>;
+    fn blank(&self) -> Digest;
+    /// An empty table of the same type, with a row to come for each of `hashes`.
+    fn filling<'a>(&self, hashes: &'a mut [Digest]) -> Box<dyn Filling + 'a>;
 }
 
 impl<T: Row + BorshSerialize + BorshDeserialize> StoredTable for Table<T> {
@@ -122,11 +141,7 @@ impl<T: Row + BorshSerialize + BorshDeserialize> StoredTable for Table<T> {
         Table::owe_all(self, ticket);
     }
 
-    fn owe_changes(&mut self, ticket: &Ticket, part: Part) {
-        Table::owe_changes(self, ticket, part);
-    }
-
-    fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn AnyRows>> {
+    fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn Any + Send>> {
         Some(Box::new(Table::hand_over(self, ticket, more)?))
     }
 
@@ -140,9 +155,24 @@ impl<T: Row + BorshSerialize + BorshDeserialize> StoredTable for Table<T> {
         }
     }
 
-    fn load(&mut self, rows: &[&[u8]]) -> io::Result<Vec<u128>> {
-        let hashes;
-        (*self, hashes) = stored::decode(rows)?;
-        Ok(hashes)
+    fn owe_changes(&mut self, ticket: &Ticket, number: u16, part: Part) -> Bits {
+        Table::owe_changes(self, ticket, Encoder::new(number), part)
+    }
+
+    fn encode(&mut self, ticket: &Ticket, number: u16, more: &mut usize) -> Vec<Buffer> {
+        let large = Table::hand_over(self, ticket, more).expect("a listed table is never replaced");
+        let large = large
+            .into_iter()
+            .map(|(row, item)| -> Buffer { Box::new(move || encode_large(number, row, &item)) });
+        let encoded = self.take_encoded(ticket, *more > 0).into_iter();
+        encoded.map(|bytes| -> Buffer { Box::new(|| bytes) }).chain(large).collect()
+    }
+
+    fn blank(&self) -> Digest {
+        hash_of(&borsh::to_vec(&T::default()).expect("writing to memory cannot fail"))
+    }
+
+    fn filling<'a>(&self, hashes: &'a mut [Digest]) -> Box<dyn Filling + 'a> {
+        Box::new(Chunks::<T>::new(hashes))
     }
 }

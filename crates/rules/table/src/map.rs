@@ -132,7 +132,7 @@ impl<K: Key, V: Value> Map<K, V> {
     }
 
     pub fn listed(&mut self) -> Listed<'_> {
-        Listed::stored(&mut self.rows)
+        Listed::unnumbered(&mut self.rows)
     }
 
     /// Finds the entries again, after its table has been loaded.

@@ -8,12 +8,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 
 use crate::bits::{Bits, Part};
+use crate::encoded::Encoder;
 use crate::prefetch;
 
 /// Rows are allocated this many at a time and never move, so growing never pauses a block.
 pub(crate) const CHUNK: usize = 512;
 
-/// What a table holds. A row is cloned between two writes, so that must be quick.
+/// What a table holds. A row is cloned between two writes, so that must be quick however large it is.
 pub trait Row: Clone + Default + Send + 'static {}
 
 impl<T: Clone + Default + Send + 'static> Row for T {}
@@ -38,7 +39,21 @@ pub struct Ticket(Arc<()>);
 struct Reader<T> {
     ticket: Weak<()>,
     owed: Bits,
+    /// If it has one, only the rows that are too large for it are `copied`.
+    encoder: Option<Encoder<T>>,
     copied: Vec<(u32, T)>,
+}
+
+impl<T: Row> Reader<T> {
+    fn has(&self, ticket: &Ticket) -> bool {
+        self.ticket.as_ptr() == Arc::as_ptr(&ticket.0)
+    }
+
+    fn copy(&mut self, row: u32, item: &T) {
+        if !self.encoder.as_mut().is_some_and(|encoder| encoder.push(row, item)) {
+            self.copied.push((row, item.clone()));
+        }
+    }
 }
 
 /// What a trial has overwritten.
@@ -116,7 +131,7 @@ impl<T: Row> Table<T> {
         self.readers.retain(|reader| reader.ticket.strong_count() > 0);
         for reader in &mut self.readers {
             if reader.owed.remove(row) {
-                reader.copied.push((row, old.clone()));
+                reader.copy(row, old);
             }
         }
         if let Some(undo) = &mut self.undo {
@@ -139,32 +154,43 @@ impl<T: Row> Table<T> {
 
     /// Owes `ticket` every row as it is now.
     pub(crate) fn owe_all(&mut self, ticket: &Ticket) {
-        self.owe(ticket, Bits::all(self.len));
+        self.owe(ticket, Bits::all(self.len), None);
     }
 
-    /// Owes `ticket` the dirty rows, which are then clean, and `part` of the others.
-    pub(crate) fn owe_changes(&mut self, ticket: &Ticket, part: Part) {
-        let dirty = std::mem::take(&mut self.dirty);
+    /// Owes `ticket` the dirty rows, which are then clean, and `part` of the others. Returns those.
+    pub(crate) fn owe_changes(&mut self, ticket: &Ticket, encoder: Encoder<T>, part: Part) -> Bits {
+        let owed = std::mem::take(&mut self.dirty).with(part).below(self.len);
         self.grow_bits();
-        self.owe(ticket, dirty.with(part).below(self.len));
+        self.owe(ticket, owed.clone(), Some(encoder));
+        owed
     }
 
-    fn owe(&mut self, ticket: &Ticket, owed: Bits) {
+    fn owe(&mut self, ticket: &Ticket, owed: Bits, encoder: Option<Encoder<T>>) {
         self.settled.clear();
         self.readers.retain(|reader| reader.ticket.strong_count() > 0);
-        self.readers.push(Reader { ticket: Arc::downgrade(&ticket.0), owed, copied: vec![] });
+        let ticket = Arc::downgrade(&ticket.0);
+        self.readers.push(Reader { ticket, owed, encoder, copied: vec![] });
     }
 
     /// Hands over the rows that writes have copied for `ticket`, and up to `more` others that it is
     /// owed, which are taken off `more`. Returns `None` if this table has never heard of `ticket`.
     pub(crate) fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Vec<(u32, T)>> {
-        let is_its = |it: &&mut Reader<T>| it.ticket.as_ptr() == Arc::as_ptr(&ticket.0);
-        let reader = self.readers.iter_mut().find(is_its)?;
+        let reader = self.readers.iter_mut().find(|it| it.has(ticket))?;
         let rows = Vec::from_iter(std::iter::from_fn(|| reader.owed.pop()).take(*more));
         *more -= rows.len();
         rows.iter().for_each(|row| prefetch(at(&self.chunks, *row)));
-        reader.copied.extend(rows.into_iter().map(|row| (row, at(&self.chunks, row).clone())));
+        rows.into_iter().for_each(|row| reader.copy(row, at(&self.chunks, row)));
         Some(std::mem::take(&mut reader.copied))
+    }
+
+    /// The buffers that are full of rows encoded for `ticket`, and the last one too if it `is_done`.
+    pub(crate) fn take_encoded(&mut self, ticket: &Ticket, is_done: bool) -> Vec<Vec<u8>> {
+        let reader = self.readers.iter_mut().find(|it| it.has(ticket));
+        let encoder = reader.and_then(|it| it.encoder.as_mut()).expect("it is owed changes");
+        if is_done {
+            encoder.seal();
+        }
+        encoder.take_full()
     }
 }
 

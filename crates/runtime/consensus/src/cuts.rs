@@ -69,7 +69,7 @@ impl Chain {
         let Cut { position, hash, needs, bytes, history } = cut;
         let announce = |seat| node.peers.tell(seat, Lane::Control, Request::Cut { position, hash });
         node.peers.seats().for_each(announce);
-        let part = node.snapshots.run(move |()| store.write_part(&bytes)).await?;
+        let part = node.snapshots.run(move |()| store.write_part(bytes)).await?;
 
         let unneeded = self.parts.len().checked_sub(needs).expect("a cut needs only earlier cuts");
         self.parts.drain(..unneeded);

@@ -171,7 +171,7 @@ pub(crate) async fn drop_superseded_log(store: &Store) -> Result<(), store::Erro
 /// Reads the parts side by side.
 pub(crate) async fn read_snapshot(host: &Host, snapshot: &Snapshot) -> Result<Saved, store::Error> {
     let parts = snapshot.parts().iter().cloned();
-    let cuts = try_join_all(parts.map(|part| host.compute(move || part.read()))).await?;
+    let cuts = try_join_all(parts.map(|part| host.compute(move || part.read_packed()))).await?;
     Ok(Saved { position: snapshot.last().into(), hash: snapshot.header().hash, cuts })
 }
 

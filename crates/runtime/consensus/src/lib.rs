@@ -37,6 +37,7 @@ pub use machine::{Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash
 pub use memo::RETIRED;
 pub use net::protocol::VERSION;
 pub use status::{Progress, Standing, Status};
+pub use store::{Packed, Packer};
 
 /// The largest block that may be proposed.
 pub const BLOCK_BYTES_MAX: usize = 8 << 20;

@@ -5,6 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use store::Packed;
 use tokio::sync::mpsc;
 
 /// A place in the log. Ordered by term, then index. The founding state is at term 0, index 0.
@@ -45,7 +46,7 @@ pub struct Cut {
     /// How many earlier cuts it needs, counting those that the state was restored from. A cut that
     /// needs none is whole.
     pub needs: usize,
-    pub bytes: Vec<u8>,
+    pub bytes: Packed,
     /// Makes durable whatever is kept about the entries so far, since a restart will not apply them
     /// again. It is awaited only if this cut becomes the snapshot.
     pub history: BoxFuture<'static, ()>,
@@ -81,7 +82,7 @@ pub struct Saved {
     /// before there were cuts. Either is one whole cut.
     pub hash: Option<StateHash>,
     /// Oldest first.
-    pub cuts: Vec<Vec<u8>>,
+    pub cuts: Vec<Packed>,
 }
 
 /// Receives the log. Calls come one at a time, on the async runtime, so none may block.

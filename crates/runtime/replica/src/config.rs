@@ -52,8 +52,8 @@ pub struct Options {
     pub summaries_bytes_max: Option<u64>,
     /// How many client connections it holds. See [`connections_within`](crate::limits::connections_within).
     pub connections_max: usize,
-    /// How much of the ledger's time passes between snapshots. Replicas compare their snapshots, so
-    /// all five must have the same period.
+    /// The least of the ledger's time that passes between snapshots. Replicas compare their snapshots,
+    /// so all five must have the same period.
     pub snapshot_period: Span,
     pub tuning: Tuning,
 }
@@ -66,7 +66,7 @@ impl Default for Options {
             records_bytes_max: 2 << 30,
             summaries_bytes_max: None,
             connections_max: crate::limits::CONNECTIONS_MAX,
-            snapshot_period: Span::seconds(2),
+            snapshot_period: Span::seconds(1),
             tuning: Tuning::default(),
         }
     }

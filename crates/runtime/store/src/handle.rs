@@ -16,7 +16,8 @@ use crate::recover::recover;
 use crate::shared::{Change, Completion, Shared, View};
 use crate::writer::Writer;
 use crate::{
-    Entry, Error, Floor, LogId, Manifest, Options, Part, Recovery, Result, Snapshot, SnapshotCopy,
+    Entry, Error, Floor, LogId, Manifest, Options, Packed, Part, Recovery, Result, Snapshot,
+    SnapshotCopy,
 };
 use crate::{loss, snapshot};
 
@@ -173,8 +174,8 @@ impl Store {
     }
 
     /// Writes and syncs a part for snapshots to come. Blocks.
-    pub fn write_part(&self, bytes: &[u8]) -> Result<Part> {
-        self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor)?.fill(bytes))
+    pub fn write_part(&self, contents: impl Into<Packed>) -> Result<Part> {
+        self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor)?.fill(contents.into()))
     }
 
     /// Starts a copy of another store's snapshot. Blocks.

@@ -15,6 +15,7 @@ mod handle;
 mod index;
 mod janitor;
 mod loss;
+mod packed;
 mod part;
 mod recover;
 mod replay;
@@ -32,6 +33,7 @@ use bytes::Bytes;
 pub use copy::SnapshotCopy;
 pub use error::{Error, Result};
 pub use handle::{Store, Synced};
+pub use packed::{Packed, Packer};
 pub use part::Part;
 pub use snapshot::{Header, Manifest, Snapshot};
 

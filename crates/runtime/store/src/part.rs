@@ -3,7 +3,7 @@
 //! It is synced as it is written, so it never leaves the disk a backlog for the log to wait behind.
 //! It never changes afterwards, and is removed once nothing holds it. Reads and writes block.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,13 +11,12 @@ use bytes::{Buf, Bytes};
 use host::{File, Folder, Worker};
 
 use crate::janitor::Janitor;
-use crate::sealed::put;
 use crate::shared::Shared;
-use crate::{Error, Result};
+use crate::{Error, Packed, Result};
 
 const PREFIX: &str = "snapshot-part-";
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
-const LENGTH_BYTES: usize = 4;
+pub(crate) const LENGTH_BYTES: usize = 4;
 pub(crate) const CHECKSUM_BYTES: usize = 4;
 /// A sync of the log may have to wait for this many.
 const UNSYNCED_BYTES_MAX: u64 = 512 << 10;
@@ -57,7 +56,7 @@ impl Summary {
 }
 
 /// Starts from the chunk's number, so that chunks cannot change places unnoticed.
-fn checksum(chunk: u64, data: &[u8]) -> [u8; CHECKSUM_BYTES] {
+pub(crate) fn checksum(chunk: u64, data: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&chunk.to_le_bytes());
     hasher.update(data);
@@ -122,15 +121,18 @@ impl Chunks {
         is_intact(chunk, &stored).then_some(stored).ok_or_else(|| damaged(&self.name, chunk))
     }
 
-    pub(crate) fn plain(&self) -> Result<Vec<u8>> {
-        let mut plain = vec![0; self.summary.size as usize];
-        for (chunk, plain) in (0..).zip(plain.chunks_mut(CHUNK_BYTES)) {
-            let stored = self.stored(chunk)?;
-            let block = stored.get(LENGTH_BYTES..stored.len() - CHECKSUM_BYTES).unwrap_or_default();
-            if lz4_flex::block::decompress_into(block, plain).ok() != Some(plain.len()) {
-                return Err(damaged(&self.name, chunk));
-            }
+    fn packed(&self) -> Result<Packed> {
+        let mut packed = Packed::default();
+        for chunk in 0..self.summary.chunks() {
+            packed.chunks.push_back((self.summary.chunk_size(chunk), self.stored(chunk)?));
         }
+        Ok(packed)
+    }
+
+    pub(crate) fn plain(&self) -> Result<Vec<u8>> {
+        let mut plain = vec![];
+        let read = self.packed()?.read_to_end(&mut plain);
+        read.map_err(|_| damaged(&self.name, (plain.len() / CHUNK_BYTES) as u64))?;
         Ok(plain)
     }
 
@@ -161,6 +163,11 @@ impl Part {
     /// The bytes that were written, checked. Blocks.
     pub fn read(&self) -> Result<Vec<u8>> {
         self.chunks().plain()
+    }
+
+    /// The same bytes, checked and still compressed. Blocks.
+    pub fn read_packed(&self) -> Result<Packed> {
+        self.chunks().packed()
     }
 
     pub(crate) fn chunks(&self) -> &Chunks {
@@ -210,14 +217,9 @@ impl PartWriter {
         Ok(Self { chunks: Chunks::empty(name(number), file, 0), claim, synced: 0 })
     }
 
-    /// Makes `bytes` the whole part.
-    pub(crate) fn fill(mut self, bytes: &[u8]) -> Result<Part> {
-        for (chunk, plain) in (0..).zip(bytes.chunks(CHUNK_BYTES)) {
-            let mut stored = Vec::new();
-            put(&mut stored, &lz4_flex::block::compress(plain));
-            stored.extend(checksum(chunk, &stored));
-            self.push(plain.len(), &stored)?;
-        }
+    /// Makes `contents` the whole part.
+    pub(crate) fn fill(mut self, contents: Packed) -> Result<Part> {
+        contents.chunks.into_iter().try_for_each(|(size, stored)| self.push(size, &stored))?;
         self.finish()
     }
 

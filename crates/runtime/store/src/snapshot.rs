@@ -14,7 +14,7 @@ use crate::janitor::Janitor;
 use crate::part::{Chunks, Claim, PartWriter, Summary};
 use crate::sealed::{Format, Unsealed, seal, unseal};
 use crate::shared::Shared;
-use crate::{Error, LogId, Part, Result, single_file};
+use crate::{Error, LogId, Packed, Part, Result, single_file};
 
 const FORMAT: Format = Format { magic: *b"TIDE-SNP", version: 3 };
 pub(crate) const NAME: &str = "snapshot";
@@ -157,7 +157,8 @@ impl Checked {
                 Ok(Snapshot::new(self.header, parts.collect()))
             }
             Contents::Whole(state) => {
-                let part = shared.guard(|| PartWriter::create(shared, janitor)?.fill(&state))?;
+                let state = Packed::from(&state);
+                let part = shared.guard(|| PartWriter::create(shared, janitor)?.fill(state))?;
                 let snapshot = Snapshot::new(self.header, vec![part]);
                 shared.guard(|| snapshot.publish(shared))?;
                 Ok(snapshot)

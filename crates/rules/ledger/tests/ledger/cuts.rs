@@ -6,31 +6,33 @@ use tidewater_ledger::testing::{Puppet, Solo, deployment, saved};
 use tidewater_ledger::{CUTS_KEPT, Ledger, Recorder};
 use wire::*;
 
-/// Ten cuts, with a remembered result before each.
+const CUTS: usize = CUTS_KEPT + 2;
+
+/// Cuts, with a remembered result before each.
 fn chain() -> (Solo<Puppet>, Vec<Vec<u8>>) {
     let (mut solo, mut recorder) = (Solo::found(&deployment(1), LedgerId(1)), Recorder::default());
     let cut = |_| {
         let action = Action::DeadMansSwitch { account: None, after: None };
         solo.run(&SecretKey::from_phrase("anyone"), action).unwrap();
-        solo.ledger.cut(&mut recorder).bytes
+        solo.ledger.cut(&mut recorder)
     };
-    let cuts = (0..10).map(cut).collect();
+    let cuts = (0..CUTS).map(cut).collect();
     (solo, cuts)
 }
 
 fn load(cuts: &[Vec<u8>]) -> Result<(Vec<u8>, u64), ErrorKind> {
-    let loaded = Ledger::<Puppet>::load_parts(&Vec::from_iter(cuts.iter().map(Vec::as_slice)));
+    let loaded = Ledger::<Puppet>::load_parts(cuts.iter().map(Vec::as_slice).collect());
     loaded
         .map(|(ledger, recorder)| (saved(&ledger), recorder.next_number()))
         .map_err(|it| it.kind())
 }
 
 #[test]
-fn the_last_eight_cuts_are_the_state_and_fewer_are_refused() {
+fn the_last_sixteen_cuts_are_the_state_and_fewer_are_refused() {
     let (solo, mut cuts) = chain();
-    assert_eq!(load(&cuts[10 - CUTS_KEPT..]), Ok((saved(&solo.ledger), 10)));
+    assert_eq!(load(&cuts[2..]), Ok((saved(&solo.ledger), 18)));
     assert_eq!(load(&[saved(&solo.ledger)]), Ok((saved(&solo.ledger), 0)));
-    assert_eq!(load(&cuts[11 - CUTS_KEPT..]), Err(InvalidData));
+    assert_eq!(load(&cuts[3..]), Err(InvalidData));
     cuts.remove(5);
     assert_eq!(load(&cuts), Err(InvalidData));
 }

@@ -62,15 +62,15 @@ impl Delivered {
             position: self.position,
             hash: hash(&self.blocks),
             needs: number.min(CUTS_KEPT - 1),
-            bytes: borsh::to_vec(&(number, rows)).unwrap(),
+            bytes: (&borsh::to_vec(&(number, rows)).unwrap()).into(),
             history: future::ready(()).boxed(),
         });
     }
 
     fn restore(&mut self, saved: Saved, sink: Cuts) -> io::Result<()> {
         let (mut number, mut rows) = Rows::default();
-        for cut in &saved.cuts {
-            let cut: Rows = borsh::from_slice(cut)?;
+        for mut cut in saved.cuts {
+            let cut: Rows = borsh::from_reader(&mut cut)?;
             number = cut.0;
             rows.extend(cut.1);
         }

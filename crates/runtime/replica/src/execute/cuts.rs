@@ -1,19 +1,35 @@
 //! Cuts the state at blocks that every replica picks alike, for snapshots and for comparing.
+//!
+//! A cut comes at the start of a period, and only after enough work to be worth saving. So a busy
+//! ledger never has much to replay, and an idle one writes almost nothing.
 
 use std::sync::Arc;
 
-use consensus::{Cut, CutSlot, Cuts, Position};
+use consensus::{Cut, CutSlot, Cuts, Packer, Position};
 use host::{Host, Worker};
 use ledger::{CUTS_KEPT, Cutting, Ledger, Recorder, Rules};
+use tokio::sync::{Notify, Semaphore};
 use wire::{Span, Stamp};
 
 use super::History;
 use crate::fingerprint::{Fingerprint, Sink, Subject, starts_period};
 
+/// A cut is due after this much effort, which takes about a tenth of a second to replay.
+const EFFORT_MAX: u64 = 1 << 16;
+/// Or after all the effort so far divided by this, since a young state is small and quick to cut.
+const EFFORT_DIVISOR: u64 = 64;
+/// How many turns of copying may wait for the recorder. More would only fill memory.
+const TURNS_AHEAD_MAX: usize = 8;
+
 pub struct Cutter {
     period: Span,
-    /// Encodes and hashes what is copied.
-    recorder: Worker<Recorder>,
+    /// The ledger's effort when this period began.
+    effort: u64,
+    /// Hashes and compresses what is copied.
+    recorder: Worker<(Recorder, Packer)>,
+    turns: Arc<Semaphore>,
+    /// Told when the recorder has room for another turn.
+    rows_wait: Arc<Notify>,
     sink: Sink,
     history: Arc<dyn History>,
     /// `None` until there is a state.
@@ -22,16 +38,39 @@ pub struct Cutter {
     running: Option<(Cutting, Position, CutSlot)>,
 }
 
+/// Whether a cut is due after a period in which a ledger's effort went from `before` to `after`.
+fn is_due(before: u64, after: u64) -> bool {
+    let interval = (after / EFFORT_DIVISOR).next_power_of_two().min(EFFORT_MAX);
+    interval == 1 || before / interval != after / interval
+}
+
 impl Cutter {
-    pub fn new(host: &Host, period: Span, sink: Sink, history: Arc<dyn History>) -> Self {
-        let recorder = host.worker("cuts", Recorder::default());
-        Self { period, recorder, sink, history, cuts: None, next_number: 0, running: None }
+    pub fn new(
+        host: &Host,
+        period: Span,
+        rows_wait: Arc<Notify>,
+        sink: Sink,
+        history: Arc<dyn History>,
+    ) -> Self {
+        Self {
+            period,
+            effort: 0,
+            recorder: host.worker("cuts", Default::default()),
+            turns: Arc::new(Semaphore::new(TURNS_AHEAD_MAX)),
+            rows_wait,
+            sink,
+            history,
+            cuts: None,
+            next_number: 0,
+            running: None,
+        }
     }
 
-    /// Goes on with the chain of a state that has just been loaded.
-    pub fn restart(&mut self, recorder: Recorder, cuts: Cuts) {
-        (self.next_number, self.running, self.cuts) = (recorder.next_number(), None, Some(cuts));
-        self.recorder.submit(|old| *old = recorder);
+    /// Goes on with the chain of a state that has just been loaded, and has this `effort`.
+    pub fn restart(&mut self, effort: u64, recorder: Recorder, cuts: Cuts) {
+        (self.effort, self.next_number) = (effort, recorder.next_number());
+        (self.running, self.cuts) = (None, Some(cuts));
+        self.recorder.submit(|old| *old = (recorder, Packer::default()));
     }
 
     /// Begins a cut if `ledger`'s last block, which followed one stamped `previous`, is due for it.
@@ -42,6 +81,7 @@ impl Cutter {
         ledger: &mut Ledger<R>,
     ) {
         if starts_period(previous, ledger.last().stamp, self.period)
+            && is_due(std::mem::replace(&mut self.effort, ledger.effort()), ledger.effort())
             && let Some(slot) = self.cuts.as_ref().and_then(Cuts::reserve)
         {
             self.running = Some((ledger.begin_cut(self.next_number), position, slot));
@@ -49,27 +89,40 @@ impl Cutter {
         }
     }
 
-    /// Copies rows until the cut is whole or `is_time_up`, and returns whether more are left.
+    /// Copies rows until the cut is whole or `is_time_up`, and returns whether it could go on at once.
     pub fn work<R: Rules>(
         &mut self,
         ledger: &mut Ledger<R>,
         is_time_up: impl Fn() -> bool,
     ) -> bool {
         let Some((cutting, ..)) = &mut self.running else { return false };
+        let Ok(turn) = self.turns.clone().try_acquire_owned() else { return false };
         let mut pieces = vec![cutting.step(ledger)];
         while !cutting.is_finished() && !is_time_up() {
             pieces.push(cutting.step(ledger));
         }
         let finished = self.running.take_if(|(cutting, ..)| cutting.is_finished());
         let (sink, history) = (self.sink.clone(), self.history.clone());
-        self.recorder.submit(move |recorder| {
-            let cut = pieces.into_iter().filter_map(|piece| recorder.add(piece)).last();
+        let rows_wait = self.rows_wait.clone();
+        self.recorder.submit(move |(recorder, packer)| {
+            let cut = pieces.into_iter().filter_map(|piece| recorder.add(piece, packer)).last();
+            drop(turn);
+            rows_wait.notify_one();
             let Some((cut, (_, position, slot))) = cut.zip(finished) else { return };
-            let ledger::Cut { number, block, hash, bytes } = cut;
+            let ledger::Cut { number, block, hash } = cut;
             sink(Fingerprint { block: block.number, subject: Subject::State, hash });
-            let needs = (number as usize).min(CUTS_KEPT - 1);
+            let (needs, bytes) = ((number as usize).min(CUTS_KEPT - 1), packer.finish());
             slot.fill(Cut { position, hash: hash.0, needs, bytes, history: history.save() });
         });
         self.running.is_some()
     }
+}
+
+#[test]
+fn a_large_state_is_cut_every_period_when_busy_and_seldom_when_idle() {
+    let cuts = |from: u64, each: u64| {
+        (0..600).filter(|period| is_due(from + period * each, from + (period + 1) * each)).count()
+    };
+    assert_eq!([100_000, 40_000, 200].map(|each| cuts(1 << 23, each)), [600, 366, 1]);
+    assert_eq!(cuts(0, 0), 600, "version 1 counts no effort");
 }

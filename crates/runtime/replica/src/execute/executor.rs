@@ -54,15 +54,15 @@ impl<R: Rules> Executor<R> {
     pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
         let publish = outputs.publish.clone();
         let hashes = Arc::new(move |hash| publish(Progress::Hashed(hash)));
-        let period = config.options.snapshot_period;
+        let (period, rows_wait) = (config.options.snapshot_period, Arc::<Notify>::default());
         Self {
             host: host.clone(),
             file: (config.deployment.clone(), config.ledger),
             state: None,
-            cutter: Cutter::new(host, period, hashes, outputs.history.clone()),
+            cutter: Cutter::new(host, period, rows_wait.clone(), hashes, outputs.history.clone()),
             outputs,
             exports: Exports::new(),
-            rows_wait: Arc::default(),
+            rows_wait,
             ahead: None,
         }
     }
@@ -72,8 +72,7 @@ impl<R: Rules> Executor<R> {
     }
 
     pub fn restore(&mut self, saved: Saved, cuts: Cuts) -> io::Result<()> {
-        let parts = Vec::from_iter(saved.cuts.iter().map(Vec::as_slice));
-        let (ledger, recorder) = Ledger::load_parts(&parts)?;
+        let (ledger, recorder) = Ledger::load_parts(saved.cuts)?;
         if saved.hash.is_some_and(|compared| compared != recorder.hash().0) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the state has another hash"));
         }
@@ -85,8 +84,8 @@ impl<R: Rules> Executor<R> {
         let state = State { privileged: privileged(&ledger), ledger };
         outputs.head.send_replace(Some(state.head(saved.position, 0)));
         outputs.diverged.store(false, Relaxed);
+        self.cutter.restart(state.ledger.effort(), recorder, cuts);
         self.state = Some(state);
-        self.cutter.restart(recorder, cuts);
         self.exports.restart();
         Ok(())
     }

@@ -1,0 +1,72 @@
+//! Saving the rows that have changed, as they were at one moment, while writes go on.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::bits::Bits;
+use crate::encoded::rows_in;
+use crate::hashes::Shape;
+use crate::listed::stored_among;
+use crate::table::Ticket;
+use crate::{Listed, Part, RowHashes};
+
+/// The rows written since the last `Changes` began, and a part of the others.
+/// So once each part has had its turn, those hold every row.
+pub struct Changes {
+    ticket: Ticket,
+    tables: usize,
+    /// Until the first step.
+    shapes: Option<Vec<Shape>>,
+    is_finished: bool,
+}
+
+/// For each stored table, how many rows it had and which of them one [`Changes`] holds.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Contents(pub(crate) Vec<(u32, Bits)>);
+
+/// What one step of [`Changes`] copied.
+pub struct Batch {
+    shapes: Option<Vec<Shape>>,
+    buffers: Vec<Buffer>,
+}
+
+/// Gives encoded rows. Only a large row is still to be encoded.
+pub(crate) type Buffer = Box<dyn FnOnce() -> Vec<u8> + Send>;
+
+impl Changes {
+    pub fn begin(tables: Vec<Listed>, part: Part) -> (Self, Contents) {
+        let (ticket, shapes) = (Ticket::default(), Shape::of(&tables));
+        let owed = stored_among(tables).into_iter().zip(0..);
+        let owed = owed.map(|(it, number)| (it.len(), it.owe_changes(&ticket, number, part)));
+        let contents = Contents(owed.collect());
+        (Self { ticket, tables: shapes.len(), shapes: Some(shapes), is_finished: false }, contents)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    /// Copies up to `rows` more rows, and hands them over with those that writes have copied.
+    pub fn step(&mut self, tables: Vec<Listed>, mut rows: usize) -> Batch {
+        let tables = stored_among(tables).into_iter().take(self.tables).zip(0..);
+        let buffers = tables.flat_map(|(it, number)| it.encode(&self.ticket, number, &mut rows));
+        let batch = Batch { shapes: self.shapes.take(), buffers: buffers.collect() };
+        self.is_finished = rows > 0;
+        batch
+    }
+}
+
+impl Batch {
+    /// Writes the rows, and hashes them in place of their older copies.
+    pub fn store(self, hashes: &mut RowHashes, out: &mut impl io::Write) -> io::Result<()> {
+        if let Some(shapes) = self.shapes {
+            hashes.reshape(shapes);
+        }
+        self.buffers.into_iter().try_for_each(|buffer| {
+            let bytes = buffer();
+            rows_in(&bytes).for_each(|(header, encoded)| hashes.set(&header, encoded));
+            out.write_all(&bytes)
+        })
+    }
+}

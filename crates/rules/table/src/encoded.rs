@@ -1,0 +1,107 @@
+//! Rows as bytes: each is its table, its number and its length, and then its own encoding.
+//!
+//! Encoding a row is quicker than cloning it, since it allocates nothing and leaves nothing to free.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The most that is encoded between two writes. A larger row is cloned, which shares its bulk.
+const ROW_BYTES_MAX: usize = 8 << 10;
+/// Small enough to stay in the cache, and for the allocator to hand the same memory out again.
+const BUFFER_BYTES: usize = 60 << 10;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Header {
+    pub table: u16,
+    pub row: u32,
+    pub length: u32,
+}
+
+pub(crate) const HEADER_BYTES: usize = 10;
+
+/// Collects the encoded rows of one table.
+pub(crate) struct Encoder<T> {
+    table: u16,
+    encode: fn(&T, &mut Room) -> io::Result<()>,
+    full: Vec<Vec<u8>>,
+    buffer: Vec<u8>,
+    used: usize,
+}
+
+/// The free part of a buffer. Unlike a bare slice it copies a field with one instruction.
+struct Room<'a>(&'a mut [u8]);
+
+impl io::Write for Room<'_> {
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let place = self.0.split_off_mut(..bytes.len()).ok_or(io::ErrorKind::WriteZero)?;
+        place.copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl<T> Encoder<T> {
+    pub fn new(table: u16) -> Self
+    where
+        T: BorshSerialize,
+    {
+        let encode = |item: &T, room: &mut Room| item.serialize(room);
+        Self { table, encode, full: vec![], buffer: vec![], used: 0 }
+    }
+
+    /// Returns false, and adds nothing, if `item` is too large.
+    pub fn push(&mut self, row: u32, item: &T) -> bool {
+        if self.buffer.len() - self.used < HEADER_BYTES + ROW_BYTES_MAX {
+            self.seal();
+            self.buffer = vec![0; BUFFER_BYTES];
+        }
+        let (header, rest) = self.buffer[self.used..].split_at_mut(HEADER_BYTES);
+        let mut room = Room(&mut rest[..ROW_BYTES_MAX]);
+        if (self.encode)(item, &mut room).is_err() {
+            return false;
+        }
+        let length = ROW_BYTES_MAX - room.0.len();
+        let written = Header { table: self.table, row, length: length as u32 };
+        written.serialize(&mut Room(header)).expect("a header fits");
+        self.used += HEADER_BYTES + length;
+        true
+    }
+
+    /// Counts the last buffer as full.
+    pub fn seal(&mut self) {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.truncate(std::mem::take(&mut self.used));
+        self.full.extend(Some(buffer).filter(|it| !it.is_empty()));
+    }
+
+    pub fn take_full(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.full)
+    }
+}
+
+/// Encodes a row of any size.
+pub(crate) fn encode_large(table: u16, row: u32, item: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = vec![0; HEADER_BYTES];
+    item.serialize(&mut bytes).expect("writing to memory cannot fail");
+    let length = u32::try_from(bytes.len() - HEADER_BYTES).expect("a row is under 4 GiB");
+    Header { table, row, length }.serialize(&mut Room(&mut bytes)).expect("a header fits");
+    bytes
+}
+
+/// The rows in a buffer that was made here.
+pub(crate) fn rows_in(mut bytes: &[u8]) -> impl Iterator<Item = (Header, &[u8])> {
+    std::iter::from_fn(move || {
+        let header = Header::deserialize(&mut bytes.split_off(..HEADER_BYTES)?).ok()?;
+        let encoded = bytes.split_off(..header.length as usize)?;
+        Some((header, encoded))
+    })
+}

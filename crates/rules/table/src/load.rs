@@ -1,0 +1,146 @@
+//! Filling tables from saved [`Changes`](crate::Changes).
+//!
+//! Their contents say which holds the newest copy of each row. So each is read on a thread of its
+//! own, none is ever whole in memory, and no older copy is decoded.
+
+use std::io::{self, BufRead, ErrorKind::InvalidData, Read};
+use std::thread;
+
+use borsh::BorshDeserialize;
+use parking_lot::Mutex;
+
+use crate::bits::Bits;
+use crate::encoded::{HEADER_BYTES, Header};
+use crate::hashes::{Digest, Shape, hash_of};
+use crate::listed::{AnyTable, stored_among};
+use crate::table::CHUNK;
+use crate::{Contents, Listed, Row, RowHashes, Table};
+
+/// Fills `tables` with the newest copy of each row in what was `saved`, oldest first, and leaves each
+/// reader just after its rows. No row is then dirty.
+pub fn load(
+    tables: Vec<Listed>,
+    saved: Vec<(&Contents, &mut (impl BufRead + Send))>,
+) -> io::Result<RowHashes> {
+    let (mut shapes, (Contents(newest), _)) =
+        (Shape::of(&tables), saved.last().ok_or(InvalidData)?);
+    require(shapes.len() == newest.len(), "the stored state has other tables")?;
+    shapes.iter_mut().zip(newest).for_each(|(shape, (len, _))| shape.len = *len);
+
+    let mut found = vec![Bits::default(); shapes.len()];
+    let jobs = saved.into_iter().rev().map(|(Contents(listed), reader)| {
+        let wanted = found.iter_mut().zip(listed).map(|(found, (_, rows))| found.add_all(rows));
+        (listed, Vec::from_iter(wanted), reader)
+    });
+    let jobs = Vec::from_iter(jobs);
+    let is_whole = |(found, shape): (&Bits, &Shape)| found.is_all(shape.len);
+    require(found.iter().zip(&shapes).all(is_whole), "the stored state lacks rows")?;
+
+    let (mut tables, mut hashes) = (stored_among(tables), RowHashes::default());
+    hashes.reshape(shapes);
+    let fillings = tables.iter().zip(&mut hashes.rows).map(|(table, rows)| table.filling(rows));
+    let fillings = Vec::from_iter(fillings);
+    let read = |(listed, wanted, reader): (&Vec<_>, Vec<_>, _)| {
+        read_rows(reader, listed, &wanted, &fillings)
+    };
+    in_parallel(jobs, read).into_iter().collect::<io::Result<()>>()?;
+    tables.iter_mut().zip(fillings).for_each(|(table, filling)| table.put(filling.finish()));
+    Ok(hashes)
+}
+
+/// Reads each row that is `listed`, and decodes those that are `wanted`.
+fn read_rows(
+    reader: &mut impl BufRead,
+    listed: &[(u32, Bits)],
+    wanted: &[Bits],
+    tables: &[Box<dyn Filling + '_>],
+) -> io::Result<()> {
+    let mut unread = Vec::from_iter(listed.iter().map(|(_, rows)| rows.clone()));
+    for _ in 0..unread.iter().map(Bits::count).sum() {
+        let Header { table, row, length } = with_next(reader, HEADER_BYTES, borsh::from_slice)?;
+        let table = usize::from(table);
+        require(unread.get_mut(table).is_some_and(|it| it.remove(row)), "a row is not listed")?;
+        with_next(reader, length as usize, |encoded| match wanted.get(table) {
+            Some(rows) if rows.contains(row) => tables[table].put(row, encoded),
+            _ => Ok(()),
+        })?;
+    }
+    Ok(())
+}
+
+/// Uses the next `length` bytes, which are copied only if they cross the end of `reader`'s buffer.
+fn with_next<T>(
+    reader: &mut impl BufRead,
+    length: usize,
+    work: impl FnOnce(&[u8]) -> io::Result<T>,
+) -> io::Result<T> {
+    if let Some(bytes) = reader.fill_buf()?.get(..length) {
+        let result = work(bytes);
+        reader.consume(length);
+        return result;
+    }
+    let mut bytes = vec![];
+    require(reader.take(length as u64).read_to_end(&mut bytes)? == length, "a row is cut short")?;
+    work(&bytes)
+}
+
+/// A table whose rows arrive on several threads.
+pub(crate) trait Filling: Sync {
+    fn put(&self, row: u32, encoded: &[u8]) -> io::Result<()>;
+    fn finish(self: Box<Self>) -> Box<dyn AnyTable>;
+}
+
+pub(crate) struct Chunks<'a, T>(Vec<Mutex<Chunk<'a, T>>>);
+
+struct Chunk<'a, T> {
+    rows: Option<Box<[T; CHUNK]>>,
+    hashes: &'a mut [Digest],
+}
+
+impl<'a, T> Chunks<'a, T> {
+    /// It has a row for each of `hashes`.
+    pub fn new(hashes: &'a mut [Digest]) -> Self {
+        Self(
+            hashes
+                .chunks_mut(CHUNK)
+                .map(|hashes| Mutex::new(Chunk { rows: None, hashes }))
+                .collect(),
+        )
+    }
+}
+
+impl<T: Row + BorshDeserialize> Filling for Chunks<'_, T> {
+    fn put(&self, row: u32, encoded: &[u8]) -> io::Result<()> {
+        let (item, hash) = (T::try_from_slice(encoded)?, hash_of(encoded));
+        let (mut chunk, place) = (self.0[row as usize / CHUNK].lock(), row as usize % CHUNK);
+        chunk.rows.get_or_insert_with(Table::blank_chunk)[place] = item;
+        chunk.hashes[place] = hash;
+        Ok(())
+    }
+
+    fn finish(self: Box<Self>) -> Box<dyn AnyTable> {
+        let chunks = Vec::from_iter(self.0.into_iter().map(Mutex::into_inner));
+        let len = chunks.iter().map(|chunk| chunk.hashes.len() as u32).sum();
+        let rows = chunks.into_iter().map(|chunk| chunk.rows.expect("every row has been put"));
+        Box::new(Table::of(rows.collect(), len))
+    }
+}
+
+/// Does the first of `jobs` on this thread, and each other on one of its own.
+pub fn in_parallel<J: Send, T: Send>(
+    jobs: impl IntoIterator<Item = J>,
+    work: impl Fn(J) -> T + Sync,
+) -> Vec<T> {
+    thread::scope(|scope| {
+        let mut jobs = jobs.into_iter();
+        let own = jobs.next();
+        let others = Vec::from_iter(jobs.map(|job| scope.spawn(|| work(job))));
+        let others = others.into_iter().map(|it| it.join().expect("loading never panics"));
+        own.into_iter().map(&work).chain(others).collect()
+    })
+}
+
+/// Fails with [`InvalidData`] unless what was stored `is_sound`.
+pub fn require(is_sound: bool, otherwise: &str) -> io::Result<()> {
+    is_sound.then_some(()).ok_or_else(|| io::Error::new(InvalidData, otherwise))
+}
