@@ -62,6 +62,7 @@ impl Plan {
             assets: vec![],
             markets: self.markets.clone(),
             later: Default::default(),
+            added_links: vec![],
         };
         let paths = crate::site::Paths(folder);
         deployment.venue.reporters =

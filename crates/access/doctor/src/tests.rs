@@ -26,6 +26,7 @@ fn healthy() -> Facts {
         };
         let links = deployment.peers_of(id).map(link).collect();
         let view = LedgerView {
+            added: vec![],
             replicas: info.replicas.clone(),
             operators: info.operators,
             links,

@@ -34,8 +34,8 @@ impl ProofFile {
         deployment: &Deployment,
         keys: Option<(u32, KeySet)>,
     ) -> Result<(), Refusal> {
-        let source = self.checkpoint().source;
-        let keys = keys.unwrap_or((0, deployment.ledger(source)?.link_keys));
+        let Checkpoint { source, destination, .. } = *self.checkpoint();
+        let keys = keys.unwrap_or((0, deployment.first_keys(source, destination)?));
         self.excerpt.verify(deployment.id, source, keys, &self.handovers)?;
         let as_signed = Payload::of(&self.message) == self.excerpt.message;
         Refusal::unless(as_signed, "the readable message is not the one that was signed")?;

@@ -48,6 +48,10 @@ impl Writer {
             FORMAT => require_deployment(&database, deployment)?,
             other => return Err(Error::OtherFormat(other)),
         }
+        let known: u16 =
+            database.query_row("SELECT count(*) FROM ledgers", [], |row| row.get(0))?;
+        let mut added = deployment.ledger_ids().skip(deployment.founders().max(known.into()));
+        added.try_for_each(|ledger| Progress::default().save(&database, ledger))?;
         let ledgers = deployment.ledger_ids().map(|ledger| Progress::load(&database, ledger));
         let ledgers = ledgers.collect::<Result<_, _>>()?;
         let history = History::new(path, deployment, Heads::recover(&database)?, ledgers);

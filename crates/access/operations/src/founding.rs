@@ -112,6 +112,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
         ledgers: vec![ledger],
         assets: vec![],
         later: Default::default(),
+        added_links: vec![],
     };
     for home in homes {
         let ledger = LedgerId(deployment.ledgers.len() as u16);

@@ -131,7 +131,7 @@ impl Knowledge {
             out.name(ledger),
             age.map_or("unknown".to_owned(), |age| age.to_string())
         );
-        let Some(upper) = upper else { return };
+        let Some(upper) = upper.filter(|_| !self.declared.is_retired()) else { return };
         let least = self.pairs().map(|pair| pair.upper(now, protocol.pace).max(proven)).min();
         require!(
             out,

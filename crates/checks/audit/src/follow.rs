@@ -40,6 +40,8 @@ pub enum FollowError {
     Client(#[from] client::Error),
     #[error("the audit is stuck: {ledger} has given no record after block {after} for 30s")]
     Stuck { ledger: String, after: u64 },
+    #[error("the venue has added a ledger; run `tidewater operator refresh`, and audit again")]
+    FileOutdated,
 }
 
 type Result<T, E = FollowError> = std::result::Result<T, E>;
@@ -65,6 +67,7 @@ pub async fn follow(
     sink: Sender<Observation>,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
+    require_every_ledger(client, &client.venue().overview().await?)?;
     let starts = client.ledgers().iter().zip(starts);
     let progress =
         try_join_all(starts.map(|(it, start)| Progress::start(it, *start, &sink))).await?;
@@ -78,6 +81,11 @@ pub async fn follow(
     }
     follower.read_views().await?;
     follower.complete().await
+}
+
+fn require_every_ledger(client: &Client, overview: &Overview) -> Result<()> {
+    let is_current = overview.value.added.len() <= client.deployment().added_links.len();
+    if is_current { Ok(()) } else { Err(FollowError::FileOutdated) }
 }
 
 /// Sends `sink` a ledger's state, as three of its replicas give it, and returns its block.
@@ -235,6 +243,7 @@ impl Follower<'_> {
     /// Returns a ledger whose `head` shows that it was restored. An audit that is still following
     /// waits through an outage, and one that is only finishing does not.
     fn watch(&mut self, id: LedgerId, head: Option<Overview>) -> Result<Option<LedgerId>> {
+        head.iter().try_for_each(|head| require_every_ledger(self.client, head))?;
         let Progress { newest, moved, .. } = &mut self.progress[id.index()];
         if head.is_some_and(|head| is_undone(*newest, &head)) {
             return Ok(Some(id));

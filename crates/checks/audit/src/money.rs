@@ -55,6 +55,11 @@ impl Money {
         Ok(Self { lanes, venue, collateral: collateral.collect::<Result<_, _>>()? })
     }
 
+    /// Begins to model the next collateral ledger, from its founding.
+    pub fn add(&mut self, deployment: &Deployment, ledger: LedgerId) {
+        self.collateral.push(Collateral::new(deployment, ledger));
+    }
+
     /// Forgets a ledger, whose exported state is about to come.
     pub fn restart(&mut self, deployment: &Deployment, ledger: LedgerId) {
         match ledger.index().checked_sub(1) {

@@ -64,7 +64,7 @@ impl<W: Write> Writer<W> {
         file.write_all(magic)?;
         file.write_all(&VERSION.to_le_bytes())?;
         let mut writer = Self(file);
-        writer.frame(&encode(deployment))?;
+        writer.frame(&encode(&(deployment, &deployment.added_links)))?;
         Ok(writer)
     }
 
@@ -129,8 +129,11 @@ impl<R: Read> Reader<R> {
             return Err(Error::Version(reader.version));
         }
         reader.offset = (MAGIC.len() + size_of_val(&VERSION)) as u64;
-        let deployment: Deployment =
-            reader.frame()?.ok_or_else(|| reader.damaged("it has no deployment"))?;
+        let deployment = match reader.version {
+            1 => reader.frame()?,
+            _ => reader.frame()?.map(|(rest, added_links)| Deployment { added_links, ..rest }),
+        };
+        let deployment = deployment.ok_or_else(|| reader.damaged("it has no deployment"))?;
         deployment.check().map_err(|refusal| reader.damaged(refusal))?;
         Ok((deployment, reader))
     }
@@ -198,7 +201,7 @@ pub fn state(auditor: &Auditor, deployment: &Deployment) -> io::Result<Option<Ve
 /// An auditor of `deployment` that goes on from a saved [`state`], with an empty report.
 pub fn resume(file: impl Read, deployment: &Deployment) -> Result<Auditor, Error> {
     let (founded, mut reader) = Reader::open_as(STATE_MAGIC, Error::NotAState, file)?;
-    if founded.id != deployment.id {
+    if founded.id != deployment.id || founded.ledgers.len() > deployment.ledgers.len() {
         return Err(Error::NotAState);
     }
     let model = match reader.version {
@@ -206,7 +209,7 @@ pub fn resume(file: impl Read, deployment: &Deployment) -> Result<Auditor, Error
         _ => reader.frame()?,
     };
     let model = model.ok_or_else(|| reader.damaged("it has no model"))?;
-    Ok(Auditor::resume(&founded, model))
+    Ok(Auditor::resume(deployment, model))
 }
 
 fn checksum(length: [u8; 4], bytes: &[u8]) -> [u8; 4] {

@@ -96,6 +96,9 @@ impl Cluster {
         if setup.has_repairs {
             cluster.add_actor("repairers", Job::User, actors::repairers);
         }
+        if setup.has_latecomer {
+            cluster.add_actor("latecomer", Job::User, actors::latecomer);
+        }
         cluster.add_actor("observer", Job::Referee, actors::observer);
         cluster
     }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::Random;
-use ledger::testing::key;
+use ledger::testing::{key, key_set};
 use wire::{Deployment, LedgerId, Market, MarketId, Protocol, ReplicaInfo, SecretKey, Span};
 
 use crate::logbook::Seat;
 
 const COLLATERAL_LEDGERS: u16 = 3;
+pub(crate) const LATECOMER: LedgerId = LedgerId(COLLATERAL_LEDGERS + 1);
 
 #[derive(Clone)]
 pub(crate) struct Setup {
@@ -29,6 +30,8 @@ pub(crate) struct Setup {
     /// Whether links are suspended and repaired, and whether whole ledgers are restored as well.
     pub(crate) has_repairs: bool,
     pub(crate) has_restores: bool,
+    /// Whether [`LATECOMER`] is added during the run, and then retired.
+    pub(crate) has_latecomer: bool,
 }
 
 impl Setup {
@@ -50,10 +53,16 @@ impl Setup {
         deployment.venue.settlement_interval = Span::millis(random.range(1_000..8_000));
         deployment.markets.push(Market::standard(MarketId(1), "ETH"));
         let disasters = Random::from_seed(seed.rotate_left(32)).range(0..8);
+        let has_latecomer = seed % 32 == 17;
+        if has_latecomer {
+            deployment.ledgers.extend(ledger::testing::deployment(LATECOMER.0).ledgers.pop());
+            deployment.added_links.push(key_set(LINK_KEY_SETS[0], LedgerId::VENUE));
+        }
         Self {
             seed,
-            has_repairs: disasters < 3,
-            has_restores: disasters < 2,
+            has_latecomer,
+            has_repairs: disasters < 3 && !has_latecomer,
+            has_restores: disasters < 2 && !has_latecomer,
             deployment: Arc::new(deployment),
             storm: Duration::from_millis(random.range(6_000..14_000)),
             delay: Duration::from_micros(100)..Duration::from_millis(*random.pick(&[1, 3, 3, 15])),

@@ -40,3 +40,11 @@ fn a_seed_repeats_byte_for_byte() {
     assert_eq!(outcome, elsewhere.join().unwrap());
     assert_ne!(outcome.trace, other.trace);
 }
+
+#[test]
+fn a_ledger_is_added_and_retired_amid_faults() {
+    let cores = host::Host::real().threads.parallelism();
+    let summary = run_many([17, 49, 81, 113].into_iter(), cores, |_| true);
+    assert_eq!(summary.failures.first_key_value(), None);
+    assert_eq!(summary.counts["operation RetireLedger"], 4);
+}

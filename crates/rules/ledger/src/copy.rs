@@ -29,10 +29,22 @@ impl<R: Rules> Copying<R> {
 
     /// Puts the copy together, which is slow, and is for another thread.
     pub fn assemble(self) -> Ledger<R> {
+        let mut ledger = self.without_indexes();
+        ledger.reindex().expect("a live state is sound");
+        ledger
+    }
+
+    /// The copy as [`Ledger::save`] writes it. This too is for another thread.
+    pub fn encode(self) -> Vec<u8> {
+        let mut bytes = vec![];
+        self.without_indexes().save(&mut bytes).expect("writing to memory cannot fail");
+        bytes
+    }
+
+    fn without_indexes(self) -> Ledger<R> {
         assert!(self.is_finished());
         let mut ledger = self.shell;
         self.rows.into_iter().for_each(|rows| rows.put_in(ledger.tables()));
-        ledger.reindex().expect("a live state is sound");
         ledger
     }
 }

@@ -1,14 +1,16 @@
 //! Executing a block.
 
+use std::sync::Arc;
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
 use table::Listed;
 use wire::{
-    Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key, KeySet,
-    LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued,
-    Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View, latest_keys,
+    AddedLedger, Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key,
+    KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query,
+    Queued, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View,
+    latest_keys,
 };
 
 use crate::checked::CheckedBlock;
@@ -37,6 +39,7 @@ pub struct Ledger<R> {
     pub(crate) last: BlockInfo,
     clock_offset: Span,
     pub(crate) links: Vec<Link>,
+    pub(crate) added: Arc<Vec<AddedLedger>>,
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
     rules: R,
@@ -81,9 +84,10 @@ impl<R: Rules> Ledger<R> {
             last: BlockInfo::default(),
             clock_offset: Span(0),
             links: deployment
-                .peers_of(ledger)
+                .founding_peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
                 .collect(),
+            added: Arc::default(),
             restores: vec![],
             receipts: Receipts::default(),
             rules: R::found(deployment, ledger),
@@ -136,6 +140,7 @@ impl<R: Rules> Ledger<R> {
             last,
             clock_offset: Span(0),
             links,
+            added: Arc::default(),
             restores: vec![],
             receipts,
             rules,
@@ -176,6 +181,11 @@ impl<R: Rules> Ledger<R> {
 
     pub fn rules(&self) -> &R {
         &self.rules
+    }
+
+    /// The rules alone, and the last block as they saw it, for trying out what could come next.
+    pub fn into_rules(self) -> (Context, R) {
+        (self.describe_in(Context::default()), self.rules)
     }
 
     /// Executes the committed block that is entry `number` of the log, appended in `term`.
@@ -253,6 +263,7 @@ impl<R: Rules> Ledger<R> {
                 links: self.link_views(),
                 protocol: self.protocol,
                 restores: self.restores.clone(),
+                added: self.added.to_vec(),
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::Unacknowledged { peer, owner } => {
@@ -405,6 +416,8 @@ impl<R: Rules> Ledger<R> {
             Operation::RewindLink { .. } => Err(Refusal::ProposalOutdated),
             Operation::SuspendLink { peer } => self.suspend(context, *peer),
             Operation::RepairLink { repair } => self.repair(context, repair),
+            Operation::AddLedger { ledger, info } => self.add_ledger(*ledger, info),
+            Operation::RetireLedger { ledger } => self.retire_ledger(*ledger),
             _ => return None,
         })
     }

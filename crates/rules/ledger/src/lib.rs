@@ -11,6 +11,7 @@ mod export;
 mod gate;
 mod ledger;
 mod meddler;
+mod membership;
 mod reading;
 mod receipts;
 mod recovery;

@@ -56,6 +56,7 @@ pub fn deployment(collateral_ledgers: u16) -> Deployment {
         assets: (1..=collateral_ledgers).map(LedgerId).map(asset).collect(),
         markets: vec![Market::standard(MarketId(0), "BTC")],
         later: Default::default(),
+        added_links: vec![],
     }
 }
 

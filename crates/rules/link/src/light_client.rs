@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Certificate, Checkpoint, Cursor, Deployment, DeploymentId, Echo, FreezeCause, KeySet, LedgerId,
-    Payload, Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, Version, lanes_from,
+    Certificate, Checkpoint, Cursor, DeploymentId, Echo, FreezeCause, KeySet, LedgerId, Payload,
+    Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, Version, lanes_from,
 };
 
 use crate::certificate::CheckedProof;
@@ -45,13 +45,18 @@ pub(crate) struct Accepted<'a> {
 }
 
 impl LightClient {
-    pub(crate) fn new(deployment: &Deployment, source: LedgerId, destination: LedgerId) -> Self {
+    pub(crate) fn new(
+        deployment: DeploymentId,
+        source: LedgerId,
+        destination: LedgerId,
+        keys: KeySet,
+    ) -> Self {
         Self {
-            deployment: deployment.id,
+            deployment,
             source,
             destination,
             epoch: 0,
-            keys: deployment.ledgers[source.index()].link_keys,
+            keys,
             lanes: vec![Tree::default(); lanes_from(source)],
             newest: None,
             retired: Arc::default(),

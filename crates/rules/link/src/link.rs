@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Certificate, Checkpoint, Deployment, Freeze, FreezeCause, Frontier, Height,
-    KeySet, LedgerId, LinkView, Payload, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Stamp,
-    URGENT_LANE, Version, lanes_from,
+    BlockInfo, Bound, Certificate, Checkpoint, Deployment, DeploymentId, Freeze, FreezeCause,
+    Frontier, Height, KeySet, LedgerId, LinkView, Payload, Proof, ProofFault, Protocol,
+    RUN_MESSAGES_MIN, Stamp, URGENT_LANE, Version, lanes_from,
 };
 
 use crate::bound::HeightBound;
@@ -27,6 +27,7 @@ pub struct Link {
     /// The stamp of the last checkpoint, and what else would have to change to call for another.
     pub(crate) last_checkpoint: Option<(Stamp, Occasion)>,
     pub(crate) recovery: Recovery,
+    pub(crate) retired: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,14 +50,33 @@ pub enum Received<'a> {
 impl Link {
     /// `own`'s end of its link with `peer`, at founding.
     pub fn new(deployment: &Deployment, own: LedgerId, peer: LedgerId) -> Self {
-        let lanes = vec![Lane::default(); lanes_from(own)];
-        let outbox = Outbox::new(deployment.ledgers[own.index()].link_keys, lanes);
-        Self::of(deployment.protocol, outbox, LightClient::new(deployment, peer, own))
+        let end = |from, to| (from, deployment.first_keys(from, to).expect("a listed ledger"));
+        Self::with_keys(deployment.id, deployment.protocol, end(own, peer), end(peer, own))
+    }
+
+    /// The same for a link that begins later.
+    pub fn with_keys(
+        deployment: DeploymentId,
+        protocol: Protocol,
+        (own, own_keys): (LedgerId, KeySet),
+        (peer, peer_keys): (LedgerId, KeySet),
+    ) -> Self {
+        let outbox = Outbox::new(own_keys, vec![Lane::default(); lanes_from(own)]);
+        Self::of(protocol, outbox, LightClient::new(deployment, peer, own, peer_keys))
     }
 
     pub(crate) fn of(protocol: Protocol, outbox: Outbox, inbox: LightClient) -> Self {
-        let (bound, recovery) = Default::default();
-        Self { protocol, outbox, inbox, bound, frozen: None, last_checkpoint: None, recovery }
+        let (bound, recovery, retired) = Default::default();
+        Self {
+            protocol,
+            outbox,
+            inbox,
+            bound,
+            frozen: None,
+            last_checkpoint: None,
+            recovery,
+            retired,
+        }
     }
 
     pub fn peer(&self) -> LedgerId {
@@ -182,7 +202,13 @@ impl Link {
     /// What is known of the peer's height at the block `now`.
     pub fn bound(&self, now: &BlockInfo) -> Bound {
         let bound = self.bound.at(now, &self.protocol);
-        Bound { fresh: bound.fresh && self.is_open_in(now.number), ..bound }
+        let bound = Bound { fresh: bound.fresh && self.is_open_in(now.number), ..bound };
+        if self.retired { bound.retired() } else { bound }
+    }
+
+    /// Makes the bound [retired](Bound::retired) for good. Messages still pass both ways.
+    pub fn retire(&mut self) {
+        self.retired = true;
     }
 
     /// The greatest height in any of the peer's final checkpoints.
@@ -250,6 +276,7 @@ impl Link {
             frozen: self.frozen.as_deref().cloned(),
             restating: self.is_restating(),
             lane_epoch: self.recovery.lane_epoch,
+            retired: self.retired,
         }
     }
 

@@ -71,6 +71,10 @@ impl Outbox {
         }
     }
 
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
     /// The keys that sign new checkpoints.
     pub fn keys(&self) -> &KeySet {
         &self.keys

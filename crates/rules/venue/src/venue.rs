@@ -81,7 +81,7 @@ impl Rules for Venue {
     const AWAITS_PROOFS: bool = true;
 
     fn found(deployment: &Deployment, _: LedgerId) -> Self {
-        let collateral_ledgers = deployment.ledgers.len() - 1;
+        let collateral_ledgers = deployment.founders() - 1;
         Self {
             now: Stamp(0),
             terms: deployment.venue.clone(),
@@ -205,6 +205,7 @@ impl Rules for Venue {
         let mut tables = Vec::from(self.accounts.tables());
         tables.extend(self.claims.tables());
         tables.extend(self.orders.tables());
+        // These stay last, since there is one more for each ledger that is added.
         tables.extend(self.repairs.all_totals().map(|totals| totals.listed()));
         tables
     }
@@ -256,6 +257,11 @@ impl Venue {
         self.allowance.begin_block(context.allowance);
         if context.restored {
             self.skip_lost_ids();
+        }
+        if context.peers.len() > self.links.ledgers().count() {
+            self.links.grow(context.peers.len());
+            self.repairs.grow(context.peers.len());
+            self.ageing.grow(context.peers.len());
         }
         self.repairs.begin(context);
         self.links.advance(context, elapsed, self.pause == Some(Pause::Restored));

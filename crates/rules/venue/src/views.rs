@@ -161,6 +161,7 @@ impl Venue {
             open_interest: it.open_interest,
             funding_rate: it.funding.rate(),
             status: it.status,
+            fund_risk: it.fund_risk,
             doubt: it.feed.doubt(),
         };
         let asset = |it: &AssetState| ListedAsset {

@@ -30,6 +30,20 @@ pub struct Deployment {
     #[serde(default, skip_serializing_if = "Names::is_empty")]
     #[borsh(skip)]
     pub later: Names,
+    /// The last of `ledgers` were added after the founding. For each of them, these are the keys that
+    /// the venue began its link with.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(skip)]
+    pub added_links: Vec<KeySet>,
+}
+
+/// A collateral ledger that joined after the founding, as the venue records it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct AddedLedger {
+    pub info: LedgerInfo,
+    /// The keys that sign the venue's checkpoints for it in epoch 0.
+    pub venue_keys: KeySet,
 }
 
 /// The timing that every ledger of a deployment must share. It is fixed at founding.
@@ -163,11 +177,38 @@ impl Deployment {
         self.ledger_ids().filter(move |id| (*id == LedgerId::VENUE) != (ledger == LedgerId::VENUE))
     }
 
+    /// How many ledgers it was founded with, counting the venue.
+    pub fn founders(&self) -> usize {
+        self.ledgers.len().saturating_sub(self.added_links.len())
+    }
+
+    /// The ledgers that `ledger` had links with in its first block.
+    pub fn founding_peers_of(&self, ledger: LedgerId) -> impl Iterator<Item = LedgerId> + use<> {
+        self.peers_of(ledger).take(self.founders() - 1)
+    }
+
+    /// The keys that sign `source`'s checkpoints for `destination` in epoch 0.
+    pub fn first_keys(&self, source: LedgerId, destination: LedgerId) -> Result<KeySet, Refusal> {
+        let added = destination.index().checked_sub(self.founders());
+        match added.and_then(|place| self.added_links.get(place)) {
+            Some(keys) if source == LedgerId::VENUE => Ok(*keys),
+            _ => Ok(self.ledger(source)?.link_keys),
+        }
+    }
+
+    /// Takes the venue's list of added ledgers, and returns those that were missing here.
+    pub fn add_ledgers<'a>(&mut self, added: &'a [AddedLedger]) -> &'a [AddedLedger] {
+        let missing = added.get(self.added_links.len()..).unwrap_or_default();
+        self.ledgers.extend(missing.iter().map(|it| it.info.clone()));
+        self.added_links.extend(missing.iter().map(|it| it.venue_keys));
+        missing
+    }
+
     pub fn check(&self) -> Result<(), Refusal> {
         self.protocol.check()?;
         self.venue.check()?;
         Refusal::unless(
-            self.ledgers.len() >= 2,
+            self.founders() >= 2,
             "a deployment needs the venue and a collateral ledger",
         )?;
         Refusal::unless_within(
@@ -176,6 +217,13 @@ impl Deployment {
             COLLATERAL_LEDGERS_MAX,
         )?;
         self.ledgers.iter().try_for_each(LedgerInfo::check)?;
+        self.added_links.iter().try_for_each(KeySet::check)?;
+        Refusal::unless(
+            self.assets
+                .iter()
+                .all(|it| !(self.founders()..self.ledgers.len()).contains(&it.ledger.index())),
+            "a ledger that was added later has no founding assets",
+        )?;
         self.markets.iter().try_for_each(Market::check)?;
         self.assets.iter().try_for_each(Asset::check)?;
         let Names { markets, assets } = self.names();

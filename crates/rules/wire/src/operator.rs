@@ -43,6 +43,10 @@ pub enum Operation {
     Delist { market: MarketId, price: Price },
     /// At the venue: the share of its value that the fund may put at risk in all markets together.
     SetFundCap { total: Rate },
+    /// At the venue: link a new collateral ledger, which must have the next id.
+    AddLedger { ledger: LedgerId, info: Box<LedgerInfo> },
+    /// At the venue: make every claim on a collateral ledger lapse, now and for good.
+    RetireLedger { ledger: LedgerId },
 }
 
 /// One ledger's half of a repair under version 1.

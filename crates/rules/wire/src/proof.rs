@@ -104,6 +104,17 @@ pub struct Bound {
     pub fresh: bool,
 }
 
+impl Bound {
+    /// The venue takes a retired ledger to be past every expiry, so all claims on it have lapsed.
+    pub fn retired(self) -> Self {
+        Self { upper: Some(Height(u64::MAX)), ..self }
+    }
+
+    pub fn is_retired(self) -> bool {
+        self == self.retired()
+    }
+}
+
 impl KeySet {
     pub fn check(&self) -> Result<(), Refusal> {
         check_keys(&self.0)

@@ -14,6 +14,8 @@ pub struct LedgerView {
     pub protocol: Protocol,
     /// Oldest first.
     pub restores: Vec<Restore>,
+    /// At the venue: the collateral ledgers that joined after the founding, in order.
+    pub added: Vec<AddedLedger>,
 }
 
 /// Both directions between a ledger and one peer, as that ledger sees them.
@@ -37,6 +39,8 @@ pub struct LinkView {
     pub restating: bool,
     /// The epoch of the last repair, or 0. The ends differ while only one half of a repair has run.
     pub lane_epoch: u32,
+    /// At the venue: whether its operators have retired the peer.
+    pub retired: bool,
 }
 
 impl LinkView {

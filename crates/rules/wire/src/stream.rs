@@ -88,6 +88,9 @@ pub enum Request {
     Resume { topic: Topic, from: Resume },
     /// `Submit`, with the command's authenticator.
     SubmitAuthenticated(Signed, Authenticator),
+    /// To a replica. Answered by `Export`s whose pages, joined, are its whole state after the next
+    /// block. Only the same release can read them.
+    State,
 }
 
 /// What a connection's first call asked for.

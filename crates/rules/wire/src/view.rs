@@ -312,6 +312,8 @@ pub struct ListedMarket {
     pub status: MarketStatus,
     /// Why the mark is not `fresh`.
     pub doubt: Option<Doubt>,
+    /// What counts against the insurance fund's caps in this settlement interval.
+    pub fund_risk: Usd,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

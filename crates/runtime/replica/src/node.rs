@@ -8,7 +8,7 @@ use consensus::{Consensus, Standing, Status};
 use host::Host;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use wire::{Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Stamp};
+use wire::{Deployment, Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Stamp};
 
 use crate::execute::Head;
 use crate::metrics::Metrics;
@@ -38,6 +38,13 @@ impl Node {
     /// The file's, which is the ledger's too: a replica stops at any state that says otherwise.
     pub fn protocol(&self) -> &Protocol {
         &self.config.deployment.protocol
+    }
+
+    /// The deployment file, with any ledgers that the venue has added since it was written.
+    pub fn deployment(&self) -> Deployment {
+        let mut deployment = (*self.config.deployment).clone();
+        self.head.borrow().iter().for_each(|head| _ = deployment.add_ledgers(&head.added));
+        deployment
     }
 
     pub fn leader(&self) -> Option<ReplicaId> {

@@ -223,6 +223,7 @@ fn unfollowed(error: FollowError) -> Failure {
             Failure::new(gone.code(), advice)
         }
         FollowError::Client(error) => error.into(),
+        FollowError::FileOutdated => Failure::new("deployment_outdated", error),
         FollowError::Stuck { .. } => Failure::new("audit_stuck", error),
     }
 }

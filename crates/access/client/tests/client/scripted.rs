@@ -186,6 +186,7 @@ impl Scripted {
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;
                 let view = LedgerView {
+                    added: vec![],
                     replicas: lie.map_or_else(|| script.roster.clone(), |(_, listed)| listed),
                     operators,
                     links: vec![],

@@ -216,6 +216,7 @@ impl Session {
             | Request::Announce(_)
             | Request::Notices { .. }
             | Request::Export { .. }
+            | Request::State
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));
             }

@@ -3,6 +3,7 @@
 //! A record waits until every block whose checkpoint it holds has been executed. The model is
 //! therefore always at a state that the ledgers could all have been in at once.
 
+mod membership;
 mod resume;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
+use self::membership::Membership;
 pub(crate) use self::resume::Model;
 use crate::bounds::Knowledge;
 use crate::chain::{Chain, Known};
@@ -38,6 +40,7 @@ struct Followed {
     #[borsh(skip)]
     commands: Commands,
     signers: Signers,
+    membership: Membership,
     /// What the venue knows of this ledger.
     knowledge: Knowledge,
     /// The newest checkpoint of the venue's whose urgent lane this ledger has applied in full.
@@ -56,24 +59,31 @@ struct Followed {
 /// An exported state does not say what its ledger has echoed, so until the next, any echo may be.
 const ANY_ECHO: Echo = Echo { term: u64::MAX, stamp: Stamp(0) };
 
-impl Auditor {
-    /// An auditor of a sound deployment, as it was founded.
-    pub fn new(deployment: &Deployment) -> Self {
-        let followed = |id| Followed {
+impl Followed {
+    fn new(deployment: &Deployment, id: LedgerId) -> Self {
+        let is_founder = id.index() < deployment.founders();
+        Self {
             chain: Chain::new(id, deployment.protocol.pace),
             commands: Commands::default(),
             signers: Signers::new(deployment, id),
+            membership: if is_founder { Membership::Linked } else { Membership::Unlinked },
             knowledge: Knowledge::default(),
             echo: None,
             queue: VecDeque::new(),
             executed: 0,
             importing: None,
             early: BTreeMap::new(),
-        };
+        }
+    }
+}
+
+impl Auditor {
+    /// An auditor of a sound deployment, as it was founded.
+    pub fn new(deployment: &Deployment) -> Self {
         Self {
             deployment: deployment.clone(),
             protocol: deployment.protocol,
-            ledgers: deployment.ledger_ids().map(followed).collect(),
+            ledgers: deployment.ledger_ids().map(|id| Followed::new(deployment, id)).collect(),
             money: Some(Money::new(deployment)),
             findings: Findings::new(deployment.ledgers.iter().map(|it| it.name.clone()).collect()),
             causes: vec![],
@@ -247,12 +257,14 @@ impl Auditor {
             arrived = money.lanes.deliver(id, record, is_out_of_sight, out);
         }
         if id == LedgerId::VENUE {
+            self.take_membership(record);
             self.take_bounds(record)
         } else {
             self.take_echo(id, record)
         }
         if let Some(money) = &mut self.money {
-            let bounds = self.ledgers.iter().map(|ledger| ledger.knowledge.declared()).collect();
+            let linked = self.ledgers.iter().take_while(|it| it.membership != Membership::Unlinked);
+            let bounds = linked.map(|ledger| ledger.knowledge.declared()).collect();
             let block = money::Executed { ledger: id, record, accepted, arrived, bounds };
             self.causes.extend(money.execute(&block, &mut self.findings));
         }
@@ -288,7 +300,8 @@ impl Auditor {
                 ledger.knowledge.declare(*bound);
             }
         }
-        for Followed { chain, knowledge, .. } in &mut self.ledgers[1..] {
+        for Followed { chain, knowledge, membership, .. } in &mut self.ledgers[1..] {
+            membership.check(chain.ledger(), knowledge.declared(), &mut self.findings);
             knowledge.enter(record.term, self.protocol.pace);
             for checkpoint in offered.iter().filter(|it| it.source == chain.ledger()) {
                 knowledge.learn(checkpoint, now, &self.protocol);

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
-use super::{ANY_ECHO, Auditor, Followed};
+use super::{ANY_ECHO, Auditor, Followed, Membership};
 use crate::bounds::Knowledge;
 use crate::chain::Chain;
 use crate::commands::Commands;
@@ -28,6 +28,7 @@ impl Model {
                 chain,
                 commands,
                 signers,
+                membership: Membership::Linked,
                 knowledge,
                 echo,
                 queue,
@@ -51,7 +52,12 @@ impl Auditor {
         Some((&self.ledgers, money))
     }
 
-    pub(crate) fn resume(deployment: &Deployment, Model(mut ledgers, money): Model) -> Self {
+    /// `deployment` may list ledgers that were added since the model was saved.
+    pub(crate) fn resume(deployment: &Deployment, Model(mut ledgers, mut money): Model) -> Self {
+        for id in deployment.ledger_ids().skip(ledgers.len()) {
+            ledgers.push(Followed::new(deployment, id));
+            money.add(deployment, id);
+        }
         let waiting = ledgers.iter_mut().flat_map(|ledger| &mut ledger.queue);
         waiting.for_each(|(_, seen)| *seen = Moment::default());
         Self { ledgers, money: Some(money), ..Self::new(deployment) }
@@ -93,10 +99,10 @@ impl Auditor {
 
     fn import_overview(&mut self, id: LedgerId, at: BlockInfo, overview: &LedgerView) {
         self.ledgers[id.index()].signers.import(overview);
-        for link in overview.links.iter().filter(|_| id == LedgerId::VENUE) {
-            if let Some(peer) = self.ledgers.get_mut(link.peer.index()) {
-                peer.knowledge = Knowledge::import(link, at);
-            }
+        for peer in self.ledgers[1..].iter_mut().filter(|_| id == LedgerId::VENUE) {
+            let link = overview.links.iter().find(|link| link.peer == peer.chain.ledger());
+            peer.membership = Membership::of(link);
+            peer.knowledge = link.map(|link| Knowledge::import(link, at)).unwrap_or_default();
         }
         for restore in &overview.restores {
             let place = self.findings.place(id, restore.kept);

@@ -74,7 +74,8 @@ impl Venue {
     /// Starts a block that is stamped `passed` after the last.
     pub(super) fn pass_time(&mut self, passed: Span, out: &mut Findings) {
         let Protocol { stale_after, seizure_window, .. } = self.world.protocol;
-        let all_fresh = self.world.scene.bounds.iter().skip(1).all(|bound| bound.fresh);
+        let all_fresh =
+            self.world.scene.bounds.iter().skip(1).all(|it| it.fresh || it.is_retired());
         self.block.follows_outage = passed > stale_after;
         self.watch.grace_left = match (self.watch.grace_left, self.block.follows_outage) {
             _ if all_fresh || !self.is_v1() => None,

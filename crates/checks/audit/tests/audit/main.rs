@@ -3,6 +3,7 @@
 mod doctored;
 mod extremes;
 mod honest;
+mod membership;
 mod minimums;
 mod proposals;
 mod random;

@@ -102,6 +102,9 @@ impl World {
             let mut to_venue = vec![];
             for (solo, (to, from)) in self.collateral.iter_mut().zip(self.relayed) {
                 solo.wait(pace);
+                if self.venue.ledger.links().len() < solo.id().index() {
+                    continue;
+                }
                 let lanes = [URGENT_LANE, ORDINARY_LANE].into_iter().filter(|_| to);
                 let proofs = lanes.flat_map(|lane| self.venue.proofs_for(solo, lane)).collect();
                 commit(solo, solo.block(proofs, vec![]), &mut self.moment, &mut self.tape);

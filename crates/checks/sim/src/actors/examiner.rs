@@ -49,7 +49,7 @@ pub(crate) async fn examiner(host: Host, stage: Stage) {
     logbook.finish();
 }
 
-async fn until<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -> F) -> T {
+pub(super) async fn until<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -> F) -> T {
     loop {
         if let Some(done) = attempt().await {
             return done;

@@ -18,6 +18,7 @@ pub(crate) async fn impostor(host: Host, stage: Stage, seat: Seat, generation: u
     let mut replicas = Vec::from_iter((0..KEYS as u8).map(accomplice));
     replicas[seat.1.index()] = own.clone();
     let view = LedgerView {
+        added: vec![],
         replicas,
         operators: stage.deployment.ledgers[seat.0.index()].operators,
         links: vec![],

@@ -2,6 +2,7 @@
 
 mod examiner;
 mod impostor;
+mod latecomer;
 mod observer;
 mod office;
 mod repairers;
@@ -22,6 +23,7 @@ use wire::{Deployment, Price};
 
 pub(crate) use examiner::examiner;
 pub(crate) use impostor::impostor;
+pub(crate) use latecomer::latecomer;
 pub(crate) use observer::observer;
 pub(crate) use office::office;
 pub(crate) use repairers::repairers;
@@ -43,6 +45,8 @@ pub(crate) struct Stage {
     /// Seats that the operators are yet to be asked to give to their next holder.
     seats_to_replace: Arc<Mutex<Vec<Seat>>>,
     closed: Arc<AtomicBool>,
+    /// The venue must keep its first link keys meanwhile, since the latecomer was founded with them.
+    awaits_latecomer: Arc<AtomicBool>,
     /// Commands and queries that traders and operators still wait for.
     calls_open: Arc<AtomicU64>,
 }
@@ -56,6 +60,7 @@ impl Stage {
             marks: Arc::new(Mutex::new(marks)),
             seats_to_replace: Arc::default(),
             closed: Arc::default(),
+            awaits_latecomer: Arc::new(setup.has_latecomer.into()),
             calls_open: Arc::default(),
         }
     }

@@ -1,5 +1,6 @@
 //! The operators, who rotate keys, hand over leadership and replace replicas at the worst moments.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use host::Host;
@@ -27,7 +28,9 @@ async fn operate(user: &User) {
             return;
         }
         let ledger = *user.random.pick(&ledgers);
-        let keys = user.random.one_in(2).then(|| unused_keys[ledger.index()].next()).flatten();
+        let may_rotate = !user.stage.awaits_latecomer.load(Relaxed);
+        let rotates = user.random.one_in(2) && may_rotate;
+        let keys = rotates.then(|| unused_keys[ledger.index()].next()).flatten();
         let operation = match keys {
             Some(keys) => Operation::RotateKeys { keys: key_set(keys, ledger) },
             None => Operation::HandOver { to: ReplicaId(user.random.range(0..KEYS as u64) as u8) },

@@ -41,6 +41,11 @@ impl Ageing {
         Self { floors: cursors.clone(), cursors, behind: false }
     }
 
+    pub fn grow(&mut self, collateral_ledgers: usize) {
+        self.cursors.resize(collateral_ledgers, Default::default());
+        self.floors.resize(collateral_ledgers, Default::default());
+    }
+
     pub fn upgraded(old: &venue_v1::collateral::stages::Sweeps) -> Self {
         let (cursors, behind): (Vec<_>, _) = same(old);
         Self { floors: cursors.clone(), cursors, behind }

@@ -55,6 +55,10 @@ impl Repairs {
         Self(vec![LinkBooks::default(); collateral_ledgers])
     }
 
+    pub fn grow(&mut self, collateral_ledgers: usize) {
+        self.0.resize_with(collateral_ledgers, LinkBooks::default);
+    }
+
     pub fn upgraded(collateral_ledgers: usize) -> Self {
         Self(vec![LinkBooks { skips_seizures: true, ..LinkBooks::default() }; collateral_ledgers])
     }

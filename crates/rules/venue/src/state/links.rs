@@ -3,7 +3,7 @@
 //! After an outage the upper bounds have run on, though the ledgers may have been stopped too, and
 //! top-ups are waiting. So each link has a grace, until it has delivered them and is fresh again, or
 //! for half a seizure window. A lien's replacement may be on any ledger, so a link that is back waits
-//! for the others, but only for a tenth of a window.
+//! for the others, but only for a tenth of a window. Nothing waits for a retired ledger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
@@ -58,6 +58,10 @@ impl Links {
         }
     }
 
+    pub fn grow(&mut self, collateral_ledgers: usize) {
+        self.links.resize(collateral_ledgers, Link::default());
+    }
+
     /// Version 1 had one grace, for every link that was not fresh.
     pub fn upgraded(old: &venue_v1::links::Links) -> Self {
         let link = |&bound: &Bound| {
@@ -88,7 +92,7 @@ impl Links {
             true => OUTAGE_WAIT.min(Span(window / 10)),
             false => run_down(self.outage_wait),
         };
-        let all_fresh = self.first_stale().is_none();
+        let all_fresh = self.links.iter().all(|it| it.bound.fresh || it.bound.is_retired());
         self.set_graces(context, |link| {
             let left = match link.grace {
                 Span(0) if was_down => Span(window / 2),
@@ -97,7 +101,8 @@ impl Links {
                 left => run_down(left),
             };
             let has_waited = left.0 <= window / 2 - window / 10;
-            if all_fresh || link.bound.fresh && has_waited { Span(0) } else { left }
+            let is_over = all_fresh || link.bound.is_retired() || link.bound.fresh && has_waited;
+            if is_over { Span(0) } else { left }
         });
     }
 

@@ -1,7 +1,6 @@
 //! Compares a replica's deployment file with the state that it has loaded.
 
 use ledger::{Ledger, Rules};
-use link::Link;
 use wire::{Deployment, LedgerId, Protocol};
 
 /// Refuses unless `file` has the settings that `state` was founded with and that never change.
@@ -13,8 +12,8 @@ pub fn require_agreement<R: Rules>(
     if (state.gate().deployment, state.gate().ledger) != (file.id, ledger) {
         return Err("the data folder belongs to another ledger".to_owned());
     }
-    let listed = settings(&file.protocol, file.peers_of(ledger));
-    let agreed = settings(state.protocol(), state.links().iter().map(Link::peer));
+    let listed = settings(&file.protocol, file.founding_peers_of(ledger).count());
+    let agreed = settings(state.protocol(), state.links().len() - state.added().len());
     match listed.into_iter().zip(agreed).find(|(listed, agreed)| listed != agreed) {
         None => Ok(()),
         Some(((name, listed), (_, agreed))) => Err(format!(
@@ -24,16 +23,13 @@ pub fn require_agreement<R: Rules>(
     }
 }
 
-fn settings(
-    protocol: &Protocol,
-    peers: impl Iterator<Item = LedgerId>,
-) -> [(&'static str, String); 5] {
+fn settings(protocol: &Protocol, peers: usize) -> [(&'static str, String); 5] {
     let Protocol { pace, stale_after, seizure_window, backlog_max } = protocol;
     [
         ("pace", pace.to_string()),
         ("stale_after", stale_after.to_string()),
         ("seizure_window", seizure_window.to_string()),
         ("backlog_max", backlog_max.to_string()),
-        ("the number of linked ledgers", peers.count().to_string()),
+        ("the number of linked ledgers", peers.to_string()),
     ]
 }

@@ -193,6 +193,7 @@ impl<R: Rules> State<R> {
             gate: *self.ledger.gate(),
             protocol: *self.ledger.protocol(),
             links: self.ledger.links().into(),
+            added: self.ledger.added().clone(),
             privileged: self.privileged.clone(),
             restores: self.ledger.restores().to_vec(),
             has_work: self.ledger.rules().has_work(),

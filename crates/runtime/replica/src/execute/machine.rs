@@ -71,9 +71,9 @@ impl<R: Rules> Machine<R> {
 
     pub fn exporter(&self) -> super::Exporter {
         let executor = self.executor.clone();
-        Box::new(move |from| {
+        Box::new(move |wanted| {
             let (reader, exported) = tokio::sync::oneshot::channel();
-            executor.submit(move |executor| executor.exports.add(from, reader));
+            executor.submit(move |executor| executor.exports.add(wanted, reader));
             exported
         })
     }

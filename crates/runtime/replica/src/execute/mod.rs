@@ -18,9 +18,11 @@ use futures::future::BoxFuture;
 use ledger::Gate;
 use link::{Link, Unsigned};
 use tokio::sync::{OwnedSemaphorePermit, watch};
-use wire::{BlockInfo, Effects, Key, Operation, Protocol, ReplicaInfo, Restore, Span, Stamp};
+use wire::{
+    AddedLedger, BlockInfo, Effects, Key, Operation, Protocol, ReplicaInfo, Restore, Span, Stamp,
+};
 
-pub use exports::Exporter;
+pub use exports::{Exporter, Wanted};
 pub use machine::Machine;
 pub use reader::{LiveState, Reader};
 pub use recheck::Rechecks;
@@ -41,6 +43,7 @@ pub struct Head {
     pub gate: Gate,
     pub protocol: Protocol,
     pub links: Arc<[Link]>,
+    pub added: Arc<Vec<AddedLedger>>,
     /// The reporters and operators, whose commands go first.
     pub privileged: Arc<[Key]>,
     pub restores: Vec<Restore>,

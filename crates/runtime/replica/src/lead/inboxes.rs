@@ -125,6 +125,7 @@ impl Inboxes {
     /// Follows `links` as they are after the term's block number `block`. A freeze or a repair
     /// makes proposed proofs come to nothing, so a link with none outstanding starts afresh.
     pub fn executed(&mut self, block: u64, links: &[Link]) {
+        self.inboxes.extend(links.iter().skip(self.inboxes.len()).map(Inbox::new));
         for inbox in &mut self.inboxes {
             let link = link_of(links, inbox.source);
             let settled = inbox.steps() == 0 && inbox.taken_by <= block;
@@ -142,7 +143,7 @@ impl Inboxes {
 }
 
 fn link_of(links: &[Link], peer: LedgerId) -> &Link {
-    links.iter().find(|link| link.peer() == peer).expect("a ledger's links never change")
+    links.iter().find(|link| link.peer() == peer).expect("a ledger never loses a link")
 }
 
 fn hands_over(proof: &Proof) -> bool {

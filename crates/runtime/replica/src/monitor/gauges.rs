@@ -81,11 +81,13 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
 }
 
 fn read_links(registry: &mut Registry, node: &Node, links: &[LinkView]) {
+    let ledgers = node.deployment().ledgers;
     for (name, help, read) in LINK_GAUGES {
         let family: Labelled = metric(registry, name, help);
-        for link in links {
+        // A retired ledger may be switched off, and that must raise no alert.
+        for link in links.iter().filter(|link| !link.retired) {
             let Some(value) = read(link, node.protocol()) else { continue };
-            let peer = node.config.deployment.ledgers[link.peer.index()].name.clone();
+            let peer = ledgers[link.peer.index()].name.clone();
             family.get_or_create(&[("peer", peer)]).set(value);
         }
     }

@@ -17,10 +17,14 @@ pub async fn announce(node: Arc<Node>, mut replicas: watch::Receiver<Vec<Replica
     if replicas.wait_for(|all| all.iter().any(|it| it.generation > 0)).await.is_err() {
         return;
     }
-    let client = Client::new(node.host.clone(), node.config.deployment.clone());
+    let mut client = Client::new(node.host.clone(), node.config.deployment.clone());
     loop {
+        let deployment = node.deployment();
+        if deployment.ledgers.len() > client.ledgers().len() {
+            client = Client::new(node.host.clone(), deployment);
+        }
         let current = replicas.borrow_and_update().clone();
-        for peer in node.config.deployment.peers_of(node.config.ledger) {
+        for peer in client.deployment().peers_of(node.config.ledger) {
             if let Some(notice) = notice_for(&node, peer, current.clone()).await {
                 tokio::spawn(timeout(
                     ANNOUNCE_EVERY,

@@ -6,10 +6,10 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use wire::stream::Response;
-use wire::{Refusal, Span, Stamp};
+use wire::{Refusal, Span};
 
 use super::{Reply, Services};
-use crate::execute::Exporter;
+use crate::execute::{Exporter, Wanted};
 
 /// Each export holds a copy of the state, so there are few, and none for long.
 const EXPORTS_MAX: usize = 2;
@@ -28,32 +28,32 @@ impl Exports {
     }
 }
 
-/// Sends the state after the first block stamped `from` or later, and returns why it stopped.
-pub async fn export(services: Arc<Services>, reply: Reply, from: Stamp) -> Refusal {
-    match timeout(EXPORT_TIME_MAX, send_pages(&services, &reply, from)).await {
+/// Sends what is `wanted`, and returns why it stopped.
+pub async fn export(services: Arc<Services>, reply: Reply, wanted: Wanted) -> Refusal {
+    match timeout(EXPORT_TIME_MAX, send_pages(&services, &reply, wanted)).await {
         Ok(Ok(())) => Refusal::unavailable("the export has ended"),
         Ok(Err(refusal)) => refusal,
         Err(_) => Refusal::unavailable("the export was read too slowly"),
     }
 }
 
-async fn send_pages(services: &Services, reply: &Reply, from: Stamp) -> Result<(), Refusal> {
+async fn send_pages(services: &Services, reply: &Reply, wanted: Wanted) -> Result<(), Refusal> {
     let Services { node, exports, .. } = services;
     node.require_sound()?;
-    if from.since(node.likely_stamp()) > NOTICE_MAX {
+    if matches!(wanted, Wanted::Answers { from } if from.since(node.likely_stamp()) > NOTICE_MAX) {
         return Err(Refusal::out_of_range("stamp"));
     }
     let busy = |_| Refusal::unavailable("this replica is already exporting its state");
     let _turn = exports.turns.try_acquire().map_err(busy)?;
     let passed = |_| Refusal::unavailable("this replica has passed that stamp");
-    let (at, pages) = (exports.exporter)(from).await.map_err(passed)?;
+    let (at, pages) = (exports.exporter)(wanted).await.map_err(passed)?;
     let worker = node.host.worker("export", pages);
     loop {
         let page = worker.run(|pages| pages.next()).await.transpose()?;
         reply.connection.outbox.room().await;
         node.require_sound()?;
         let is_last = page.is_none();
-        reply.send(Response::Export { at, page: page.unwrap_or_default().into() });
+        reply.send(Response::Export { at, page: page.unwrap_or_default() });
         if is_last {
             return Ok(());
         }

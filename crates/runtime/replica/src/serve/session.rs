@@ -17,9 +17,11 @@ use wire::stream::{CALL_BYTES_MAX, Call, Request, Response, Resume};
 use wire::{Refusal, Topic};
 
 use super::deliveries::Deliveries;
+use super::exports::export;
 use super::feeds::Opening;
 use super::{FeedNews, Services, streams};
 use crate::connection::{Connection, Reply};
+use crate::execute::Wanted;
 use crate::lead::Submission;
 use crate::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX, QUESTIONS_MAX};
 
@@ -192,7 +194,11 @@ impl Session {
                 self.stream(&reply, streams::proofs(services.clone(), reply.clone(), to, from));
             }
             Request::Export { from } => {
-                self.stream(&reply, super::exports::export(services.clone(), reply.clone(), from));
+                let wanted = Wanted::Answers { from };
+                self.stream(&reply, export(services.clone(), reply.clone(), wanted));
+            }
+            Request::State => {
+                self.stream(&reply, export(services.clone(), reply.clone(), Wanted::State));
             }
             Request::Unsubscribe => match self.by_call.remove(&id) {
                 Some(stream) => stream.abort(),

@@ -107,7 +107,7 @@ pub async fn proofs(
     mut cursor: Cursor,
 ) -> Refusal {
     let node = &services.node;
-    let Some(mut finals) = services.finals.get(&destination).cloned() else {
+    let Some(mut finals) = services.finals.lock().get(&destination).cloned() else {
         return Refusal::UnknownLedger { ledger: destination };
     };
     if usize::from(lane) >= lanes_from(node.config.ledger) {

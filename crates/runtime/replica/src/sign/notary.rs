@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use link::{Link, Outbox, Unsigned};
+use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
 use wire::{Attestation, Certificate, KEYS, LedgerId, ReplicaId, Stamp};
@@ -34,14 +35,15 @@ impl Final {
     }
 }
 
-/// By destination.
-pub type Finals = BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>;
+/// By destination. It grows when the venue adds a ledger.
+pub type Finals = Arc<Mutex<BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>>>;
 
 pub struct Notary {
     node: Arc<Node>,
     keys: Keys,
     pub audience: Audience,
     links: BTreeMap<LedgerId, Gathering>,
+    finals: Finals,
     handovers: Tally<()>,
     handovers_signed_at: Stamp,
     lead: UnboundedSender<lead::News>,
@@ -61,19 +63,30 @@ struct Gathering {
 impl Notary {
     pub fn new(node: Arc<Node>, lead: UnboundedSender<lead::News>) -> Self {
         let peers = node.config.deployment.peers_of(node.config.ledger);
-        Self {
+        let mut notary = Self {
             keys: Keys::new(&node),
             audience: Audience::new(node.protocol().pace),
-            links: peers.map(|peer| (peer, Gathering::default())).collect(),
+            links: BTreeMap::new(),
+            finals: Finals::default(),
             handovers: Tally::default(),
             handovers_signed_at: Stamp::default(),
             node,
             lead,
-        }
+        };
+        peers.for_each(|peer| _ = notary.gathering(peer));
+        notary
+    }
+
+    fn gathering(&mut self, peer: LedgerId) -> &mut Gathering {
+        self.links.entry(peer).or_insert_with(|| {
+            let gathering = Gathering::default();
+            self.finals.lock().insert(peer, gathering.newest.subscribe());
+            gathering
+        })
     }
 
     pub fn finals(&self) -> Finals {
-        self.links.iter().map(|(peer, link)| (*peer, link.newest.subscribe())).collect()
+        self.finals.clone()
     }
 
     /// Forgets everything that came from the state so far.
@@ -94,12 +107,12 @@ impl Notary {
         let (mut signings, mut for_all) = (vec![], false);
         for unsigned in &block.checkpoints {
             let (checkpoint, name) = (&unsigned.checkpoint, name_of(&unsigned.checkpoint));
-            let Some(link) = self.links.get_mut(&checkpoint.destination) else { continue };
-            let round = round_of(checkpoint, self.node.protocol().pace);
+            let (round, node) = (round_of(checkpoint, head.protocol.pace), self.node.clone());
+            let link = self.gathering(checkpoint.destination);
             for_all |= link.round.replace(round) != Some(round);
             let made = (head.links.clone(), head.executed_at);
             match link.tally.made(name, checkpoint.clone(), made) {
-                Some(certified) => link.publish(&self.node, certified),
+                Some(certified) => link.publish(&node, certified),
                 None if link.tally.is_outdated(checkpoint.block) => {}
                 None => signings.extend(self.signing(unsigned, name).await),
             }

@@ -1,0 +1,191 @@
+//! Adding a collateral ledger to a venue that runs, and retiring one, between the real ledgers.
+
+use ledger::testing::{Solo, deployment, key, key_set, saved};
+use ledger::{Ledger, Recorder};
+use tidewater_audit::{Auditor, Check, saved};
+use venue::Versioned;
+use wire::*;
+
+use crate::tape::change;
+use crate::world::*;
+
+const DAY: Span = Span::hours(24);
+
+/// The venue was founded without `SECOND`, and has rotated its keys since.
+fn before_adding() -> World {
+    let mut world = World::found_with(Version::CURRENT, |it| {
+        it.assets.truncate(1);
+        it.added_links = vec![key_set("rotated", VENUE)];
+    });
+    world.venue.key_ring.extend((0..KEYS).map(|seat| key("rotated", VENUE, seat)));
+    world.operate(VENUE, Operation::RotateKeys { keys: key_set("rotated", VENUE) }).unwrap();
+    world.pass(3);
+    world
+}
+
+fn addition(ledger: LedgerId) -> Operation {
+    Operation::AddLedger { ledger, info: deployment(2).ledgers.remove(2).into() }
+}
+
+fn add(world: &mut World) {
+    world.operate(VENUE, addition(SECOND)).unwrap();
+    for ledger in [VENUE, SECOND] {
+        let asset = deployment(2).assets.remove(1);
+        world.operate(ledger, Operation::SetAsset { asset }).unwrap();
+    }
+    world.pass(4);
+}
+
+fn account(world: &World, name: &str) -> Box<Account> {
+    match world.venue.ledger.query(&Query::Account { account: trader(name).public() }) {
+        Ok(View::Account(account)) => account,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Free coins, and how many liens.
+fn coins(world: &World, name: &str) -> (Amount, usize) {
+    match world.collateral[1].ledger.query(&Query::Holdings { owner: trader(name).public() }) {
+        Ok(View::Holdings(held)) => {
+            (held.balances.iter().map(|it| it.free).sum(), held.liens.len())
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Ann is long 10 on coins alone, and Bob is short. Cyd only holds a lien.
+fn open_positions(world: &mut World) {
+    world.lock(&trader("ann"), COINS, 100, DAY);
+    world.lock(&trader("bob"), DOLLARS, 1_000, DAY);
+    world.lock(&trader("cyd"), COINS, 7, DAY);
+    world.pass(3);
+    world.trade(&trader("ann"), &trader("bob"), 10);
+}
+
+#[test]
+fn an_added_ledger_backs_margin_and_is_in_the_next_cut() {
+    let (mut world, mut recorder) = (before_adding(), Recorder::default());
+    let before = world.venue.ledger.cut(&mut recorder).bytes;
+    assert_eq!(world.operate(VENUE, addition(LedgerId(3))), Err(Refusal::ProposalOutdated));
+    assert_eq!(world.operate(FIRST, addition(SECOND)), Err(Refusal::WrongLedger));
+    add(&mut world);
+    assert_eq!(world.operate(VENUE, addition(SECOND)), Err(Refusal::ProposalOutdated));
+    open_positions(&mut world);
+    assert_eq!(account(&world, "ann").margin.credit, Usd::whole(800));
+    world.marks[0] = Price::whole(51);
+    world.coin_price = Price::whole(6);
+    world.pass(6);
+    assert_eq!(world.collateral[1].ledger.links()[0].outbox().backlog(), 0);
+    assert_eq!(account(&world, "ann").claims[0].amount, "16.162393".parse().unwrap());
+
+    let after = world.venue.ledger.cut(&mut recorder).bytes;
+    let (loaded, _) = Ledger::<Versioned>::load_cuts(&[&before, &after]).unwrap();
+    assert_eq!(saved(&loaded), saved(&world.venue.ledger));
+    world.read_all(&["ann", "bob"].map(|name| trader(name).public()));
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn a_venue_with_no_open_link_adds_no_ledger() {
+    let mut world = before_adding();
+    world.restore(&world.back_up(VENUE));
+    assert_eq!(world.operate(VENUE, addition(SECOND)), Err(Refusal::AwaitingRepair));
+}
+
+#[test]
+fn a_ledger_founded_with_other_keys_than_the_venue_uses_gives_no_credit() {
+    let mut world = before_adding();
+    let added_links = vec![key_set("link", VENUE)];
+    let mistaken = Deployment { added_links, ..world.tape.deployment.clone() };
+    world.collateral[1] = Solo::found(&mistaken, SECOND);
+    add(&mut world);
+    world.lock(&trader("ann"), COINS, 100, DAY);
+    world.pass(3);
+    let ann = account(&world, "ann");
+    assert_eq!((ann.claims[0].stage, ann.margin.credit), (Stage::Pending, Usd::ZERO));
+}
+
+#[test]
+fn an_audit_that_was_saved_before_a_ledger_was_added_goes_on() {
+    let mut world = before_adding();
+    let mut old = Deployment { added_links: vec![], ..world.tape.deployment.clone() };
+    old.ledgers.truncate(2);
+    let (mut auditor, audited) = (Auditor::new(&old), world.as_followed().len());
+    world.as_followed().into_iter().for_each(|it| _ = auditor.observe(it));
+    let state = saved::state(&auditor, &old).unwrap().unwrap();
+
+    add(&mut world);
+    open_positions(&mut world);
+    let mut resumed = saved::resume(&state[..], &world.tape.deployment).unwrap();
+    for observation in world.as_followed().split_off(audited) {
+        auditor.observe(observation.clone());
+        resumed.observe(observation);
+    }
+    let report = resumed.finish();
+    assert_eq!((report.violations, report.partial), (vec![], vec![]));
+    assert!(saved::state(&auditor, &old).unwrap().is_none());
+}
+
+#[test]
+fn retiring_a_ledger_seizes_debts_closes_what_it_backed_and_returns_the_rest() {
+    let mut world = World::found(Span::hours(1));
+    open_positions(&mut world);
+    world.lock(&trader("bob"), COINS, 5, DAY);
+    world.marks[0] = Price::whole(90);
+    world.pass(3);
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+    assert_eq!(account(&world, "ann").margin.credit, Usd::ZERO);
+    world.pass(8);
+
+    // Ann owed 100, a trading fee of 0.45 and a closing fee of 9, at 9.75 a coin.
+    let ann = account(&world, "ann");
+    assert_eq!((ann.positions.len(), ann.claims.len()), (0, 0));
+    assert_eq!(coins(&world, "ann"), ("88.774358".parse().unwrap(), 0));
+    assert_eq!(
+        [coins(&world, "bob"), coins(&world, "cyd")],
+        [5, 7].map(|it| (Amount::whole(it), 0))
+    );
+
+    world.lock(&trader("dee"), COINS, 50, DAY);
+    world.pass(4);
+    assert_eq!(coins(&world, "dee"), (Amount::whole(50), 0));
+    let payout = Action::Payout { asset: COINS, value: Usd::whole(100), cut_max: Rate::ZERO };
+    world.run(VENUE, &trader("bob"), payout).unwrap();
+    world.pass(3);
+    assert_eq!(coins(&world, "bob"), (Amount::whole(15), 0));
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn no_grace_waits_for_a_retired_ledger_that_is_switched_off() {
+    let mut world = World::found(Span::hours(1));
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+    world.relayed[1] = (false, false);
+    world.venue.now.stamp = world.venue.now.stamp.after(Span::seconds(3));
+    world.pass(3);
+    let graces = world.tape.events(VENUE).filter_map(|event| match *event {
+        Event::Grace { ledger, running } => Some((ledger, running)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(graces), [(FIRST, true), (FIRST, false)]);
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn the_audit_catches_credit_on_a_ledger_that_is_retired_or_was_never_added() {
+    let mut world = before_adding();
+    add(&mut world);
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+
+    let mut counted = world.tape.clone();
+    change!(counted, VENUE, Event::Bound { bound, .. } if bound.is_retired() => bound.upper = Some(Height(99)));
+    let mut unasked = world.tape.clone();
+    let is_addition = |it: &Event| *it == Event::Operated { operation: addition(SECOND).into() };
+    let record = unasked.record_with(VENUE, is_addition);
+    record.effects.events.retain(|it| !is_addition(it));
+    record.effects.receipts[0].outcome = Err(Refusal::NotAllowed);
+    unasked.told.clear();
+    for tape in [counted, unasked] {
+        assert_eq!(tape.audit().violations[0].check, Check::Unauthorised);
+    }
+}
