@@ -9,7 +9,7 @@ use crate::{AccountFollower, Client, Error, Result};
 pub struct Trader {
     client: Client,
     key: SecretKey,
-    /// The account that this key trades for as an agent.
+    /// The account that this key acts for, as an agent or a keeper.
     principal: Option<Key>,
 }
 
@@ -36,7 +36,7 @@ impl Trader {
         Self { client, key, principal: None }
     }
 
-    /// Trades for `account`, which has approved this key as its agent.
+    /// Acts for `account`: trades as its agent, and locks, tops up and extends as its keeper.
     pub fn as_agent_of(self, account: Key) -> Self {
         Self { principal: Some(account), ..self }
     }
@@ -56,10 +56,17 @@ impl Trader {
             Action::Mint { asset, .. }
             | Action::Transfer { asset, .. }
             | Action::Lock { asset, .. }
-            | Action::FundPool { asset, .. } => self.client.home_of(asset).await?,
-            Action::TopUp { lien, .. } | Action::Extend { lien, .. } => {
-                self.client.ledger(lien.ledger)?
+            | Action::FundPool { asset, .. }
+            | Action::ApproveKeeper { asset, .. }
+            | Action::Keep { upkeep: Upkeep::Lock { asset, .. }, .. } => {
+                self.client.home_of(asset).await?
             }
+            Action::TopUp { lien, .. }
+            | Action::Extend { lien, .. }
+            | Action::Keep {
+                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
+                ..
+            } => self.client.ledger(lien.ledger)?,
             _ => self.client.venue(),
         };
         ledger.execute(&self.key, action).await
@@ -76,15 +83,15 @@ impl Trader {
 
     /// Locks free funds. Their credit follows when a relay has carried the proof to the venue.
     pub async fn lock(&self, asset: AssetId, amount: Amount, life: Span) -> Result<Lien> {
-        self.change_lien(Action::Lock { asset, amount, life }).await
+        self.change_lien(Upkeep::Lock { asset, amount, life }).await
     }
 
     pub async fn top_up(&self, lien: LienId, amount: Amount, life: Option<Span>) -> Result<Lien> {
-        self.change_lien(Action::TopUp { lien, amount, life }).await
+        self.change_lien(Upkeep::TopUp { lien, amount, life }).await
     }
 
     pub async fn extend(&self, lien: LienId, life: Span) -> Result<Lien> {
-        self.change_lien(Action::Extend { lien, life }).await
+        self.change_lien(Upkeep::Extend { lien, life }).await
     }
 
     /// Has the venue drop `amount` of its claim, or all that it can spare, and returns how much.
@@ -119,6 +126,20 @@ impl Trader {
     ) -> Result<()> {
         let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
         self.client.ledger(lien.ledger)?.execute(&self.key, action).await.map(drop)
+    }
+
+    /// Pays what the account owes, or at most `value` of it, from `lien`. Returns the seizure, and
+    /// what is still owed.
+    pub async fn pay_debt(&self, lien: LienId, value: Option<Usd>) -> Result<(Seizure, Usd)> {
+        match self.execute(Action::PayDebt { lien, value }).await? {
+            Done::DebtPaid { seizure, owed } => Ok((seizure, owed)),
+            _ => Err(UNEXPECTED),
+        }
+    }
+
+    /// Replaces the keeper of this key's `asset`, or with `None` stops it at once.
+    pub async fn approve_keeper(&self, asset: AssetId, terms: Option<KeeperTerms>) -> Result<()> {
+        self.execute(Action::ApproveKeeper { asset, terms }).await.map(drop)
     }
 
     /// Gives free funds to the venue's insurance fund.
@@ -209,7 +230,8 @@ impl Trader {
         self.client.follow(self.key())
     }
 
-    async fn change_lien(&self, action: Action) -> Result<Lien> {
+    async fn change_lien(&self, upkeep: Upkeep) -> Result<Lien> {
+        let action = self.principal.map_or(upkeep.into(), |owner| Action::Keep { owner, upkeep });
         match self.execute(action).await? {
             Done::Lien { lien } => Ok(lien),
             _ => Err(UNEXPECTED),

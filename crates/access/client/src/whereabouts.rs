@@ -255,7 +255,7 @@ mod tests {
             value: Usd::whole(50),
             reason: SeizureReason::Breach,
         };
-        let holdings = Holdings { balances: vec![], liens: vec![lien] };
+        let holdings = Holdings { liens: vec![lien], ..Holdings::default() };
         let account =
             Account { claims: vec![claim], seizures: vec![seizure], ..Account::default() };
         let (owner, expiry) = (lien.owner, lien.expiry);

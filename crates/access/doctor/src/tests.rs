@@ -47,6 +47,7 @@ fn healthy() -> Facts {
     Facts {
         ledgers: deployment.ledger_ids().map(ledger).collect(),
         listings: Some(Listings {
+            next_settlement: Stamp(0),
             markets: vec![],
             assets,
             terms: deployment.venue.clone(),

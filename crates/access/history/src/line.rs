@@ -74,8 +74,7 @@ impl Describer {
                 return Some(Movement { line: self.cash(reason), change, cash });
             }
             Event::Seizure { seizure, figures, .. } => {
-                let mut prices = figures.iter().flat_map(|figures| &figures.assets);
-                let price = prices.find(|it| it.asset == seizure.asset).map(|it| it.price);
+                let price = figures.and_then(|it| Some(it.asset(seizure.asset)?.price));
                 self.prices.extend(price.map(|price| (seizure.id, price)));
                 self.seizure = Some((seizure, price));
             }

@@ -86,6 +86,7 @@ pub(crate) fn venue_actions() -> Vec<Action> {
         trade(Side::Sell, 10),
         Action::Trade { account: None, instructions },
         Action::Release { lien: LIEN, amount: Some(Amount::whole(10)) },
+        Action::PayDebt { lien: LIEN, value: Some(Usd::whole(1)) },
         Action::Payout { asset: ASSET, value: Usd::whole(1), cut_max: Rate(1_000) },
         Action::DeadMansSwitch { account: None, after: Some(Span::seconds(10)) },
         Action::ApproveAgent { agent: other, life: Some(Span::hours(1)) },

@@ -24,13 +24,14 @@ impl Collateral {
         Ok(done)
     }
 
-    /// The asset whose holding pays for an owner's command.
+    /// The asset whose holding pays for an owner's command. Stopping a keeper is always free.
     fn asset_charged(&self, context: &Context, command: &Command) -> Option<AssetId> {
         match command.action {
             _ if context.version == Version::V1 => None,
             Action::Transfer { asset, .. }
             | Action::Lock { asset, .. }
-            | Action::FundPool { asset, .. } => Some(asset),
+            | Action::FundPool { asset, .. }
+            | Action::ApproveKeeper { asset, terms: Some(_) } => Some(asset),
             Action::TopUp { lien, .. }
             | Action::Extend { lien, .. }
             | Action::Release { lien, .. }
@@ -53,6 +54,10 @@ impl Collateral {
             Action::Extend { lien, life } => {
                 return self.extend(context, self.lien_of(context, signer, lien)?, life);
             }
+            Action::Keep { owner, upkeep } => return self.keep(context, command, owner, upkeep),
+            Action::ApproveKeeper { asset, terms } => {
+                self.approve_keeper(context, signer, asset, terms)?;
+            }
             Action::Release { lien, amount } => {
                 self.ask_release(context, command, lien, amount, None, None)?;
             }
@@ -71,10 +76,12 @@ impl Collateral {
             }
             Action::Transfer { asset, to, amount } => {
                 self.transfer(context, signer, to, asset, amount)?;
+                self.drop_keeper_if_empty(signer, asset);
             }
             Action::FundPool { asset, amount } => {
                 self.require_room(context)?;
                 self.funds.fund_pool(context, signer, asset, amount)?;
+                self.drop_keeper_if_empty(signer, asset);
                 context.send(LedgerId::VENUE, Message::PoolFunded { asset, amount });
             }
             Action::Operate { ref operation } | Action::Propose { ref operation, .. } => {
@@ -239,14 +246,19 @@ impl Collateral {
         Ok(())
     }
 
-    fn lien_of(&self, context: &Context, owner: Key, id: LienId) -> Result<Lien, Refusal> {
+    pub(crate) fn lien_of(
+        &self,
+        context: &Context,
+        owner: Key,
+        id: LienId,
+    ) -> Result<Lien, Refusal> {
         self.liens
             .get(id, context.block.height)
             .filter(|lien| lien.owner == owner)
             .ok_or(Refusal::UnknownLien { lien: id })
     }
 
-    fn expiry_after(&self, context: &Context, life: Span) -> Result<Height, Refusal> {
+    pub(crate) fn expiry_after(&self, context: &Context, life: Span) -> Result<Height, Refusal> {
         if life > LIEN_LIFE_MAX {
             return Err(Refusal::LifeTooLong { maximum: LIEN_LIFE_MAX });
         }
@@ -254,7 +266,11 @@ impl Collateral {
     }
 
     /// Otherwise a debtor could offer collateral that expires before a seizure can reach it.
-    fn require_seizable(&self, context: &Context, expiry: Height) -> Result<(), Refusal> {
+    pub(crate) fn require_seizable(
+        &self,
+        context: &Context,
+        expiry: Height,
+    ) -> Result<(), Refusal> {
         let minimum = self.protocol.backing_window();
         if context.block.height.until(expiry) < minimum {
             return Err(Refusal::LifeTooShort { minimum: self.protocol.span_of(minimum) });

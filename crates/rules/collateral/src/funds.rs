@@ -6,7 +6,10 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use table::{Listed, Map};
-use wire::{Amount, Asset, AssetId, Balance, Event, Grant, Key, Lien, Refusal, Supply};
+use wire::{
+    Amount, Asset, AssetId, Balance, Event, Grant, Key, Lien, Refusal, Supply, TransferKind,
+    Version,
+};
 
 use crate::holders::Holders;
 
@@ -77,6 +80,7 @@ impl Funds {
         for grant in grants {
             self.totals(asset).minted += grant.amount;
             self.credit(context, grant.to, asset, grant.amount);
+            self.record(context, grant.to, asset, TransferKind::Minted, grant.amount);
             self.holders.add(grant.to, asset, grant.amount);
         }
         Ok(())
@@ -91,7 +95,9 @@ impl Funds {
         amount: Amount,
     ) -> Result<(), Refusal> {
         self.debit(context, from, asset, amount)?;
+        self.record(context, from, asset, TransferKind::Sent { to }, amount);
         self.credit(context, to, asset, amount);
+        self.record(context, to, asset, TransferKind::Received { from }, amount);
         self.holders.transfer(from, to, asset, amount, context.block.stamp);
         Ok(())
     }
@@ -127,6 +133,7 @@ impl Funds {
         amount: Amount,
     ) -> Result<(), Refusal> {
         self.debit(context, from, asset, amount)?;
+        self.record(context, from, asset, TransferKind::PoolFunded, amount);
         self.holders.remove(from, asset, amount);
         self.change_pool(context, asset, |pool| pool + amount);
         Ok(())
@@ -150,6 +157,21 @@ impl Funds {
     pub fn require_free(&self, owner: Key, asset: AssetId, amount: Amount) -> Result<(), Refusal> {
         self.supply(asset)?;
         require(amount, self.balance(owner, asset))
+    }
+
+    /// Tells an owner's history of funds that have just moved.
+    fn record(
+        &self,
+        context: &mut Context,
+        owner: Key,
+        asset: AssetId,
+        kind: TransferKind,
+        amount: Amount,
+    ) {
+        if context.version != Version::V1 {
+            let free = self.balance(owner, asset);
+            context.emit(Event::Transfer { owner, asset, kind, amount, free });
+        }
     }
 
     fn totals(&mut self, asset: AssetId) -> &mut Supply {

@@ -98,6 +98,25 @@ impl Holders {
         Ok(())
     }
 
+    /// A keeper may spend only half of a holding, so that it can never shut its owner out.
+    pub fn check_keepers_command(
+        &self,
+        owner: Key,
+        asset: AssetId,
+        now: Stamp,
+    ) -> Result<(), Refusal> {
+        let (holder, cost) = (self.get(owner, asset), self.command_cost(asset));
+        if (holder.spent_by(now) + cost).0 > holder.held.0 / 2 && cost > Amount::ZERO {
+            let what = "keeper's commands in an hour for a holding of this size".to_owned();
+            return Err(Refusal::PastLimit { what, limit: holder.held.0 / 2 / cost.0 });
+        }
+        Ok(())
+    }
+
+    pub fn holds(&self, owner: Key, asset: AssetId) -> bool {
+        self.get(owner, asset).held > Amount::ZERO
+    }
+
     pub fn charge_command(&mut self, owner: Key, asset: AssetId, now: Stamp) {
         let cost = self.command_cost(asset);
         if let Some(holder) = self.holders.get_mut(&(owner, asset)) {

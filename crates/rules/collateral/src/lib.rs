@@ -9,6 +9,7 @@ mod backlog;
 mod commands;
 mod funds;
 mod holders;
+mod keepers;
 mod liens;
 mod messages;
 mod statement;
@@ -25,6 +26,7 @@ use wire::{
 use crate::backlog::Backlog;
 use crate::funds::Funds;
 pub use crate::holders::{COMMANDS_PER_MINIMUM, SMALL_HOLDERS_MAX};
+use crate::keepers::Keepers;
 use crate::liens::Liens;
 use crate::statement::Totals;
 
@@ -38,6 +40,7 @@ pub struct Collateral {
     protocol: Protocol,
     funds: Funds,
     liens: Liens,
+    keepers: Keepers,
     totals: Totals,
     backlog: Backlog,
     /// Whether the last block left expired liens to return.
@@ -82,11 +85,12 @@ impl Rules for Collateral {
         self.funds.owners().chain(self.liens.owners()).collect()
     }
 
-    fn query(&self, _: Context, query: &Query) -> Result<View, Refusal> {
+    fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
         match query {
             Query::Holdings { owner } => Ok(View::Holdings(Holdings {
                 balances: self.funds.balances_of(owner).collect(),
                 liens: self.liens.owned_by(owner).collect(),
+                keepers: self.keepers_of(&context, *owner),
             })),
             Query::Liens { from } => Ok(View::Liens(self.liens.page(*from))),
             Query::Supply => Ok(View::Supply(self.funds.supplies().cloned().collect())),
@@ -103,7 +107,8 @@ impl Rules for Collateral {
         match *query {
             Query::Holdings { owner } => {
                 let balances = self.funds.balances_of(&owner).collect();
-                let view = |liens| View::Holdings(Holdings { balances, liens });
+                let keepers = self.keepers_of(&context, owner);
+                let view = |liens| View::Holdings(Holdings { balances, liens, keepers });
                 self.liens.read_owned_by(owner, view).within(|it| &mut it.liens)
             }
             Query::Liens { from } => self.liens.read_page(from).within(|it| &mut it.liens),
@@ -115,13 +120,14 @@ impl Rules for Collateral {
     }
 
     fn tables(&mut self) -> Vec<Listed<'_>> {
-        let others = [self.liens.listed(), self.totals.by_owner.listed()];
+        let others = [self.liens.listed(), self.totals.by_owner.listed(), self.keepers.listed()];
         self.funds.tables().into_iter().chain(others).collect()
     }
 
     fn reindex(&mut self) -> io::Result<()> {
         self.funds.reindex()?;
         self.liens.reindex()?;
+        self.keepers.reindex()?;
         self.totals.by_owner.reindex()
     }
 
@@ -132,8 +138,8 @@ impl Rules for Collateral {
 
 impl Collateral {
     fn new(id: LedgerId, protocol: Protocol, funds: Funds, liens: Liens) -> Self {
-        let (totals, backlog) = Default::default();
-        Self { id, protocol, funds, liens, totals, backlog, is_behind: false }
+        let (keepers, totals, backlog) = Default::default();
+        Self { id, protocol, funds, liens, keepers, totals, backlog, is_behind: false }
     }
 
     /// Returns the funds of as many expired liens as the block allows, earliest first.
@@ -180,7 +186,10 @@ impl Collateral {
         self.liens.put(lien);
         context.emit(Event::Lien { lien, change: why, amount });
         match why {
-            LienChange::Seized => self.funds.seize(context, &lien, amount),
+            LienChange::Seized => {
+                self.funds.seize(context, &lien, amount);
+                self.drop_keeper_if_empty(lien.owner, lien.asset);
+            }
             _ => self.funds.unlock(context, lien.owner, lien.asset, amount),
         }
     }

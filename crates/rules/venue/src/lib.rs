@@ -11,6 +11,7 @@ mod budget;
 mod change;
 mod collateral;
 mod delisting;
+mod figures;
 mod funding;
 mod loss;
 mod margin;

@@ -3,7 +3,7 @@
 //! Upholds P2. Both read an account's holdings as staged. So new risk is checked only on a [`Staged`]
 //! account, and whatever acts on an account goes by its [`Venue::current_standing`].
 
-use wire::{Amount, AssetPrice, Figures, LedgerId, MarketPrice, Priced, Rate, Refusal, Usd};
+use wire::{Amount, LedgerId, Priced, Rate, Refusal, Usd};
 
 use crate::Venue;
 use crate::math::{mul_div_floor, worth_floor};
@@ -146,23 +146,6 @@ impl Venue {
             }
         }
         standing
-    }
-
-    /// What an event says of how `account` stands.
-    pub(crate) fn figures(&self, account: &Account, standing: &Standing) -> Box<Figures> {
-        let markets = account.positions().iter().map(|it| it.market);
-        let assets = account.holdings.iter().map(|it| it.asset);
-        Box::new(Figures {
-            equity: standing.equity(),
-            requirement: standing.exposure.maintenance,
-            debt: standing.owes(),
-            markets: markets
-                .map(|market| MarketPrice { market, price: self.listings[market].mark() })
-                .collect(),
-            assets: assets
-                .map(|asset| AssetPrice { asset, price: self.listings[asset].feed.price })
-                .collect(),
-        })
     }
 
     /// Restages the account, and judges it for a breach.

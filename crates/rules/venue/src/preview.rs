@@ -1,7 +1,7 @@
 //! Previews. The action really runs and is then undone, so it cannot differ from the real thing.
 
 use ledger::{Context, Rules};
-use wire::Action::{self, Payout, Release, ReleaseWithLimits, Trade};
+use wire::Action::{self, PayDebt, Payout, Release, ReleaseWithLimits, Trade};
 use wire::{Key, Preview, Refusal};
 
 use crate::{PREVIEW_LISTED_MAX, PREVIEW_STEPS_MAX, Venue};
@@ -16,9 +16,13 @@ impl Venue {
         Refusal::unless(
             matches!(
                 action,
-                Trade { .. } | Release { .. } | ReleaseWithLimits { .. } | Payout { .. }
+                Trade { .. }
+                    | Release { .. }
+                    | ReleaseWithLimits { .. }
+                    | Payout { .. }
+                    | PayDebt { .. }
             ) && *key != Key::FUND,
-            "only a trader's orders, releases and payouts can be previewed",
+            "only a trader's orders, releases, payments and payouts can be previewed",
         )?;
         action.check_size()?;
         let shown = if let Trade { account: Some(owner), .. } = action { owner } else { key };

@@ -41,10 +41,14 @@ impl Settlement {
 }
 
 impl Venue {
+    pub(crate) fn next_settlement(&self) -> Stamp {
+        self.settlement.settled.after(self.terms.settlement_interval)
+    }
+
     /// Samples premiums, and at the end of an interval makes funding and repayments due, and
     /// starts a round.
     pub(crate) fn settle(&mut self, context: &mut Context) {
-        let due = self.since(self.settlement.settled) >= self.terms.settlement_interval
+        let due = self.now >= self.next_settlement()
             && !self.links.in_grace()
             && self.pause().is_none()
             && self.listings.feeds().any(|feed| !feed.in_doubt());

@@ -311,6 +311,7 @@ impl Venue {
             &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => {
                 self.release(context, signer, Release { lien, amount, seize_max })
             }
+            &Action::PayDebt { lien, value } => self.pay_debt(context, signer, lien, value),
             Action::Payout { asset, value, cut_max } => {
                 self.pay_out(context, signer, *asset, *value, *cut_max)
             }
@@ -328,6 +329,8 @@ impl Venue {
             | Action::Lock { .. }
             | Action::TopUp { .. }
             | Action::Extend { .. }
+            | Action::ApproveKeeper { .. }
+            | Action::Keep { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

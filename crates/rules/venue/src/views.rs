@@ -174,6 +174,7 @@ impl Venue {
             assets: self.listings.assets.iter().map(asset).collect(),
             terms: self.terms.clone(),
             fund_total_cap: self.fund.total_cap,
+            next_settlement: self.next_settlement(),
         }
     }
 

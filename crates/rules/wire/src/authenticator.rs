@@ -104,6 +104,7 @@ impl Action {
             Transfer { .. } | Lock { .. } | TopUp { .. } | Extend { .. } | FundPool { .. } => true,
             Release { .. } | ReleaseWithLimits { .. } | Payout { .. } => true,
             Trade { .. } | DeadMansSwitch { .. } | ApproveAgent { .. } => true,
+            PayDebt { .. } | ApproveKeeper { .. } | Keep { .. } => true,
             Mint { .. } | Report { .. } | Operate { .. } | Propose { .. } => false,
         }
     }

@@ -68,6 +68,12 @@ pub enum Action {
         seize_max: Option<Usd>,
         within: Option<Span>,
     },
+    /// At the venue: pay what the account owes, or at most `value` of it, by a seizure from `lien`.
+    PayDebt { lien: LienId, value: Option<Usd> },
+    /// On a collateral ledger: replace the signer's keeper for `asset`, or with `None` stop it.
+    ApproveKeeper { asset: AssetId, terms: Option<KeeperTerms> },
+    /// On a collateral ledger, signed by `owner`'s keeper: lock, top up or extend for the owner.
+    Keep { owner: Key, upkeep: Upkeep },
 }
 
 /// One recipient of newly minted units.
@@ -103,6 +109,8 @@ pub enum Done {
         #[serde(default)]
         seizures: Vec<Seizure>,
     },
+    /// The venue issued this seizure, after which the account still has `owed` to pay.
+    DebtPaid { seizure: Seizure, owed: Usd },
 }
 
 /// A ledger's final word on a command. A refusal changes nothing.
@@ -159,7 +167,8 @@ impl Action {
             Action::DeadMansSwitch { .. }
             | Action::Lock { .. }
             | Action::TopUp { .. }
-            | Action::Extend { .. } => true,
+            | Action::Extend { .. }
+            | Action::Keep { .. } => true,
             _ => false,
         }
     }

@@ -101,6 +101,9 @@ pub enum Event {
     WriteDown { loss: Usd, gains: Usd },
     /// Venue: the fund repays `value` of the `owed` that was written down. Its `Cash` events follow.
     Repayment { value: Usd, owed: Usd },
+    /// Collateral ledger: `amount` entered or left an owner's free balance, which is now `free`.
+    /// Version 1 of the rules recorded only the `Balance`.
+    Transfer { owner: Key, asset: AssetId, kind: TransferKind, amount: Amount, free: Amount },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -145,18 +148,22 @@ pub enum ClaimChange {
     Lost,
 }
 
-/// How an account stood just before a breach or a seizure. Version 1 of the rules recorded none.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// How free funds came to an owner or left it, other than through a lien or a payout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-pub struct Figures {
-    pub equity: Usd,
-    /// The maintenance margin that its positions needed.
-    pub requirement: Usd,
-    /// What it owed: its balance, if that was negative.
-    pub debt: Usd,
-    /// The marks of its positions, and the prices of its collateral.
-    pub markets: Vec<MarketPrice>,
-    pub assets: Vec<AssetPrice>,
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum TransferKind {
+    Minted,
+    Received { from: Key },
+    Sent { to: Key },
+    PoolFunded,
+}
+
+impl TransferKind {
+    /// 1 if the funds came, and -1 if they left.
+    pub fn sign(self) -> i128 {
+        if matches!(self, Self::Minted | Self::Received { .. }) { 1 } else { -1 }
+    }
 }
 
 /// One account's side of a trade.
@@ -290,7 +297,7 @@ impl Event {
             Fill { .. } | Cash { .. } | Breach { .. } | Bankruptcy { .. } => true,
             Lien { .. } | Claim { .. } | LockReturned { .. } | ReleaseRefused { .. } => true,
             Seizure { .. } | SeizureSettled { .. } | Difference { .. } | Operated { .. } => true,
-            Payout { .. } | PayoutResent { .. } | Paid { .. } => true,
+            Payout { .. } | PayoutResent { .. } | Paid { .. } | Transfer { .. } => true,
             Order { .. } | OrdersVoided { .. } | Level { .. } | Trade { .. } => false,
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
             Prices { .. } | Funding { .. } | Doubt { .. } | Paused { .. } => false,
@@ -308,6 +315,7 @@ impl Event {
             Balance { owner: account, .. }
             | Lien { lien: crate::Lien { owner: account, .. }, .. }
             | Paid { to: account, .. }
+            | Transfer { owner: account, .. }
             | ReleaseRefused { owner: account, .. }
             | Difference { difference: crate::Difference { account, .. }, .. }
             | PayoutResent { to: account, .. }

@@ -131,6 +131,12 @@ pub enum Refusal {
     MarketReduceOnly,
     #[error("this market has been delisted")]
     MarketDelisted,
+    #[error("the account owes nothing")]
+    NothingOwed,
+    #[error(
+        "this keeper may lock {budget} more, and leave a lien at most {lien_life_max} to live; only the owner can allow more"
+    )]
+    KeeperLimit { budget: Amount, lien_life_max: Span },
 }
 
 /// Why a light client would not take a proof.

@@ -124,6 +124,7 @@ pub struct Lien {
 pub struct Holdings {
     pub balances: Vec<Balance>,
     pub liens: Vec<Lien>,
+    pub keepers: Vec<Keeper>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,6 +194,8 @@ pub enum SeizureReason {
     Lapse,
     Settlement,
     PoolShort,
+    /// The owner chose to pay from this lien.
+    Chosen,
 }
 
 /// `amount` of an asset, booked at `value`. The account paid `value` + `cut`.
@@ -299,6 +302,8 @@ pub struct Listings {
     pub terms: VenueTerms,
     /// The share of its value that the fund may put at risk in all markets in one interval.
     pub fund_total_cap: Rate,
+    /// The next settlement, which seizes what accounts owe, comes no sooner than this.
+    pub next_settlement: Stamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -133,7 +133,8 @@ fn a_seizure_shows_its_asset_units_price_and_fee_and_a_late_one_gives_them_back(
     let (id, asset, lien) = (SeizureId(4), AssetId(0), LienId { ledger: FERROW, serial: 7 });
     let (amount, value, reason) = (Amount::whole(20), usd("1950"), SeizureReason::Release);
     let seizure = Seizure { id, lien, asset, amount, value, reason };
-    let assets = vec![AssetPrice { asset, price: Price::whole(100) }];
+    let (price, haircut, conversion_fee) = (Price::whole(100), Rate(200_000), Rate(25_000));
+    let assets = vec![AssetFigures { asset, price, claimed: amount, haircut, conversion_fee }];
     let figures = Some(Box::new(Figures { assets, ..Figures::default() }));
     let (amount, value, cut) = (Amount::whole(3), usd("300"), Usd::ZERO);
     let payout = Payout { id: PayoutId(2), to: ADA, asset, amount, value, cut };

@@ -15,10 +15,17 @@ impl Collateral {
     pub(super) fn compare_events(&self, changed: &Changed, events: &[Event], out: &mut Findings) {
         let (mut free, mut pools) = (changed.free.clone(), changed.pools.clone());
         let mut liens: BTreeMap<_, _> = changed.liens.keys().map(|id| (*id, None)).collect();
+        let mut last_move = None;
         for event in events {
             match *event {
                 Event::Balance { owner, asset, free: now } => {
-                    _ = free.insert((owner, asset), wide(now))
+                    let before = free.insert((owner, asset), wide(now));
+                    last_move = before.map(|before| (owner, asset, wide(now) - before, now));
+                }
+                Event::Transfer { owner, asset, kind, amount, free } => {
+                    let change = wide(amount) * Wide(kind.sign());
+                    let is_true = last_move.take() == Some((owner, asset, change, free));
+                    require!(out, is_true, NotConserved, "{event:?} is not what just moved");
                 }
                 Event::Pool { asset, amount } => _ = pools.insert(asset, wide(amount)),
                 Event::Lien { lien, change, .. } => {
@@ -75,6 +82,15 @@ impl Collateral {
                 said == model,
                 WrongView,
                 "{owner} is shown {said} of asset {asset}, and has {model}"
+            );
+        }
+        for said in &holdings.keepers {
+            let model = self.keepers.get(&(owner, said.asset));
+            require!(
+                out,
+                model == Some(said),
+                WrongView,
+                "{owner} is shown {said:?}, and has {model:?}"
             );
         }
         for said in &holdings.liens {

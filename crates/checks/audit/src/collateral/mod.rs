@@ -2,6 +2,7 @@
 //! it applied. Only the moment of an expiry is taken from its events; the rest are compared.
 
 mod compare;
+mod keepers;
 mod repair;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ pub struct Collateral {
     free: Map<(Key, AssetId), Wide>,
     liens: Map<LienId, Lien>,
     by_expiry: BTreeSet<(Height, LienId)>,
+    keepers: Map<(Key, AssetId), Keeper>,
     newest_lien: Option<LienId>,
     last_return: Height,
     totals: Tally,
@@ -73,6 +75,7 @@ impl Collateral {
             free: Map::default(),
             liens: Map::default(),
             by_expiry: BTreeSet::new(),
+            keepers: Map::default(),
             newest_lien: None,
             last_return: Height(0),
             totals: Tally::default(),
@@ -84,7 +87,7 @@ impl Collateral {
     pub fn read_v1(bytes: &mut &[u8]) -> std::io::Result<Self> {
         let (id, protocol, block, height, assets, free, liens, by_expiry, newest_lien, last_return) =
             BorshDeserialize::deserialize(bytes)?;
-        let (totals, counts_payouts, changed) = Default::default();
+        let (keepers, totals, counts_payouts, changed) = Default::default();
         Ok(Self {
             id,
             protocol,
@@ -94,6 +97,7 @@ impl Collateral {
             free,
             liens,
             by_expiry,
+            keepers,
             newest_lien,
             last_return,
             totals,
@@ -256,6 +260,14 @@ impl Collateral {
                 if let Some(lien) = self.owned(lien, owner, out) {
                     self.lock(lien, Amount::ZERO, Some(life), told, out);
                 }
+            }
+            (&Action::ApproveKeeper { asset, terms }, _) => {
+                self.approve_keeper(owner, asset, terms)
+            }
+            (&Action::Keep { owner, upkeep }, Done::Lien { lien: told }) => {
+                self.check_upkeep(command.signer, upkeep, told, out);
+                let as_owner = Command { signer: owner, action: upkeep.into(), ..*command };
+                self.apply_command(&as_owner, done, out);
             }
             (&Action::Release { lien, amount }, _) if self.changed.is_v1 => {
                 self.owned(lien, owner, out);

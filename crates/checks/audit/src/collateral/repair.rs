@@ -62,7 +62,8 @@ impl Collateral {
                 }
             }
             (_, View::Totals(page)) => page.into_iter().for_each(|it| self.totals.set(it)),
-            (Query::Holdings { owner }, View::Holdings(Holdings { balances, liens, .. })) => {
+            (Query::Holdings { owner }, View::Holdings(Holdings { balances, liens, keepers })) => {
+                self.keepers.extend(keepers.iter().map(|it| ((owner, it.asset), *it)));
                 self.free.extend(balances.iter().map(|it| ((owner, it.asset), wide(it.free))));
                 for lien in liens {
                     self.newest_lien = self.newest_lien.max(Some(lien.id));

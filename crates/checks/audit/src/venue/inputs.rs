@@ -103,6 +103,7 @@ impl Venue {
             &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => {
                 self.allow_release(signer, lien, amount, seize_max)
             }
+            &Action::PayDebt { lien, value } => self.block.payments.push((signer, lien, value)),
             &Action::Payout { asset, value, cut_max } => self.block.payouts.push(Asked {
                 account: signer,
                 to: signer,

@@ -7,6 +7,7 @@ mod cash;
 mod causes;
 mod claims;
 mod doubts;
+mod figures;
 mod fund;
 mod funding;
 mod import;
@@ -123,6 +124,8 @@ struct Open {
     releases: Map<(Key, LienId), Wide>,
     /// For each owner, how much its releases may seize.
     seizure_limits: Map<Key, Wide>,
+    /// The liens that owners chose to pay from, in order, and the most that each was to pay.
+    payments: Vec<(Key, LienId, Option<Usd>)>,
     payouts: Vec<Asked>,
     /// A seizure whose claim has not been cut yet.
     seizing: Option<(Key, Seizure)>,
@@ -279,7 +282,10 @@ impl Venue {
             Event::Claim { account, ref claim, change, amount } => {
                 self.change_claim(account, claim, change, amount, out)
             }
-            Event::Seizure { account, seizure, .. } => self.issue_seizure(account, seizure, out),
+            Event::Seizure { account, seizure, ref figures } => {
+                self.check_figures(account, figures.as_deref(), out);
+                self.issue_seizure(account, seizure, out)
+            }
             Event::SeizureSettled { account, seizure, executed } => {
                 self.settle_seizure(account, seizure, executed, out)
             }
@@ -327,7 +333,10 @@ impl Venue {
             Event::Cash { account, reason, change, cash } => {
                 self.move_cash(account, reason, change, cash, out)
             }
-            Event::Breach { account, .. } => self.check_breach(account, out),
+            Event::Breach { account, ref figures } => {
+                self.check_figures(account, figures.as_deref(), out);
+                self.check_breach(account, out)
+            }
             Event::Payout { account, ref payout } => self.pay_out(account, payout, out),
             _ => {}
         }
@@ -348,6 +357,12 @@ impl Venue {
         }
         if let Some((_, Seizure { id, .. })) = open.seizing {
             out.violate(Check::WrongClaim, format_args!("seizure {id} cut no claim"));
+        }
+        for (owner, lien, _) in open.payments {
+            out.violate(
+                Check::WrongClaim,
+                format_args!("{owner}'s payment took nothing of {lien}"),
+            );
         }
         if let Some((lien, _, rest)) = open.unadmitted {
             out.violate(

@@ -66,9 +66,9 @@ impl Venue {
         );
     }
 
-    /// A release keeps to its owner's limit, and a short pool calls in only what was wanted.
+    /// A release or payment keeps to its owner's limit, and a short pool calls in only what was wanted.
     fn check_reason(&mut self, account: Key, seizure: &Seizure, out: &mut Findings) {
-        let Seizure { id, asset, amount, value, reason, .. } = *seizure;
+        let Seizure { id, lien, asset, amount, value, reason } = *seizure;
         let dust = self.world.scene.worth(asset, Amount(1)) + self.book(account).rounding();
         self.require_running("a seizure", out);
         match reason {
@@ -81,6 +81,18 @@ impl Venue {
                     "seizure {id} takes ${value} for a release that allows ${limit}"
                 );
                 *limit -= wide(value) - dust;
+            }
+            SeizureReason::Chosen => {
+                let asked =
+                    take_first(&mut self.block.payments, |it| (it.0, it.1) == (account, lien));
+                let limit = asked.map(|(.., limit)| limit);
+                require!(
+                    out,
+                    limit
+                        .is_some_and(|it| it.is_none_or(|limit| wide(value) <= wide(limit) + dust)),
+                    SeizedTooMuch,
+                    "seizure {id} takes ${value} from {lien}, and its owner asked for {limit:?}"
+                );
             }
             SeizureReason::PoolShort if !self.is_v1() => {
                 let held = self.stocks.of(asset).held() + wide(amount);
@@ -122,7 +134,7 @@ impl Venue {
         seizures.filter(|(it, _)| it.lien == lien).for_each(|(_, known)| *known = expiry);
     }
 
-    /// Requires a claim that is not proven expired, and that no other comes before.
+    /// Requires a claim that is not proven expired, and that no other comes before unless it was chosen.
     fn check_lien_seized(
         &self,
         account: Key,
@@ -142,6 +154,11 @@ impl Venue {
         let (now, priced) = (self.world.now(), Priced::Asset { asset: claim.asset });
         if !self.is_v1() && now.stage(lien, expiry) != Stage::Lapsed {
             self.require_fresh(priced, "a seizure", out);
+        }
+        if reason == SeizureReason::Chosen {
+            let is_sure = bound.fresh && now.stage(lien, expiry) != Stage::Lapsed;
+            require!(out, is_sure, SeizedTooMuch, "{lien} was chosen under {bound:?}");
+            return;
         }
         let is_call = reason == SeizureReason::PoolShort && !self.is_v1();
         let serves = |it: &Held| {

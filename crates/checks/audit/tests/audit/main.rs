@@ -10,5 +10,6 @@ mod repairs;
 mod saved;
 mod story;
 mod tape;
+mod treasury;
 mod world;
 mod wrong_venues;

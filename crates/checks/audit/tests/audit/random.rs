@@ -172,6 +172,9 @@ impl Chaos {
             false => Action::Release { lien, amount: part },
         };
         let (ledger, action) = match self.rng.random_range(0..4) {
+            3 if self.is_upgraded() && amount.0.is_multiple_of(3) => {
+                (VENUE, Action::PayDebt { lien, value: part.map(|it| Usd(it.wide())) })
+            }
             0 => (lien.ledger, Action::Extend { lien, life }),
             1 => (
                 lien.ledger,

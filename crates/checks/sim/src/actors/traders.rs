@@ -22,7 +22,9 @@ pub(crate) async fn traders(host: host::Host, stage: Stage, machine: usize) {
         user.stage.deployment.ledger_ids().map(|ledger| user.ledger(ledger).follower()).collect();
     for number in 0..TRADERS_PER_MACHINE {
         let key = key("trader", LedgerId::VENUE, machine * TRADERS_PER_MACHINE + number);
+        let keeper = ledger::testing::key("keeper", LedgerId::VENUE, machine);
         let trader = Trader {
+            keeper,
             user: user.clone(),
             key,
             followers: followers.clone(),
@@ -35,6 +37,7 @@ pub(crate) async fn traders(host: host::Host, stage: Stage, machine: usize) {
 struct Trader {
     user: User,
     key: SecretKey,
+    keeper: SecretKey,
     followers: Arc<[Ledger]>,
     liens: Mutex<Vec<LienId>>,
 }
@@ -88,6 +91,17 @@ impl Trader {
                 let after = (!random.one_in(4)).then(|| Span::millis(random.range(5_000..7_000)));
                 (LedgerId::VENUE, Action::DeadMansSwitch { account: None, after })
             }
+            (49..52, Some(lien)) => {
+                let value = random.one_in(2).then(|| Usd::whole(random.range(1..20).into()));
+                (LedgerId::VENUE, Action::PayDebt { lien, value })
+            }
+            (52..54, _) => {
+                let (key, life, lien_life_max) = (self.keeper.public(), self.life(), self.life());
+                let terms = KeeperTerms { key, life, lien_life_max, budget: amount + amount };
+                let terms = (!random.one_in(6)).then_some(terms);
+                (asset.ledger, Action::ApproveKeeper { asset: asset.id, terms })
+            }
+            (54..58, Some(lien)) => return self.keep(asset, lien, amount).await,
             _ => {
                 let instructions = (0..random.range(1..6)).map(|_| self.instruction()).collect();
                 (LedgerId::VENUE, Action::Trade { account: None, instructions })
@@ -102,6 +116,19 @@ impl Trader {
         if let Some(Done::Lien { lien }) = self.user.act(asset.ledger, &self.key, lock).await {
             self.liens.lock().push(lien.id);
         }
+    }
+
+    /// The keeper acts, whether or not it has been allowed to.
+    async fn keep(&self, asset: &Asset, lien: LienId, amount: Amount) {
+        let life = self.life();
+        let (ledger, upkeep) = *self.user.random.pick(&[
+            (asset.ledger, Upkeep::Lock { asset: asset.id, amount, life }),
+            (lien.ledger, Upkeep::TopUp { lien, amount, life: None }),
+            (lien.ledger, Upkeep::Extend { lien, life }),
+        ]);
+        self.user
+            .act(ledger, &self.keeper, Action::Keep { owner: self.key.public(), upkeep })
+            .await;
     }
 
     async fn look(&self) {

@@ -14,10 +14,6 @@ fn transfer(to: &SecretKey, amount: Amount) -> Action {
     Action::Transfer { asset: USD, to: to.public(), amount }
 }
 
-fn code(outcome: Outcome) -> &'static str {
-    outcome.err().map_or("ok", |refusal| refusal.code())
-}
-
 /// Runs `actions` in one block, and counts those that succeed.
 fn accepted(world: &mut World, signer: &SecretKey, actions: impl Iterator<Item = Action>) -> usize {
     let commands = actions.map(|action| world.home.sign(signer, action)).collect();

@@ -23,6 +23,10 @@ pub fn seize(number: u64, lien: LienId, whole: u64) -> Message {
     Message::Seize { seizure: SeizureId(number), lien, amount: usd(whole) }
 }
 
+pub fn code(outcome: Outcome) -> &'static str {
+    outcome.err().map_or("ok", |refusal| refusal.code())
+}
+
 pub fn mint(to: Key, amount: Amount) -> Action {
     Action::Mint { asset: USD, grants: vec![Grant { to, amount }] }
 }

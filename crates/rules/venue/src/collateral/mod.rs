@@ -1,11 +1,12 @@
 //! Liens as the venue sees them: `inbox` makes `claims` of them within each asset's `supply` cap,
-//! `stages` ages them, and `seizure` and `release` end them. `payout` is the way out for gains,
-//! and `calls` supplies it. A repair's `statement` goes through a `comparison`, and `restate`
-//! applies it.
+//! `stages` ages them, and `seizure` and `release` end them. Owners may pay their `debts` first.
+//! `payout` is the way out for gains, and `calls` supplies it. A repair's `statement` goes through
+//! a `comparison`, and `restate` applies it.
 
 pub(crate) mod calls;
 mod claims;
 mod comparison;
+mod debts;
 pub(crate) mod inbox;
 mod minimums;
 pub(crate) mod payout;

@@ -36,7 +36,10 @@ impl Venue {
         release: Release,
     ) -> Outcome {
         let Release { lien, amount: wanted, seize_max } = release;
-        let (place, mut left) = self.releasable(context, owner, lien, wanted)?;
+        if wanted == Some(Amount::ZERO) {
+            return Err(Refusal::out_of_range("amount"));
+        }
+        let (place, mut left) = self.owned_claim(context, owner, lien)?;
         self.require_running()?;
         let id = place.account;
         let standing = self.current_standing(id);
@@ -100,7 +103,7 @@ impl Venue {
 
     /// Cuts `amount` so that what is left of `claimed` is nothing, or enough to be worth keeping.
     /// Asking for a part that is worth less than that is refused.
-    fn without_dust(
+    pub(super) fn without_dust(
         &self,
         place: Place,
         wanted: Option<Amount>,
@@ -118,17 +121,13 @@ impl Venue {
         }
     }
 
-    /// The claim that `owner` is asking about, if its link can take a release.
-    fn releasable(
+    /// The claim that `owner` is asking about, if its link can take a message.
+    pub(super) fn owned_claim(
         &self,
         context: &Context,
         owner: &Key,
         lien: LienId,
-        wanted: Option<Amount>,
     ) -> Result<(Place, Amount), Refusal> {
-        if wanted == Some(Amount::ZERO) {
-            return Err(Refusal::out_of_range("amount"));
-        }
         let owned = self.claims.place(lien).filter(|it| self.accounts[it.account].key == *owner);
         let claim = owned.and_then(|place| Some((place, self.claims.get(&place)?.amount)));
         let claim = claim.ok_or(Refusal::UnknownLien { lien })?;

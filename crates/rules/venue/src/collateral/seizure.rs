@@ -151,7 +151,7 @@ impl Venue {
     ) {
         let Seizure { id: number, lien, amount, value, .. } = seizure;
         let account = &self.accounts[owner.id()];
-        let figures = Some(self.figures(account, &self.last_standing(account)));
+        let figures = Some(self.figures(account, &self.last_standing(account), Some(place.asset)));
         context.emit(Event::Seizure { account: account.key, seizure, figures });
         self.add_seizure(owner, place, seizure);
         self.cut_claim(context, owner, place, amount, ClaimChange::Seized);

@@ -192,7 +192,7 @@ impl Venue {
         let (breached, bankrupt) = (standing.in_breach(), standing.shortfall() > Usd::ZERO);
         if breached && !account.breached {
             self.counts.breaches += 1;
-            let figures = Some(self.figures(account, &standing));
+            let figures = Some(self.figures(account, &standing, None));
             context.emit(Event::Breach { account: account.key, figures });
         }
         if bankrupt || account.bankrupt {

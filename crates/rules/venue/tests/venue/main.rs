@@ -4,6 +4,7 @@ mod abuse;
 mod amendments;
 mod caps;
 mod crashes;
+mod debts;
 mod desk;
 mod examples;
 mod faults;

@@ -90,12 +90,29 @@ fn a_release_and_its_preview_name_the_seizure_and_its_event_has_the_figures() {
     let preview = desk.query(Query::Preview { account: key('A'), action: action.clone() });
     assert!(matches!(preview, Ok(View::Preview(it)) if it.done.as_ref() == Some(&done)));
     assert_eq!(desk.run('A', action), Ok(done));
+    let held = |asset, claimed, haircut, fee| AssetFigures {
+        asset,
+        price: n("1"),
+        claimed: n(claimed),
+        haircut: n(haircut),
+        conversion_fee: n(fee),
+    };
     let figures = Figures {
         equity: n("700098"),
         requirement: n("95000"),
         debt: n("100000"),
-        markets: vec![MarketPrice { market: BTC, price: n("95") }],
-        assets: [USD, FERRO].map(|asset| AssetPrice { asset, price: n("1") }).to_vec(),
+        credit: n("800098"),
+        cash: n("0"),
+        cost: n("2000000"),
+        unrealised: n("-100000"),
+        funding: n("0"),
+        markets: vec![MarketFigures {
+            market: BTC,
+            price: n("95"),
+            size: n("20000"),
+            maintenance_margin: n("0.05"),
+        }],
+        assets: vec![held(USD, "100", "0.02", "0"), held(FERRO, "1000000", "0.2", "0.025")],
     };
     let figures = Some(Box::new(figures));
     assert_eq!(desk.events[0], Event::Seizure { account: key('A'), seizure, figures });

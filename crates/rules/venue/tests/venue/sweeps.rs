@@ -20,8 +20,24 @@ fn a_bankrupt_account_closes_where_its_solvency_ran_out() {
         equity: n("-2530"),
         requirement: n("300"),
         debt: n("4000"),
-        markets: vec![MarketPrice { market: BTC, price: n("60") }],
-        assets: vec![AssetPrice { asset: USD, price: n("1") }],
+        credit: n("1470"),
+        cash: n("0"),
+        cost: n("10000"),
+        unrealised: n("-4000"),
+        funding: n("0"),
+        markets: vec![MarketFigures {
+            market: BTC,
+            price: n("60"),
+            size: n("100"),
+            maintenance_margin: n("0.05"),
+        }],
+        assets: vec![AssetFigures {
+            asset: USD,
+            price: n("1"),
+            claimed: n("1500"),
+            haircut: n("0.02"),
+            conversion_fee: n("0"),
+        }],
     };
     let (account, figures) = (key('X'), Some(Box::new(figures)));
     let told = [

@@ -85,6 +85,7 @@ impl Layout for Done {
             }
             Self::Traded { results } => variant!(out, 3, results),
             Self::Payout { payout } => variant!(out, 4, payout),
+            Self::DebtPaid { .. } => None,
         }
     }
 }

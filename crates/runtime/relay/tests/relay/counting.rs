@@ -76,6 +76,6 @@ impl Rules for Counting {
     fn query(&self, _: Context, _: &Query) -> Result<View, Refusal> {
         let balances =
             self.received.map(|count| Balance { asset: AssetId(0), free: Amount(count) });
-        Ok(View::Holdings(Holdings { balances: balances.into(), liens: vec![] }))
+        Ok(View::Holdings(Holdings { balances: balances.into(), ..Holdings::default() }))
     }
 }

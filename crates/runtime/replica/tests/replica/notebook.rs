@@ -41,7 +41,7 @@ pub fn counted(owner: Key, total: u64) -> Event {
 
 pub fn counter(total: u64) -> View {
     let balances = vec![Balance { asset: AssetId(0), free: Amount(total) }];
-    View::Holdings(Holdings { balances, liens: vec![] })
+    View::Holdings(Holdings { balances, ..Holdings::default() })
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -120,6 +120,7 @@ impl Rules for Notebook {
             Query::Listings => {
                 let terms = self.terms.clone();
                 Ok(View::Listings(Listings {
+                    next_settlement: Stamp(0),
                     markets: vec![],
                     assets: vec![],
                     terms,
