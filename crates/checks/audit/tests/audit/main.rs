@@ -11,5 +11,6 @@ mod repairs;
 mod saved;
 mod story;
 mod tape;
+mod treasury;
 mod world;
 mod wrong_venues;
