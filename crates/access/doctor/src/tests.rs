@@ -26,6 +26,7 @@ fn healthy() -> Facts {
         };
         let links = deployment.peers_of(id).map(link).collect();
         let view = LedgerView {
+            added: vec![],
             replicas: info.replicas.clone(),
             operators: info.operators,
             links,
@@ -47,6 +48,7 @@ fn healthy() -> Facts {
     Facts {
         ledgers: deployment.ledger_ids().map(ledger).collect(),
         listings: Some(Listings {
+            next_settlement: Stamp(0),
             markets: vec![],
             assets,
             terms: deployment.venue.clone(),
