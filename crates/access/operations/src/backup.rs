@@ -148,7 +148,6 @@ impl<R: Rules> Copy<R> {
             return Err(bad(format!("{damage}; use another replica's copy")));
         }
         let loaded = Ledger::<R>::load_parts(contents.state.cuts);
-        drop(contents.state);
         let is_ours = |state: &Ledger<R>| (state.gate().deployment, state.gate().ledger) == of;
         let other = "it is of another ledger or deployment";
         let mut state = match loaded {
