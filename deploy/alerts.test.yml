@@ -36,6 +36,38 @@ tests:
           - labels: ALERTS{alertname="TidewaterLinkStale", alertstate="firing", ledger="tidewater", peer="ferrow", severity="critical"}
             value: 1
 
+  - name: the last relay is an alert, and one of two is not
+    interval: 5s
+    input_series:
+      - series: tidewater_link_relays{ledger="tidewater", peer="ferrow", instance="a"}
+        values: 3 2x20 1x20
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 160s
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 180s
+        exp_samples:
+          - labels: ALERTS{alertname="TidewaterLastRelay", alertstate="firing", ledger="tidewater", peer="ferrow", severity="warning"}
+            value: 1
+
+  - name: a trickle of seizures is usual, and seizing everything is not
+    interval: 5s
+    input_series:
+      - series: tidewater_locked{ledger="ferrow", asset="FERRO", instance="a"}
+        values: 10000x130 0x4
+      - series: tidewater_seized_total{ledger="ferrow", asset="FERRO", instance="a"}
+        values: 0+5x130 10650x4
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 650s
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 655s
+        exp_samples:
+          - labels: ALERTS{alertname="TidewaterUnusualSeizures", alertstate="firing", ledger="ferrow", asset="FERRO", severity="critical"}
+            value: 1
+
   - name: one divergence is an alert at once
     interval: 5s
     input_series:

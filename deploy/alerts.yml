@@ -65,6 +65,19 @@ groups:
         annotations:
           summary: "A message from {{ $labels.ledger }} to {{ $labels.peer }} has waited {{ $value | humanizeDuration }}"
           action: "Start a relay of your own. Those that run skip a lane, or cannot keep up."
+      - alert: TidewaterLastRelay
+        expr: max by (ledger, peer) (tidewater_link_relays) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Only one relay carries proofs from {{ $labels.peer }} to {{ $labels.ledger }}"
+          action: "Start another with `tidewater relay`, on another machine. If the last stops, the link goes stale."
+      - alert: TidewaterUnusualSeizures
+        expr: max by (ledger, asset) (increase(tidewater_seized_total[10m]) / max_over_time(tidewater_locked[10m])) > 0.1
+        labels: { severity: critical }
+        annotations:
+          summary: "The venue has seized {{ $value | humanizePercentage }} of the {{ $labels.asset }} locked on {{ $labels.ledger }} in ten minutes"
+          action: "If no crash explains it, have three operators sign `tidewater operator propose --ledger {{ $labels.ledger }} --key KEY --out change.json suspend-link tidewater`. See the runbook's \"Watch the venue\"."
       - alert: TidewaterLinkFrozen
         expr: max by (ledger, peer) (tidewater_link_frozen) == 1
         labels: { severity: critical }

@@ -2,7 +2,6 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use gateway::limits::JUNK_COST;
 use gateway::{Gateway, Seat};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -72,10 +71,9 @@ async fn submit(
 ) -> Answer<Accepted> {
     let upstream = gateway.upstream(signed.command.ledger)?;
     let verified = Verified::check(signed);
-    if verified.is_err() {
+    if let Err(refusal) = &verified {
         // A connection has one request at a time, so this slows only the one that sent it.
-        gateway.metrics().junk.inc();
-        seat.throttle.charge_junk(JUNK_COST);
+        seat.charge_for(refusal);
         seat.throttle.restored().await;
     }
     let Receipt { block, stamp, outcome } = upstream.submit(verified?, bytes).await?;

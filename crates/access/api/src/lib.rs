@@ -16,6 +16,7 @@ mod operations;
 mod pages;
 mod problem;
 mod queries;
+mod relaying;
 mod remote;
 mod server;
 mod statement;
@@ -46,11 +47,13 @@ pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Route
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())
         .merge(pages::routes())
+        .merge(relaying::listing())
         .merge(of_history.with_state(Archive::new(gateway.clone(), history)))
         // A command's receipt is never refused for want of room, so commands come after this.
         .layer(from_fn(guards::bound_large_answers))
         .merge(commands::routes())
         .merge(feeds::routes())
+        .merge(relaying::routes())
         .merge(operations::routes())
         .split_for_parts();
     let document = openapi::complete(declared);

@@ -5,6 +5,7 @@ use utoipa::OpenApi;
 
 use crate::feeds::{FeedMessage, FeedRequest};
 use crate::problem::Problem;
+use crate::relaying::ProofMessage;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -12,7 +13,7 @@ use crate::problem::Problem;
         title = "Tidewater",
         description = "Reading needs no key. Every change is a signed command: see docs/signing.md."
     ),
-    components(schemas(Problem, FeedRequest, FeedMessage))
+    components(schemas(Problem, FeedRequest, FeedMessage, ProofMessage))
 )]
 struct Document;
 

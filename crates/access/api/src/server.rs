@@ -19,6 +19,8 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
+use crate::relaying::Couriers;
+
 /// The most that a request's line and headers may take.
 const HEAD_BYTES_MAX: usize = 64 << 10;
 
@@ -69,9 +71,11 @@ async fn converse(router: Router, stream: Stream, tls: Option<Tls>, seat: Seat) 
         None => Box::new(stream),
     };
     let router = TowerToHyperService::new(router);
+    let couriers = Couriers::default();
     let service = service_fn(move |mut request| {
         // A WebSocket outlives this task, and takes the seat with it.
         request.extensions_mut().insert(seat.clone());
+        request.extensions_mut().insert(couriers.clone());
         router.call(request)
     });
     let mut http = http1::Builder::new();

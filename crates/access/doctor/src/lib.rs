@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{At, Client, Ledger};
-use futures::future::{join_all, join3, join4};
+use futures::future::{join, join_all, join3, join4};
 use serde::Serialize;
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -54,11 +54,14 @@ impl Finding {
 /// What could be learnt of a deployment. Whatever did not answer is absent.
 pub struct Facts {
     pub deployment: Arc<Deployment>,
+    /// The one ledger that was asked, if the others were not.
+    pub only: Option<LedgerId>,
     pub ledgers: Vec<LedgerFacts>,
     pub listings: Option<Listings>,
     pub risk: Option<Box<Risk>>,
 }
 
+#[derive(Default)]
 pub struct LedgerFacts {
     pub name: String,
     /// By seat: what the replica said, or why it said nothing.
@@ -105,13 +108,31 @@ impl Facts {
             home.statement = page.and_then(|it| Some(At { at: it.at, value: it.value.statement? }));
         }
         let (listings, risk) = (listings.map(|it| it.value), risk.map(|it| it.value));
-        Self { deployment: client.deployment().clone(), ledgers, listings, risk }
+        Self { deployment: client.deployment().clone(), only: None, ledgers, listings, risk }
+    }
+
+    /// Asks only the replicas of `own`.
+    pub async fn gather_from(client: &Client, own: LedgerId, wait: Duration) -> Self {
+        let ask = async |ledger: &Ledger| match ledger.id() == own {
+            true => LedgerFacts::gather(ledger, wait).await,
+            false => LedgerFacts { name: ledger.name().to_owned(), ..LedgerFacts::default() },
+        };
+        let venue = async {
+            let venue = Some(client.venue()).filter(|it| it.id() == own)?;
+            Some(join(within(wait, venue.listings()), within(wait, venue.risk())).await)
+        };
+        let (ledgers, venue) = join(join_all(client.ledgers().iter().map(ask)), venue).await;
+        let (listings, risk) = venue.unwrap_or_default();
+        let (listings, risk) = (listings.map(|it| it.value), risk.map(|it| it.value));
+        Self { deployment: client.deployment().clone(), only: Some(own), ledgers, listings, risk }
     }
 
     /// Everything that is wrong, errors first.
     pub fn diagnose(&self) -> Vec<Finding> {
         let mut findings = vec![];
-        for (ledger, listed) in self.ledgers.iter().zip(&self.deployment.ledgers) {
+        for id in self.deployment.ledger_ids().filter(|id| self.only.is_none_or(|it| it == *id)) {
+            let (ledger, listed) =
+                (&self.ledgers[id.index()], &self.deployment.ledgers[id.index()]);
             findings.extend(ledgers::check(ledger, listed, &self.deployment.protocol));
         }
         for home in self.deployment.peers_of(LedgerId::VENUE) {

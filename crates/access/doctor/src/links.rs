@@ -28,6 +28,7 @@ pub(super) fn check(facts: &Facts, home: LedgerId) -> Vec<Finding> {
     };
     let state = match LinkState::of(ends.at_venue, ends.at_home, &ends.protocol) {
         LinkState::Frozen => Some(ends.frozen()),
+        LinkState::Stale | LinkState::Unknown if facts.only.is_some() => ends.alone(),
         LinkState::Stale => ends.stale(),
         LinkState::Stuck => Some(ends.stuck()),
         LinkState::Fresh | LinkState::Unknown => None,
@@ -87,6 +88,23 @@ impl Ends<'_> {
             "link_stale",
             format!("the link with {home} is stale, so its collateral backs no new risk"),
             format!("start `tidewater relay`. It must be of this version. {then}"),
+        ))
+    }
+
+    /// What one end can tell without asking the other.
+    fn alone(&self) -> Option<Finding> {
+        let (link, _, peer) = self.each().next()?;
+        if link.is_fresh(&self.protocol) {
+            return client::is_stuck(link, &self.protocol).then(|| self.stuck());
+        }
+        Some(Finding::error(
+            "link_stale",
+            format!("no recent proof has come from {peer}"),
+            format!(
+                "run `tidewater relay --once --ledger {}`. If that fails, {peer} is down: see the \
+                 runbook's \"Watch the venue\"",
+                self.home
+            ),
         ))
     }
 

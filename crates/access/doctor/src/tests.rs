@@ -45,6 +45,7 @@ fn healthy() -> Facts {
         |asset: &Asset| ListedAsset { asset: asset.clone(), price: None, fresh: true, doubt: None };
     let assets = deployment.assets.iter().map(listed).collect();
     Facts {
+        only: None,
         ledgers: deployment.ledger_ids().map(ledger).collect(),
         listings: Some(Listings {
             markets: vec![],

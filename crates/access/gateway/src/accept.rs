@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::{Listener, Stream, Throttle};
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
-use wire::Refusal;
+use wire::{ProofFault, Refusal};
 
 use crate::Gateway;
+use crate::limits::JUNK_COST;
 use crate::unsent::{Room, Unsent};
 
 /// The pause after failing to accept, which is usually for want of file descriptors.
@@ -21,11 +23,20 @@ pub struct Seat {
     _taken: Arc<OwnedSemaphorePermit>,
     /// Slows the connection when it sends junk, or opens subscriptions too fast.
     pub throttle: Arc<Throttle>,
+    junk: Counter,
     unsent: Unsent,
     cut_off: CancellationToken,
 }
 
 impl Seat {
+    /// Slows the connection if `refusal` shows that it sent junk.
+    pub fn charge_for(&self, refusal: &Refusal) {
+        if is_junk(refusal) {
+            self.junk.inc();
+            self.throttle.charge_junk(JUNK_COST);
+        }
+    }
+
     /// Room for an answer of `bytes` to wait for this connection's reader.
     pub fn room_for(&self, bytes: usize) -> Result<Option<Room>, Refusal> {
         self.unsent.reserve(bytes, &self.cut_off)
@@ -54,6 +65,7 @@ impl Gateway {
                     let seat = Seat {
                         _taken: Arc::new(taken.expect("the seats are never closed")),
                         throttle: Arc::new(self.0.throttle.sibling()),
+                        junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),
                         cut_off: CancellationToken::new(),
                     };
@@ -70,5 +82,16 @@ impl Gateway {
                 }
             }
         }
+    }
+}
+
+/// Whether no honest client earns this refusal often. A relay meets gaps at every failover.
+fn is_junk(refusal: &Refusal) -> bool {
+    match refusal {
+        Refusal::BadProof { fault } => *fault != ProofFault::Gap,
+        _ => matches!(
+            refusal,
+            Refusal::BadSignature | Refusal::Malformed { .. } | Refusal::PastLimit { .. }
+        ),
     }
 }

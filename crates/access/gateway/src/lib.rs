@@ -21,7 +21,7 @@ mod upstream;
 
 use std::sync::Arc;
 
-use client::{Client, Survey, Whereabouts};
+use client::{Client, LaneSurvey, Route, Survey, Whereabouts};
 use futures::future::try_join_all;
 use host::{Host, Throttle};
 use parking_lot::Mutex;
@@ -32,6 +32,7 @@ pub use accept::Seat;
 pub use archive::{HistoryState, HistoryStatus};
 pub use feed::{Step, Subscriber};
 pub use metrics::Metrics;
+pub use proofs::{Courier, ProofReader};
 pub use subscriptions::Subscriptions;
 pub use upstream::Upstream;
 
@@ -48,6 +49,7 @@ struct Inner {
     followers: Client,
     upstreams: Vec<Arc<Upstream>>,
     surveys: Recent<(), Arc<Survey>>,
+    lanes: Recent<(), Arc<[LaneSurvey]>>,
     findings: Recent<(), Arc<Vec<doctor::Finding>>>,
     seats: Arc<Semaphore>,
     /// Every connection's is a sibling of this one.
@@ -82,6 +84,7 @@ impl Gateway {
             followers,
             upstreams,
             surveys,
+            lanes: Recent::new(SURVEY_KEPT),
             findings: Recent::new(SURVEY_KEPT),
             seats,
             unsent,
@@ -110,6 +113,16 @@ impl Gateway {
             .surveys
             .get((), async move { Arc::new(client::survey(&client, SURVEY_TIME).await) })
             .await
+    }
+
+    /// What waits on every lane. The ledgers are asked at a bounded rate too.
+    pub async fn lanes(&self) -> Arc<[LaneSurvey]> {
+        let client = self.0.followers.clone();
+        let homes = client.deployment().peers_of(LedgerId::VENUE);
+        let routes: Vec<_> = homes.flat_map(Route::of_link).collect();
+        let survey =
+            async move { client::survey_lanes(&client, &routes, SURVEY_TIME).await.into() };
+        self.0.lanes.get((), survey).await
     }
 
     /// Succeeds if every ledger answers a linearizable read.

@@ -3,14 +3,16 @@
 //! Nothing that one relay says is taken on trust for another. The shared stream starts where its
 //! source says the lane ends, and only a delivery that the leader accepted stands in for a copy.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Ledger, Proofs};
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, broadcast};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
 use wire::*;
@@ -23,6 +25,8 @@ use crate::upstream::{refusal_for, refusal_in};
 const PROOFS_KEPT: usize = 16;
 /// How long a delivery waits for another relay's copy, and how long that copy's answer stands.
 const COPY_TIME: Duration = Duration::from_millis(50);
+/// A relay's own copy goes to the leader this often all the same, so that the leader counts it.
+const OWN_COPY_EVERY: Duration = Duration::from_secs(2);
 /// The pause before a shared stream that was refused starts again.
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
@@ -31,7 +35,7 @@ type LaneId = (LedgerId, u8);
 /// The lanes that leave one ledger, and the proofs lately delivered to it.
 pub(crate) struct Lanes {
     shared: Live<LaneId, Lane>,
-    deliveries: Recent<Hash, Result<Cursor, Refusal>>,
+    deliveries: Recent<Hash, Result<Delivered, Refusal>>,
 }
 
 struct Lane {
@@ -40,7 +44,7 @@ struct Lane {
 }
 
 /// One relay's place in a lane.
-pub(crate) struct ProofReader {
+pub struct ProofReader {
     upstream: Arc<Upstream>,
     lane: LaneId,
     cursor: Cursor,
@@ -50,9 +54,11 @@ pub(crate) struct ProofReader {
 }
 
 /// One relay's own connection to a leader, which shares its checking time between connections.
-pub(crate) struct Courier {
+pub struct Courier {
     upstream: Arc<Upstream>,
     leader: Ledger,
+    /// When its own copy last went to the leader, by source and lane.
+    sent: Mutex<BTreeMap<LaneId, Instant>>,
     _room: OwnedSemaphorePermit,
 }
 
@@ -63,11 +69,8 @@ impl Default for Lanes {
 }
 
 impl Upstream {
-    pub(crate) fn proofs(
-        self: &Arc<Self>,
-        lane: LaneId,
-        cursor: Cursor,
-    ) -> Result<ProofReader, Refusal> {
+    /// The proofs of this ledger's lane to a destination, from `cursor` on.
+    pub fn proofs(self: &Arc<Self>, lane: LaneId, cursor: Cursor) -> Result<ProofReader, Refusal> {
         let Ok(held) = self.lanes.shared.get(lane, || {
             let proofs = broadcast::Sender::new(PROOFS_KEPT);
             let filling = tokio::spawn(fill(self.follower.clone(), lane, proofs.clone()));
@@ -80,9 +83,9 @@ impl Upstream {
         Ok(reader)
     }
 
-    pub(crate) fn courier(self: &Arc<Self>) -> Result<Arc<Courier>, Refusal> {
+    pub fn courier(self: &Arc<Self>) -> Result<Arc<Courier>, Refusal> {
         let (_room, leader) = (self.relay_connection()?, self.leader.separate());
-        Ok(Arc::new(Courier { upstream: self.clone(), leader, _room }))
+        Ok(Arc::new(Courier { upstream: self.clone(), leader, sent: Default::default(), _room }))
     }
 }
 
@@ -142,22 +145,39 @@ impl ProofReader {
 
 impl Courier {
     /// Asks the leader where a lane stands.
-    pub async fn cursor(self: Arc<Self>, request: Request) -> Result<Cursor, Refusal> {
-        match self.leader.forward(&request).await {
+    pub async fn cursor(self: Arc<Self>, source: LedgerId, lane: u8) -> Result<Cursor, Refusal> {
+        match self.leader.forward(&Request::Cursor { source, lane }).await {
             Response::Cursor(cursor) => Ok(cursor),
             other => Err(refusal_in(other)),
         }
     }
 
     /// Gives the leader a proof, unless another relay has just given it the very same.
-    pub async fn deliver(self: Arc<Self>, proof: Proof) -> Result<Cursor, Refusal> {
+    pub async fn deliver(self: Arc<Self>, proof: Proof) -> Result<Delivered, Refusal> {
         let (upstream, digest) = (self.upstream.clone(), Hash::of(&[&encode(&proof)]));
-        let own = self.cursor(Request::Deliver(proof));
+        let lane = (proof.certificate.checkpoint.source, proof.run.lane);
+        let is_counted =
+            self.sent.lock().get(&lane).is_some_and(|at| at.elapsed() < OWN_COPY_EVERY);
+        let own = self.forward(lane, proof);
         let Some(copy) = upstream.lanes.deliveries.find(&digest) else {
             return upstream.lanes.deliveries.get(digest, own).await;
         };
-        let Ok(Ok(cursor)) = timeout(COPY_TIME, copy).await else { return own.await };
-        upstream.metrics.shared_proofs.inc();
-        Ok(cursor)
+        match timeout(COPY_TIME, copy).await {
+            Ok(Ok(delivered)) if is_counted => {
+                upstream.metrics.shared_proofs.inc();
+                Ok(Delivered { is_news: false, ..delivered })
+            }
+            _ => own.await,
+        }
+    }
+
+    async fn forward(self: Arc<Self>, lane: LaneId, proof: Proof) -> Result<Delivered, Refusal> {
+        match self.leader.forward(&Request::Deliver(proof)).await {
+            Response::Delivered(delivered) => {
+                self.sent.lock().insert(lane, Instant::now());
+                Ok(delivered)
+            }
+            other => Err(refusal_in(other)),
+        }
     }
 }

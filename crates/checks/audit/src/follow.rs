@@ -4,7 +4,7 @@
 //! venue a harmless command twice a second: that is what ties the venue's blocks to real heights.
 //! Where the records do not lead on from what it has, it takes the ledger's exported state.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ pub enum Start {
     After(BlockInfo),
     /// At its present state.
     Now,
+    /// It is not asked for anything.
+    Never,
 }
 
 /// Sends `sink` all that an [`Auditor`](crate::Auditor) needs to check the deployment up to now,
@@ -65,16 +67,18 @@ pub async fn follow(
     sink: Sender<Observation>,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let starts = client.ledgers().iter().zip(starts);
-    let progress =
-        try_join_all(starts.map(|(it, start)| Progress::start(it, *start, &sink))).await?;
+    let starts = client.ledgers().iter().zip(starts).filter(|(_, start)| **start != Start::Never);
+    let start = async |(ledger, start): (&Ledger, &Start)| {
+        Progress::start(ledger, *start, &sink).await.map(|progress| (ledger.id(), progress))
+    };
+    let progress = try_join_all(starts.map(start)).await?.into_iter().collect();
     let mut follower = Follower { host, client, sink, progress, stopped: false };
     let mut stop = pin!(stop.fuse());
     while let Some(restored) = follower.keep_up(&mut stop).await? {
         let ledger = &client.ledgers()[restored.index()];
         tracing::warn!("{} was restored, so the audit goes on from its state", ledger.name());
-        follower.progress[restored.index()] =
-            Progress::start(ledger, Start::Now, &follower.sink).await?;
+        let progress = Progress::start(ledger, Start::Now, &follower.sink).await?;
+        follower.progress.insert(restored, progress);
     }
     follower.read_views().await?;
     follower.complete().await
@@ -97,7 +101,7 @@ struct Follower<'a> {
     host: &'a Host,
     client: &'a Client,
     sink: Sender<Observation>,
-    progress: Vec<Progress>,
+    progress: BTreeMap<LedgerId, Progress>,
     stopped: bool,
 }
 
@@ -135,7 +139,7 @@ async fn last_before_records(
     let last = match start {
         Start::Founding => BlockInfo::default(),
         Start::After(last) => last,
-        Start::Now => return Ok(None),
+        Start::Now | Start::Never => return Ok(None),
     };
     if is_undone(last, overview) {
         return Ok(None);
@@ -173,24 +177,34 @@ fn stuck(ledger: &Ledger, last: BlockInfo) -> FollowError {
     FollowError::Stuck { ledger: ledger.name().to_owned(), after: last.number }
 }
 
-impl Follower<'_> {
+impl<'a> Follower<'a> {
+    fn ledgers(&self) -> Vec<&'a Ledger> {
+        self.progress.keys().map(|id| &self.client.ledgers()[id.index()]).collect()
+    }
+
+    fn of(&mut self, ledger: LedgerId) -> &mut Progress {
+        self.progress.get_mut(&ledger).expect("only followed ledgers are read")
+    }
+
     /// Reads until it has stopped and reached the present, or returns a ledger that was restored.
     async fn keep_up(
         &mut self,
         mut stop: impl Future<Output = ()> + Unpin,
     ) -> Result<Option<LedgerId>> {
-        let ledgers = self.client.ledgers();
+        let ledgers = self.ledgers();
         let readers = ledgers.iter().flat_map(|ledger| {
-            let after = self.progress[ledger.id().index()].newest.number;
+            let after = self.progress[&ledger.id()].newest.number;
             (0..READERS_PER_LEDGER)
                 .map(move |_| records(ledger.id(), ledger.records(after)).boxed())
         });
         let mut readers = stream::select_all(readers);
         let mut heads = stream::select_all(ledgers.iter().map(|ledger| heads(ledger).boxed()));
-        let mut probes = pin!(probes(self.host, self.client));
-        self.progress.iter_mut().for_each(|progress| progress.moved = Instant::now());
+        // They tie one ledger to another, so an audit of one alone sends none.
+        let probes_max = if ledgers.len() > 1 { usize::MAX } else { 0 };
+        let mut probes = pin!(probes(self.host, self.client).take(probes_max));
+        self.progress.values_mut().for_each(|progress| progress.moved = Instant::now());
         let is_present = |it: &Progress| it.newest.number >= it.present.number;
-        while !(self.sink.is_closed() || self.stopped && self.progress.iter().all(is_present)) {
+        while !(self.sink.is_closed() || self.stopped && self.progress.values().all(is_present)) {
             let restored = tokio::select! {
                 Some((ledger, record)) = readers.next() => self.read(ledger, record).await?,
                 Some((ledger, head)) = heads.next() => self.watch(ledger, head)?,
@@ -216,7 +230,7 @@ impl Follower<'_> {
         id: LedgerId,
         read: client::Result<(Record, Bytes)>,
     ) -> Result<Option<LedgerId>> {
-        let newest = self.progress[id.index()].newest;
+        let newest = self.progress[&id].newest;
         match read {
             Ok(read) if leads_on(newest, &read.0) => {
                 self.take(id, read).await;
@@ -235,13 +249,14 @@ impl Follower<'_> {
     /// Returns a ledger whose `head` shows that it was restored. An audit that is still following
     /// waits through an outage, and one that is only finishing does not.
     fn watch(&mut self, id: LedgerId, head: Option<Overview>) -> Result<Option<LedgerId>> {
-        let Progress { newest, moved, .. } = &mut self.progress[id.index()];
+        let (ledger, stopped) = (&self.client.ledgers()[id.index()], self.stopped);
+        let Progress { newest, moved, .. } = self.of(id);
         if head.is_some_and(|head| is_undone(*newest, &head)) {
             return Ok(Some(id));
         }
         if moved.elapsed() >= SILENCE_MAX {
-            let error = stuck(&self.client.ledgers()[id.index()], *newest);
-            if self.stopped {
+            let error = stuck(ledger, *newest);
+            if stopped {
                 return Err(error);
             }
             tracing::error!("{error}");
@@ -252,8 +267,8 @@ impl Follower<'_> {
 
     /// No records flow meanwhile, so the model has not passed the blocks that these name.
     async fn read_views(&mut self) -> Result<()> {
-        for ledger in self.client.ledgers() {
-            let traders = self.progress[ledger.id().index()].traders.iter().copied();
+        for ledger in self.ledgers() {
+            let traders = self.progress[&ledger.id()].traders.iter().copied();
             let queries: Vec<Query> = match ledger.id() {
                 LedgerId::VENUE => {
                     let accounts =
@@ -280,15 +295,16 @@ impl Follower<'_> {
 
     /// Reads exactly the records that are still needed. Each may need others, but only earlier ones.
     async fn complete(&mut self) -> Result<()> {
-        let ledgers = self.client.ledgers();
-        let after = |it: &Ledger| it.records(self.progress[it.id().index()].newest.number);
+        let ledgers = self.ledgers();
+        let after = |it: &&Ledger| it.records(self.progress[&it.id()].newest.number);
         let mut readers: Vec<Records> = ledgers.iter().map(after).collect();
         while !self.sink.is_closed()
-            && let Some(behind) = self.progress.iter().position(|it| it.newest.number < it.needed)
+            && let Some(behind) = self.progress.values().position(|it| it.newest.number < it.needed)
         {
             let next = timeout(SILENCE_MAX, readers[behind].next_with_bytes()).await;
-            let record = next.map_err(|_| stuck(&ledgers[behind], self.progress[behind].newest))?;
-            self.take(LedgerId(behind as u16), record?).await;
+            let ledger = ledgers[behind];
+            let record = next.map_err(|_| stuck(ledger, self.progress[&ledger.id()].newest))?;
+            self.take(ledger.id(), record?).await;
         }
         Ok(())
     }
@@ -299,7 +315,7 @@ impl Follower<'_> {
                 proof.certificate.checkpoint;
             self.need(source, BlockInfo { number, term, stamp, height });
         }
-        let Progress { newest, traders, .. } = &mut self.progress[ledger.index()];
+        let Progress { newest, traders, .. } = self.of(ledger);
         if record.number > newest.number {
             *newest = info(&record);
         }
@@ -310,12 +326,12 @@ impl Follower<'_> {
             traders.truncate(TRADERS_SAMPLED);
         }
         self.send(Observation::Record { ledger, at: now(self.host), encoded }).await;
-        self.progress[ledger.index()].moved = Instant::now();
+        self.of(ledger).moved = Instant::now();
     }
 
     /// A block that precedes a known one is either needed already, or lost to a restore.
     fn need(&mut self, ledger: LedgerId, block: BlockInfo) {
-        if let Some(progress) = self.progress.get_mut(ledger.index())
+        if let Some(progress) = self.progress.get_mut(&ledger)
             && ![progress.present, progress.newest]
                 .iter()
                 .any(|it| precedes(block.term, block.stamp, *it))
@@ -330,7 +346,7 @@ impl Follower<'_> {
         // A sink that has closed ends the loops above.
         let _ = self.sink.send(observation).await;
         let waited = began.elapsed();
-        self.progress.iter_mut().for_each(|progress| progress.moved += waited);
+        self.progress.values_mut().for_each(|progress| progress.moved += waited);
     }
 }
 

@@ -237,6 +237,17 @@ impl Lanes {
         !frozen && checkpoint.lanes.first().is_some_and(|head| head.size <= applied)
     }
 
+    /// Forgets what a checkpoint's source says that it has applied.
+    pub fn acknowledge(&mut self, checkpoint: &Checkpoint) {
+        let Checkpoint { source, destination, lane_epoch, .. } = *checkpoint;
+        for (number, cursor) in (0..=u8::MAX).zip(&checkpoint.cursors) {
+            if let Some(lane) = self.lanes.get_mut(&(destination, source, lane_epoch, number)) {
+                lane.applied = lane.applied.max(cursor.size.min(lane.sent));
+                lane.trim();
+            }
+        }
+    }
+
     /// The operators of `ledger` moved its cursors, as version 1 let them.
     pub fn rewind(&mut self, ledger: LedgerId, rewind: &Rewind) {
         for (number, agreed) in (0..=u8::MAX).zip(&rewind.inbound) {

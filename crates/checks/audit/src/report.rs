@@ -204,6 +204,8 @@ pub struct Report {
     /// Blocks that another ledger's record holds a proof of, and that never came. Nothing from that
     /// record on was checked.
     pub awaited: Vec<Place>,
+    /// The one ledger that was audited, if the others were left out.
+    pub only: Option<String>,
 }
 
 impl Report {
@@ -318,6 +320,9 @@ impl fmt::Display for Report {
             ("observations left unchecked", seen.unchecked),
         ];
         rows.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))?;
+        if let Some(ledger) = &self.only {
+            writeln!(f, "Only {ledger} was checked. What its peers signed was taken as given.")?;
+        }
         for Place { ledger, block } in &self.restores {
             writeln!(f, "{ledger} was restored, and lost whatever had followed block {block}.")?;
         }

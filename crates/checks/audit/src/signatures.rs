@@ -62,6 +62,11 @@ impl Signers {
         self.link_keys.extend(overview.links.iter().map(|link| link.own_keys));
     }
 
+    /// Takes a set of link keys that a peer has accepted.
+    pub fn learn(&mut self, keys: KeySet) {
+        self.link_keys.push(keys);
+    }
+
     /// Checks that a block's commands were meant for this ledger, and signed.
     pub fn check_commands(&mut self, accepted: &[Accepted], stamp: Stamp, out: &mut Findings) {
         let mut taken = vec![];
@@ -112,7 +117,8 @@ impl Signers {
     /// Checks that three keys of one of this ledger's sets signed.
     pub fn check_certificate(&mut self, certificate: &Certificate, out: &mut Findings) {
         let Certificate { checkpoint, attestations } = certificate;
-        if !self.checks_all && !self.certificates.takes(checkpoint.stamp) {
+        let is_routine = !self.checks_all && checkpoint.next_keys.is_none();
+        if is_routine && !self.certificates.takes(checkpoint.stamp) {
             return;
         }
         let bytes = checkpoint.signing_bytes();

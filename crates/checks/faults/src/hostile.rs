@@ -49,8 +49,7 @@ pub async fn run_hostile(
 }
 
 async fn from_cursor(route: Route, source: &Ledger, destination: &Ledger) -> Option<ProofStream> {
-    let request = Request::Cursor { source: route.source, lane: route.lane };
-    let Ok(Response::Cursor(cursor)) = destination.ask(&request).await else { return None };
+    let cursor = destination.cursor(route.source, route.lane).await.ok()?;
     let proofs = source.proofs(route.destination, route.lane, cursor);
     Some(stream::unfold(proofs, async |mut it| Some((it.next().await.ok()?, it))).boxed())
 }

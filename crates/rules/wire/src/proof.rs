@@ -92,6 +92,16 @@ pub struct Cursor {
     pub applied: u64,
 }
 
+/// A leader's answer to a proof that it did not refuse. It promises nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Delivered {
+    /// Where the proof's lane now stands, counting what is proposed.
+    pub cursor: Cursor,
+    /// Whether the proof brought a message, keys or a checkpoint that no relay had brought before.
+    pub is_news: bool,
+}
+
 /// What the venue knows of a collateral ledger's height at one block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -121,6 +131,12 @@ impl Proof {
     /// The size of the run's lane at the checkpoint.
     pub fn lane_size(&self) -> Option<u64> {
         self.certificate.checkpoint.lanes.get(usize::from(self.run.lane)).map(|head| head.size)
+    }
+
+    /// Whether a stream of proofs has caught up with this one's checkpoint.
+    pub fn is_caught_up(&self) -> bool {
+        self.certificate.checkpoint.next_keys.is_none()
+            && (self.run.messages.is_empty() || self.lane_size() == Some(self.run.end()))
     }
 
     /// Whether both runs together end at `next`'s checkpoint, which can then prove them as one.

@@ -136,8 +136,9 @@ pub enum Refusal {
 /// Why a light client would not take a proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[derive(thiserror::Error)]
+#[derive(thiserror::Error, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum ProofFault {
     #[error("it names another deployment, source or destination")]
     Misaddressed,

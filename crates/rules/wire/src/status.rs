@@ -45,7 +45,13 @@ impl LinkView {
         self.outbound.iter().map(|lane| lane.sent.saturating_sub(lane.acknowledged)).sum()
     }
 
-    /// How long the oldest of them has waited.
+    /// Whether a round trip of the link has ended lately. At the venue, only then does it back new risk.
+    pub fn is_fresh(&self, protocol: &Protocol) -> bool {
+        let is_echoed = || self.lag.is_some_and(|lag| lag <= protocol.stale_after);
+        self.bound.map_or_else(is_echoed, |bound| bound.fresh)
+    }
+
+    /// How long the oldest unacknowledged message has waited.
     pub fn oldest_age(&self) -> Span {
         self.outbound.iter().filter_map(|lane| lane.oldest_age).max().unwrap_or(Span(0))
     }

@@ -66,7 +66,7 @@ pub enum Request {
     Proofs { destination: LedgerId, lane: u8, from: Cursor },
     /// To a destination's leader. Answered by `Cursor`, counting what is already proposed.
     Cursor { source: LedgerId, lane: u8 },
-    /// To a destination's leader. Answered by `Cursor` as soon as the proof is queued for a block
+    /// To a destination's leader. Answered by `Delivered` as soon as the proof is queued for a block
     /// or found to bring nothing new. This is a hint for relays and promises nothing.
     Deliver(Proof),
     /// Ends the subscription that has this call's id. It has no answer.
@@ -210,6 +210,7 @@ pub enum Response {
     RecordPart(Bytes),
     /// Every restore of this ledger from a backup, oldest first.
     Restores(Vec<Restore>),
+    Delivered(Delivered),
 }
 
 impl Response {

@@ -15,6 +15,7 @@ use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
 
 use crate::freeze;
 use crate::merge::merged;
+use crate::metrics::Counts;
 use crate::recent::{Recent, implied, weight};
 use crate::window::Window;
 use crate::{Passage, ProofStream, Route};
@@ -30,6 +31,7 @@ pub(crate) struct Carrier {
     destination: Ledger,
     passage: Passage,
     random: Random,
+    counts: Counts,
     /// `None` since a proof was last taken, so that a first setback is tried again at once.
     backoff: Option<Backoff>,
 }
@@ -59,10 +61,11 @@ impl Carrier {
         route: Route,
         passage: Passage,
         random: Random,
+        counts: Counts,
     ) -> client::Result<Self> {
         let source = client.ledger(route.source)?.separate();
         let destination = client.ledger(route.destination)?.separate();
-        Ok(Self { route, source, destination, passage, random, backoff: None })
+        Ok(Self { route, source, destination, passage, random, counts, backoff: None })
     }
 
     pub async fn run(mut self) {
@@ -101,12 +104,9 @@ impl Carrier {
     }
 
     async fn cursor(&mut self) -> Option<Cursor> {
-        match self.destination.ask(&self.cursor_request()).await {
-            Ok(Response::Cursor(cursor)) => return Some(cursor),
-            Ok(_) => tracing::warn!(route = ?self.route, "the destination gave no cursor"),
-            Err(error) => tracing::warn!(route = ?self.route, code = error.code(), "{error}"),
-        }
-        None
+        let route = self.route;
+        let cursor = self.destination.cursor(route.source, route.lane).await;
+        cursor.inspect_err(|error| tracing::warn!(?route, code = error.code(), "{error}")).ok()
     }
 
     fn supply_from(&self, cursor: Cursor) -> Supply {
@@ -169,7 +169,7 @@ impl Carrier {
         head: Cursor,
     ) -> Result<Cursor, Setback> {
         use ProofFault::{Gap, WrongEpoch};
-        match answer {
+        match answer.map(|answer| self.counts.count(answer)) {
             Some(Response::Cursor(at)) if at.applied.saturating_sub(head.applied) > BEHIND_MAX => {
                 Err(Setback::Useless)
             }

@@ -7,6 +7,8 @@
 mod carrier;
 mod freeze;
 mod merge;
+mod metrics;
+mod once;
 mod precedence;
 mod recent;
 mod window;
@@ -17,15 +19,11 @@ use client::{Client, Endpoint};
 use futures::stream::BoxStream;
 use host::Host;
 use tokio::task::JoinSet;
-use wire::{Deployment, LedgerId, Proof, lanes_from};
+use wire::{Deployment, LedgerId, Proof};
 
-/// One lane of one link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Route {
-    pub source: LedgerId,
-    pub destination: LedgerId,
-    pub lane: u8,
-}
+pub use client::Route;
+pub use metrics::Metrics;
+pub use once::{Carried, once};
 
 /// The proofs of one route, in order.
 pub type ProofStream = BoxStream<'static, Proof>;
@@ -43,6 +41,7 @@ pub struct Config {
     /// The collateral ledgers whose links to serve, in both directions.
     pub ledgers: Vec<LedgerId>,
     pub passage: Passage,
+    pub metrics: Metrics,
 }
 
 impl Config {
@@ -50,16 +49,13 @@ impl Config {
     pub fn new(deployment: impl Into<Arc<Deployment>>) -> Self {
         let deployment = deployment.into();
         let ledgers = deployment.peers_of(LedgerId::VENUE).collect();
-        Self { deployment, gateway: None, ledgers, passage: Arc::new(|_, proofs| proofs) }
+        let (passage, metrics): (Passage, _) = (Arc::new(|_, proofs| proofs), Metrics::default());
+        Self { deployment, gateway: None, ledgers, passage, metrics }
     }
 
     /// Every lane that this relay serves.
     pub fn routes(&self) -> impl Iterator<Item = Route> {
-        let links =
-            self.ledgers.iter().flat_map(|it| [(*it, LedgerId::VENUE), (LedgerId::VENUE, *it)]);
-        links.flat_map(|(source, destination)| {
-            (0..lanes_from(source) as u8).map(move |lane| Route { source, destination, lane })
-        })
+        self.ledgers.iter().copied().flat_map(Route::of_link)
     }
 }
 
@@ -73,7 +69,8 @@ pub async fn run(host: Host, config: Config) -> client::Result<()> {
     let passage: Passage =
         Arc::new(move |route, proofs| onward(route, precedence.over(route, proofs)));
     for route in config.routes() {
-        let carrier = carrier::Carrier::new(&client, route, passage.clone(), host.random.clone())?;
+        let (random, counts) = (host.random.clone(), config.metrics.of(&client, route)?);
+        let carrier = carrier::Carrier::new(&client, route, passage.clone(), random, counts)?;
         carriers.spawn(carrier.run());
     }
     carriers.join_all().await;

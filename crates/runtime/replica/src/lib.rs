@@ -37,6 +37,7 @@ mod sign;
 
 pub use config::{Config, KeyRing, Options};
 pub use error::Error;
+pub use monitor::server::serve as serve_metrics;
 #[doc(hidden)]
 pub use records::fuzzing;
 pub use run::{found, run};

@@ -15,7 +15,7 @@ use wire::{Deployment, Refusal, Span};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::stop_requested;
-use crate::target::Target;
+use crate::target::{Target, ledger_named};
 
 /// How many observations may wait for the auditor's thread.
 const QUEUE_MAX: usize = 1_024;
@@ -25,7 +25,7 @@ const KEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// Recheck every promise from the ledgers' records, with a second model. It needs no keys
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  tidewater audit\n  tidewater audit --follow --state audit.state\n  tidewater audit --from-now --for 10m\n  tidewater audit --save today.audit\n  tidewater audit today.audit --json"
+    after_help = "Examples:\n  tidewater audit\n  tidewater audit --follow --state audit.state\n  tidewater audit --from-now --for 10m\n  tidewater audit --ledger saltmarsh\n  tidewater audit --save today.audit\n  tidewater audit today.audit --json"
 )]
 pub struct Audit {
     /// A saved record to audit, in place of a live cluster
@@ -46,6 +46,9 @@ pub struct Audit {
     /// Start from each ledger's present state, as three replicas give it, and check no earlier block
     #[arg(long)]
     from_now: bool,
+    /// Read only this ledger's records, and take what its peers have signed as given
+    #[arg(long, value_name = "NAME")]
+    ledger: Option<String>,
     /// Check every signature, and not a sample. It takes a core for each 70,000 commands a second
     #[arg(long)]
     all_signatures: bool,
@@ -80,10 +83,10 @@ impl Audit {
         let writer = self.save.as_deref().map(create).transpose()?;
         let (sink, queue) = mpsc::channel(QUEUE_MAX);
         let state = State { path: self.state.clone(), deployment: client.deployment().clone() };
-        let auditor = self.configure(state.resume()?);
+        let auditor = self.configure(state.resume(self.new_auditor(client.deployment())?)?);
         let (mut starts, kept) = (auditor.starts(), state.clone());
         if self.from_now {
-            starts.fill(Start::Now);
+            starts.iter_mut().filter(|it| **it != Start::Never).for_each(|it| *it = Start::Now);
         }
         let checking = tokio::task::spawn_blocking(move || check(auditor, writer, &kept, queue));
         let followed = audit::follow(&Host::real(), &client, &starts, sink, self.stop()?).await;
@@ -93,6 +96,13 @@ impl Audit {
             Ok(writer.finish()?.get_ref().sync_all()?)
         });
         Ok(conclude(auditor, ended))
+    }
+
+    fn new_auditor(&self, deployment: &Deployment) -> Outcome<Auditor> {
+        Ok(match &self.ledger {
+            Some(name) => Auditor::of_one(deployment, ledger_named(deployment, name)?),
+            None => Auditor::new(deployment),
+        })
     }
 
     fn configure(&self, mut auditor: Auditor) -> Auditor {
@@ -107,7 +117,7 @@ impl Audit {
         let file = File::open(path).map_err(saved::Error::from);
         let opened = file.and_then(|file| Reader::open(BufReader::new(file)));
         let (deployment, mut reader) = opened.map_err(|error| unusable(path, error))?;
-        let mut auditor = self.configure(Auditor::new(&deployment));
+        let mut auditor = self.configure(self.new_auditor(&deployment)?);
         let ended = loop {
             match reader.read() {
                 Ok(Some(observation)) => _ = auditor.observe(observation),
@@ -142,13 +152,19 @@ struct State {
 }
 
 impl State {
-    fn resume(&self) -> Outcome<Auditor> {
+    /// The kept model, or `new` if there is none. Both must follow the same ledgers.
+    fn resume(&self, new: Auditor) -> Outcome<Auditor> {
         let Some(path) = self.path.as_deref().filter(|path| path.exists()) else {
-            return Ok(Auditor::new(&self.deployment));
+            return Ok(new);
         };
         let file = File::open(path).map_err(saved::Error::from);
         let auditor = file.and_then(|file| saved::resume(BufReader::new(file), &self.deployment));
-        auditor.map_err(|error| unusable(path, error))
+        let auditor = auditor.map_err(|error| unusable(path, error))?;
+        if auditor.only() != new.only() {
+            let cause = format!("{} was kept with another choice of --ledger", path.display());
+            return Err(Failure::bad_input("invalid", cause));
+        }
+        Ok(auditor)
     }
 
     /// Replaces the file in one step, so that a crash leaves the old state or the new.

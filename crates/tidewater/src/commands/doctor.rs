@@ -11,7 +11,7 @@ use wire::Span;
 use crate::api_address::ApiAddress;
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, word};
-use crate::target::DeploymentFile;
+use crate::target::{DeploymentFile, ledger_named};
 
 /// Find what is wrong with a deployment, and say how to fix each thing
 #[derive(clap::Args)]
@@ -20,8 +20,12 @@ It exits with 1 if it finds an error. Warnings alone leave it at 0.
 
 Example:
   tidewater doctor
+  tidewater doctor --ledger saltmarsh
   tidewater doctor --keys /etc/tidewater/keys --data /var/lib/tidewater    # on a replica's machine")]
 pub struct Doctor {
+    /// Ask only this ledger's replicas
+    #[arg(long, value_name = "NAME")]
+    ledger: Option<String>,
     /// Also check this replica's key folder
     #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
@@ -40,11 +44,19 @@ pub struct Doctor {
 impl Doctor {
     pub async fn run(self, output: Output) -> Outcome {
         let (client, wait) = (self.deployment.connect()?, self.wait.into());
-        let history = self.api.check_history(&self.deployment, wait);
-        let (facts, history) = tokio::join!(Facts::gather(&client, wait), history);
-        let mut findings = facts.diagnose();
-        findings.extend(history?);
-        findings.extend(check_backing(&client, &facts, wait).await);
+        let (facts, mut findings) = match &self.ledger {
+            Some(name) => {
+                let own = ledger_named(client.deployment(), name)?;
+                (Facts::gather_from(&client, own, wait).await, vec![])
+            }
+            None => {
+                let history = self.api.check_history(&self.deployment, wait);
+                let (facts, history) = tokio::join!(Facts::gather(&client, wait), history);
+                let backing = check_backing(&client, &facts, wait).await;
+                (facts, history?.into_iter().chain(backing).collect())
+            }
+        };
+        findings.splice(..0, facts.diagnose());
         findings.extend(self.keys.into_iter().flat_map(|it| check_keys(&facts, &keys::Folder(it))));
         findings.extend(self.data.iter().flat_map(|folder| check_data(folder)));
         findings.sort_by_key(|finding| finding.severity);

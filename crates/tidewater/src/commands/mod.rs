@@ -95,7 +95,8 @@ commands! {
 impl Command {
     /// Whether it serves until it is stopped, with nobody at its terminal.
     pub fn is_server(&self) -> bool {
-        matches!(self, Self::Replica(_) | Self::Relay(_) | Self::Gateway(_) | Self::Oracle(_))
+        matches!(self, Self::Replica(_) | Self::Gateway(_) | Self::Oracle(_))
+            || matches!(self, Self::Relay(relay) if !relay.once)
     }
 
     /// How many threads its async runtime gets.

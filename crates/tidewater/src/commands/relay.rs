@@ -1,23 +1,36 @@
 //! `tidewater relay`.
 
+use std::sync::Arc;
+
+use client::Client;
+use futures::future::{OptionFuture, join_all};
 use host::Host;
+use relay::{Carried, Config};
+use serde_json::json;
 use wire::LedgerId;
 
 use crate::failure::{Failure, Outcome};
-use crate::output::Output;
+use crate::output::{Output, table};
 use crate::rehearsal::DrillLine;
 use crate::service::until_stopped;
 use crate::target::{Target, ledger_named};
 
 /// Carry proofs between ledgers. Anyone may: it needs no keys and keeps no state
 #[derive(clap::Args)]
-#[command(
-    after_help = "Example:\n  tidewater relay --deployment deployment.toml --ledger saltmarsh"
-)]
+#[command(after_help = "\
+Examples:
+  tidewater relay --deployment deployment.toml --metrics 127.0.0.1:9400
+  tidewater relay --once --ledger saltmarsh")]
 pub struct Relay {
     /// Serve only this collateral ledger's link. May be repeated [default: every link]
     #[arg(long = "ledger", value_name = "NAME")]
     ledgers: Vec<String>,
+    /// Deliver what is waiting and the replies to it, say what was carried, and exit
+    #[arg(long)]
+    pub once: bool,
+    /// Serve Prometheus metrics here, over plain HTTP
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "once")]
+    metrics: Option<String>,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -25,8 +38,9 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub async fn run(self, _: Output) -> Outcome {
-        let mut config = relay::Config::new(self.target.deployment.read()?);
+    pub async fn run(self, output: Output) -> Outcome {
+        let client = self.target.connect()?;
+        let mut config = Config::new(client.deployment().clone());
         config.gateway = self.target.gateway;
         let chosen = self.ledgers.iter().map(|name| ledger_named(&config.deployment, name));
         let chosen = chosen.collect::<Outcome<Vec<_>>>()?;
@@ -36,6 +50,11 @@ impl Relay {
             return Err(Failure::bad_input("invalid", why));
         }
         config.ledgers.retain(|ledger| chosen.is_empty() || chosen.contains(ledger));
+        if self.once {
+            return once(&client, &config.ledgers, output).await;
+        }
+        let serving = self.metrics.map(|address| serve_metrics(address, client, &config));
+        OptionFuture::from(serving).await.transpose()?;
         tracing::info!(links = config.ledgers.len(), "relaying");
         until_stopped(async {
             match self.drill.hooks(&config.deployment).await? {
@@ -45,4 +64,44 @@ impl Relay {
         })
         .await
     }
+}
+
+async fn serve_metrics(address: String, client: Client, config: &Config) -> Outcome {
+    let listener = Host::real().net.listen(&address).await;
+    let listener = listener.map_err(|error| Failure::new("io", format!("{address}: {error}")))?;
+    let shared =
+        Arc::new((config.metrics.clone(), client.followers(), Vec::from_iter(config.routes())));
+    tokio::spawn(replica::serve_metrics(listener, Default::default(), move || {
+        let shared = shared.clone();
+        async move { shared.0.render(&shared.1, &shared.2).await }
+    }));
+    Ok(())
+}
+
+/// A link that fails keeps no other from being carried.
+async fn once(client: &Client, homes: &[LedgerId], output: Output) -> Outcome {
+    let links = join_all(homes.iter().map(|home| relay::once(client, *home))).await;
+    let (carried, outcomes): (Vec<_>, Vec<_>) = links.into_iter().unzip();
+    let mut carried = carried.concat();
+    carried.retain(|it| it.messages > 0 || it.handovers > 0);
+    let name = |id: LedgerId| client.deployment().ledgers[id.index()].name.clone();
+    let row = |&Carried { route, messages, handovers }: &Carried| {
+        let [lane, messages, handovers] =
+            [route.lane.into(), messages, handovers.into()].map(|it: u64| it.to_string());
+        [name(route.source), name(route.destination), lane, messages, handovers]
+    };
+    let text = match carried.is_empty() {
+        true => "No messages were carried.".to_owned(),
+        false => table(["FROM", "TO", "LANE", "MESSAGES", "KEY CHANGES"], carried.iter().map(row)),
+    };
+    let note = "Collateral backs new risk only while a relay keeps running.";
+    output.show(&json!({ "carried": carried }), format_args!("{text}\n{note}"))?;
+    homes.iter().zip(outcomes).try_for_each(|(home, outcome)| {
+        outcome.map_err(|error| {
+            Failure::new(
+                error.code(),
+                format!("the link with {} was cut short: {error}", name(*home)),
+            )
+        })
+    })
 }

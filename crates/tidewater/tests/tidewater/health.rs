@@ -3,28 +3,29 @@
 use serde_json::{Value, json};
 use wire::*;
 
-use crate::gateway::web::{Web, start_gateway};
+use crate::gateway::web::{scrape, start_gateway};
 use crate::harness::*;
 use crate::relays::partial_relay;
 use crate::shell::Shell;
 
-async fn report(shell: &Shell, command: &str) -> (Option<i32>, Value) {
+pub async fn report(shell: &Shell, command: &str) -> (Option<i32>, Value) {
     let output = shell.run(&format!("{command} --json")).await;
     (output.status.code(), serde_json::from_slice(&output.stdout).unwrap())
 }
 
 async fn codes(shell: &Shell) -> Vec<Value> {
-    let (_, report) = report(shell, "doctor").await;
+    codes_of(shell, "doctor").await
+}
+
+pub async fn codes_of(shell: &Shell, command: &str) -> Vec<Value> {
+    let (_, report) = report(shell, command).await;
     report["findings"].as_array().unwrap().iter().map(|it| it["code"].clone()).collect()
 }
 
 /// A metric of `ledger`'s first replica.
-async fn metric(rig: &Rig, ledger: LedgerId, name: &str) -> f64 {
+pub async fn metric(rig: &Rig, ledger: LedgerId, name: &str) -> f64 {
     let address = &rig.site().deployment().ledgers[ledger.index()].replicas[0].metrics_address;
-    let (_, text) = Web::open(address).await.send("GET", "/metrics", "").await;
-    let text = String::from_utf8(text.into()).unwrap();
-    let value = text.lines().find_map(|line| line.strip_prefix(&format!("tidewater_{name} ")));
-    value.expect(name).parse().unwrap()
+    scrape(address, name).await.expect(name)
 }
 
 #[tokio::test]

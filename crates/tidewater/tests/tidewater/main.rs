@@ -11,6 +11,8 @@ mod operating;
 mod overnight;
 mod planted;
 mod promises;
+mod proof_vectors;
+mod relay_operators;
 mod relays;
 mod services;
 mod shell;

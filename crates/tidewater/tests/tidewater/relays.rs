@@ -9,7 +9,6 @@ use futures::{StreamExt, stream};
 use host::Host;
 use relay::{ProofStream, Route};
 use tokio::task::JoinSet;
-use wire::stream::{Request, Response};
 use wire::*;
 
 use crate::harness::*;
@@ -23,12 +22,20 @@ pub fn partial_relay(rig: &Rig, open: fn(Route) -> bool) -> JoinSet<client::Resu
     JoinSet::from_iter([relay::run(Host::real(), config)])
 }
 
-async fn lock_ones(trader: &client::Trader, count: usize) {
+pub async fn rotate_keys(rig: &Rig, ledger: LedgerId, epoch: u32) {
+    let keys = KeySet(std::array::from_fn(|seat| {
+        let folder = rig.site().replica_keys(ledger, ReplicaId(seat as u8)).0;
+        keys::create(&folder.join(format!("link-{epoch}.key"))).unwrap().public()
+    }));
+    rig.operate(ledger, Operation::RotateKeys { keys }).await.unwrap();
+}
+
+pub async fn lock_ones(trader: &client::Trader, count: usize) {
     try_join_all((0..count).map(|_| trader.lock(SALT, Amount::whole(1), DAY))).await.unwrap();
 }
 
 /// A trader with 1,000 locked for `life`, no position, and a debt of 204.41.
-async fn debtor(rig: &Rig, name: &str, life: Span) -> (client::Trader, LienId) {
+pub async fn debtor(rig: &Rig, name: &str, life: Span) -> (client::Trader, LienId) {
     let (maker, _) = rig.margined(&format!("{name}'s maker"), 100_000).await;
     let trader = rig.funded(name, 1_000).await;
     let lien = trader.lock(SALT, Amount::whole(1_000), life).await.unwrap().id;
@@ -38,7 +45,7 @@ async fn debtor(rig: &Rig, name: &str, life: Span) -> (client::Trader, LienId) {
     (trader, lien)
 }
 
-const DEBT: Amount = Amount(204_410_000);
+pub const DEBT: Amount = Amount(204_410_000);
 
 #[tokio::test]
 async fn overlapping_runs_apply_each_message_once() {
@@ -55,9 +62,11 @@ async fn overlapping_runs_apply_each_message_once() {
         becomes(100 + 50 * runs.len() as u64, async || newest().await.run.end()).await;
         runs.push(newest().await);
     }
-    for (run, applied) in [(0, 100), (1, 150), (0, 150), (1, 150)] {
-        let answer = rig.client.venue().ask(&Request::Deliver(runs[run].clone())).await;
-        assert_eq!(answer, Ok(Response::Cursor(Cursor { epoch: 0, applied })));
+    for (run, applied, is_news) in
+        [(0, 100, true), (1, 150, true), (0, 150, false), (1, 150, false)]
+    {
+        let answer = rig.client.venue().deliver(runs[run].clone()).await;
+        assert_eq!(answer, Ok(Delivered { cursor: Cursor { epoch: 0, applied }, is_news }));
         becomes(Amount::whole(applied), || claimed(&alice)).await;
     }
     rig.finish().await;
@@ -136,11 +145,7 @@ async fn a_backlog_lands_after_two_rotations_that_no_relay_saw() {
     for epoch in 1..=2 {
         lock_ones(&alice, 100).await;
         for ledger in [SALTMARSH, VENUE] {
-            let keys = KeySet(std::array::from_fn(|seat| {
-                let folder = rig.site().replica_keys(ledger, ReplicaId(seat as u8)).0;
-                keys::create(&folder.join(format!("link-{epoch}.key"))).unwrap().public()
-            }));
-            rig.operate(ledger, Operation::RotateKeys { keys }).await.unwrap();
+            rotate_keys(&rig, ledger, epoch).await;
         }
     }
     (0..2).for_each(|index| rig.cluster.start(Process::Relay(index)).unwrap());

@@ -15,7 +15,7 @@ use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 use wire::stream::{Call, Dialect, Request, Response, Resume};
-use wire::{ProofFault, Refusal, Signed, Topic, Verified, decode, encode};
+use wire::{Refusal, Signed, Topic, Verified, decode, encode};
 
 use super::streams::{Item, Streams};
 use crate::limits::*;
@@ -189,13 +189,13 @@ impl Session {
                 let answer = upstream.query(query, consistency).await?;
                 Ok(Response::View { at: answer.at, view: answer.value })
             }),
-            Request::Cursor { .. } => {
-                let cursor = self.courier()?.cursor(request);
+            Request::Cursor { source, lane } => {
+                let cursor = self.courier()?.cursor(source, lane);
                 self.call(id, Share::Courier, async { cursor.await.map(Response::Cursor) });
             }
             Request::Deliver(proof) => {
-                let cursor = self.courier()?.deliver(proof);
-                self.call(id, Share::Courier, async { cursor.await.map(Response::Cursor) });
+                let answer = self.courier()?.deliver(proof);
+                self.call(id, Share::Courier, async { answer.await.map(Response::Delivered) });
             }
             Request::Subscribe { topic, resume } => {
                 self.open_feed(id, topic, resume.map(Resume::from))?;
@@ -295,10 +295,7 @@ impl Session {
     }
 
     fn refuse(&mut self, id: u64, refusal: Refusal) {
-        if is_junk(&refusal) {
-            self.upstream.metrics.junk.inc();
-            self.seat.throttle.charge_junk(JUNK_COST);
-        }
+        self.seat.charge_for(&refusal);
         self.write(id, &Item::Encoded(encode(&Response::Refused(refusal))));
     }
 
@@ -326,16 +323,5 @@ impl Session {
                 self.dialect.write(response, frame);
             }
         });
-    }
-}
-
-/// Whether no honest client earns this refusal often. A relay meets gaps at every failover.
-fn is_junk(refusal: &Refusal) -> bool {
-    match refusal {
-        Refusal::BadProof { fault } => *fault != ProofFault::Gap,
-        _ => matches!(
-            refusal,
-            Refusal::BadSignature | Refusal::Malformed { .. } | Refusal::PastLimit { .. }
-        ),
     }
 }

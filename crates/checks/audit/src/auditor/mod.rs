@@ -3,6 +3,7 @@
 //! A record waits until every block whose checkpoint it holds has been executed. The model is
 //! therefore always at a state that the ledgers could all have been in at once.
 
+mod alone;
 mod resume;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -88,10 +89,11 @@ impl Auditor {
 
     /// Where it needs each ledger's records to go on from.
     pub fn starts(&self) -> Vec<Start> {
-        self.ledgers
-            .iter()
-            .map(|it| it.chain.newest().map_or(Start::Founding, Start::After))
-            .collect()
+        let start = |it: &Followed| match it.is_watched() {
+            true => it.chain.newest().map_or(Start::Founding, Start::After),
+            false => Start::Never,
+        };
+        self.ledgers.iter().map(start).collect()
     }
 
     /// Checks all that this observation makes checkable, and returns the causes of the seizures
@@ -104,6 +106,7 @@ impl Auditor {
                 .findings
                 .at(id, block)
                 .violate(Check::MalformedRecord, "there is no such ledger"),
+            (Some(ledger), _) if !ledger.is_watched() => {}
             (Some(_), Observation::State { at, page, .. }) => self.import(id, at, &page),
             (Some(ledger), _) if ledger.importing.is_some() => self.findings.count().unchecked += 1,
             (Some(ledger), Observation::Record { at, encoded, .. }) => {
@@ -137,7 +140,8 @@ impl Auditor {
             .filter_map(|id| self.awaited_by(id))
             .filter(|(source, _)| self.ledgers[source.index()].queue.is_empty())
             .collect();
-        let out = &mut self.findings;
+        let (only, out) = (self.only(), &mut self.findings);
+        out.report.only = only.map(|own| out.name(own));
         out.report.awaited =
             awaited.iter().map(|(ledger, block)| out.place(*ledger, *block)).collect();
         for ledger in &mut self.ledgers {
@@ -162,7 +166,9 @@ impl Auditor {
                 }
             }
         }
-        if let Some(money) = self.money.as_ref().filter(|_| out.report.partial.is_empty()) {
+        if let Some(money) =
+            self.money.as_ref().filter(|_| out.report.partial.is_empty() && only.is_none())
+        {
             money.check_across_links(out);
         }
         self.findings.report
@@ -219,6 +225,9 @@ impl Auditor {
 
     fn execute(&mut self, id: LedgerId, record: &Record, seen: Moment) {
         self.findings.at(id, record.number).count().blocks += 1;
+        if self.only().is_some() {
+            self.follow_unwatched(record);
+        }
         for Proof { certificate, .. } in &record.block.proofs {
             let (checkpoint, out) = (&certificate.checkpoint, &mut self.findings);
             let addressed = checkpoint.destination == id

@@ -93,6 +93,7 @@ impl Auditor {
 
     fn import_overview(&mut self, id: LedgerId, at: BlockInfo, overview: &LedgerView) {
         self.ledgers[id.index()].signers.import(overview);
+        overview.links.iter().for_each(|link| self.learn_keys(link.peer, link.peer_keys));
         for link in overview.links.iter().filter(|_| id == LedgerId::VENUE) {
             if let Some(peer) = self.ledgers.get_mut(link.peer.index()) {
                 peer.knowledge = Knowledge::import(link, at);

@@ -118,6 +118,10 @@ impl<R: Rules> Executor<R> {
         metrics.commands.inc_by(block.commands.len() as u64);
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
+        if block.proofs.iter().any(|it| it.proof().certificate.checkpoint.source == LedgerId::VENUE)
+        {
+            metrics.takings.count(&executed.effects.events);
+        }
         self.exports.after_block(previous, &mut state.ledger);
         self.cutter.after_block(previous, position, &mut state.ledger);
         self.copy_rows(executed.took / COPYING_SHARE);

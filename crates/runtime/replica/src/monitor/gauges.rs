@@ -12,7 +12,7 @@ use crate::metrics::metric;
 use crate::node::Node;
 
 type Reading = Gauge<f64, AtomicU64>;
-type Labelled = Family<[(&'static str, String); 1], Reading>;
+pub type Labelled = Family<[(&'static str, String); 1], Reading>;
 /// A name, its help, and how to read it.
 type Definition<Read> = (&'static str, &'static str, Read);
 type ReadLink = fn(&LinkView, &Protocol) -> Option<f64>;
@@ -25,8 +25,7 @@ const LINK_GAUGES: [Definition<ReadLink>; 5] = [
     }),
     ("link_lag_seconds", "The age of the newest echo", |link, _| link.lag.map(seconds)),
     ("link_fresh", "1 while the link is fresh", |link, protocol| {
-        let is_echoed = || link.lag.is_some_and(|lag| lag <= protocol.stale_after);
-        Some(link.bound.map_or_else(is_echoed, |bound| bound.fresh).into())
+        Some(link.is_fresh(protocol).into())
     }),
     ("link_frozen", "1 while the link is frozen", |link, _| Some(link.frozen.is_some().into())),
 ];
@@ -73,6 +72,14 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
         // As of its last block, a replica that is cut off would call its links fresh for ever.
         let now = BlockInfo { stamp: head.block.stamp.after(age), ..head.block };
         read_links(&mut registry, node, &Vec::from_iter(head.links.iter().map(|it| it.view(&now))));
+    }
+    if status.role == Role::Leader {
+        let relays: Labelled = metric(&mut registry, "link_relays", "Relays that delivered lately");
+        for peer in node.config.deployment.peers_of(node.config.ledger) {
+            let name = node.config.deployment.ledgers[peer.index()].name.clone();
+            let count = node.metrics.relays.count(peer, node.now());
+            relays.get_or_create(&[("peer", name)]).set(count as f64);
+        }
     }
     if let Some(state) = state {
         read_venue(&mut registry, state);

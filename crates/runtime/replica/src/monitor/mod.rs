@@ -1,66 +1,48 @@
 //! `/metrics`, `/healthz` and `/readyz`, over plain HTTP. They show nothing that is not public.
 
+mod collateral;
 mod gauges;
+pub mod server;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::http::StatusCode;
 use axum::routing::get;
 use host::Listener;
-use hyper::server::conn::http1;
-use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text::{encode, encode_registry};
-use tokio::time::{sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::timeout;
 use wire::{LedgerId, Refusal};
 
 use crate::execute::Reader;
-use crate::limits::{MONITOR_TIME_MAX, MONITORS_MAX};
 use crate::node::Node;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// A scrape goes without the venue's figures rather than wait longer for a block to end.
+/// A scrape goes without the state's figures rather than wait longer for a block to end.
 const READ_WAIT: Duration = Duration::from_secs(1);
-const ACCEPT_REST: Duration = Duration::from_millis(100);
 
-/// Holds few connections and none for long, because the log needs file descriptors too.
-pub async fn serve(mut listener: Box<dyn Listener>, node: Arc<Node>, reader: Reader) {
-    let routes = axum::Router::new()
-        .route("/metrics", get(scrape).with_state((node.clone(), reader)))
-        .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(readiness))
-        .with_state(node);
-    let mut open = VecDeque::new();
-    loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(ACCEPT_REST).await;
-            continue;
-        };
-        let service = TowerToHyperService::new(routes.clone());
-        let serving =
-            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
-        open.push_front(AbortOnDropHandle::new(tokio::spawn(timeout(MONITOR_TIME_MAX, serving))));
-        open.truncate(MONITORS_MAX);
-    }
+pub async fn serve(listener: Box<dyn Listener>, node: Arc<Node>, reader: Reader) {
+    let ready = Router::new().route("/readyz", get(readiness)).with_state(node.clone());
+    server::serve(listener, ready, move || scrape(node.clone(), reader.clone())).await
 }
 
-async fn scrape(State((node, reader)): State<(Arc<Node>, Reader)>) -> impl IntoResponse {
-    let state = match node.config.ledger {
-        LedgerId::VENUE => {
-            timeout(READ_WAIT, reader.visit(|state| gauges::ask_venue(state?))).await.ok().flatten()
-        }
-        _ => None,
-    };
+async fn scrape(node: Arc<Node>, reader: Reader) -> String {
+    let is_venue = node.config.ledger == LedgerId::VENUE;
+    let asked = reader.visit(move |state| match is_venue {
+        true => Some((gauges::ask_venue(state?), None)),
+        false => Some((None, collateral::ask(state?))),
+    });
+    let (venue, assets) = timeout(READ_WAIT, asked).await.ok().flatten().unwrap_or_default();
+    let mut readings = gauges::read(&node, venue);
+    if let Some(assets) = assets {
+        collateral::read(&mut readings, &assets, &node.metrics.takings);
+    }
     let mut text = String::new();
     encode_registry(&mut text, &node.metrics.registry)
-        .and_then(|()| encode(&mut text, &gauges::read(&node, state)))
+        .and_then(|()| encode(&mut text, &readings))
         .expect("writing to memory cannot fail");
-    ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+    text
 }
 
 async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tokio::sync::oneshot;
 use wire::ProofFault::{NoQuorum, WrongRoot};
 use wire::stream::Response;
-use wire::{Cursor, LedgerId, Proof, Refusal};
+use wire::{Delivered, LedgerId, Proof, Refusal};
 
 use super::{Reply, Services};
 use crate::connection::Connection;
@@ -49,23 +49,27 @@ impl Deliveries {
     pub async fn settle(&mut self) {
         let parts = std::mem::take(&mut self.parts);
         if let Some(joined) = self.joined.take()
-            && let Ok(cursor) = self.deliver(joined).await
+            && let Ok(delivered) = self.deliver(joined).await
         {
-            return parts.iter().for_each(|(reply, _)| reply.send(Response::Cursor(cursor)));
+            return parts.iter().for_each(|(reply, _)| reply.send(Response::Delivered(delivered)));
         }
         for (reply, proof) in parts {
-            reply.answer(self.deliver(proof).await.map(Response::Cursor));
+            reply.answer(self.deliver(proof).await.map(Response::Delivered));
         }
     }
 
     /// Tells where a lane stands, counting every proof so far.
     pub async fn cursor(&mut self, reply: Reply, source: LedgerId, lane: u8) {
         self.settle().await;
-        reply.answer(self.call(source, lane, None).await.map(Response::Cursor));
+        reply.answer(self.call(source, lane, None).await.map(|it| Response::Cursor(it.cursor)));
     }
 
-    async fn deliver(&mut self, proof: Proof) -> Result<Cursor, Refusal> {
-        self.call(proof.certificate.checkpoint.source, proof.run.lane, Some(Box::new(proof))).await
+    async fn deliver(&mut self, proof: Proof) -> Result<Delivered, Refusal> {
+        let (source, lane) = (proof.certificate.checkpoint.source, proof.run.lane);
+        let delivered = self.call(source, lane, Some(Box::new(proof))).await?;
+        let node = &self.services.node;
+        node.metrics.relays.heard(self.connection.id, source, lane, node.now());
+        Ok(delivered)
     }
 
     async fn call(
@@ -73,7 +77,7 @@ impl Deliveries {
         source: LedgerId,
         lane: u8,
         proof: Option<Box<Proof>>,
-    ) -> Result<Cursor, Refusal> {
+    ) -> Result<Delivered, Refusal> {
         let (verdict, answer) = oneshot::channel();
         _ = self.services.lead.relays.send(RelayCall { source, lane, proof, verdict }).await;
         let Verdict { cursor, is_news } =
@@ -86,6 +90,12 @@ impl Deliveries {
             self.connection.junk.charge_junk(JUNK_COST);
         }
         self.connection.junk.restored().await;
-        cursor
+        Ok(Delivered { cursor: cursor?, is_news })
+    }
+}
+
+impl Drop for Deliveries {
+    fn drop(&mut self) {
+        self.connection.metrics.relays.forget(self.connection.id);
     }
 }

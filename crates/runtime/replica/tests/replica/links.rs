@@ -87,16 +87,15 @@ async fn forged_early_and_repeated_proofs_stay_out_of_the_log() {
     altered.run.messages[7] = Payload(b"forged".to_vec().into());
     unsigned.certificate.attestations[2].signature = Signature([3; 64]);
     let refused = |fault: ProofFault| Response::Refused(fault.into());
-    let cursor = |applied| Response::Cursor(Cursor { epoch: 0, applied });
     let connection = venue.connect(venue.leader().await).await;
     for (proof, answer) in [
         (&second, refused(ProofFault::Gap)),
         (&altered, refused(ProofFault::WrongRoot)),
         (&unsigned, refused(ProofFault::NoQuorum)),
-        (&first, cursor(1_024)),
-        (&first, cursor(1_024)),
-        (&second, cursor(1_500)),
-        (&first, cursor(1_500)),
+        (&first, delivered(1_024, true)),
+        (&first, delivered(1_024, false)),
+        (&second, delivered(1_500, true)),
+        (&first, delivered(1_500, false)),
     ] {
         assert_eq!(connection.call(&Request::Deliver(proof.clone())).await, Some(answer));
     }
@@ -119,6 +118,10 @@ async fn lagged_proofs(home: &Group, count: u64) -> Vec<Proof> {
     proofs
 }
 
+fn delivered(applied: u64, is_news: bool) -> Response {
+    Response::Delivered(Delivered { cursor: Cursor { epoch: 0, applied }, is_news })
+}
+
 /// Sends `proofs` on a new connection without waiting between them.
 async fn deliver_at_once(venue: &Group, proofs: &[Proof]) -> Vec<Response> {
     let connection = venue.connect(venue.leader().await).await;
@@ -133,7 +136,7 @@ async fn proofs_that_arrive_together_are_logged_under_few_certificates() {
     let answers = deliver_at_once(&venue, &lagged).await;
     assert_eq!(answers.len(), 300);
     for (answer, proof) in answers.iter().zip(&lagged) {
-        assert!(matches!(answer, Response::Cursor(at) if at.applied >= proof.run.end()));
+        assert!(matches!(answer, Response::Delivered(it) if it.cursor.applied >= proof.run.end()));
     }
     has_received(&venue, 300).await;
     let logged = venue.records().await.into_iter().flat_map(|record| record.block.proofs).count();
@@ -147,12 +150,12 @@ async fn a_forgery_among_proofs_that_arrive_together_spoils_none_before_it_and_n
     let mut hostile = honest.clone();
     hostile[30].run.messages[0] = Payload(b"forged".to_vec().into());
     let answers = deliver_at_once(&venue, &hostile).await;
-    assert_eq!(answers[29], Response::Cursor(Cursor { epoch: 0, applied: 30 }));
+    assert_eq!(answers[29], delivered(30, true));
     assert_eq!(answers[30], Response::Refused(ProofFault::WrongRoot.into()));
     assert!(answers[31..].iter().all(|it| *it == Response::Refused(ProofFault::Gap.into())));
 
     let answers = deliver_at_once(&venue, &honest).await;
-    assert!(answers.iter().all(|answer| matches!(answer, Response::Cursor(_))));
+    assert!(answers.iter().all(|answer| matches!(answer, Response::Delivered(_))));
     has_received(&venue, 40).await;
 }
 

@@ -4,7 +4,7 @@ use client::AccountChange;
 use serde_json::json;
 use wire::Key;
 
-use super::{Labels, READ_WAIT, Signer, show};
+use super::{Labels, READ_WAIT, Signer, show, stuck};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::until_stopped;
@@ -58,9 +58,10 @@ impl Collateral {
     pub async fn run(self, output: Output) -> Outcome {
         let key = self.signer.key.account_or_own(self.account)?;
         let client = self.signer.target.connect()?;
-        let (labels, all) =
-            tokio::join!(Labels::read(&client), client::whereabouts(&client, key, READ_WAIT));
-        output.show(&all, show::whereabouts(&all, &labels))?;
+        let all = client::whereabouts(&client, key, READ_WAIT);
+        let (labels, all, lanes) = tokio::join!(Labels::read(&client), all, stuck::survey(&client));
+        output
+            .show(&all, show::whereabouts(&all, &labels) + &stuck::advice(&client, &all, &lanes))?;
         match all.ledgers.iter().find_map(|reading| reading.error.as_ref()) {
             Some(error) => Err(Failure::new("unreachable", format!("this is incomplete: {error}"))),
             None => Ok(()),

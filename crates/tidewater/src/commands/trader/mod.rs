@@ -10,6 +10,7 @@ mod names;
 pub mod orders;
 mod preview;
 mod show;
+mod stuck;
 
 use std::path::PathBuf;
 use std::time::Duration;

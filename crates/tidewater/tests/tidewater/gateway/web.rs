@@ -35,6 +35,13 @@ pub fn through_gateway(rig: &Rig) -> Client {
     Client::with_options(host::Host::real(), rig.site().deployment().clone(), options)
 }
 
+/// The metric that is called `name` after `tidewater_`, labels included, if `address` has it.
+pub async fn scrape(address: &str, name: &str) -> Option<f64> {
+    let (_, text) = Web::open(address).await.send("GET", "/metrics", "").await;
+    let name = format!("tidewater_{name} ");
+    str::from_utf8(&text).unwrap().lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
+}
+
 async fn connect(address: &str) -> TcpStream {
     let stream = TcpStream::connect(address).await.unwrap();
     stream.set_nodelay(true).unwrap();
@@ -91,21 +98,20 @@ impl Web {
     }
 
     pub async fn metric(&self, name: &str) -> f64 {
-        let (_, text) = Self::open(&self.address).await.send("GET", "/metrics", "").await;
-        let name = format!("tidewater_gateway_{name} ");
-        let mut lines = str::from_utf8(&text).unwrap().lines();
-        lines.find_map(|line| line.strip_prefix(&name)?.parse().ok()).expect(&name)
+        scrape(&self.address, &format!("gateway_{name}")).await.expect(name)
     }
 
     /// A new WebSocket that has sent `request`.
     pub async fn socket(&self, request: Value) -> Socket {
-        let (url, stream) =
-            (format!("ws://{}/v1/feeds", self.address), connect(&self.address).await);
-        let config = WebSocketConfig::default().read_buffer_size(4_096);
-        let mut socket =
-            Socket(client_async_with_config(url, stream, Some(config)).await.unwrap().0);
+        let mut socket = self.socket_at("/v1/feeds").await;
         socket.send(request).await;
         socket
+    }
+
+    pub async fn socket_at(&self, route: &str) -> Socket {
+        let (url, stream) = (format!("ws://{}{route}", self.address), connect(&self.address).await);
+        let config = WebSocketConfig::default().read_buffer_size(4_096);
+        Socket(client_async_with_config(url, stream, Some(config)).await.unwrap().0)
     }
 }
 

@@ -1,5 +1,8 @@
 //! What a replica counts and times. `docs/monitoring.md` describes each metric.
 
+mod relays;
+mod takings;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -7,6 +10,9 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use strum::{IntoStaticStr, VariantArray};
 use wire::Refusal;
+
+use relays::Relays;
+pub use takings::{Taken, Takings};
 
 /// A step on the way of a command or a proof through a replica.
 #[derive(Clone, Copy, IntoStaticStr, VariantArray)]
@@ -54,6 +60,8 @@ pub struct Metrics {
     pub feeds: Gauge,
     pub waiting_bytes: Gauge,
     pub missing_keys: Gauge,
+    pub relays: Relays,
+    pub takings: Takings,
     pub registry: Registry,
 }
 
@@ -89,6 +97,8 @@ impl Metrics {
             feeds: metric(add, "feeds", "Open feeds"),
             waiting_bytes: metric(add, "waiting_bytes", "Commands waiting for their check"),
             missing_keys: metric(add, "missing_keys", "Link keys needed and not held"),
+            relays: Relays::default(),
+            takings: Takings::default(),
             registry,
         }
     }

@@ -1,0 +1,58 @@
+//! Auditing one ledger from its own records. Its peers' messages are taken as given, once the
+//! certificates that brought them have been checked under the keys that its records lead to.
+
+use wire::*;
+
+use super::{Auditor, Followed};
+
+/// A ledger that is not followed counts as exported after every block that it will ever have.
+const NEVER: u64 = u64::MAX;
+
+impl Followed {
+    pub(super) fn is_watched(&self) -> bool {
+        self.executed != NEVER
+    }
+}
+
+impl Auditor {
+    /// An auditor that needs nothing of any ledger but `own`.
+    pub fn of_one(deployment: &Deployment, own: LedgerId) -> Self {
+        let mut auditor = Self::new(deployment);
+        for other in auditor.ledgers.iter_mut().filter(|it| it.chain.ledger() != own) {
+            other.chain.restart(BlockInfo { number: NEVER, ..BlockInfo::default() });
+            other.executed = NEVER;
+        }
+        auditor
+    }
+
+    /// The one ledger that it follows, unless it follows all.
+    pub fn only(&self) -> Option<LedgerId> {
+        let watched = self.ledgers.iter().find(|it| it.is_watched())?.chain.ledger();
+        self.ledgers.iter().any(|it| !it.is_watched()).then_some(watched)
+    }
+
+    /// Learns what the missing records would have told: a peer's keys, and what it has applied.
+    pub(super) fn follow_unwatched(&mut self, record: &Record) {
+        for event in &record.effects.events {
+            let Event::Operated { operation } = event else { continue };
+            match &**operation {
+                Operation::RepairLink { repair } => self.learn_keys(repair.peer, repair.peer_keys),
+                Operation::RewindLink { rewind } => self.learn_keys(rewind.peer, rewind.peer_keys),
+                _ => {}
+            }
+        }
+        for Proof { certificate, .. } in &record.block.proofs {
+            let checkpoint = &certificate.checkpoint;
+            let Some(peer) = self.ledgers.get_mut(checkpoint.source.index()) else { continue };
+            peer.signers.check_certificate(certificate, &mut self.findings);
+            checkpoint.next_keys.inspect(|keys| peer.signers.learn(*keys));
+            self.money.iter_mut().for_each(|money| money.lanes.acknowledge(checkpoint));
+        }
+    }
+
+    pub(super) fn learn_keys(&mut self, peer: LedgerId, keys: KeySet) {
+        if let Some(peer) = self.ledgers.get_mut(peer.index()).filter(|it| !it.is_watched()) {
+            peer.signers.learn(keys);
+        }
+    }
+}
