@@ -161,6 +161,7 @@ impl Venue {
             open_interest: it.open_interest,
             funding_rate: it.funding.rate(),
             status: it.status,
+            fund_risk: it.fund_risk,
             doubt: it.feed.doubt(),
         };
         let asset = |it: &AssetState| ListedAsset {
@@ -174,6 +175,7 @@ impl Venue {
             assets: self.listings.assets.iter().map(asset).collect(),
             terms: self.terms.clone(),
             fund_total_cap: self.fund.total_cap,
+            next_settlement: self.next_settlement(),
         }
     }
 

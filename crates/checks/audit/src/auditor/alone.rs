@@ -12,15 +12,21 @@ impl Followed {
     pub(super) fn is_watched(&self) -> bool {
         self.executed != NEVER
     }
+
+    pub(super) fn unwatch(&mut self) {
+        self.chain.restart(BlockInfo { number: NEVER, ..BlockInfo::default() });
+        self.executed = NEVER;
+    }
 }
 
 impl Auditor {
     /// An auditor that needs nothing of any ledger but `own`.
     pub fn of_one(deployment: &Deployment, own: LedgerId) -> Self {
         let mut auditor = Self::new(deployment);
-        for other in auditor.ledgers.iter_mut().filter(|it| it.chain.ledger() != own) {
-            other.chain.restart(BlockInfo { number: NEVER, ..BlockInfo::default() });
-            other.executed = NEVER;
+        let others = auditor.ledgers.iter_mut().filter(|it| it.chain.ledger() != own);
+        others.for_each(Followed::unwatch);
+        if let Ok(keys) = deployment.first_keys(LedgerId::VENUE, own) {
+            auditor.learn_keys(LedgerId::VENUE, keys);
         }
         auditor
     }

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
-use super::{ANY_ECHO, Auditor, Followed};
+use super::{ANY_ECHO, Auditor, Followed, Membership};
 use crate::bounds::Knowledge;
 use crate::chain::Chain;
 use crate::commands::Commands;
@@ -28,6 +28,7 @@ impl Model {
                 chain,
                 commands,
                 signers,
+                membership: Membership::Linked,
                 knowledge,
                 echo,
                 queue,
@@ -51,7 +52,16 @@ impl Auditor {
         Some((&self.ledgers, money))
     }
 
-    pub(crate) fn resume(deployment: &Deployment, Model(mut ledgers, money): Model) -> Self {
+    /// `deployment` may list ledgers that were added since the model was saved.
+    pub(crate) fn resume(deployment: &Deployment, Model(mut ledgers, mut money): Model) -> Self {
+        let is_alone = !ledgers.iter().all(Followed::is_watched);
+        for id in deployment.ledger_ids().skip(ledgers.len()) {
+            ledgers.push(Followed::new(deployment, id));
+            if is_alone {
+                ledgers[id.index()].unwatch();
+            }
+            money.add(deployment, id);
+        }
         let waiting = ledgers.iter_mut().flat_map(|ledger| &mut ledger.queue);
         waiting.for_each(|(_, seen)| *seen = Moment::default());
         Self { ledgers, money: Some(money), ..Self::new(deployment) }
@@ -94,10 +104,10 @@ impl Auditor {
     fn import_overview(&mut self, id: LedgerId, at: BlockInfo, overview: &LedgerView) {
         self.ledgers[id.index()].signers.import(overview);
         overview.links.iter().for_each(|link| self.learn_keys(link.peer, link.peer_keys));
-        for link in overview.links.iter().filter(|_| id == LedgerId::VENUE) {
-            if let Some(peer) = self.ledgers.get_mut(link.peer.index()) {
-                peer.knowledge = Knowledge::import(link, at);
-            }
+        for peer in self.ledgers[1..].iter_mut().filter(|_| id == LedgerId::VENUE) {
+            let link = overview.links.iter().find(|link| link.peer == peer.chain.ledger());
+            peer.membership = Membership::of(link);
+            peer.knowledge = link.map(|link| Knowledge::import(link, at)).unwrap_or_default();
         }
         for restore in &overview.restores {
             let place = self.findings.place(id, restore.kept);
