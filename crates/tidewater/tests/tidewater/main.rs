@@ -1,5 +1,6 @@
 //! The binary, tested on real processes, sockets and disks. Start from `harness`.
 
+mod architecture;
 mod audits;
 mod bad_input;
 mod cli;
