@@ -3,6 +3,9 @@
 //! They wait for their signature check, and then for a block, and [`Senders`] take turns at both.
 //! The space is bounded, and the busiest senders are refused first. Cancels have space of their own,
 //! so no flood of orders can shut one out. Reporters and operators have queues of their own.
+//!
+//! Signatures are checked on a pool of threads. But while commands are few, they wait until their
+//! block is due, and are then checked as one batch on the leader's own task, which wakes nobody.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,11 +31,17 @@ use crate::node::Node;
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;
-/// While one batch is being checked, another starts only if this much waits: 32 single orders.
+/// Another batch starts only if this much waits for each that is running: 32 single orders. So the
+/// more processors the checks take, the larger and cheaper their batches are.
 const BATCH_BYTES_MIN: usize = 7 << 10;
+/// About 20 commands, which take less than a commit to check.
+const IN_PLACE_BYTES_MAX: usize = 4 << 10;
+/// After a larger batch, or a bad command, everything goes to the pool for this many microseconds.
+const POOL_TIME: u64 = 100_000;
 /// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
 const BATCH_STEPS_MAX: usize = 256;
 const BATCHES_MAX: usize = 12;
+const BATCH_BYTES_MAX: usize = BATCH_STEPS_MAX * COMMAND_BYTES_PER_STEP;
 /// A long command counts a step for each this many bytes, which bounds a block's size. A single
 /// order is just under it.
 const COMMAND_BYTES_PER_STEP: usize = 256;
@@ -61,6 +70,10 @@ struct Pipeline {
     batches: FuturesOrdered<Pending<Vec<Result<Verified, Refusal>>>>,
     checking: VecDeque<Checking>,
     ready: Senders<Ready>,
+    /// Until then, nothing is checked in place.
+    pool_until: u64,
+    /// Whether `unchecked` has commands that wait to be checked in place.
+    has_deferred: bool,
 }
 
 struct Checking {
@@ -116,6 +129,11 @@ impl Intake {
         self.node.metrics.waiting_bytes.set(waiting as i64);
     }
 
+    /// Checks the commands that waited for their block to be due, and says whether there were any.
+    pub fn check_deferred(&mut self) -> bool {
+        self.privileged.check_deferred(&self.node) | self.traders.check_deferred(&self.node)
+    }
+
     /// Completes when some check has finished. Cancel-safe.
     pub async fn checked(&mut self) {
         std::future::poll_fn(|context| {
@@ -127,11 +145,11 @@ impl Intake {
     }
 
     pub fn has_privileged(&self) -> bool {
-        self.privileged.ready.bytes() > 0
+        self.privileged.has_commands()
     }
 
     pub fn has_traders(&self) -> bool {
-        self.traders.ready.bytes() > 0
+        self.traders.has_commands()
     }
 
     /// The next command of `class`.
@@ -176,7 +194,13 @@ impl Pipeline {
             batches: FuturesOrdered::new(),
             checking: VecDeque::new(),
             ready: Senders::default(),
+            pool_until: 0,
+            has_deferred: false,
         }
+    }
+
+    fn has_commands(&self) -> bool {
+        self.has_deferred || self.ready.bytes() > 0
     }
 
     fn admit(&mut self, ticket: Ticket, call: Submission) {
@@ -200,15 +224,36 @@ impl Pipeline {
         for connection in self.paused.extract_if(.., |it| !it.junk.is_spent()) {
             self.unchecked.resume(connection.id);
         }
-        while self.unchecked.has_turns()
-            && (self.batches.is_empty() || self.unchecked.bytes() >= BATCH_BYTES_MIN)
+        let now = node.now();
+        if self.unchecked.bytes() > IN_PLACE_BYTES_MAX {
+            self.pool_until = now + POOL_TIME;
+        }
+        self.has_deferred =
+            now >= self.pool_until && self.batches.is_empty() && self.unchecked.has_turns();
+        while !self.has_deferred
+            && self.unchecked.has_turns()
+            && self.unchecked.bytes() >= BATCH_BYTES_MAX.min(self.batches.len() * BATCH_BYTES_MIN)
             && self.batches.len() < self.batches_max
         {
-            self.check_batch(node);
+            let Some(commands) = self.next_batch(node) else { continue };
+            // On a machine that is short of processors, new orders wait for the work already taken on.
+            let has_orders =
+                commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
+            let priority = if has_orders { Priority::Low } else { Priority::Normal };
+            self.batches.push_back(node.host.compute_at(priority, || check_all(commands)));
         }
     }
 
-    fn check_batch(&mut self, node: &Node) {
+    fn check_deferred(&mut self, node: &Node) -> bool {
+        let had_deferred = std::mem::take(&mut self.has_deferred);
+        if had_deferred && let Some(commands) = self.next_batch(node) {
+            self.judge(check_all(commands), node);
+        }
+        had_deferred
+    }
+
+    /// Moves commands from `unchecked` to `checking`.
+    fn next_batch(&mut self, node: &Node) -> Option<Vec<Signed>> {
         let began = node.now();
         let (mut commands, mut oldest, mut steps) = (vec![], began, [0, 0]);
         while steps[0] + steps[1] < BATCH_STEPS_MAX {
@@ -223,31 +268,35 @@ impl Pipeline {
             commands.push(call.signed);
         }
         if commands.is_empty() {
-            return;
+            return None;
         }
         node.metrics.time(Stage::Queue, oldest, began);
-        // On a machine that is short of processors, new orders wait for the work already taken on.
-        let has_orders =
-            commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
-        let priority = if has_orders { Priority::Low } else { Priority::Normal };
-        self.batches.push_back(node.host.compute_at(priority, || check_all(commands)));
+        Some(commands)
     }
 
     /// Takes the verdicts of the batches that have finished, and says whether there were any.
     fn collect(&mut self, node: &Node, context: &mut Context<'_>) -> bool {
         let before = self.batches.len();
         while let Poll::Ready(Some(verdicts)) = self.batches.poll_next_unpin(context) {
-            let checked_at = node.now();
-            node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
-            for verdict in verdicts {
-                let Checking { ticket, reply, .. } = self.checking.pop_front().expect("one each");
-                match verdict {
-                    Ok(command) => self.ready.push(ticket, Ready { command, reply, checked_at }),
-                    Err(refusal) => self.refuse(reply, refusal),
+            self.judge(verdicts, node);
+        }
+        self.batches.len() < before
+    }
+
+    /// Takes the verdicts of the oldest batch.
+    fn judge(&mut self, verdicts: Vec<Result<Verified, Refusal>>, node: &Node) {
+        let checked_at = node.now();
+        node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
+        for verdict in verdicts {
+            let Checking { ticket, reply, .. } = self.checking.pop_front().expect("one each");
+            match verdict {
+                Ok(command) => self.ready.push(ticket, Ready { command, reply, checked_at }),
+                Err(refusal) => {
+                    self.pool_until = checked_at + POOL_TIME;
+                    self.refuse(reply, refusal);
                 }
             }
         }
-        self.batches.len() < before
     }
 
     fn refuse(&mut self, reply: Reply, refusal: Refusal) {

@@ -1,4 +1,5 @@
-//! Checks relays' proofs on the shared pool, so that forgeries cannot hold up the leader's task.
+//! Checks relays' proofs. A short one is checked in place, which spares a lock two wake-ups, but only
+//! for a small share of the time. The rest go to the pool, so forgeries cannot hold up the leader's task.
 //!
 //! A link has one proof checked at a time. So when several relays bring the same one, only the first
 //! copy costs a check. A connection has one call at a time, so connections take turns.
@@ -6,9 +7,9 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use futures::StreamExt;
-use futures::future::BoxFuture;
+use futures::future::{self, BoxFuture};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use link::CheckedProof;
 use wire::{LedgerId, Refusal};
 
@@ -18,11 +19,17 @@ use crate::execute::Head;
 use crate::metrics::Stage;
 use crate::node::Node;
 
+/// Hashing this many messages takes less time than checking a certificate.
+const IN_PLACE_MESSAGES_MAX: usize = 64;
+/// Checks in place take at most one part in this many of the task's time.
+const IN_PLACE_ONE_IN: u64 = 8;
+
 #[derive(Default)]
 pub struct ProofChecks {
     /// For each link that has a check running: that call, and then those that wait.
     calls: BTreeMap<LedgerId, VecDeque<RelayCall>>,
     running: FuturesUnordered<BoxFuture<'static, Checked>>,
+    next_in_place_at: u64,
 }
 
 pub struct Checked {
@@ -70,9 +77,17 @@ impl ProofChecks {
         let Entry::Occupied(mut calls) = self.calls.entry(source) else { return };
         while let Some(mut call) = calls.get_mut().pop_front() {
             let proof = *call.proof.take().expect("only calls with proofs wait");
+            let is_short = proof.run.messages.len() <= IN_PLACE_MESSAGES_MAX;
             match inboxes.check_for(head, proof) {
                 Ok(Some(check)) => {
-                    let (began, proof) = (node.now(), node.host.compute(check));
+                    let began = node.now();
+                    let proof = if is_short && began >= self.next_in_place_at {
+                        let proof = check();
+                        self.next_in_place_at = began + (node.now() - began) * IN_PLACE_ONE_IN;
+                        future::ready(proof).left_future()
+                    } else {
+                        node.host.compute(check).right_future()
+                    };
                     self.running
                         .push(Box::pin(async move { Checked { proof: proof.await, began } }));
                     return calls.get_mut().push_front(call);

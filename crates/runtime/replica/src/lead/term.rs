@@ -115,6 +115,9 @@ impl Term {
             let now = self.node.now();
             let due = self.next_cut(now);
             if due.is_some_and(|due| due <= now) {
+                if self.intake.check_deferred() {
+                    continue;
+                }
                 match self.cut(now) {
                     Ok(()) => continue,
                     Err(refusal) => return tracing::info!(%refusal, "no longer leading"),

@@ -9,7 +9,7 @@ use futures::future::{self, Either, Ready};
 use host::{Host, Pending};
 use ledger::CheckedBlock;
 use tokio::sync::watch;
-use wire::{Block, LedgerId, LogEntry, QUORUM, Refusal, ReplicaId, Signed, Verified};
+use wire::{Block, LogEntry, QUORUM, Refusal, ReplicaId, Signed, Verified};
 
 use super::mac_keys::MacKeys;
 use super::verdicts::Verdicts;
@@ -19,7 +19,7 @@ use crate::metrics::Metrics;
 
 /// An entry up to this long has its MACs checked in place, which takes less than waking a thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;
-/// So do this many signatures at a collateral ledger, whose runtime has little else to do while the
+/// So are this many signatures. A replica with such short entries has little else to do while its
 /// log is being synced.
 const INLINE_SIGNATURES_MAX: usize = 16;
 /// A batch of this size costs little more for each signature than a larger one.
@@ -32,7 +32,6 @@ type Verdict = Result<Verified, Refusal>;
 pub struct Checker {
     host: Host,
     replica: ReplicaId,
-    inline_signatures_max: usize,
     head: watch::Receiver<Option<Head>>,
     metrics: Arc<Metrics>,
     pub keys: MacKeys,
@@ -88,11 +87,9 @@ impl Checker {
         head: watch::Receiver<Option<Head>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let at_venue = config.ledger == LedgerId::VENUE;
         Self {
             host: host.clone(),
             replica: config.replica,
-            inline_signatures_max: if at_venue { 0 } else { INLINE_SIGNATURES_MAX },
             head,
             keys: MacKeys::new(host, config.identity.clone(), metrics.key_exchanges.clone()),
             verdicts: Verdicts::new(host, config),
@@ -111,7 +108,7 @@ impl Checker {
             return self.on_pool(|checker| checker.check(checker.sift(bytes, false)));
         }
         let sifted = self.sift(bytes, false);
-        if sifted.unproven.len() + QUORUM * sifted.block.proofs.len() > self.inline_signatures_max {
+        if sifted.unproven.len() + QUORUM * sifted.block.proofs.len() > INLINE_SIGNATURES_MAX {
             return self.on_pool(|checker| checker.check(sifted));
         }
         self.in_place(self.check(sifted))
