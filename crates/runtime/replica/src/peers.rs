@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use consensus::Seat;
-use wire::{Hash, LedgerId, Signature, Stamp};
+use wire::{Checkpoint, Hash, LedgerId, ReplicaId, Signature, Stamp};
 
 use crate::fingerprint::Fingerprint;
 use crate::node::Node;
@@ -27,6 +27,8 @@ pub enum Note {
     },
     /// To the leader: the microseconds that the sender's newest block waited for execution.
     Waited(u64),
+    /// From the leader: the signatures that made one checkpoint final.
+    Certified(Vec<(ReplicaId, Signing)>),
 }
 
 /// One replica's signature on a checkpoint.
@@ -37,6 +39,13 @@ pub struct Signing {
     /// The checkpoint's block and hash.
     pub name: (u64, Hash),
     pub signature: Signature,
+}
+
+impl Signing {
+    pub fn new(checkpoint: &Checkpoint, name: (u64, Hash), signature: Signature) -> Self {
+        let (destination, hands_over) = (checkpoint.destination, checkpoint.next_keys.is_some());
+        Self { destination, hands_over, name, signature }
+    }
 }
 
 impl Note {

@@ -49,8 +49,10 @@ impl Routes {
         while let Some(consensus::Note { from, bytes }) = notes.recv().await {
             match wire::decode(&bytes) {
                 Ok(Note::Signed(signings)) => {
-                    _ = self.sign.send(sign::News::Signed(ReplicaId(from), signings));
+                    let signings = signings.into_iter().map(|it| (ReplicaId(from), it));
+                    _ = self.sign.send(sign::News::Signed(signings.collect()));
                 }
+                Ok(Note::Certified(signings)) => _ = self.sign.send(sign::News::Signed(signings)),
                 Ok(Note::Gathering) => _ = self.sign.send(sign::News::Gathering(ReplicaId(from))),
                 Ok(Note::Fingerprint(theirs)) => {
                     _ = self.sign.send(sign::News::PeerFingerprint(ReplicaId(from), theirs));

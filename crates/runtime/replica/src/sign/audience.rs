@@ -1,15 +1,15 @@
 //! Who is sent this replica's signatures. Times are boot-time microseconds.
 //!
 //! Only a replica that serves proofs needs every certificate. That is the leader, where relays read
-//! by default, and any follower that says that it has readers. Once a `pace` a link's signatures go
-//! to everyone, so that any replica has a recent certificate for a new reader.
+//! by default, and any follower that says that it has readers. Once a `pace` the leader passes a link's
+//! certificate on to everyone, so that any replica has a recent certificate for a new reader.
 
 use wire::{Checkpoint, KEYS, ReplicaId, Span};
 
 /// A follower asks once a `pace`, and is served for this many, so that a late note leaves no gap.
 const PACES_SERVED: u64 = 3;
 
-/// A checkpoint's signatures go to everyone when this differs from that of the one before.
+/// The leader passes a certificate on when this differs from that of the one before.
 pub type Round = (u64, u64, Option<u64>, bool);
 
 pub fn round_of(checkpoint: &Checkpoint, pace: Span) -> Round {

@@ -29,7 +29,7 @@ pub enum News {
     Fingerprint(Fingerprint),
     /// The state has been replaced.
     Restored,
-    Signed(ReplicaId, Vec<Signing>),
+    Signed(Vec<(ReplicaId, Signing)>),
     PeerFingerprint(ReplicaId, Fingerprint),
     /// This peer has readers of proofs.
     Gathering(ReplicaId),
@@ -64,8 +64,8 @@ impl Signer {
     async fn learn(&mut self, news: News) {
         match news {
             News::Block(block) => self.notary.sign(&block).await,
-            News::Signed(from, signings) => {
-                signings.into_iter().for_each(|signing| self.notary.count(from, signing));
+            News::Signed(signings) => {
+                signings.into_iter().for_each(|(from, signing)| self.notary.count(from, signing));
             }
             News::Gathering(peer) => self.notary.audience.add(peer, self.node.now()),
             News::PeerFingerprint(from, theirs) => self.compare(from, theirs),

@@ -53,7 +53,7 @@ type Made = (Arc<[Link]>, u64);
 #[derive(Default)]
 struct Gathering {
     tally: Tally<Made>,
-    /// That of the last checkpoint.
+    /// That of the last certificate.
     round: Option<Round>,
     newest: watch::Sender<Option<Arc<Final>>>,
 }
@@ -95,8 +95,6 @@ impl Notary {
         for unsigned in &block.checkpoints {
             let (checkpoint, name) = (&unsigned.checkpoint, name_of(&unsigned.checkpoint));
             let Some(link) = self.links.get_mut(&checkpoint.destination) else { continue };
-            let round = round_of(checkpoint, self.node.protocol().pace);
-            for_all |= link.round.replace(round) != Some(round);
             let made = (head.links.clone(), head.executed_at);
             match link.tally.made(name, checkpoint.clone(), made) {
                 Some(certified) => link.publish(&self.node, certified),
@@ -163,13 +161,18 @@ impl Notary {
     async fn signing(&mut self, unsigned: &Unsigned, name: Name) -> Option<Signing> {
         let (checkpoint, own) = (&unsigned.checkpoint, self.node.config.replica);
         let key = self.keys.find(&self.node, unsigned.keys.0[own.index()]).await?;
-        Some(Signing {
-            destination: checkpoint.destination,
-            hands_over: checkpoint.next_keys.is_some(),
-            name,
-            signature: link::attest(checkpoint, own, key).signature,
-        })
+        Some(Signing::new(checkpoint, name, link::attest(checkpoint, own, key).signature))
     }
+}
+
+fn signings_of(
+    Certificate { checkpoint, attestations }: &Certificate,
+) -> Vec<(ReplicaId, Signing)> {
+    let name = name_of(checkpoint);
+    attestations
+        .iter()
+        .map(|it| (it.replica, Signing::new(checkpoint, name, it.signature)))
+        .collect()
 }
 
 impl Gathering {
@@ -177,6 +180,10 @@ impl Gathering {
         node.metrics.time(Stage::Signing, executed_at, node.now());
         node.metrics.certificates.inc();
         self.tally.close(certificate.checkpoint.block);
+        let round = round_of(&certificate.checkpoint, node.protocol().pace);
+        if self.round.replace(round) != Some(round) && node.leader() == Some(node.config.replica) {
+            Note::Certified(signings_of(&certificate)).broadcast(node);
+        }
         self.newest.send_replace(Some(Arc::new(Final { certificate, links })));
     }
 }
