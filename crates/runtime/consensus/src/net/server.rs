@@ -9,6 +9,7 @@ use futures::{FutureExt, StreamExt};
 use host::frame::{self, FrameReader, FrameWriter};
 use host::tls::PublicKey;
 use host::{Listener, Stream};
+use tokio::io::BufReader;
 use tokio::task::{JoinSet, coop};
 use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 
@@ -21,6 +22,8 @@ use crate::service::{Caller, Service};
 /// and say nothing cannot keep a peer out.
 const HANDSHAKES_MAX: usize = 64;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+/// TLS asks for 4 KiB at a time, which would take a dozen system calls for an ordinary block.
+const READ_BYTES: usize = 128 << 10;
 
 struct Connection {
     caller: Caller,
@@ -60,6 +63,7 @@ pub(crate) async fn serve(listener: &mut dyn Listener, service: &Arc<Service>) {
 
 async fn admit(stream: Stream, service: Arc<Service>) -> io::Result<Connection> {
     let (host, roster) = (&service.node.host, &service.node.roster);
+    let stream = Box::new(BufReader::with_capacity(READ_BYTES, stream));
     let (stream, key) = host.tls.accept(stream, roster.identity()).await?;
     let key = key.ok_or(io::ErrorKind::PermissionDenied)?;
     let (mut reader, mut writer) = frame::split(stream, FRAME_BYTES_MAX);

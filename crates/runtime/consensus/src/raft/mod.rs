@@ -56,6 +56,8 @@ pub(crate) fn settings(tuning: &Tuning) -> Arc<openraft::Config> {
     let lease_ms = silence_ms * LEASE_SILENCES;
     let config = openraft::Config {
         heartbeat_interval: heartbeat_ms,
+        // A follower that has just answered an append needs no heartbeat.
+        heartbeat_min_interval: Some(heartbeat_ms),
         // A range of one value, so that `openraft` draws no randomness that matters.
         election_timeout_min: lease_ms - 1,
         election_timeout_max: lease_ms,
