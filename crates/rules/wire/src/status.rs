@@ -14,6 +14,8 @@ pub struct LedgerView {
     pub protocol: Protocol,
     /// Oldest first.
     pub restores: Vec<Restore>,
+    /// At the venue: the collateral ledgers that joined after the founding, in order.
+    pub added: Vec<AddedLedger>,
 }
 
 /// Both directions between a ledger and one peer, as that ledger sees them.
@@ -37,6 +39,8 @@ pub struct LinkView {
     pub restating: bool,
     /// The epoch of the last repair, or 0. The ends differ while only one half of a repair has run.
     pub lane_epoch: u32,
+    /// At the venue: whether its operators have retired the peer.
+    pub retired: bool,
 }
 
 impl LinkView {
@@ -45,7 +49,13 @@ impl LinkView {
         self.outbound.iter().map(|lane| lane.sent.saturating_sub(lane.acknowledged)).sum()
     }
 
-    /// How long the oldest of them has waited.
+    /// Whether a round trip of the link has ended lately. At the venue, only then does it back new risk.
+    pub fn is_fresh(&self, protocol: &Protocol) -> bool {
+        let is_echoed = || self.lag.is_some_and(|lag| lag <= protocol.stale_after);
+        self.bound.map_or_else(is_echoed, |bound| bound.fresh)
+    }
+
+    /// How long the oldest unacknowledged message has waited.
     pub fn oldest_age(&self) -> Span {
         self.outbound.iter().filter_map(|lane| lane.oldest_age).max().unwrap_or(Span(0))
     }

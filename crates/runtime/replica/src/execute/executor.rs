@@ -118,6 +118,10 @@ impl<R: Rules> Executor<R> {
         metrics.commands.inc_by(block.commands.len() as u64);
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
+        if block.proofs.iter().any(|it| it.proof().certificate.checkpoint.source == LedgerId::VENUE)
+        {
+            metrics.takings.count(&executed.effects.events);
+        }
         self.exports.after_block(previous, &mut state.ledger);
         self.cutter.after_block(previous, position, &mut state.ledger);
         self.copy_rows(executed.took / COPYING_SHARE);
@@ -193,6 +197,7 @@ impl<R: Rules> State<R> {
             gate: *self.ledger.gate(),
             protocol: *self.ledger.protocol(),
             links: self.ledger.links().into(),
+            added: self.ledger.added().clone(),
             privileged: self.privileged.clone(),
             restores: self.ledger.restores().to_vec(),
             has_work: self.ledger.rules().has_work(),
