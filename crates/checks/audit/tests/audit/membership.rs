@@ -65,7 +65,7 @@ fn open_positions(world: &mut World) {
 #[test]
 fn an_added_ledger_backs_margin_and_is_in_the_next_cut() {
     let (mut world, mut recorder) = (before_adding(), Recorder::default());
-    let before = world.venue.ledger.cut(&mut recorder).bytes;
+    let before = world.venue.ledger.cut(&mut recorder);
     assert_eq!(world.operate(VENUE, addition(LedgerId(3))), Err(Refusal::ProposalOutdated));
     assert_eq!(world.operate(FIRST, addition(SECOND)), Err(Refusal::WrongLedger));
     add(&mut world);
@@ -78,8 +78,8 @@ fn an_added_ledger_backs_margin_and_is_in_the_next_cut() {
     assert_eq!(world.collateral[1].ledger.links()[0].outbox().backlog(), 0);
     assert_eq!(account(&world, "ann").claims[0].amount, "16.162393".parse().unwrap());
 
-    let after = world.venue.ledger.cut(&mut recorder).bytes;
-    let (loaded, _) = Ledger::<Versioned>::load_cuts(&[&before, &after]).unwrap();
+    let after = world.venue.ledger.cut(&mut recorder);
+    let (loaded, _) = Ledger::<Versioned>::load_parts(vec![&before[..], &after[..]]).unwrap();
     assert_eq!(saved(&loaded), saved(&world.venue.ledger));
     world.read_all(&["ann", "bob"].map(|name| trader(name).public()));
     assert_eq!(world.tape.audit().violations, []);
