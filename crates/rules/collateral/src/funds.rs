@@ -5,7 +5,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use table::{Listed, Map};
+use table::{Listed, Unordered};
 use wire::{
     Amount, Asset, AssetId, Balance, Event, Grant, Key, Lien, Refusal, Supply, TransferKind,
     Version,
@@ -17,7 +17,7 @@ use crate::holders::Holders;
 pub(crate) struct Funds {
     supplies: BTreeMap<AssetId, Supply>,
     /// No balance here is zero.
-    free: Map<(Key, AssetId), Amount>,
+    free: Unordered<(Key, AssetId), Amount>,
     pub holders: Holders,
 }
 
@@ -25,9 +25,12 @@ impl Funds {
     /// Reads format 1, which kept no holders. The caller adds what they have locked.
     pub fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
         let supplies = BTreeMap::deserialize_reader(reader)?;
-        let mut funds =
-            Self { supplies, free: Map::deserialize_reader(reader)?, holders: Holders::default() };
-        for (&(owner, asset), &free) in funds.free.iter() {
+        let mut funds = Self {
+            supplies,
+            free: Unordered::deserialize_reader(reader)?,
+            holders: Holders::default(),
+        };
+        for &((owner, asset), free) in funds.free.sorted() {
             funds.holders.add(owner, asset, free);
         }
         Ok(funds)
@@ -52,8 +55,9 @@ impl Funds {
         self.supplies.get(&asset).ok_or(Refusal::UnknownAsset { asset })
     }
 
+    /// In any order.
     pub fn owners(&self) -> impl Iterator<Item = Key> {
-        self.free.keys().map(|(owner, _)| *owner)
+        self.free.unordered().map(|((owner, _), _)| *owner)
     }
 
     pub fn supplies(&self) -> impl Iterator<Item = &Supply> {
@@ -61,8 +65,8 @@ impl Funds {
     }
 
     pub fn balances_of(&self, owner: &Key) -> impl Iterator<Item = Balance> {
-        let owned = self.free.range((*owner, AssetId(0))..=(*owner, AssetId(u16::MAX)));
-        owned.map(|(&(_, asset), &free)| Balance { asset, free })
+        let balance = |&asset| Some(Balance { asset, free: *self.free.get(&(*owner, asset))? });
+        self.supplies.keys().filter_map(balance)
     }
 
     pub fn mint(

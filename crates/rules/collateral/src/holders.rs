@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Listed, Map};
+use table::{Listed, Unordered};
 use wire::{Amount, AssetId, Key, MINIMUM_BALANCE_USUAL, Refusal, Span, Stamp};
 
 /// Transfers leave at most this many owners with less than an asset's minimum balance.
@@ -19,7 +19,7 @@ const HOUR: Span = Span::hours(1);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Holders {
-    holders: Map<(Key, AssetId), Holder>,
+    holders: Unordered<(Key, AssetId), Holder>,
     minimums: BTreeMap<AssetId, Amount>,
     /// How many holders of each asset are small. No count here is zero.
     small: BTreeMap<AssetId, u64>,

@@ -120,8 +120,8 @@ impl Rules for Collateral {
     }
 
     fn tables(&mut self) -> Vec<Listed<'_>> {
-        let others = [self.liens.listed(), self.totals.by_owner.listed(), self.keepers.listed()];
-        self.funds.tables().into_iter().chain(others).collect()
+        let others = [self.totals.by_owner.listed(), self.keepers.listed()];
+        self.funds.tables().into_iter().chain(self.liens.tables()).chain(others).collect()
     }
 
     fn reindex(&mut self) -> io::Result<()> {

@@ -4,21 +4,20 @@ use std::io;
 use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use ledger::Reading;
-use table::{Listed, Map};
+use table::{Listed, Map, Unordered};
 use wire::{Amount, Height, Key, LIENS_PER_PAGE, LedgerId, Lien, LienId, LienScan, Stamp, View};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Liens {
     last_serial: u64,
     by_serial: Map<u64, Lien>,
+    /// Each owner's serials, in order. No list is empty.
     #[borsh(skip)]
-    by_owner: OrdSet<(Key, u64)>,
+    by_owner: Unordered<Key, Vec<u64>>,
     #[borsh(skip)]
     by_expiry: OrdSet<(Height, u64)>,
-    #[borsh(skip)]
-    counts: OrdMap<Key, usize>,
 }
 
 impl Liens {
@@ -54,8 +53,11 @@ impl Liens {
     }
 
     pub fn owned_by(&self, owner: &Key) -> impl Iterator<Item = Lien> {
-        let owned = self.by_owner.range((*owner, 0)..=(*owner, u64::MAX));
-        owned.filter_map(|(_, serial)| self.by_serial.get(serial).copied())
+        self.serials_of(owner).iter().filter_map(|serial| self.by_serial.get(serial).copied())
+    }
+
+    fn serials_of(&self, owner: &Key) -> &[u64] {
+        self.by_owner.get(owner).map_or(&[], Vec::as_slice)
     }
 
     pub fn page(&self, from: u64) -> LienScan {
@@ -68,12 +70,9 @@ impl Liens {
         owner: Key,
         view: impl FnOnce(Vec<Lien>) -> View + Send + 'static,
     ) -> Reading<Self> {
-        let (by_owner, index) = (self.by_owner.clone(), self.by_serial.index().clone());
-        let next = move |last: Option<&Option<(u64, Lien)>>| {
-            let from = last.and_then(Option::as_ref).map_or(0, |(serial, _)| serial + 1);
-            let (_, serial) = by_owner.range((owner, from)..=(owner, u64::MAX)).next()?;
-            index.row_of(serial)
-        };
+        let mut serials = self.serials_of(&owner).to_vec().into_iter();
+        let index = self.by_serial.index().clone();
+        let next = move |_: Option<&_>| index.row_of(&serials.next()?);
         Reading::rows(self, |it| it.by_serial.table(), next, |it| view(liens_in(it).collect()))
     }
 
@@ -84,29 +83,29 @@ impl Liens {
         Reading::rows(self, |it| it.by_serial.table(), move |_| rows.next(), view)
     }
 
-    pub fn listed(&mut self) -> Listed<'_> {
-        self.by_serial.listed()
+    pub fn tables(&mut self) -> [Listed<'_>; 2] {
+        [self.by_serial.listed(), self.by_owner.listed_as_index()]
     }
 
     pub fn reindex(&mut self) -> io::Result<()> {
         self.by_serial.reindex()?;
-        let mut owned = Vec::from_iter(self.iter().map(|it| (it.owner, it.id.serial)));
-        let mut dates = Vec::from_iter(self.iter().map(|it| (it.expiry, it.id.serial)));
-        owned.sort_unstable();
+        let (mut by_owner, mut dates) = (Unordered::<_, Vec<_>>::default(), vec![]);
+        for lien in self.iter() {
+            by_owner.get_or_default(lien.owner).push(lien.id.serial);
+            dates.push((lien.expiry, lien.id.serial));
+        }
         dates.sort_unstable();
-        let runs = owned.chunk_by(|first, second| first.0 == second.0);
-        self.counts = runs.map(|run| (run[0].0, run.len())).collect();
-        (self.by_owner, self.by_expiry) =
-            (owned.into_iter().collect(), dates.into_iter().collect());
+        (self.by_owner, self.by_expiry) = (by_owner, dates.into_iter().collect());
         Ok(())
     }
 
+    /// In any order.
     pub fn owners(&self) -> impl Iterator<Item = Key> {
-        self.counts.keys().copied()
+        self.by_owner.unordered().map(|(owner, _)| *owner)
     }
 
     pub fn count_owned_by(&self, owner: &Key) -> usize {
-        self.counts.get(owner).copied().unwrap_or(0)
+        self.serials_of(owner).len()
     }
 
     /// A lien that is no longer live at `height`, earliest expiry first.
@@ -126,14 +125,14 @@ impl Liens {
             expiry.map(|height| self.by_expiry.insert((height, serial)));
         }
         if live && old.is_none() {
-            self.by_owner.insert((lien.owner, serial));
-            *self.counts.entry(lien.owner).or_default() += 1;
+            // Serials only rise.
+            self.by_owner.get_or_default(lien.owner).push(serial);
         } else if !live && old.is_some() {
-            self.by_owner.remove(&(lien.owner, serial));
-            match self.count_owned_by(&lien.owner) {
-                1 => self.counts.remove(&lien.owner),
-                count => self.counts.insert(lien.owner, count - 1),
-            };
+            let serials = self.by_owner.get_or_default(lien.owner);
+            serials.remove(serials.binary_search(&serial).expect("its owner lists it"));
+            if serials.is_empty() {
+                self.by_owner.remove(&lien.owner);
+            }
         }
     }
 }

@@ -30,6 +30,7 @@ impl<R: Rules> Copying<R> {
     /// Puts the copy together, which is slow, and is for another thread.
     pub fn assemble(self) -> Ledger<R> {
         let mut ledger = self.without_indexes();
+        ledger.backlog = Default::default();
         ledger.reindex().expect("a live state is sound");
         ledger
     }

@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Batch, Changes, Contents, Digest, Part, RowHashes, hash_of, in_parallel, require};
 use wire::{BlockInfo, Hash};
 
+use crate::backlog::empty_lanes;
 use crate::{Ledger, Rules};
 
 /// How many cuts in a row hold a whole state. More would make each smaller, and loading slower.
@@ -119,9 +120,13 @@ impl Recorder {
 impl<R: Rules> Ledger<R> {
     /// Begins the cut with this `number` in its chain, at the last block.
     pub fn begin_cut(&mut self, number: u64) -> Cutting {
+        self.backlog.follow(&self.links);
         let (changes, contents) = Changes::begin(self.tables(), part_of(number));
-        let shell = table::shell(self, Self::tables);
-        let encode_shell = Box::new(move || wire::encode(&shell));
+        let mut shell = table::shell(self, Self::tables);
+        let encode_shell = Box::new(move || {
+            empty_lanes(&mut shell.links);
+            wire::encode(&shell)
+        });
         Cutting { changes, start: Some(Start { number, block: self.last, contents, encode_shell }) }
     }
 
@@ -164,6 +169,7 @@ impl<R: Rules> Ledger<R> {
         let rows = table::load(ledger.tables(), saved.collect())?;
         let hash = Digest::try_from_reader(cuts.last_mut().expect("there is a newest"))?;
         require(rows.digest(hash_of(&shell)) == hash, "the cuts do not add up to their hash")?;
+        ledger.backlog.refill(&mut ledger.links)?;
         ledger.reindex()?;
         Ok((ledger, Recorder { next, rows, hash, ..Recorder::default() }))
     }

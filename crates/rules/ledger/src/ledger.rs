@@ -13,6 +13,7 @@ use wire::{
     latest_keys,
 };
 
+use crate::backlog::Backlog;
 use crate::checked::CheckedBlock;
 use crate::gate::Gate;
 use crate::reading::Reading;
@@ -44,6 +45,8 @@ pub struct Ledger<R> {
     clock_offset: Span,
     effort: u64,
     pub(crate) links: Vec<Link>,
+    #[borsh(skip)]
+    pub(crate) backlog: Backlog,
     pub(crate) added: Arc<Vec<AddedLedger>>,
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
@@ -89,6 +92,7 @@ impl<R: Rules> Ledger<R> {
             last: BlockInfo::default(),
             clock_offset: Span(0),
             effort: 0,
+            backlog: Backlog::default(),
             links: deployment
                 .founding_peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
@@ -123,7 +127,10 @@ impl<R: Rules> Ledger<R> {
     }
 
     pub(crate) fn tables(&mut self) -> Vec<Listed<'_>> {
-        std::iter::once(self.receipts.listed()).chain(self.rules.tables()).collect()
+        [self.receipts.listed(), self.backlog.listed()]
+            .into_iter()
+            .chain(self.rules.tables())
+            .collect()
     }
 
     pub(crate) fn reindex(&mut self) -> io::Result<()> {
@@ -146,6 +153,7 @@ impl<R: Rules> Ledger<R> {
             last,
             clock_offset: Span(0),
             effort: 0,
+            backlog: Backlog::default(),
             links,
             added: Arc::default(),
             restores: vec![],

@@ -4,6 +4,7 @@
 //! links, deadlines, resends and the operators' quorum. Its [`Rules`] do the rest. A proof's cursor,
 //! its effects and its replies all change in one call, which is why each message acts exactly once.
 
+mod backlog;
 mod checked;
 mod copy;
 mod cut;

@@ -1,6 +1,7 @@
 //! The sender's side of a lane: an append-only Merkle log that forgets what the peer has applied.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,37 +9,67 @@ use wire::{Frontier, Hash, Payload, RUN_MESSAGES_MAX, Run, TreeHead};
 
 use crate::merkle::{Subtree, Tree, leaf_hash, subtrees};
 
+/// A batch is pruned whole, so this many messages at most outlast their acknowledgement.
+const BATCH_MAX: usize = 1_024;
+
 /// The messages that a peer has not acknowledged, and enough hashes to prove any run of them.
+/// It is cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct Lane {
     pruned: Tree,
-    entries: imbl::Vector<Arc<Entry>>,
+    batches: imbl::Vector<Arc<Batch>>,
+    /// The newest batch, which grows until a clone shares it.
+    last: Arc<Batch>,
     whole: Tree,
 }
 
-#[derive(Debug)]
-struct Entry {
-    message: Payload,
-    /// The roots of the perfect subtrees that end with this message, by level.
-    completes: Vec<Hash>,
+#[derive(Debug, Default)]
+struct Batch {
+    start: u64,
+    messages: Vec<Payload>,
+    /// For each message in turn, the roots of the perfect subtrees that end with it, by level.
+    roots: Vec<Hash>,
+}
+
+impl Batch {
+    fn end(&self) -> u64 {
+        self.start + self.messages.len() as u64
+    }
+
+    fn root_of(&self, Subtree { level, end }: Subtree) -> Hash {
+        // A tree of n leaves has 2n - n.count_ones() perfect subtrees.
+        let before = 2 * (end - 1 - self.start) + u64::from(self.start.count_ones());
+        self.roots[(before + u64::from(level) - u64::from((end - 1).count_ones())) as usize]
+    }
 }
 
 impl Lane {
     /// A lane that has pruned `pruned`, and holds `messages` after it.
     pub fn resume(pruned: Tree, messages: impl IntoIterator<Item = Payload>) -> Self {
-        let mut lane = Self { whole: pruned.clone(), pruned, entries: imbl::Vector::new() };
+        let last = Arc::new(Batch { start: pruned.size(), ..Batch::default() });
+        let mut lane = Self { whole: pruned.clone(), pruned, batches: imbl::Vector::new(), last };
         for message in messages {
             lane.push(message);
         }
         lane
     }
 
+    /// The lane as it would be if it had been sent only what it has pruned.
+    pub fn without_messages(&self) -> Self {
+        Self::resume(self.pruned.clone(), [])
+    }
+
     /// Appends `message`, and returns its position.
     pub fn push(&mut self, message: Payload) -> u64 {
         let position = self.size();
-        let mut completes = Vec::with_capacity(position.trailing_ones() as usize + 1);
-        self.whole.graft(0, leaf_hash(&message.0), |root| completes.push(root));
-        self.entries.push_back(Arc::new(Entry { message, completes }));
+        if Arc::get_mut(&mut self.last).is_none_or(|last| last.messages.len() == BATCH_MAX) {
+            let next = Arc::new(Batch { start: position, ..Batch::default() });
+            let sealed = std::mem::replace(&mut self.last, next);
+            self.batches.extend(Some(sealed).filter(|it| !it.messages.is_empty()));
+        }
+        let batch = Arc::get_mut(&mut self.last).expect("nobody shares a new batch");
+        self.whole.graft(0, leaf_hash(&message.0), |root| batch.roots.push(root));
+        batch.messages.push(message);
         position
     }
 
@@ -80,7 +111,9 @@ impl Lane {
         if size > self.pruned()
             && let Some(tree) = self.tree_at(size)
         {
-            self.entries = self.entries.skip((size - self.pruned()) as usize);
+            while self.batches.front().is_some_and(|batch| batch.end() <= size) {
+                self.batches.pop_front();
+            }
             self.pruned = tree;
         }
     }
@@ -96,25 +129,46 @@ impl Lane {
         Run {
             lane,
             start,
-            messages: (start..end).map(|position| self.entry(position).message.clone()).collect(),
+            messages: self.messages_in(start..end).cloned().collect(),
             boundary: subtrees(end, size).map(|subtree| self.root_of(subtree)).collect(),
         }
     }
 
     /// The messages that are not pruned.
     pub fn messages(&self) -> impl Iterator<Item = &Payload> {
-        self.entries.iter().map(|entry| &entry.message)
+        self.messages_in(self.pruned()..self.size())
     }
 
-    fn entry(&self, position: u64) -> &Entry {
-        &self.entries[(position - self.pruned()) as usize]
+    /// The messages at these `positions`, none of which may be pruned.
+    pub fn messages_in(&self, positions: Range<u64>) -> impl Iterator<Item = &Payload> {
+        let mut next = positions.start;
+        let batches = std::iter::from_fn(move || {
+            let batch = (next < positions.end).then(|| self.batch_with(next))?;
+            let from = std::mem::replace(&mut next, batch.end().min(positions.end));
+            Some(&batch.messages[(from - batch.start) as usize..(next - batch.start) as usize])
+        });
+        batches.flatten()
+    }
+
+    /// A hash that differs if any message at these `positions` does. None may be pruned.
+    pub fn digest(&self, positions: Range<u64>) -> Hash {
+        let roots = subtrees(positions.start, positions.end).map(|subtree| self.root_of(subtree).0);
+        Hash::of(&[Vec::from_iter(roots).as_flattened()])
+    }
+
+    fn batch_with(&self, position: u64) -> &Batch {
+        if position >= self.last.start {
+            return &self.last;
+        }
+        let found = self.batches.binary_search_by(|batch| batch.start.cmp(&position));
+        &self.batches[found.unwrap_or_else(|later| later - 1)]
     }
 
     /// A subtree that is still needed but ends among the pruned messages is always one of the
     /// pruned tree's own: the one for the last set bit of its end.
     fn root_of(&self, subtree: Subtree) -> Hash {
         if subtree.end > self.pruned() {
-            self.entry(subtree.end - 1).completes[subtree.level as usize]
+            self.batch_with(subtree.end - 1).root_of(subtree)
         } else {
             self.pruned.frontier().roots[subtree.end.count_ones() as usize - 1]
         }

@@ -87,6 +87,11 @@ impl Link {
         &self.outbox
     }
 
+    /// Only for saving the outbound messages apart from the link, and for putting them back.
+    pub fn lanes_mut(&mut self) -> &mut [Lane] {
+        &mut self.outbox.lanes
+    }
+
     /// A leader clones this at the start of its term, and after a repair, as the `proposed` that
     /// it passes to [`wants`](Self::wants) and [`admit`](Self::admit).
     pub fn inbox(&self) -> &LightClient {

@@ -84,6 +84,10 @@ impl Outbox {
         self.lanes.get(usize::from(lane))
     }
 
+    pub fn lanes(&self) -> &[Lane] {
+        &self.lanes
+    }
+
     /// How many messages the peer is not known to have applied.
     pub fn backlog(&self) -> u64 {
         self.lanes.iter().map(|lane| lane.size() - lane.pruned()).sum()

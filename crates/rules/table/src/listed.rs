@@ -13,7 +13,11 @@ use crate::table::Ticket;
 use crate::{Part, Row, Table};
 
 /// One of a state's tables. A state lists them in the same order each time, and new ones last.
-pub struct Listed<'a>(Kind<'a>);
+pub struct Listed<'a> {
+    kind: Kind<'a>,
+    /// An index that belongs to it.
+    index: Option<&'a mut dyn AnyTable>,
+}
 
 enum Kind<'a> {
     Stored { table: &'a mut dyn StoredTable, is_numbered: bool },
@@ -22,7 +26,7 @@ enum Kind<'a> {
 
 impl<'a> Listed<'a> {
     pub fn stored<T: Row + BorshSerialize + BorshDeserialize>(table: &'a mut Table<T>) -> Self {
-        Self(Kind::Stored { table, is_numbered: true })
+        Self { kind: Kind::Stored { table, is_numbered: true }, index: None }
     }
 
     /// A stored table in which replicas may give the same item different rows.
@@ -30,29 +34,34 @@ impl<'a> Listed<'a> {
     where
         T: Row + BorshSerialize + BorshDeserialize,
     {
-        Self(Kind::Stored { table, is_numbered: false })
+        Self { kind: Kind::Stored { table, is_numbered: false }, index: None }
     }
 
     /// A table that is never saved, since it is rebuilt from the others.
     pub fn index<T: Row>(table: &'a mut Table<T>) -> Self {
-        Self(Kind::Index(table))
+        Self { kind: Kind::Index(table), index: None }
+    }
+
+    pub(crate) fn with(self, index: Self) -> Self {
+        Self { index: index.all().next(), ..self }
     }
 
     pub(crate) fn shape(&self) -> Option<Shape> {
-        let Kind::Stored { ref table, is_numbered } = self.0 else { return None };
+        let Kind::Stored { ref table, is_numbered } = self.kind else { return None };
         Some(Shape { len: table.len(), blank: table.blank(), is_numbered })
     }
 
-    fn any(self) -> &'a mut dyn AnyTable {
-        match self.0 {
+    fn all(self) -> impl Iterator<Item = &'a mut dyn AnyTable> {
+        let own: &mut dyn AnyTable = match self.kind {
             Kind::Stored { table, .. } => table,
             Kind::Index(table) => table,
-        }
+        };
+        std::iter::once(own).chain(self.index)
     }
 }
 
 pub(crate) fn stored_among(tables: Vec<Listed<'_>>) -> Vec<&mut dyn StoredTable> {
-    let stored = tables.into_iter().filter_map(|listed| match listed.0 {
+    let stored = tables.into_iter().filter_map(|listed| match listed.kind {
         Kind::Stored { table, .. } => Some(table),
         Kind::Index(_) => None,
     });
@@ -85,12 +94,13 @@ pub fn trial<S: Clone, T>(
 }
 
 fn take(tables: Vec<Listed>) -> Vec<Box<dyn AnyTable>> {
-    tables.into_iter().map(|listed| listed.any().take()).collect()
+    tables.into_iter().flat_map(Listed::all).map(AnyTable::take).collect()
 }
 
 fn put(tables: Vec<Listed>, taken: Vec<Box<dyn AnyTable>>) {
+    let tables = Vec::from_iter(tables.into_iter().flat_map(Listed::all));
     assert_eq!(tables.len(), taken.len());
-    tables.into_iter().zip(taken).for_each(|(listed, table)| listed.any().put(table));
+    tables.into_iter().zip(taken).for_each(|(place, table)| place.put(table));
 }
 
 pub(crate) trait AnyTable: Any + Send {

@@ -23,6 +23,9 @@ impl<T: Clone + Default + Send + 'static> Row for T {}
 pub struct Table<T> {
     chunks: Vec<Box<[T; CHUNK]>>,
     len: u32,
+    /// False until it is first read or loaded, which an index never is. Meanwhile every row counts as
+    /// dirty, and writes skip the bits.
+    is_tracked: bool,
     /// The rows that may be written with no more ado: they are dirty, and nobody is owed them.
     settled: Bits,
     /// The rows written since the changes were last captured.
@@ -65,21 +68,22 @@ struct Undo<T> {
 impl<T> Default for Table<T> {
     fn default() -> Self {
         let (chunks, settled, dirty, readers) = Default::default();
-        Self { chunks, len: 0, settled, dirty, readers, undo: None }
+        Self { chunks, len: 0, is_tracked: false, settled, dirty, readers, undo: None }
     }
 }
 
 /// A clone copies every row, and owes the original's readers nothing.
 impl<T: Row> Clone for Table<T> {
     fn clone(&self) -> Self {
-        Self { dirty: self.dirty.clone(), ..Self::of(self.chunks.clone(), self.len) }
+        let (is_tracked, dirty) = (self.is_tracked, self.dirty.clone());
+        Self { is_tracked, dirty, ..Self::of(self.chunks.clone(), self.len) }
     }
 }
 
 impl<T: Row> Table<T> {
     /// A table with no dirty row.
     pub(crate) fn of(chunks: Vec<Box<[T; CHUNK]>>, len: u32) -> Self {
-        let mut table = Self { chunks, len, ..Self::default() };
+        let mut table = Self { chunks, len, is_tracked: true, ..Self::default() };
         table.grow_bits();
         table
     }
@@ -154,15 +158,24 @@ impl<T: Row> Table<T> {
 
     /// Owes `ticket` every row as it is now.
     pub(crate) fn owe_all(&mut self, ticket: &Ticket) {
+        self.track();
         self.owe(ticket, Bits::all(self.len), None);
     }
 
     /// Owes `ticket` the dirty rows, which are then clean, and `part` of the others. Returns those.
     pub(crate) fn owe_changes(&mut self, ticket: &Ticket, encoder: Encoder<T>, part: Part) -> Bits {
+        self.track();
         let owed = std::mem::take(&mut self.dirty).with(part).below(self.len);
         self.grow_bits();
         self.owe(ticket, owed.clone(), Some(encoder));
         owed
+    }
+
+    fn track(&mut self) {
+        if !std::mem::replace(&mut self.is_tracked, true) {
+            self.dirty = Bits::all(self.len);
+            self.grow_bits();
+        }
     }
 
     fn owe(&mut self, ticket: &Ticket, owed: Bits, encoder: Option<Encoder<T>>) {
@@ -211,7 +224,7 @@ impl<T> Index<u32> for Table<T> {
 impl<T: Row> IndexMut<u32> for Table<T> {
     #[inline]
     fn index_mut(&mut self, row: u32) -> &mut T {
-        if self.undo.is_some() || !self.settled.contains(row) {
+        if self.undo.is_some() || (self.is_tracked && !self.settled.contains(row)) {
             self.before_write(row);
         }
         &mut self.chunks[row as usize / CHUNK][row as usize % CHUNK]

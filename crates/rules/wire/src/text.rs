@@ -54,9 +54,25 @@ macro_rules! written_as_text {
 macro_rules! hex_bytes {
     ($(#[doc = $doc:literal])+ $name:ident, $bytes:literal, $digits:literal) => {
         $(#[doc = $doc])+
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub [u8; $bytes]);
+
+        /// The order of the bytes. The first eight nearly always decide it, without a call.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let prefix = |it: &Self| it.0.first_chunk().copied().map(u64::from_be_bytes);
+                prefix(self).cmp(&prefix(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

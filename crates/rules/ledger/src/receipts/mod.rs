@@ -29,6 +29,9 @@ const FORGET_PER_BLOCK: usize = 256;
 /// Half of a SHA-256 hash.
 type Digest = [u8; 16];
 
+/// A request, its command, and the length of its receipt.
+const ENTRY_HEADER_BYTES: usize = 2 * size_of::<Digest>() + size_of::<u32>();
+
 /// The step in which a page may be forgotten, and the block that wrote it.
 type PageId = (u64, u64);
 
@@ -43,6 +46,9 @@ pub(crate) struct Receipts {
     /// What the block that is being executed will add.
     #[borsh(skip)]
     fresh: Vec<Fresh>,
+    /// Where a page is put together. It is empty between blocks.
+    #[borsh(skip)]
+    page: Vec<u8>,
 }
 
 /// Where the receipt of a command that has been seen comes from.
@@ -143,17 +149,18 @@ impl Receipts {
     /// Ends the block `now`, whose commands got these `receipts`.
     pub fn finish(&mut self, now: &BlockInfo, receipts: &[Receipt]) {
         self.fresh.sort_by_key(|fresh| fresh.step);
-        let (mut page, mut encoded) = (vec![], vec![]);
+        let page = &mut self.page;
         for entries in self.fresh.chunk_by(|first, second| first.step == second.step) {
             for entry in entries {
                 let receipt = match &entry.receipt {
                     Seen::Earlier(receipt) => receipt,
                     Seen::InThisBlock(place) => &receipts[*place],
                 };
-                encoded.clear();
-                (receipt.serialize(&mut encoded))
-                    .and_then(|()| (entry.request, entry.command, &encoded).serialize(&mut page))
-                    .expect("writing to memory cannot fail");
+                let start = page.len() + ENTRY_HEADER_BYTES;
+                let written = (entry.request, entry.command, 0_u32, receipt).serialize(page);
+                written.expect("writing to memory cannot fail");
+                let length = (page.len() - start) as u32;
+                page[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
             }
             self.pages.insert((entries[0].step, now.number), page.as_slice().into());
             page.clear();

@@ -54,3 +54,28 @@ fn a_newer_format_is_not_taken_for_damage() {
     cuts[9][0] = 4;
     assert_eq!(load(&cuts), Err(Unsupported));
 }
+
+#[test]
+fn a_cut_saves_only_the_new_part_of_a_backlog_and_the_chain_holds_it_all() {
+    let ((mut venue, mut home), mut recorder) = (crate::pair(), Recorder::default());
+    home.say(crate::VENUE, crate::notes(0..40_000));
+    let mut cuts = vec![home.ledger.cut(&mut recorder)];
+    for round in 0..3 {
+        home.say(crate::VENUE, crate::notes(0..1));
+        cuts.push(home.ledger.cut(&mut recorder));
+        assert_eq!(load(&cuts), Ok((saved(&home.ledger), cuts.len() as u64)), "round {round}");
+    }
+    // Each result takes 14 bytes, and 8 more in the list of replies. The last page has 3,139.
+    assert_eq!([0, 3].map(|cut| cuts[cut].len() / 10_000), [88, 36]);
+
+    let mut proofs = home.proofs_for(&venue, URGENT_LANE);
+    proofs.truncate(5);
+    venue.commit(proofs, vec![]);
+    venue.wait(Span::seconds(1));
+    venue.commit(vec![], vec![]);
+    venue.relay_to(&mut home);
+    let backlog = home.link(crate::VENUE).outbox().backlog();
+    assert_eq!(backlog, 40_003 - 5 * 1_024);
+    cuts.push(home.ledger.cut(&mut recorder));
+    assert_eq!(load(&cuts), Ok((saved(&home.ledger), 5)));
+}

@@ -5,13 +5,12 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Listed, Table};
+use table::{Listed, Lookup, Table};
 use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
 
 use super::collections::{ByMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
-use super::lookup::Lookup;
 use super::stake::{Exposure, Position, Quote, Stake};
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.

@@ -7,13 +7,13 @@ use std::ops::{Bound, RangeBounds};
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::Listed;
+use table::{Listed, Lookup};
 use wire::{Amount, AssetId, Height, LedgerId, LienId, Seizure, SeizureId, Stage};
 
 use super::account::AccountId;
 use super::calendar::Calendar;
 use super::listings::AssetState;
-use super::lookup::Lookup;
+use super::lookup::InRuns;
 use super::stripes::{Excerpt, Grouped, Stripes};
 
 /// Everything that is known of a lien, in the order that claims are kept in.
@@ -38,9 +38,9 @@ pub(crate) struct Claims {
     claimed: Stripes<Place, Claimed>,
     seized: Stripes<(Place, SeizureId), Seizure>,
     #[borsh(skip)]
-    places: Lookup<LienId, Place>,
+    places: Lookup<LienId, Place, InRuns>,
     #[borsh(skip)]
-    seized_places: Lookup<SeizureId, (Place, SeizureId)>,
+    seized_places: Lookup<SeizureId, (Place, SeizureId), InRuns>,
     #[borsh(skip)]
     pub calendar: Calendar,
 }

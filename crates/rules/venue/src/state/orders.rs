@@ -8,13 +8,13 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Reading;
-use table::{Listed, Table};
+use table::{Listed, Lookup, Table};
 use wire::{
     ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Size, Stamp, View,
 };
 
 use super::account::AccountId;
-use super::lookup::Lookup;
+use super::lookup::InRuns;
 
 /// Where an order is kept. It is reused once the order is gone.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,7 +85,7 @@ pub(crate) struct Orders {
     /// The last trade id given out.
     pub trades: u64,
     #[borsh(skip)]
-    by_id: Lookup<OrderId, Slot>,
+    by_id: Lookup<OrderId, Slot, InRuns>,
     #[borsh(skip)]
     by_client_id: Lookup<(AccountId, ClientOrderId), Slot>,
 }

@@ -6,10 +6,9 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
-use table::{Listed, Table, prefetch};
+use table::{Listed, Table, Value, prefetch};
 
 use super::collections::Sorted;
-use super::lookup::Value;
 
 const STRIPES_MAX: u32 = 1 << 16;
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
