@@ -148,6 +148,38 @@ tests:
           - { labels: '{alertname="TidewaterVenuePaused"}', value: 1 }
           - { labels: '{alertname="TidewaterOutflowExhausted"}', value: 1 }
 
+  - name: a crash raises an alert for each of its effects, and a calm market none
+    interval: 5s
+    input_series:
+      - series: tidewater_price_suspect{ledger="tidewater", name="BTC", instance="a"}
+        values: 0x12 1x12
+      - series: tidewater_accounts{ledger="tidewater", instance="a"}
+        values: 10000x24
+      - series: tidewater_breaches_total{ledger="tidewater", instance="a"}
+        values: 0+5x12 100+40x12
+      - series: tidewater_fund_value_dollars{ledger="tidewater", instance="a"}
+        values: 1000x6 800x5 790x12
+      - series: tidewater_fund_risk_cap_dollars{ledger="tidewater", instance="a"}
+        values: 100x24
+      - series: tidewater_fund_risk_dollars{ledger="tidewater", market="BTC", instance="a"}
+        values: 90x12 95x12
+      - series: tidewater_open_interest_cap{ledger="tidewater", market="BTC", instance="a"}
+        values: 100x24
+      - series: tidewater_open_interest{ledger="tidewater", market="BTC", instance="a"}
+        values: 91x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 110s
+        exp_samples:
+          - { labels: '{alertname="TidewaterPriceSuspect"}', value: 1 }
+          - { labels: '{alertname="TidewaterBreachWave"}', value: 1 }
+          - { labels: '{alertname="TidewaterFundFalling"}', value: 1 }
+          - { labels: '{alertname="TidewaterFundCapNear"}', value: 1 }
+          - { labels: '{alertname="TidewaterOpenInterestCapNear"}', value: 1 }
+
   - name: a stuck history is an alert long before it loses blocks, and again when it does
     interval: 5s
     input_series:

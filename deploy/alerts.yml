@@ -134,6 +134,12 @@ groups:
         annotations:
           summary: "{{ $value }} prices are too old or suspect, so nothing fills or is seized at them"
           action: "`tidewater doctor` names them. Check the reporters and their sources."
+      - alert: TidewaterPriceSuspect
+        expr: min by (ledger, name) (tidewater_price_suspect unless on (instance) tidewater_block_age_seconds > 5) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The venue is holding back a jump in {{ $labels.name }}"
+          action: "It is accepted after a minute. Check the price elsewhere, and if it is false, fix the reporters or halt the market."
       - alert: TidewaterVenuePaused
         expr: min by (ledger) (tidewater_paused unless on (instance) tidewater_block_age_seconds > 5) == 1
         for: 30s
@@ -148,6 +154,32 @@ groups:
         annotations:
           summary: "Accounts have been in breach for five minutes"
           action: "Check that prices are current, and that the books have orders."
+      - alert: TidewaterBreachWave
+        expr: min by (ledger) (increase(tidewater_breaches_total[1m]) > (10 + tidewater_accounts / 100) unless on (instance) tidewater_block_age_seconds > 5)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize }} breaches in a minute"
+          action: "`tidewater risk` lists who is next, and `tidewater what-if` says what a further move would cost."
+      - alert: TidewaterFundFalling
+        expr: max by (ledger) (tidewater_fund_value_dollars / (max_over_time(tidewater_fund_value_dollars[1h]) > 0) unless on (instance) tidewater_block_age_seconds > 5) < 0.8
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The insurance fund is down to {{ $value | humanizePercentage }} of its best in the last hour"
+          action: "Unless the operators drew on it, look at its positions and the pools' prices, and add to it with `tidewater fund-pool`."
+      - alert: TidewaterFundCapNear
+        expr: min by (ledger, market) (tidewater_fund_risk_dollars / ignoring (market) group_left (tidewater_fund_risk_cap_dollars > 0) unless on (instance) tidewater_block_age_seconds > 5) > 0.9
+        labels: { severity: warning }
+        annotations:
+          summary: "The fund can take over little more in {{ $labels.market }}, so winners will be deleveraged"
+          action: "Add to the fund with `tidewater fund-pool`, or bring makers back to the book."
+      - alert: TidewaterOpenInterestCapNear
+        expr: min by (ledger, market) (tidewater_open_interest / (tidewater_open_interest_cap > 0) unless on (instance) tidewater_block_age_seconds > 5) > 0.9
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.market }} is near its cap on open interest"
+          action: "If `tidewater what-if` shows that the fund can bear more, raise `open_interest_cap`."
       - alert: TidewaterDeficit
         expr: min by (ledger) (tidewater_deficit_dollars unless on (instance) tidewater_block_age_seconds > 5) > 0
         for: 1m

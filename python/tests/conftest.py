@@ -77,13 +77,12 @@ class Cluster:
     def report(self):
         reporters = [self.client(self.key(f"reporter-{n}")) for n in range(3)]
         listings = reporters[0].listings()
-        assets = [{"asset": it.asset.id, "price": "1"} for it in listings.assets]
+        assets = {it.asset.name: "1" for it in listings.assets}
         while not self.stopping.wait(0.2):
-            marks = {it.market.id: self.marks.get(it.market.name, "100") for it in listings.markets}
-            markets = [{"market": id, "price": mark} for id, mark in marks.items() if mark]
+            marks = {it.market.name: "100" for it in listings.markets} | self.marks
             for reporter in reporters:
                 with suppress(TidewaterError):
-                    reporter.execute(0, {"type": "report", "markets": markets, "assets": assets})
+                    reporter.report({name: mark for name, mark in marks.items() if mark} | assets)
 
     def trader(self, free=0, locked=0, life="24h"):
         """A new key and its client, with that many dollars free and locked."""

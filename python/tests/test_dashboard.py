@@ -274,3 +274,23 @@ def test_a_wrong_key_is_called_that_and_stays_text(page, typed):
     expect(panel(page, "Account")).to_contain_text("No account has this key")
     expect(page.get_by_role("region")).to_have_count(1)
     expect(page.locator("main b")).to_have_count(0)
+
+
+def test_the_risk_page_charts_the_last_hour_and_lists_who_is_near_a_breach(cluster, page):
+    (key, long), (_, short) = cluster.trader(locked=104), cluster.trader(locked=1_000)
+    btc = long.market("BTC")
+    patiently(short.order, orders.place(btc, "sell", 10, 100))
+    patiently(long.order, orders.place(btc, "buy", 10, 100))
+    page.get_by_role("link", name="Risk", exact=True).click()
+
+    def nearest():
+        listed = rows(page, "Nearest to a breach")
+        return [it for it in listed if it["Account"].startswith(key.public[:10])]
+
+    [row] = eventually(nearest)
+    assert (row["Equity"], row["Maintenance margin"]) == ("$101.47", "$50.00")
+    assert row["Margin ratio"].strip() == "49%"
+    expect(panel(page, "The last hour").get_by_role("img")).to_have_count(6)
+    expect(panel(page, "Exposure against caps")).to_contain_text("open interest")
+    patiently(short.order, orders.place(btc, "buy", 10, 100))
+    patiently(long.order, orders.place(btc, "sell", 10, 100))

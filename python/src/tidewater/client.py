@@ -5,20 +5,20 @@ import io
 import os
 import secrets
 import time
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from pathlib import Path
 from ssl import SSLContext
 from tempfile import TemporaryDirectory
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
 
-from . import feeds, models
+from . import feeds, models, risk
 from .directory import Directory
 from .encoding import lien_parts
 from .errors import FalseAnswer, LockReturned, OutcomeUnknown, Refused, Unreachable
 from .history import OnGap, Pages, refuse_gap, write_statement
 from .keys import SecretKey
-from .transport import Transport, Unsettled, pauses
+from .transport import Transport, Unsettled, pauses, read_json
 from .values import Duration, Json, Number, decimal_text, duration_text, microseconds
 
 VENUE = 0
@@ -278,6 +278,51 @@ class AsyncClient:
                 yield item
         finally:
             await feed.close()
+
+    # Risk and prices
+
+    async def what_if(
+        self,
+        *,
+        markets: str | None = None,
+        prices: Mapping[str, Number] | None = None,
+        over: Duration = "0s",
+        dark: Mapping[str, Duration] | None = None,
+        cancel_orders: bool = False,
+        operations: Sequence[Json] = (),
+        limit: int = 20,
+    ) -> risk.Forecast:
+        """Runs a scenario on a copy of the venue, at a gateway that has `--risk`.
+
+        For example, `what_if(markets="-12%", prices={"FERRO": "-30%"}, dark={"ferrow": "10m"})`.
+        """
+        scenario = risk.scenario(markets, prices or {}, over, dark or {}, operations)
+        scenario |= {"cancel_orders": cancel_orders, "limit": limit}
+        return risk.Forecast.model_validate(await self._ask_of_copy("what-if", scenario))
+
+    async def nearest_to_breach(self, limit: int = 20) -> risk.Nearest:
+        """The accounts with the highest margin ratios, from a gateway that has `--risk`."""
+        return risk.Nearest.model_validate(await self._ask_of_copy(f"accounts?limit={limit:d}"))
+
+    async def caps(self) -> list[risk.Cap]:
+        """Exposure against each of the venue's caps, fullest first."""
+        return [risk.Cap.model_validate(it) for it in await self._read("/v1/risk/caps")]
+
+    async def report(self, prices: Mapping[str, Number]) -> None:
+        """Reports prices by the name of their market or asset. The key must be a reporter's."""
+        action: Json = {"type": "report", "markets": [], "assets": []}
+        for name, price in prices.items():
+            for kind, id in await self._directory.priced(name):
+                action[f"{kind}s"].append({kind: id, "price": decimal_text(price)})
+        await self.execute(VENUE, action)
+
+    async def _ask_of_copy(self, route: str, body: Json | None = None) -> Json:
+        return await self._transport.call(
+            f"/v1/risk/{route}",
+            lambda _, response: read_json(response, "accounts"),
+            body,
+            silence=risk.WORK_SECONDS,
+        )
 
     # Any command
 

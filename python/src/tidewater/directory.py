@@ -54,6 +54,21 @@ class Directory:
     async def asset(self, name: str | int) -> Asset:
         return await self._find("asset", name, lambda it: [a.asset for a in it.assets])
 
+    async def priced(self, name: str) -> list[tuple[Kind, int]]:
+        """The market called `name`, the asset, or both."""
+
+        def search(listings: Listings) -> list[Kind]:
+            names: dict[Kind, list[str]] = {
+                "market": [it.market.name.lower() for it in listings.markets],
+                "asset": [it.asset.name.lower() for it in listings.assets],
+            }
+            return [kind for kind in names if name.lower() in names[kind]]
+
+        # If it is neither, looking for the market says so.
+        kinds = search(self._listings) or search(await self.listings()) or ["market"]
+        find = {"market": self.market, "asset": self.asset}
+        return [(kind, (await find[kind](name)).id) for kind in kinds]
+
     async def held_asset(self, name: str | int) -> Name | Asset:
         """An asset, for a command on its own ledger. The venue need not be up."""
         if self._file:

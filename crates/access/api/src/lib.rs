@@ -17,6 +17,7 @@ mod pages;
 mod problem;
 mod queries;
 mod remote;
+mod risk_desk;
 mod server;
 mod statement;
 mod websocket;
@@ -34,6 +35,7 @@ pub use feeds::FeedRequest;
 pub use guards::Sites;
 pub use json::parse;
 pub use remote::{Remote, RemoteError, RemoteStatement};
+pub use risk_desk::RiskDesk;
 pub use server::{Tls, serve};
 
 use crate::archive::Archive;
@@ -41,10 +43,11 @@ use crate::guards::Parameters;
 use crate::problem::{Fault, Problem};
 
 /// Every route. Without a `history`, those that need one say so.
-pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Router {
+pub fn router(gateway: Gateway, history: Option<History>, risk: RiskDesk, sites: Sites) -> Router {
     let of_history = lists::routes().merge(statement::routes());
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())
+        .merge(risk_desk::routes().with_state(risk))
         .merge(pages::routes())
         .merge(of_history.with_state(Archive::new(gateway.clone(), history)))
         // A command's receipt is never refused for want of room, so commands come after this.

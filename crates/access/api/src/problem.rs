@@ -39,6 +39,7 @@ pub enum Fault {
     HistoryOff,
     HistoryDamaged,
     OtherSite,
+    RiskOff,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -122,6 +123,10 @@ impl Fault {
                 "this gateway keeps no history; ask one that runs with --history",
             ),
             Fault::HistoryDamaged => (StatusCode::INTERNAL_SERVER_ERROR, "ask another gateway"),
+            Fault::RiskOff => (
+                StatusCode::NOT_FOUND,
+                "this gateway loads no copy of the venue; ask one that runs with --risk",
+            ),
             Fault::OtherSite => (
                 StatusCode::FORBIDDEN,
                 "the Host or Origin is not this gateway's; if it should be, give it --allow-host",

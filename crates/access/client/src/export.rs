@@ -1,4 +1,5 @@
-//! A ledger's whole state after one block, page by page, as three of its replicas give it.
+//! A ledger's whole state after one block: page by page as three of its replicas give it, or in its
+//! own encoding from one.
 
 use std::time::Duration;
 
@@ -7,12 +8,14 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 use wire::stream::{Request, Response};
-use wire::{BlockInfo, QUORUM, Span};
+use wire::{BlockInfo, QUORUM, Role, Span};
 
 use crate::{Endpoint, Error, Ledger, Overflow, Result, Subscription};
 
 /// Every replica must hear of the request before it executes the block.
 const NOTICE: Span = Span::seconds(1);
+/// How long to wait to hear which replicas are followers.
+const STATUS_TIME_MAX: Duration = Duration::from_millis(500);
 const PAGE_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// An export that three replicas are sending.
@@ -31,13 +34,53 @@ impl Ledger {
     /// Starts an export at a block a moment from now. A gateway serves none.
     pub async fn export(&self) -> Result<Export> {
         let request = Request::Export { from: self.now().await?.after(NOTICE) };
-        let start = async |endpoint: Endpoint| {
-            let opened = self.line().dialer().open(&endpoint).await;
-            let connection = opened.map_err(|error| error.to_string())?;
-            read(connection.subscribe(0, &request, Overflow::Wait)).await
-        };
+        let start = |endpoint| self.first_page(endpoint, &request);
         let ((at, page), sources) = agree(self, self.endpoints().into_iter().map(start)).await?;
         Ok(Export { ledger: self.clone(), at, page, sources })
+    }
+
+    /// The encoded state, with all that was acknowledged before this call. It rests on the word of
+    /// one replica, which is a follower if any will give it. A gateway serves none.
+    pub async fn state(&self) -> Result<Vec<u8>> {
+        let (present, mut replicas) =
+            tokio::join!(self.overview(), self.current_statuses(STATUS_TIME_MAX));
+        let (present, mut cause) = (present?.at, String::new());
+        replicas.sort_by_key(|(_, status)| {
+            let role = status.as_ref().ok().map(|it| it.role);
+            (role != Some(Role::Follower), role != Some(Role::Leader))
+        });
+        for (endpoint, _) in replicas {
+            match timeout(PAGE_TIME_MAX, self.state_from(endpoint, present)).await {
+                Ok(Ok(state)) => return Ok(state),
+                Ok(Err(failure)) => cause = failure,
+                Err(_) => cause = "it was too slow".to_owned(),
+            }
+        }
+        let cause = format!("no replica gave its state: {cause}");
+        Err(Error::Unreachable { ledger: self.name().to_owned(), cause })
+    }
+
+    async fn state_from(&self, endpoint: Endpoint, present: BlockInfo) -> Result<Vec<u8>, String> {
+        let ((at, mut page), mut source) = self.first_page(endpoint, &Request::State).await?;
+        if at.number < present.number {
+            return Err("it is behind".to_owned());
+        }
+        let mut state = vec![];
+        while !page.is_empty() {
+            state.extend_from_slice(&page);
+            ((_, page), source) = read(source).await?;
+        }
+        Ok(state)
+    }
+
+    async fn first_page(
+        &self,
+        endpoint: Endpoint,
+        request: &Request,
+    ) -> Result<(Page, Subscription), String> {
+        let opened = self.line().dialer().open(&endpoint).await;
+        let connection = opened.map_err(|error| error.to_string())?;
+        read(connection.subscribe(0, request, Overflow::Wait)).await
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use wire::{AssetId, AssetName, LedgerId, Names, Query, Refusal, View};
+use wire::{AddedLedger, AssetId, AssetName, LedgerId, Names, Query, Refusal, View};
 
 use crate::{Client, Ledger, Result};
 
@@ -35,6 +35,15 @@ impl Client {
         let confirmed = self.direct().venue().agreed(Query::Listings, names).await?;
         self.known.lock().listed.extend_from(confirmed);
         Ok(self.names())
+    }
+
+    /// The ledgers that have joined since the founding, on the word of three of the venue's replicas.
+    pub async fn confirm_added_ledgers(&self) -> Result<Vec<AddedLedger>> {
+        let added = |view| match view {
+            View::Ledger(overview) => Some(overview.added),
+            _ => None,
+        };
+        self.direct().venue().agreed(Query::Ledger, added).await
     }
 
     /// The asset that is `wanted`, for a command on its own ledger. While the venue is down, the

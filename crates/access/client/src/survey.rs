@@ -13,7 +13,8 @@ use crate::{At, Client, Endpoint, Ledger, Result};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Survey {
     pub deployment: DeploymentId,
-    /// Whether every ledger answered and every link is fresh. Some replicas may still be down.
+    /// Whether every ledger answered and every link is fresh, apart from retired ledgers. Some replicas
+    /// may still be down.
     pub healthy: bool,
     pub ledgers: Vec<LedgerSurvey>,
     pub links: Vec<LinkSurvey>,
@@ -74,6 +75,8 @@ pub enum LinkState {
     Unknown,
     /// Its collateral backs new risk, but some messages, such as releases, are not getting through.
     Stuck,
+    /// The venue's operators have retired the ledger, so its collateral gives no credit.
+    Retired,
 }
 
 /// A message is stuck once it has waited this many times `stale_after`. On a sound link it is
@@ -95,6 +98,7 @@ impl LinkState {
         let any_end =
             |holds: &dyn Fn(&LinkView) -> bool| at_venue.into_iter().chain(at_home).any(holds);
         match at_venue {
+            Some(link) if link.retired => Self::Retired,
             _ if any_end(&|link| link.frozen.is_some()) => Self::Frozen,
             None => Self::Unknown,
             Some(link) if link.restating || !link.bound.is_some_and(|it| it.fresh) => Self::Stale,
@@ -116,8 +120,11 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
             survey_link(home, ends, &client.deployment().protocol)
         })
         .collect();
-    let healthy = views.iter().all(Option::is_some)
-        && links.iter().all(|link| link.state == LinkState::Fresh);
+    let is_sound = |link: &LinkSurvey| match link.state {
+        LinkState::Fresh => views[link.ledger.index()].is_some(),
+        state => state == LinkState::Retired,
+    };
+    let healthy = links.iter().all(is_sound);
     Survey { deployment: client.deployment().id, healthy, ledgers, links }
 }
 

@@ -100,11 +100,11 @@ impl Site {
         self.folder.join(DEPLOYMENT)
     }
 
-    /// Every replica, the venue's first.
+    /// Every replica of the founding ledgers, the venue's first.
     pub fn replicas(&self) -> impl Iterator<Item = Process> + use<> {
         let seats =
             |ledger| (0..KEYS as u8).map(move |seat| Process::Replica(ledger, ReplicaId(seat)));
-        self.deployment.ledger_ids().flat_map(seats)
+        self.deployment.ledger_ids().take(self.deployment.founders()).flat_map(seats)
     }
 
     /// A name such as `saltmarsh-0` or `relay-1`.

@@ -32,7 +32,7 @@ const LOG_BYTES_MAX: u64 = 4 << 20;
 pub enum Process {
     Replica(LedgerId, ReplicaId),
     Relay(usize),
-    /// Gateway 0 keeps history, and its addresses are [`Site::gateway`].
+    /// Gateway 0 keeps history and answers what-ifs, and its addresses are [`Site::gateway`].
     Gateway(usize),
     /// Reports a simulated walk with every reporter's key.
     Oracle,
@@ -237,15 +237,17 @@ impl Cluster {
         .await
     }
 
-    /// Waits until every ledger answers, every started gateway listens and, if a relay runs, every
-    /// link is fresh. Fails as soon as a process dies.
+    /// Waits until every founding ledger answers, every started gateway listens and, if a relay runs,
+    /// their links are fresh. Fails as soon as a process dies.
     pub async fn ready(&self) -> Result<()> {
         let client = self.client();
         let relayed = self.started().iter().any(|it| matches!(it, Process::Relay(_)));
         self.wait_for(|| async {
-            for ledger in client.ledgers() {
+            let founders = self.site.deployment().founders();
+            for ledger in &client.ledgers()[..founders] {
                 let links = ledger.overview().await.map_err(|error| error.to_string())?.value.links;
-                let stale = links.iter().find(|link| link.bound.is_some_and(|it| !it.fresh));
+                let mut links = links.iter().filter(|link| link.peer.index() < founders);
+                let stale = links.find(|link| link.bound.is_some_and(|it| !it.fresh));
                 if let Some(link) = stale.filter(|_| relayed) {
                     return Err(format!(
                         "the link to {} is stale",
@@ -320,7 +322,9 @@ impl Cluster {
                 option("--http", &addresses.http);
                 option("--stream", &addresses.stream);
                 option("--data", &site.data(process));
-                line.extend((index == 0).then(|| "--history".into()));
+                line.extend(
+                    ["--history", "--risk"].map(Into::into).into_iter().filter(|_| index == 0),
+                );
                 "gateway"
             }
             Process::Oracle => {

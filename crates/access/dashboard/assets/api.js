@@ -50,6 +50,6 @@ export async function names() {
   return {
     market: lookUp("market", listings.markets),
     asset: lookUp("asset", listings.assets),
-    ledger: (id) => ledger[id].name,
+    ledger: (id) => ledger[id]?.name ?? `ledger ${id}`,
   };
 }

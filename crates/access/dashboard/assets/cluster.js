@@ -4,11 +4,11 @@ import { get, names, read } from "./api.js";
 import { liquidations } from "./history.js";
 import { panel } from "./panel.js";
 import {
-  amount, badge, count, dollars, element, figures, note, priced, stack, table, total, warning, words,
+  amount, badge, count, dollars, element, figures, note, priced, share, stack, table, total, warning, words,
 } from "./parts.js";
 
 const ROLE_TONES = { leader: "good", follower: "", diverged: "bad" };
-const LINK_TONES = { fresh: "good", stale: "warn", stuck: "warn" };
+const LINK_TONES = { fresh: "good", stale: "warn", stuck: "warn", retired: "" };
 const PAUSES = {
   sweep: "while it closes bankrupt accounts",
   write_down: "while it writes down a deficit",
@@ -136,6 +136,3 @@ async function start() {
     note("On a local cluster, ", element("code", {}, "tidewater faucet"), " gives play money."),
   );
 }
-
-const share = (value) =>
-  element("span", {}, element("meter", { value }), ` ${Math.round(100 * value)}%`);

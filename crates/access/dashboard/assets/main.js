@@ -1,4 +1,4 @@
-// Shows the cluster, or the account that follows the # in the address, under what the doctor finds.
+// Shows the cluster, the risk page or the account that follows the # in the address, under what the doctor finds.
 
 import { accountPanels } from "./account.js";
 import { get } from "./api.js";
@@ -6,13 +6,14 @@ import { clusterPanels } from "./cluster.js";
 import { morphChildren } from "./morph.js";
 import { repeat } from "./panel.js";
 import { element, quiet } from "./parts.js";
+import { riskPanels } from "./risk.js";
 
 const TONES = { error: "bad", warning: "warn" };
 const VERDICTS = { error: "degraded", warning: "needs attention" };
 
 function show() {
-  const account = location.hash.slice(1);
-  const panels = account ? accountPanels(account) : clusterPanels();
+  const page = location.hash.slice(1);
+  const panels = page === "risk" ? riskPanels() : page ? accountPanels(page) : clusterPanels();
   document.querySelector("main").replaceChildren(...panels);
 }
 

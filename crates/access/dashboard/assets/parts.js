@@ -91,3 +91,6 @@ export function priced(value, doubt) {
   const why = { old: "stale", suspect: `suspect at ${price(doubt?.reported)}` }[doubt?.type];
   return element("span", {}, price(value), doubt ? badge(why ?? doubt.type, "warn") : "");
 }
+
+export const share = (value) =>
+  element("span", {}, element("meter", { value }), ` ${Math.round(100 * value)}%`);

@@ -11,7 +11,7 @@ const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's route, media type and content.
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/dashboard/main.js", SCRIPT, include_str!("../assets/main.js")),
@@ -20,6 +20,8 @@ const FILES: [(&str, &str, &str); 11] = [
     ("/dashboard/panel.js", SCRIPT, include_str!("../assets/panel.js")),
     ("/dashboard/parts.js", SCRIPT, include_str!("../assets/parts.js")),
     ("/dashboard/cluster.js", SCRIPT, include_str!("../assets/cluster.js")),
+    ("/dashboard/risk.js", SCRIPT, include_str!("../assets/risk.js")),
+    ("/dashboard/chart.js", SCRIPT, include_str!("../assets/chart.js")),
     ("/dashboard/account.js", SCRIPT, include_str!("../assets/account.js")),
     ("/dashboard/history.js", SCRIPT, include_str!("../assets/history.js")),
     ("/dashboard/events.js", SCRIPT, include_str!("../assets/events.js")),
@@ -27,7 +29,7 @@ const FILES: [(&str, &str, &str); 11] = [
 
 /// The dashboard's routes: `/`, and its files under `/dashboard/`.
 pub fn router() -> Router {
-    FILES.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
+    FILES.iter().fold(Router::new(), |router, &(path, media_type, content)| {
         let headers = [
             (CONTENT_TYPE, media_type),
             (CONTENT_SECURITY_POLICY, POLICY),

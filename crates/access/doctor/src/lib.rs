@@ -111,15 +111,55 @@ impl Facts {
     /// Everything that is wrong, errors first.
     pub fn diagnose(&self) -> Vec<Finding> {
         let mut findings = vec![];
-        for (ledger, listed) in self.ledgers.iter().zip(&self.deployment.ledgers) {
+        for id in self.deployment.ledger_ids().filter(|id| !self.has_left(*id)) {
+            let (ledger, listed) =
+                (&self.ledgers[id.index()], &self.deployment.ledgers[id.index()]);
             findings.extend(ledgers::check(ledger, listed, &self.deployment.protocol));
         }
+        findings.extend(self.unlisted_ledgers());
         for home in self.deployment.peers_of(LedgerId::VENUE) {
             findings.extend(links::check(self, home));
         }
         findings.extend(venue::check(self));
         findings.sort_by_key(|finding| finding.severity);
         findings
+    }
+
+    fn unlisted_ledgers(&self) -> Option<Finding> {
+        let added =
+            self.ledgers[0].view.as_ref()?.added.get(self.deployment.added_links.len()..)?;
+        let names = listed(&Vec::from_iter(added.iter().map(|it| it.info.name.as_str())))?;
+        Some(Finding::warning(
+            "deployment_outdated",
+            format!("the venue has added {names} since this deployment file was written"),
+            "run `tidewater operator refresh` wherever the file is kept, and restart relays and gateways",
+        ))
+    }
+
+    /// Whether `home` is retired and the venue has nothing left there, so that it may be switched off.
+    fn has_left(&self, home: LedgerId) -> bool {
+        self.link(LedgerId::VENUE, home).is_some_and(|link| link.retired)
+            && self.left_on(home).is_none()
+    }
+
+    /// What the venue claims on `home`, holds in its pools, or has yet to tell it.
+    fn left_on(&self, home: LedgerId) -> Option<String> {
+        let (risk, listings) = self.risk.as_ref().zip(self.listings.as_ref())?;
+        let mut left = vec![];
+        for (held, listed) in
+            risk.assets.iter().zip(&listings.assets).filter(|it| it.1.asset.ledger == home)
+        {
+            let parts =
+                [(held.claimed + held.seizures_in_flight, "claimed"), (held.pool, "in the pool")];
+            let parts = parts.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
+            left.extend(
+                parts.map(|(amount, place)| format!("{amount} {} {place}", listed.asset.name)),
+            );
+        }
+        if let waiting @ 1.. = self.link(LedgerId::VENUE, home)?.backlog() {
+            left.push(format!("{waiting} messages to deliver"));
+        }
+        listed(&left)
     }
 
     fn link(&self, at: LedgerId, peer: LedgerId) -> Option<&LinkView> {

@@ -30,6 +30,7 @@ pub(super) fn check(facts: &Facts, home: LedgerId) -> Vec<Finding> {
         LinkState::Frozen => Some(ends.frozen()),
         LinkState::Stale => ends.stale(),
         LinkState::Stuck => Some(ends.stuck()),
+        LinkState::Retired => facts.left_on(home).map(|left| ends.retiring(&left)),
         LinkState::Fresh | LinkState::Unknown => None,
     };
     state.into_iter().chain(ends.backlogs()).chain(differences(facts, home)).collect()
@@ -88,6 +89,15 @@ impl Ends<'_> {
             format!("the link with {home} is stale, so its collateral backs no new risk"),
             format!("start `tidewater relay`. It must be of this version. {then}"),
         ))
+    }
+
+    fn retiring(&self, left: &str) -> Finding {
+        Finding::warning(
+            "retirement_unfinished",
+            format!("{} is retired, and the venue still has {left} there", self.home),
+            "keep its replicas, a relay and its prices running, and follow the runbook's \"Retire a \
+             collateral ledger\"",
+        )
     }
 
     fn stuck(&self) -> Finding {

@@ -10,7 +10,7 @@ const NEARLY_EMPTY: u64 = 20;
 pub(super) fn check(facts: &Facts) -> Vec<Finding> {
     let mut findings = vec![];
     if let Some(listings) = &facts.listings {
-        findings.extend(prices(listings));
+        findings.extend(prices(facts, listings));
         findings.extend(assets(facts, listings));
     }
     if let Some(risk) = &facts.risk {
@@ -18,15 +18,17 @@ pub(super) fn check(facts: &Facts) -> Vec<Finding> {
     }
     if let Some((risk, listings)) = facts.risk.as_ref().zip(facts.listings.as_ref()) {
         let assets = risk.assets.iter().zip(&listings.assets);
+        let assets = assets.filter(|(_, listed)| !facts.has_left(listed.asset.ledger));
         findings.extend(assets.flat_map(|(risk, listed)| limits(risk, &listed.asset.name)));
     }
     findings
 }
 
-fn prices(listings: &Listings) -> impl Iterator<Item = Finding> {
+fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {
     let markets = listings.markets.iter().filter(|it| it.status != MarketStatus::Delisted);
     let markets = markets.map(|it| (&it.market.name, it.doubt));
-    let assets = listings.assets.iter().map(|it| (&it.asset.name, it.doubt));
+    let assets = listings.assets.iter().filter(|it| !facts.has_left(it.asset.ledger));
+    let assets = assets.map(|it| (&it.asset.name, it.doubt));
     let (mut old, mut suspect, mut halted) = (vec![], vec![], vec![]);
     for (name, doubt) in markets.chain(assets) {
         match doubt {

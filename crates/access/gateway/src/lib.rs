@@ -95,6 +95,11 @@ impl Gateway {
         self.0.followers.deployment()
     }
 
+    /// The client that it reads through, which keeps off the leaders.
+    pub fn followers(&self) -> &Client {
+        &self.0.followers
+    }
+
     pub fn upstream(&self, ledger: LedgerId) -> Result<&Arc<Upstream>, Refusal> {
         self.0.upstreams.get(ledger.index()).ok_or(Refusal::UnknownLedger { ledger })
     }
@@ -112,9 +117,11 @@ impl Gateway {
             .await
     }
 
-    /// Succeeds if every ledger answers a linearizable read.
+    /// Succeeds if every ledger answers a linearizable read, but for any that are retired.
     pub async fn ready(&self) -> Result<(), Refusal> {
-        try_join_all(self.0.upstreams.iter().map(|upstream| upstream.ready())).await.map(drop)
+        let venue = self.0.followers.venue().overview().await.map_err(Refusal::unavailable)?.value;
+        let needed = self.0.upstreams.iter().filter(|it| !venue.has_retired(it.leader.id()));
+        try_join_all(needed.map(|upstream| upstream.ready())).await.map(drop)
     }
 
     /// One trader's collateral, on every ledger that answers.

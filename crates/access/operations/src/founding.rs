@@ -59,6 +59,22 @@ impl Charter {
         Ok(venue.markets.iter().try_for_each(Market::check)?)
     }
 
+    /// What the venue's operators sign to add this ledger to a `deployment` that is running.
+    pub fn into_addition(self, deployment: &Deployment) -> Result<Operation> {
+        self.check()?;
+        Refusal::unless(self.venue.is_none(), "that is a venue's charter")?;
+        Refusal::unless(
+            self.assets.is_empty(),
+            "a ledger joins with no assets, and lists them afterwards; write its charter without \
+             --stable and --volatile",
+        )?;
+        let mut enlarged = deployment.clone();
+        enlarged.ledgers.push(self.ledger.clone());
+        enlarged.check()?;
+        let ledger = LedgerId(deployment.ledgers.len() as u16);
+        Ok(Operation::AddLedger { ledger, info: self.ledger.into() })
+    }
+
     /// Fails unless `deployment` carries this charter unchanged, and nothing else in its name.
     fn check_carried_by(&self, deployment: &Deployment) -> Result<()> {
         let name = &self.ledger.name;
@@ -83,9 +99,13 @@ impl Charter {
 }
 
 /// Fails unless `deployment` carries each of `charters` and no other ledger: the venue grants credit
-/// on the word of every one.
+/// on the word of every one. A ledger that was added later needs only its own.
 pub fn check(deployment: &Deployment, charters: &[Charter]) -> Result<()> {
     charters.iter().try_for_each(|charter| charter.check_carried_by(deployment))?;
+    let added = &deployment.ledgers[deployment.founders()..];
+    if charters.iter().all(|charter| added.contains(&charter.ledger)) {
+        return Ok(());
+    }
     if !deployment.later.is_empty() {
         return Err(Error::Altered("the list of later markets and assets".into()));
     }
@@ -129,5 +149,6 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
 /// What the parties read out to each other, to be sure that they hold the same deployment. Layout
 /// and comments do not change it.
 pub fn fingerprint(deployment: &Deployment) -> Hash {
-    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment)])
+    let added = Vec::from_iter(deployment.added_links.iter().flat_map(encode));
+    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added])
 }

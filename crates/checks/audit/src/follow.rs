@@ -20,6 +20,7 @@ use wire::stream::Consistency;
 use wire::*;
 
 use crate::chain::{info, is_restore_between, leads_on, precedes};
+use crate::observation::GONE;
 use crate::{Moment, Observation, Reading};
 
 const READERS_PER_LEDGER: usize = 2;
@@ -67,10 +68,18 @@ pub async fn follow(
     sink: Sender<Observation>,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    require_every_ledger(client, &client.venue().overview().await?)?;
-    let starts = client.ledgers().iter().zip(starts);
-    let progress =
-        try_join_all(starts.map(|(it, start)| Progress::start(it, *start, &sink))).await?;
+    let venue = client.venue().overview().await?;
+    require_every_ledger(client, &venue)?;
+    let start = async |(ledger, &start): (&Ledger, &Start)| {
+        let is_gone = start == Start::After(GONE)
+            || venue.value.has_retired(ledger.id()) && ledger.overview().await.is_err();
+        if !is_gone {
+            return Progress::start(ledger, start, &sink).await;
+        }
+        _ = sink.send(Observation::Gone { ledger: ledger.id() }).await;
+        Ok(Progress::new(GONE, GONE))
+    };
+    let progress = try_join_all(client.ledgers().iter().zip(starts).map(start)).await?;
     let mut follower = Follower { host, client, sink, progress, stopped: false };
     let mut stop = pin!(stop.fuse());
     while let Some(restored) = follower.keep_up(&mut stop).await? {
@@ -129,8 +138,12 @@ impl Progress {
             Some(last) => last,
             None => export_patiently(ledger, sink).await?,
         };
+        Ok(Self::new(newest, present))
+    }
+
+    fn new(newest: BlockInfo, present: BlockInfo) -> Self {
         let (moved, traders) = (Instant::now(), VecDeque::new());
-        Ok(Self { newest, moved, present, needed: present.number, traders })
+        Self { newest, moved, present, needed: present.number, traders }
     }
 }
 
@@ -181,14 +194,20 @@ fn stuck(ledger: &Ledger, last: BlockInfo) -> FollowError {
     FollowError::Stuck { ledger: ledger.name().to_owned(), after: last.number }
 }
 
-impl Follower<'_> {
+impl<'a> Follower<'a> {
+    /// The ledgers that are not gone.
+    fn ledgers(&self) -> Vec<&'a Ledger> {
+        let all = self.client.ledgers().iter();
+        all.filter(|it| self.progress[it.id().index()].newest != GONE).collect()
+    }
+
     /// Reads until it has stopped and reached the present, or returns a ledger that was restored.
     async fn keep_up(
         &mut self,
         mut stop: impl Future<Output = ()> + Unpin,
     ) -> Result<Option<LedgerId>> {
-        let ledgers = self.client.ledgers();
-        let readers = ledgers.iter().flat_map(|ledger| {
+        let ledgers = self.ledgers();
+        let readers = ledgers.iter().flat_map(|&ledger| {
             let after = self.progress[ledger.id().index()].newest.number;
             (0..READERS_PER_LEDGER)
                 .map(move |_| records(ledger.id(), ledger.records(after)).boxed())
@@ -261,7 +280,7 @@ impl Follower<'_> {
 
     /// No records flow meanwhile, so the model has not passed the blocks that these name.
     async fn read_views(&mut self) -> Result<()> {
-        for ledger in self.client.ledgers() {
+        for ledger in self.ledgers() {
             let traders = self.progress[ledger.id().index()].traders.iter().copied();
             let queries: Vec<Query> = match ledger.id() {
                 LedgerId::VENUE => {

@@ -4,7 +4,7 @@
 //! Where it lacks them, before an exported state or in blocks that a restore lost, it takes the
 //! receiver's proofs as they are.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -39,6 +39,8 @@ pub struct Lanes {
     lanes: BTreeMap<LaneId, Lane>,
     /// By ledger and peer.
     ends: BTreeMap<(LedgerId, LedgerId), End>,
+    /// The ledgers that are gone, for which no message is kept.
+    gone: BTreeSet<LedgerId>,
 }
 
 /// A message that a block applied, and the ledger that it came from.
@@ -138,7 +140,8 @@ impl Lanes {
                 "{message:?} is at {position}, not {next}"
             );
             // A receiver whose state was exported may be ahead of the sender's records.
-            if lane.applied <= next || !lane.waiting.is_empty() {
+            let is_awaited = lane.applied <= next || !lane.waiting.is_empty();
+            if is_awaited && !self.gone.contains(destination) {
                 lane.waiting.push_back((record.number, message.clone()));
             }
             lane.sent += 1;
@@ -243,6 +246,16 @@ impl Lanes {
             let Some(agreed) = agreed else { continue };
             self.lanes.entry((rewind.peer, ledger, 0, number)).or_default().applied = agreed.size;
         }
+    }
+
+    pub fn give_up(&mut self, ledger: LedgerId) {
+        self.gone.insert(ledger);
+        let unread = self.lanes.iter_mut().filter(|((_, to, ..), _)| *to == ledger);
+        unread.for_each(|(_, lane)| lane.waiting.clear());
+    }
+
+    pub fn is_gone(&self, ledger: LedgerId) -> bool {
+        self.gone.contains(&ledger)
     }
 
     /// The oldest block of `source` whose messages still wait.

@@ -118,7 +118,7 @@ impl Money {
 
     /// Checks that each live lien and each pool holds what the venue thinks, plus what is in flight.
     pub fn check_across_links(&self, out: &mut Findings) {
-        for ledger in &self.collateral {
+        for ledger in self.collateral.iter().filter(|it| !self.lanes.is_gone(it.id())) {
             if self.lanes.awaits_repair(ledger.id()) {
                 out.report.unrepaired.push(out.name(ledger.id()));
             } else if let Some(in_flight) = self.lanes.in_flight(ledger.id()) {

@@ -28,7 +28,13 @@ pub enum Observation {
     /// A page of the state that a ledger exported after block `at`. The last page is empty. The
     /// state replaces all that the audit knew of that ledger, whose next record follows `at`.
     State { ledger: LedgerId, at: BlockInfo, page: Bytes },
+    /// A retired ledger has been switched off. Whatever it signed is taken as given.
+    Gone { ledger: LedgerId },
 }
+
+/// Stands for the last block of a ledger that is gone, and comes after any that it signed for.
+pub(crate) const GONE: BlockInfo =
+    BlockInfo { number: u64::MAX, term: 0, stamp: Stamp(0), height: Height(0) };
 
 /// A command and its receipt, reduced to what the audit needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,6 +92,7 @@ impl Observation {
             Self::Acknowledged(ack) => (ack.ledger, ack.block),
             Self::Read(reading) => (reading.ledger, reading.at.number),
             Self::State { ledger, at, .. } => (*ledger, at.number),
+            Self::Gone { ledger } => (*ledger, GONE.number),
             Self::Signed(checkpoint) => (checkpoint.source, checkpoint.block),
         }
     }

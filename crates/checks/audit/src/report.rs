@@ -196,6 +196,8 @@ pub struct Report {
     pub partial: Vec<String>,
     /// The exported states that the audit took as given.
     pub states: Vec<Place>,
+    /// Retired ledgers that have been switched off, whose messages it took as given.
+    pub gone: Vec<String>,
     /// The last block that each restore kept.
     pub restores: Vec<Place>,
     pub losses: Vec<Loss>,
@@ -323,6 +325,9 @@ impl fmt::Display for Report {
         }
         for Place { ledger, block } in &self.states {
             writeln!(f, "{ledger} was checked from its exported state at block {block}.")?;
+        }
+        for ledger in &self.gone {
+            writeln!(f, "{ledger} is retired and switched off, so its records were not checked.")?;
         }
         self.losses.iter().try_for_each(|loss| writeln!(f, "{loss}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;

@@ -43,6 +43,12 @@ pub struct LinkView {
     pub retired: bool,
 }
 
+impl LedgerView {
+    pub fn has_retired(&self, peer: LedgerId) -> bool {
+        self.links.iter().any(|link| link.peer == peer && link.retired)
+    }
+}
+
 impl LinkView {
     /// How many messages have been sent and not acknowledged.
     pub fn backlog(&self) -> u64 {

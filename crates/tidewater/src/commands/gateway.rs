@@ -40,6 +40,12 @@ pub struct Gateway {
     /// Keep traders' history, for statements and receipts
     #[arg(long, requires_all = ["data", "http"])]
     history: bool,
+    /// Answer what-ifs, and list the accounts nearest a breach. It then holds up to two copies of
+    /// the venue's state
+    // It is off because any caller can make it take that memory and a core. Turn it on for the risk
+    // desk's own gateway: journal/risk-desk.md.
+    #[arg(long, requires = "http")]
+    risk: bool,
     #[command(flatten)]
     deployment: DeploymentFile,
 }
@@ -61,7 +67,9 @@ impl Gateway {
             tracing::info!(address = listener.address(), tls = tls.is_some(), "serving HTTP");
             let sites = api::Sites { has_certificate: tls.is_some(), allowed: self.allow_host };
             let history = writer.as_ref().map(history::Writer::history);
-            let router = api::router(gateway.clone(), history, sites);
+            let monitor = risk::Monitor::start(gateway.followers().clone());
+            let risk = api::RiskDesk { monitor, has_copies: self.risk };
+            let router = api::router(gateway.clone(), history, risk, sites);
             tokio::spawn(api::serve(gateway.clone(), router, listener, tls));
         }
         match writer {

@@ -45,7 +45,7 @@ Example:
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
-    /// Write the charter of a collateral ledger
+    /// Write the charter of a collateral ledger. One that joins after the founding names no assets
     #[command(after_help = "\
 Example:
   tidewater init ledger saltmarsh a?.card --operators $OPERATORS --stable SALT --issuer $ISSUER --out saltmarsh.toml")]
@@ -53,14 +53,14 @@ Example:
         #[command(flatten)]
         party: Party,
         /// A stablecoin that it holds
-        #[arg(long, value_name = "NAME", required_unless_present = "volatile")]
+        #[arg(long, value_name = "NAME", requires = "issuer")]
         stable: Vec<String>,
         /// A volatile asset that it holds
-        #[arg(long, value_name = "NAME")]
+        #[arg(long, value_name = "NAME", requires = "issuer")]
         volatile: Vec<String>,
         /// The public key that may mint its assets
         #[arg(long, value_name = "KEY")]
-        issuer: Key,
+        issuer: Option<Key>,
     },
     /// Write the charter of the venue
     #[command(after_help = "\
@@ -126,7 +126,8 @@ impl Init {
                 let (keys, out) = (folder.0.display(), out.display());
                 output.show(&card, format!("The secret keys stay in {keys}. Share {out}."))
             }
-            Step::Ledger { party, stable, volatile, issuer } => {
+            Step::Ledger { party, issuer: None, .. } => party.write(None, vec![], output),
+            Step::Ledger { party, stable, volatile, issuer: Some(issuer) } => {
                 let (id, ledger) = (AssetId(0), LedgerId(1));
                 let stable = stable.iter().map(|name| Asset::stable(id, name, ledger, issuer));
                 let volatile =
@@ -155,9 +156,9 @@ impl Init {
                 let charters = charters.iter().map(|path| files::read_toml(path));
                 let charters: Vec<Charter> = charters.collect::<Result<_, _>>()?;
                 founding::check(&deployment, &charters)?;
-                let names: Vec<_> = deployment.ledgers.iter().map(|it| it.name.as_str()).collect();
+                let names: Vec<_> = charters.iter().map(|it| it.ledger.name.as_str()).collect();
                 let next = format!(
-                    "Its ledgers ({}) are all checked. Found once every party reads out the same one.",
+                    "It carries each charter ({}). Found once every party reads out the same one.",
                     names.join(", "),
                 );
                 show_fingerprint(&deployment, &file.path, &next, output)

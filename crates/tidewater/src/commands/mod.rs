@@ -13,6 +13,7 @@ mod operator;
 mod oracle;
 mod relay;
 mod replica;
+mod risk;
 mod sim;
 mod status;
 mod trader;
@@ -81,6 +82,10 @@ commands! {
     Operator(operator::Operator),
     Mint(trader::funds::Mint),
     FundPool(trader::funds::FundPool),
+
+    // Watching risk
+    Risk(risk::Risk),
+    WhatIf(risk::what_if::WhatIf),
 
     // Checking
     Sim(sim::Sim),

@@ -75,7 +75,7 @@ impl Up {
         }
         let cluster = Cluster::open(&self.data, &program)?;
         let founded = cluster.site().deployment();
-        let (ledgers, window) = (founded.ledgers.len() - 1, founded.protocol.seizure_window);
+        let (ledgers, window) = (founded.founders() - 1, founded.protocol.seizure_window);
         if self.ledgers.is_some_and(|it| usize::from(it) != ledgers)
             || self.seizure_window.is_some_and(|it| it != window)
         {

@@ -12,6 +12,7 @@ mod overnight;
 mod planted;
 mod promises;
 mod relays;
+mod risk;
 mod services;
 mod shell;
 mod up;

@@ -115,6 +115,7 @@ impl Auditor {
                 .at(id, block)
                 .violate(Check::MalformedRecord, "there is no such ledger"),
             (Some(_), Observation::State { at, page, .. }) => self.import(id, at, &page),
+            (Some(_), Observation::Gone { .. }) => self.give_up(id),
             (Some(ledger), _) if ledger.importing.is_some() => self.findings.count().unchecked += 1,
             (Some(ledger), Observation::Record { at, encoded, .. }) => {
                 if let Some(record) = ledger.chain.receive(block, &encoded, at, &mut self.findings)
@@ -353,7 +354,7 @@ impl Auditor {
         let (id, block) = observation.place();
         let (ledger, out) = (&self.ledgers[id.index()], self.findings.at(id, block));
         match observation {
-            Observation::Record { .. } | Observation::State { .. } => {}
+            Observation::Record { .. } | Observation::State { .. } | Observation::Gone { .. } => {}
             Observation::Signed(checkpoint) => self.check_checkpoint(checkpoint),
             Observation::Acknowledged(ack) => {
                 if !ledger.commands.confirm(ack, out) || id != LedgerId::VENUE {

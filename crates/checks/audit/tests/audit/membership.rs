@@ -2,7 +2,7 @@
 
 use ledger::testing::{Solo, deployment, key, key_set, saved};
 use ledger::{Ledger, Recorder};
-use tidewater_audit::{Auditor, Check, saved};
+use tidewater_audit::{Auditor, Check, Observation, saved};
 use venue::Versioned;
 use wire::*;
 
@@ -188,4 +188,18 @@ fn the_audit_catches_credit_on_a_ledger_that_is_retired_or_was_never_added() {
     for tape in [counted, unasked] {
         assert_eq!(tape.audit().violations[0].check, Check::Unauthorised);
     }
+}
+
+#[test]
+fn the_audit_goes_on_without_a_retired_ledger_that_is_gone() {
+    let mut world = World::found(Span::hours(1));
+    open_positions(&mut world);
+    world.marks[0] = Price::whole(90);
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+    world.pass(12);
+    world.tape.records.retain(|(ledger, ..)| *ledger != SECOND);
+    world.tape.told = vec![Observation::Gone { ledger: SECOND }];
+    let report = world.tape.audit();
+    assert_eq!((report.violations, report.awaited), (vec![], vec![]));
+    assert_eq!((report.gone, report.partial), (vec!["ledger2".to_owned()], vec![]));
 }

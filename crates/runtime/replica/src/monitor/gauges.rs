@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -16,6 +17,8 @@ type Labelled = Family<[(&'static str, String); 1], Reading>;
 /// A name, its help, and how to read it.
 type Definition<Read> = (&'static str, &'static str, Read);
 type ReadLink = fn(&LinkView, &Protocol) -> Option<f64>;
+/// In millionths.
+type ReadMarket = fn(&ListedMarket) -> i128;
 type ReadAsset = fn(&AssetRisk) -> Amount;
 
 const LINK_GAUGES: [Definition<ReadLink>; 5] = [
@@ -29,6 +32,12 @@ const LINK_GAUGES: [Definition<ReadLink>; 5] = [
         Some(link.bound.map_or_else(is_echoed, |bound| bound.fresh).into())
     }),
     ("link_frozen", "1 while the link is frozen", |link, _| Some(link.frozen.is_some().into())),
+];
+
+const MARKET_GAUGES: [Definition<ReadMarket>; 3] = [
+    ("open_interest", "The contracts that longs hold", |it| it.open_interest.wide()),
+    ("open_interest_cap", "The most that they may hold", |it| it.market.open_interest_cap.wide()),
+    ("fund_risk_dollars", "What the fund has taken over in this interval", |it| it.fund_risk.0),
 ];
 
 const ASSET_GAUGES: [Definition<ReadAsset>; 5] = [
@@ -69,13 +78,16 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
     for (name, help, value) in readings {
         metric::<Reading>(&mut registry, name, help).set(value);
     }
+    let mut links = vec![];
     if let Some((head, age)) = head.zip(age) {
         // As of its last block, a replica that is cut off would call its links fresh for ever.
         let now = BlockInfo { stamp: head.block.stamp.after(age), ..head.block };
-        read_links(&mut registry, node, &Vec::from_iter(head.links.iter().map(|it| it.view(&now))));
+        links.extend(head.links.iter().map(|it| it.view(&now)));
+        read_links(&mut registry, node, &links);
     }
-    if let Some(state) = state {
-        read_venue(&mut registry, state);
+    if let Some((risk, listings)) = state {
+        read_prices(&mut registry, &listings, &links);
+        read_venue(&mut registry, &risk, &listings);
     }
     registry
 }
@@ -93,14 +105,52 @@ fn read_links(registry: &mut Registry, node: &Node, links: &[LinkView]) {
     }
 }
 
-fn read_venue(registry: &mut Registry, (risk, listings): (Risk, Listings)) {
-    let dollars = |value: Usd| value.0 as f64 / 1e6;
+/// Leaves out the markets that operators have stopped, and the assets of retired ledgers.
+fn read_prices(registry: &mut Registry, listings: &Listings, links: &[LinkView]) {
     let trades =
         |it: &&ListedMarket| matches!(it.status, MarketStatus::Open | MarketStatus::ReduceOnly);
-    let markets = listings.markets.iter().filter(trades).map(|it| it.fresh);
-    let doubted = markets.chain(listings.assets.iter().map(|it| it.fresh)).filter(|fresh| !fresh);
+    let counts =
+        |it: &&ListedAsset| !links.iter().any(|link| link.retired && link.peer == it.asset.ledger);
+    let markets = listings.markets.iter().filter(trades).map(|it| (&it.market.name, it.doubt));
+    let assets = listings.assets.iter().filter(counts).map(|it| (&it.asset.name, it.doubt));
+    let stale: Labelled = metric(registry, "price_stale", "1 while the price is too old");
+    let suspect: Labelled = metric(registry, "price_suspect", "1 while a jump is held back");
+    let doubted: Reading =
+        metric(registry, "prices_in_doubt", "Prices that are too old or suspect");
+    for (name, doubt) in markets.chain(assets) {
+        let is_stale = doubt == Some(Doubt::Old);
+        for (family, holds) in [(&stale, is_stale), (&suspect, doubt.is_some() && !is_stale)] {
+            // A market and an asset may share a name.
+            let gauge = family.get_or_create(&[("name", name.clone())]);
+            gauge.set(gauge.get().max(holds.into()));
+        }
+        doubted.inc_by(doubt.is_some().into());
+    }
+}
+
+fn read_venue(registry: &mut Registry, risk: &Risk, listings: &Listings) {
+    let dollars = |value: Usd| value.0 as f64 / 1e6;
+    let fund_cap = |share: Rate| dollars(risk.fund_value).max(0.0) * share.0 as f64 / 1e6;
+    let totals = [
+        ("breaches", "Breaches since founding", risk.breaches),
+        ("seizures", "Seizures since founding", risk.seizures),
+        ("late_seizures", "Seizures that came after their lien's expiry", risk.late_seizures),
+    ];
+    for (name, help, count) in totals {
+        metric::<Counter>(registry, name, help).inc_by(count);
+    }
     let readings = [
-        ("prices_in_doubt", "Prices that are too old or suspect", doubted.count() as f64),
+        ("accounts", "Traders' accounts", risk.accounts as f64),
+        (
+            "fund_risk_cap_dollars",
+            "What the fund may take over in one market",
+            fund_cap(listings.terms.fund_risk_cap),
+        ),
+        (
+            "fund_total_cap_dollars",
+            "And in all markets together",
+            fund_cap(listings.fund_total_cap),
+        ),
         ("paused", "1 while the venue fills nothing", risk.pause.is_some().into()),
         ("accounts_in_breach", "Accounts waiting for liquidation", risk.in_breach as f64),
         ("fund_value_dollars", "What the insurance fund is worth", dollars(risk.fund_value)),
@@ -109,6 +159,13 @@ fn read_venue(registry: &mut Registry, (risk, listings): (Risk, Listings)) {
     ];
     for (name, help, value) in readings {
         metric::<Reading>(registry, name, help).set(value);
+    }
+    for (name, help, read) in MARKET_GAUGES {
+        let family: Labelled = metric(registry, name, help);
+        for listed in listings.markets.iter().filter(|it| it.status != MarketStatus::Delisted) {
+            let value = read(listed) as f64 / 1e6;
+            family.get_or_create(&[("market", listed.market.name.clone())]).set(value);
+        }
     }
     for (name, help, read) in ASSET_GAUGES {
         let family: Labelled = metric(registry, name, help);

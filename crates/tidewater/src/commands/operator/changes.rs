@@ -7,6 +7,7 @@ use client::{Client, Ledger};
 use operations::{Card, files, founding};
 use wire::*;
 
+use super::membership::MembershipChange;
 use super::terms::{AssetChange, VenueChange};
 use super::{assets, read_cards};
 use crate::failure::Outcome;
@@ -18,6 +19,8 @@ pub enum Change {
     AtVenue(VenueChange),
     #[command(flatten)]
     OfAsset(AssetChange),
+    #[command(flatten)]
+    OfLedgers(MembershipChange),
     /// On an asset's own ledger: set its minimum balance, which should be worth at most $1
     #[command(after_help = "Example:\n  tidewater operator propose … minimum-balance FERRO 0.005")]
     MinimumBalance {
@@ -80,6 +83,10 @@ impl Change {
         Ok(match self {
             Self::AtVenue(change) => change.operation(client, ledger).await?,
             Self::OfAsset(change) => change.operation(client, ledger).await?,
+            Self::OfLedgers(change) => {
+                require_venue(client, ledger)?;
+                change.operation(client, &view)?
+            }
             Self::MinimumBalance { asset, amount } => Operation::SetMinimumBalance {
                 asset: assets::held(ledger, &asset).await?.id,
                 amount,
@@ -120,6 +127,11 @@ impl Change {
             }
         })
     }
+}
+
+pub(super) fn require_venue(client: &Client, ledger: &Ledger) -> Outcome {
+    let elsewhere = format_args!("only {} can do that", client.venue().name());
+    require(Refusal::unless(ledger.id() == LedgerId::VENUE, elsewhere))
 }
 
 pub(super) fn require(check: Result<(), Refusal>) -> Outcome {

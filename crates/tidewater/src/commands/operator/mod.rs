@@ -5,9 +5,11 @@ mod catalog;
 mod changes;
 mod disks;
 mod links;
+mod membership;
 mod names;
 mod proposals;
 mod replicas;
+mod review;
 mod terms;
 
 use std::path::PathBuf;
@@ -38,6 +40,7 @@ pub struct Operator {
 enum Task {
     Propose(proposals::Propose),
     Show(proposals::Show),
+    Review(proposals::ReviewFile),
     Sign(proposals::Sign),
     Submit(proposals::Submit),
     NewLinkKey(replicas::NewLinkKey),
@@ -57,6 +60,7 @@ impl Operator {
         match self.task {
             Task::Propose(task) => task.run(output).await,
             Task::Show(task) => task.run(output),
+            Task::Review(task) => task.run(output).await,
             Task::Sign(task) => task.run(output),
             Task::Submit(task) => task.run(output).await,
             Task::NewLinkKey(task) => task.run(output),

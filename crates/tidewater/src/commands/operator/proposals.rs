@@ -11,6 +11,7 @@ use wire::{Deployment, Operation, QUORUM, Refusal, Span};
 
 use super::OwnLedger;
 use super::changes::Change;
+use super::review::Review;
 use crate::failure::Outcome;
 use crate::output::Output;
 use crate::target::{DeploymentFile, Target};
@@ -36,7 +37,7 @@ pub struct Propose {
     change: Change,
 }
 
-/// Print a proposal, and who has signed it
+/// Print a proposal, and who has signed it. It needs no network
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater operator show doge.json")]
 pub struct Show {
@@ -44,6 +45,14 @@ pub struct Show {
     proposal: PathBuf,
     #[command(flatten)]
     deployment: DeploymentFile,
+}
+
+/// Print a proposal with the values that it replaces, and whom it would put in breach
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater operator review doge.json")]
+pub struct ReviewFile {
+    #[command(flatten)]
+    file: Show,
 }
 
 /// Add your signature to a proposal's file. It needs no network
@@ -84,14 +93,31 @@ impl Propose {
             return Err(Refusal::ProposalOutdated.into());
         }
         files::create(&self.out, &files::to_json(proposal.signed()))?;
-        show(&proposal, &self.out, client.deployment(), output)
+        let review = Review::of(&client, &ledger, proposal.operation()).await?;
+        show(&proposal, &self.out, client.deployment(), Some(review), output)
     }
 }
 
 impl Show {
     pub fn run(self, output: Output) -> Outcome {
         let deployment = self.deployment.read()?;
-        show(&Proposal::read(&self.proposal, &deployment)?, &self.proposal, &deployment, output)
+        show(
+            &Proposal::read(&self.proposal, &deployment)?,
+            &self.proposal,
+            &deployment,
+            None,
+            output,
+        )
+    }
+}
+
+impl ReviewFile {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (path, client) = (&self.file.proposal, self.file.deployment.connect()?);
+        let proposal = Proposal::read(path, client.deployment())?;
+        let ledger = client.ledger(proposal.signed().command.ledger)?;
+        let review = Review::of(&client, ledger, proposal.operation()).await?;
+        show(&proposal, path, client.deployment(), Some(review), output)
     }
 }
 
@@ -101,7 +127,7 @@ impl Sign {
         let mut proposal = Proposal::read(path, &deployment)?;
         proposal.sign(&keys::read(&self.key)?)?;
         files::replace(path, &files::to_json(proposal.signed()))?;
-        show(&proposal, path, &deployment, output)
+        show(&proposal, path, &deployment, None, output)
     }
 }
 
@@ -122,7 +148,13 @@ impl Submit {
 }
 
 /// Prints everything that a signature on `proposal` stands for.
-fn show(proposal: &Proposal, path: &Path, deployment: &Deployment, output: Output) -> Outcome {
+fn show(
+    proposal: &Proposal,
+    path: &Path,
+    deployment: &Deployment,
+    review: Option<Review>,
+    output: Output,
+) -> Outcome {
     let command = &proposal.signed().command;
     let (ledger, signers) = (&deployment.ledger(command.ledger)?.name, proposal.signers());
     let mut until = String::new();
@@ -144,10 +176,10 @@ fn show(proposal: &Proposal, path: &Path, deployment: &Deployment, output: Outpu
         next = "It needs three of the present operators, and every new one, to sign.".to_owned();
     }
     let text = format!(
-        "For {ledger}, until {until}:\n{}Signed by:\n{names}{next}",
-        files::to_json(operation)
+        "For {ledger}, until {until}:\n{}\n{}Signed by:\n{names}{next}",
+        files::to_json(operation),
+        review.as_ref().map(Review::text).unwrap_or_default(),
     );
-    let data =
-        json!({ "ledger": ledger, "until": until, "operation": operation, "signers": signers });
+    let data = json!({ "ledger": ledger, "until": until, "operation": operation, "signers": signers, "review": review });
     output.show(&data, text)
 }

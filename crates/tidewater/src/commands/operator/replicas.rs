@@ -9,7 +9,7 @@ use futures::future::join_all;
 use operations::{Card, files};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
-use wire::{ReplicaId, ReplicaInfo, Span};
+use wire::{LedgerId, ReplicaId, ReplicaInfo, Span};
 
 use super::OwnLedger;
 use super::names::add_listings;
@@ -53,7 +53,7 @@ pub struct MayStop {
     wait: Span,
 }
 
-/// Bring the deployment file up to date with replaced replicas, and with new markets and assets
+/// Bring the deployment file up to date with replaced replicas, and with new ledgers, markets and assets
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater operator refresh --deployment deployment.toml")]
 pub struct Refresh {
@@ -96,8 +96,12 @@ impl Refresh {
         let client = self.deployment.connect()?;
         let mut deployment = (**client.deployment()).clone();
         let answers = join_all(client.ledgers().iter().map(confirmed_replicas)).await;
+        let venue = timeout(LOOK, client.venue().overview()).await.ok().and_then(Result::ok);
         let (mut replaced, mut silence) = (vec![], None);
-        for (info, answer) in deployment.ledgers.iter_mut().zip(answers) {
+        for ((id, info), answer) in (0..).map(LedgerId).zip(&mut deployment.ledgers).zip(answers) {
+            if answer.is_err() && venue.as_ref().is_some_and(|it| it.value.has_retired(id)) {
+                continue;
+            }
             let current = answer.map_err(|error| silence = Some(error));
             for (seat, (listed, current)) in
                 info.replicas.iter_mut().zip(current.unwrap_or_default()).enumerate()

@@ -8,7 +8,7 @@ use wire::*;
 
 use super::assets;
 use super::catalog::Catalog;
-use super::changes::require;
+use super::changes::{require, require_venue};
 use crate::failure::{Failure, Outcome};
 use crate::target::{ledger_named, unknown};
 
@@ -143,10 +143,8 @@ Example:
 
 impl VenueChange {
     pub async fn operation(self, client: &Client, ledger: &Ledger) -> Outcome<Operation> {
-        let venue = client.venue();
-        let elsewhere = format!("only {} can do that", venue.name());
-        require(Refusal::unless(ledger.id() == LedgerId::VENUE, elsewhere))?;
-        let listings = venue.listings().await?.value;
+        require_venue(client, ledger)?;
+        let listings = ledger.listings().await?.value;
         let catalog = Catalog::from(listings.clone());
         let set_market = |market: Market, terms: &[String]| {
             let market = amend(market, terms)?;

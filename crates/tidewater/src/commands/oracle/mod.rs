@@ -1,5 +1,6 @@
-//! `tidewater oracle`: reports prices from a simulated walk or a CSV file.
+//! `tidewater oracle`: reports prices from standard input, a CSV file or a simulated walk.
 
+mod input;
 mod replay;
 pub mod set_price;
 mod walk;
@@ -27,23 +28,27 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// Prices by the name of their market or asset, in capitals.
 pub type Prices = BTreeMap<String, Price>;
 
-/// Report prices to the venue, from a simulated walk or a CSV file
+/// Report prices to the venue, from standard input, a CSV file or a simulated walk
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("source").args(["walk", "still", "replay"]).required(true).multiple(true))]
+#[command(group = clap::ArgGroup::new("source").args(["stdin", "walk", "still", "replay"]).required(true).multiple(true))]
 #[command(after_help = "\
 A price counts once a majority of the venue's reporters has reported it. Traders are liquidated at
 these prices, so the source has no default. A replay reports only what its file and --price give.
 
 Example:
+  my-price-feed | tidewater oracle --key reporter.key --stdin --price SALT=1
   tidewater oracle --key tidewater-data/keys/reporter-*.key --price BTC=90000 --still
   tidewater oracle --key tidewater-data/keys/reporter-*.key --replay btc.csv --market BTC --price SALT=1")]
 pub struct Oracle {
     /// The secret keys of the reporters to report as
     #[arg(long = "key", value_name = "FILE", required_unless_present = "check", num_args = 1..)]
     keys: Vec<PathBuf>,
-    /// Start a market or asset at this price, not its last one. May be repeated
+    /// Start a market or asset at this price, or with --stdin, hold it there. May be repeated
     #[arg(long = "price", value_name = "NAME=PRICE", value_parser = named_price)]
     prices: Vec<(String, Price)>,
+    /// Report each line of standard input once, such as `BTC 90000` or `{"BTC": 90000, "ETH": 3000}`
+    #[arg(long, conflicts_with_all = ["walk", "still", "replay", "seed"])]
+    stdin: bool,
     /// Make prices up, by a random walk
     #[arg(long, conflicts_with_all = ["still", "replay"])]
     walk: bool,
@@ -107,6 +112,7 @@ impl Oracle {
             let prices = self.prices.iter().cloned().collect();
             match &table {
                 Some(table) => self.replay(&reporters, prices, table, output).await,
+                None if self.stdin => input::report(&reporters, prices, output).await,
                 None => self.walk(&reporters, prices).await,
             }
         })
@@ -179,6 +185,13 @@ impl Reporters {
     /// Reports `prices` and no others. It waits out an outage, and fails only if the venue will not
     /// take these reporters' word.
     async fn report(&self, listings: &Listings, prices: &Prices) -> Outcome {
+        while let Err(error) = self.try_report(listings, prices).await {
+            wait_out(error).await?;
+        }
+        Ok(())
+    }
+
+    async fn try_report(&self, listings: &Listings, prices: &Prices) -> client::Result<()> {
         let price = |name: &str| prices.get(&name.to_ascii_uppercase()).copied();
         let market = |it: &ListedMarket| {
             Some(MarketPrice { market: it.market.id, price: price(&it.market.name)? })
@@ -191,12 +204,7 @@ impl Reporters {
             assets: listings.assets.iter().filter_map(asset).collect(),
         };
         let venue = self.client.venue();
-        while let Err(error) =
-            try_join_all(self.keys.iter().map(|key| venue.execute(key, report.clone()))).await
-        {
-            wait_out(error).await?;
-        }
-        Ok(())
+        try_join_all(self.keys.iter().map(|key| venue.execute(key, report.clone()))).await.map(drop)
     }
 
     fn are_a_majority(&self) -> bool {

@@ -4,6 +4,7 @@ mod changes;
 mod disasters;
 mod founding;
 mod maintenance;
+mod membership;
 
 use std::collections::VecDeque;
 use std::fs;
@@ -171,6 +172,7 @@ fn every_section_of_the_runbook_with_commands_has_a_test() {
         include_str!("changes.rs"),
         include_str!("disasters.rs"),
         include_str!("maintenance.rs"),
+        include_str!("membership.rs"),
     ];
     for section in RUNBOOK.split("\n## ").filter(|section| section.contains("```sh")) {
         let call = format!("runbook({:?})", section.lines().next().unwrap());

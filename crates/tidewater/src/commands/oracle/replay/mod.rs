@@ -18,8 +18,8 @@ use wire::{Price, Span};
 
 use super::Prices;
 use crate::failure::{Failure, Outcome};
-pub use cells::parse_price;
-use cells::{DateOrder, DecimalMark, TimeReader};
+use cells::{DateOrder, TimeReader};
+pub use cells::{DecimalMark, parse_price, read_price};
 use layout::Layout;
 
 const FILE_BYTES_MAX: u64 = 1 << 30;

@@ -1,0 +1,121 @@
+//! Answers for many callers at a bounded cost to the replicas, and keeps the last hour's totals.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{At, Client};
+use serde::Serialize;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use utoipa::ToSchema;
+use wire::*;
+
+use crate::scenario::prices;
+use crate::{Cap, Forecast, Nearest, Scenario, VenueCopy};
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+const SAMPLES_KEPT: Span = Span::hours(1);
+/// A copy is used for this many times as long as it took to fetch. So however many ask, a
+/// follower spends under a tenth of its time on copies.
+const REUSE_FACTOR: u32 = 10;
+
+pub struct Monitor {
+    client: Client,
+    samples: parking_lot::Mutex<VecDeque<Sample>>,
+    copy: Mutex<Option<Arc<VenueCopy>>>,
+    /// One scenario runs at a time, since each takes a core and a clone of the state.
+    turn: Arc<Semaphore>,
+}
+
+/// The venue's totals at one moment.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+pub struct Sample {
+    pub stamp: Stamp,
+    pub fund_value: Usd,
+    pub deficit: Usd,
+    pub in_breach: u64,
+    /// Since founding.
+    pub breaches: u64,
+    pub stale_prices: u64,
+    pub suspect_prices: u64,
+}
+
+impl Monitor {
+    /// Starts sampling, for as long as the runtime lasts.
+    pub fn start(client: Client) -> Arc<Self> {
+        let (samples, copy, turn) =
+            (Default::default(), Mutex::default(), Semaphore::new(1).into());
+        let monitor = Arc::new(Self { client, samples, copy, turn });
+        let sampler = monitor.clone();
+        tokio::spawn(async move {
+            loop {
+                // While the venue is silent, the samples have a gap.
+                _ = tokio::join!(sampler.sample(), sleep(SAMPLE_EVERY));
+            }
+        });
+        monitor
+    }
+
+    /// The last hour, oldest first.
+    pub fn samples(&self) -> Vec<Sample> {
+        self.samples.lock().iter().copied().collect()
+    }
+
+    pub async fn caps(&self) -> client::Result<At<Vec<Cap>>> {
+        crate::caps(self.client.venue()).await
+    }
+
+    pub async fn nearest(self: Arc<Self>, limit: usize) -> client::Result<Nearest> {
+        let copy = self.copy().await?;
+        Ok(spawn_blocking(move || copy.nearest(limit)).await.map_err(Refusal::unavailable)??)
+    }
+
+    pub async fn what_if(self: Arc<Self>, scenario: Scenario) -> client::Result<Forecast> {
+        scenario.check()?;
+        let turn = self.turn.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
+        let copy = self.copy().await?;
+        let run = spawn_blocking(move || (copy.what_if(&scenario), turn).0);
+        Ok(run.await.map_err(Refusal::unavailable)??)
+    }
+
+    /// The recent copy, or else a new one. It is fetched even if its caller hangs up.
+    async fn copy(self: Arc<Self>) -> client::Result<Arc<VenueCopy>> {
+        let fetch = async move {
+            let mut kept = self.copy.lock().await;
+            if let Some(copy) = &*kept {
+                return Ok(copy.clone());
+            }
+            let (began, monitor) = (Instant::now(), self.clone());
+            let copy = kept.insert(VenueCopy::fetch(&self.client).await?.into()).clone();
+            tokio::spawn(async move {
+                sleep(REUSE_FACTOR * began.elapsed()).await;
+                let expired = monitor.copy.lock().await.take();
+                spawn_blocking(|| drop(expired));
+            });
+            Ok(copy)
+        };
+        tokio::spawn(fetch).await.map_err(Refusal::unavailable)?
+    }
+
+    async fn sample(&self) -> client::Result<()> {
+        let venue = self.client.venue();
+        let (At { at, value: risk }, listings) = tokio::try_join!(venue.risk(), venue.listings())?;
+        let doubts = || prices(&listings.value).filter_map(|(.., doubt)| doubt);
+        let Risk { fund_value, deficit, in_breach, breaches, .. } = *risk;
+        let mut samples = self.samples.lock();
+        samples.retain(|it| at.stamp.since(it.stamp) < SAMPLES_KEPT);
+        samples.push_back(Sample {
+            stamp: at.stamp,
+            fund_value,
+            deficit,
+            in_breach,
+            breaches,
+            stale_prices: doubts().filter(|it| *it == Doubt::Old).count() as u64,
+            suspect_prices: doubts().filter(|it| matches!(it, Doubt::Suspect { .. })).count()
+                as u64,
+        });
+        Ok(())
+    }
+}

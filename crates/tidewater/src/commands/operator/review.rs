@@ -1,0 +1,143 @@
+//! What a proposal would change, and whom that would put in breach.
+
+use client::{Client, Ledger};
+use risk::{Forecast, Scenario, VenueCopy};
+use serde::Serialize;
+use serde_json::{Value, json};
+use wire::stream::Consistency;
+use wire::{LedgerId, Operation, Query, View};
+
+use crate::commands::risk::what_if::describe;
+use crate::failure::Outcome;
+use crate::output::table;
+
+#[derive(Serialize)]
+pub struct Review {
+    changes: Vec<Changed>,
+    /// What would follow at the venue, if it ran now.
+    effect: Option<Forecast>,
+    /// Why there is no `effect`, though there should be.
+    trouble: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Changed {
+    term: String,
+    old: Value,
+    new: Value,
+}
+
+impl Review {
+    /// A failure to work out the effect is only reported, since it must not hold up an emergency.
+    pub async fn of(client: &Client, ledger: &Ledger, operation: &Operation) -> Outcome<Self> {
+        let query = match operation {
+            Operation::Delist { .. } => Some(Query::Listings),
+            _ => operation.basis_query(ledger.id()),
+        };
+        let mut review = Self { changes: vec![], effect: None, trouble: None };
+        if let Some(query) = query {
+            let view = ledger.query(query, Consistency::Linearizable).await?.value;
+            review.changes = values(operation, &view).map(differences).unwrap_or_default();
+        }
+        if ledger.id() == LedgerId::VENUE && bears_on_margin(operation) {
+            let scenario = Scenario { operations: vec![operation.clone()], ..Scenario::default() };
+            match VenueCopy::fetch(client).await.map(|copy| copy.what_if(&scenario)) {
+                Ok(Ok(forecast)) => review.effect = Some(forecast),
+                Ok(Err(refusal)) => {
+                    review.trouble = Some(format!("The venue would refuse it now: {refusal}."))
+                }
+                Err(error) => review.trouble = Some(format!("Its effect is not known: {error}.")),
+            }
+        }
+        Ok(review)
+    }
+
+    /// Paragraphs, each with a blank line after it.
+    pub fn text(&self) -> String {
+        let plain = |value: &Value| match value {
+            Value::Null => "-".to_owned(),
+            Value::String(text) => text.clone(),
+            Value::Array(items) => Vec::from_iter(items.iter().flat_map(Value::as_str)).join("\n"),
+            other => other.to_string(),
+        };
+        let rows = self.changes.iter().map(|it| [it.term.clone(), plain(&it.old), plain(&it.new)]);
+        let changes = (!self.changes.is_empty()).then(|| table(["TERM", "NOW", "PROPOSED"], rows));
+        let effect = self.effect.as_ref().map(|forecast| match forecast.affected {
+            0 => "If it ran now, it would put no account in breach.".to_owned(),
+            _ => format!("If it ran now and prices stood still. {}", describe(forecast)),
+        });
+        [changes, effect, self.trouble.clone()]
+            .into_iter()
+            .flatten()
+            .map(|it| it + "\n\n")
+            .collect()
+    }
+}
+
+fn bears_on_margin(operation: &Operation) -> bool {
+    use Operation::*;
+    !matches!(
+        operation,
+        RotateKeys { .. }
+            | SetOperators { .. }
+            | ReplaceReplica { .. }
+            | HandOver { .. }
+            | RepairLink { .. }
+            | AddLedger { .. }
+    )
+}
+
+/// The terms that `operation` sets, as they are in `view` and as they would be.
+fn values(operation: &Operation, view: &View) -> Option<[Value; 2]> {
+    let one = |term: &str, old: Value, new: Value| [old, new].map(|it| json!({ term: it }));
+    Some(match (operation, view) {
+        (Operation::SetMarket { market }, View::Listings(listed)) => {
+            [json!(listed.markets.get(market.id.index()).map(|it| &it.market)), json!(market)]
+        }
+        (Operation::SetAsset { asset }, View::Listings(listed)) => {
+            [json!(listed.assets.get(asset.id.index()).map(|it| &it.asset)), json!(asset)]
+        }
+        (Operation::SetAsset { asset }, View::Supply(supplies)) => {
+            [json!(supplies.iter().map(|it| &it.asset).find(|it| it.id == asset.id)), json!(asset)]
+        }
+        (Operation::SetTerms { terms }, View::Listings(listed)) => {
+            [json!(listed.terms), json!(terms)]
+        }
+        (Operation::SetMarketStatus { market, status }, View::Listings(listed)) => {
+            one("status", json!(listed.markets.get(market.index())?.status), json!(status))
+        }
+        (Operation::Delist { market, price }, View::Listings(listed)) => {
+            let old = listed.markets.get(market.index())?;
+            [
+                json!({ "status": old.status, "mark": old.mark }),
+                json!({ "status": "delisted", "mark": price }),
+            ]
+        }
+        (Operation::SetFundCap { total }, View::Listings(listed)) => {
+            one("fund_cap", json!(listed.fund_total_cap), json!(total))
+        }
+        (Operation::SetSupplyCap { asset, cap }, View::Risk(risk)) => {
+            one("supply_cap", json!(risk.assets.get(asset.index())?.supply_cap), json!(cap))
+        }
+        (Operation::SetMinimumBalance { amount, .. }, View::MinimumBalance(old)) => {
+            one("minimum_balance", json!(old), json!(amount))
+        }
+        (Operation::RotateKeys { keys }, View::Ledger(ledger)) => {
+            one("link_keys", json!(wire::latest_keys(&ledger.links)), json!(keys))
+        }
+        (Operation::SetOperators { operators }, View::Ledger(ledger)) => {
+            one("operators", json!(ledger.operators), json!(operators))
+        }
+        _ => return None,
+    })
+}
+
+fn differences([old, new]: [Value; 2]) -> Vec<Changed> {
+    let changed = new.as_object().into_iter().flatten().filter(|(term, new)| old[term] != **new);
+    let row = |(term, new): (&String, &Value)| Changed {
+        term: term.clone(),
+        old: old[term].clone(),
+        new: new.clone(),
+    };
+    changed.map(row).collect()
+}

@@ -1,0 +1,202 @@
+//! The risk desk's questions, each checked against what the cluster then does.
+
+use std::process::Stdio;
+
+use client::Trader;
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use wire::*;
+
+use crate::gateway::web::{Web, start_gateway};
+use crate::harness::*;
+
+const FERRO: AssetId = AssetId(1);
+
+/// A trader whose `ferro` is all locked.
+async fn on_ferrow(rig: &Rig, name: &str, ferro: u64) -> Trader {
+    let (trader, amount) = (rig.client.trader(SecretKey::from_phrase(name)), Amount::whole(ferro));
+    let issuer = rig.client.trader(rig.site().issuer("FERRO").unwrap());
+    issuer.mint(FERRO, trader.key(), amount).await.unwrap();
+    trader.lock(FERRO, amount, DAY).await.unwrap();
+    becomes(amount, || claimed(&trader)).await;
+    trader
+}
+
+async fn risk(rig: &Rig) -> Box<Risk> {
+    rig.client.venue().risk().await.unwrap().value
+}
+
+/// Restarts the relay with `arguments`, and waits until each link is as `fresh` as given.
+async fn relay(rig: &Rig, arguments: &[&str], fresh: [bool; 2]) {
+    rig.cluster.kill(RELAY);
+    rig.cluster.set_arguments(RELAY, arguments);
+    rig.cluster.start(RELAY).unwrap();
+    let links = async || rig.client.venue().overview().await.unwrap().value.links;
+    let is_fresh = |link: &LinkView| link.bound.unwrap().fresh;
+    becomes(fresh.to_vec(), async || Vec::from_iter(links().await.iter().map(is_fresh))).await;
+}
+
+/// A forecast that began with every link fresh and every price current, as a starved machine's may not.
+async fn calm(ask: impl AsyncFn() -> Value, expected: (&str, Value)) -> Value {
+    let last = std::cell::RefCell::new(Value::Null);
+    becomes(expected.1, async || {
+        let forecast = ask().await;
+        last.replace(forecast);
+        last.borrow().pointer(expected.0).cloned().unwrap_or_default()
+    })
+    .await;
+    last.take()
+}
+
+fn of<'a>(forecast: &'a Value, trader: &Trader) -> &'a Value {
+    let mut accounts = forecast["accounts"].as_array().unwrap().iter();
+    accounts.find(|it| it["account"] == json!(trader.key())).unwrap_or(&Value::Null)
+}
+
+#[tokio::test]
+async fn what_if_foretells_exactly_what_a_fall_and_a_dark_ledger_then_do() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    rig.funded("donor", 300).await.fund_pool(SALT, Amount::whole(300)).await.unwrap();
+    let (short, _) = rig.margined("short", 100_000).await;
+    let longs = [
+        rig.margined("bankrupt", 1_100).await.0,
+        on_ferrow(&rig, "liquidated", 1_500).await,
+        on_ferrow(&rig, "cured", 2_000).await,
+        rig.margined("safe", 5_000).await.0,
+    ];
+    for long in &longs {
+        trade(long, &short, limit(Side::Buy, 100, 100)).await;
+    }
+    let (bidder, _) = rig.margined("bidder", 10_000).await;
+    persist(|| bidder.place(limit(Side::Buy, 30, 87))).await.unwrap();
+    let before = risk(&rig).await;
+
+    let ask = async || rig.shell.json("what-if --markets -12% --dark ferrow=10m").await;
+    let mut forecast = calm(ask, ("/deficit_highest", json!("2114.987835"))).await;
+    let counts = ["breached", "liquidated", "bankrupt", "deleveraged", "still_in_breach"];
+    assert_eq!(json!(counts.map(|it| &forecast[it])), json!([3, 2, 1, 1, 0]));
+    assert_eq!(of(&forecast, &longs[3]), &Value::Null);
+    assert_eq!(risk(&rig).await.breaches, 0, "asking changed the venue");
+
+    let address = start_gateway(&rig).await.address;
+    let scenario = json!({ "markets": "-12%", "dark": { "Ferrow": "10m" } });
+    let ask =
+        async || Web::open(&address).await.json("POST", "/v1/risk/what-if", &scenario).await.1;
+    let over_http = calm(ask, ("/deficit_highest", forecast["deficit_highest"].clone())).await;
+    (forecast["at"], forecast["lasted"]) = (over_http["at"].clone(), over_http["lasted"].clone());
+    assert_eq!(over_http, forecast);
+
+    relay(&rig, &["--ledger", "saltmarsh"], [true, false]).await;
+    rig.move_price(Price::whole(88)).await;
+    becomes(forecast["deficit_highest"].clone(), async || json!(risk(&rig).await.deficit)).await;
+    relay(&rig, &[], [true, true]).await;
+
+    for trader in longs[..3].iter().chain([&short]) {
+        let equity = async || json!(trader.account().await.unwrap().margin.equity);
+        becomes(of(&forecast, trader)["equity_after"].clone(), equity).await;
+    }
+    for (index, seized) in forecast["seized"].as_array().unwrap().iter().enumerate() {
+        let pool = async || risk(&rig).await.assets[index].pool;
+        becomes(seized["amount"].clone(), async || json!(pool().await - before.assets[index].pool))
+            .await;
+    }
+    let fund = [before.fund_value, risk(&rig).await.fund_value];
+    assert_eq!(json!([forecast["fund_before"], forecast["fund_after"]]), json!(fund));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn the_desk_sees_who_is_near_a_breach_and_whom_a_proposal_would_put_in_one() {
+    let rig = Rig::start().await;
+    let (shell, (short, _)) = (&rig.shell, rig.margined("short", 100_000).await);
+    let [near, far] = [rig.margined("near", 1_100).await.0, rig.margined("far", 3_000).await.0];
+    for long in [&near, &far] {
+        trade(long, &short, limit(Side::Buy, 100, 100)).await;
+    }
+    let market = Market { open_interest_cap: Size::whole(250), ..Market::standard(BTC, "BTC") };
+    rig.operate(VENUE, Operation::SetMarket { market }).await.unwrap();
+
+    let seen = shell.json("risk --limit 2").await;
+    let expected = json!([
+        { "account": near.key(), "equity": "1073.5", "maintenance": "500", "margin_ratio": "0.465766" },
+        { "account": far.key(), "equity": "2935.5", "maintenance": "500", "margin_ratio": "0.170328" },
+    ]);
+    let cap = json!({ "kind": "open_interest", "name": "BTC", "used": "200", "cap": "250", "share": "0.8" });
+    assert_eq!((&seen["accounts"], &seen["caps"][0]), (&expected, &cap));
+    let mut web = start_gateway(&rig).await;
+    assert_eq!(web.get("/v1/risk/accounts?limit=2").await["accounts"], expected);
+    assert_eq!(web.get("/v1/risk/caps").await["value"][0], cap);
+    let samples = async || Web::open(&web.address).await.get("/v1/risk/samples").await;
+    becomes(json!("12"), async || samples().await["samples"][0]["fund_value"].clone()).await;
+
+    let key = rig.site().operator_paths(VENUE).remove(0);
+    let propose =
+        format!("operator propose --ledger tidewater --key {} --out cut.json", key.display());
+    let review = shell.json(&format!("{propose} asset SALT haircut=0.6")).await["review"].take();
+    assert_eq!(review["changes"], json!([{ "term": "haircut", "old": "0.02", "new": "0.6" }]));
+    assert_eq!(
+        (&review["effect"]["breached"], &of(&review["effect"], &near)["breached"]),
+        (&json!(1), &json!(true))
+    );
+    let text = shell.text("operator review cut.json").await;
+    assert!(
+        text.contains("haircut  0.02  0.6") && text.contains(&near.key().to_string()),
+        "{text}"
+    );
+    assert_eq!(shell.json("what-if --proposal cut.json --price BTC=92").await["breached"], 2);
+
+    for line in
+        ["--price BTX=1", "--dark tidewater=1m", "--markets 90", "--over 7h", "--limit 100001"]
+    {
+        assert_eq!(shell.run(&format!("what-if {line}")).await.status.code(), Some(2), "{line}");
+    }
+    let (status, refusal) =
+        web.json("POST", "/v1/risk/what-if", json!({ "markets": "-100%" })).await;
+    assert_eq!((status, &refusal["error"]["code"]), (400, &json!("malformed")));
+    let held = shell.json("what-if --price BTC=-95% --price SALT=0.4").await;
+    assert_eq!(held["prices"][0]["doubt"], json!({ "type": "suspect", "reported": "5" }));
+    assert_eq!(held["prices"][1]["after"], "0.4");
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn the_oracle_reports_its_input_once_so_a_silent_source_grows_stale() {
+    let rig = Rig::with(|plan| plan.terms.price_age_max = Span::seconds(3)).await;
+    rig.stop_prices();
+    let key = rig.site().reporter_paths().remove(0);
+    let mut oracle =
+        rig.shell.command(&format!("oracle --key {} --stdin --price SALT=0.99", key.display()));
+    let mut oracle = oracle.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let input = tokio::sync::Mutex::new(oracle.stdin.take().unwrap());
+    let prices = async || {
+        let Listings { markets, assets, .. } = rig.client.venue().listings().await.unwrap().value;
+        json!([
+            [markets[0].mark, markets[1].mark, assets[0].price],
+            [markets[0].fresh, assets[0].fresh]
+        ])
+    };
+    let feed = async || {
+        input
+            .lock()
+            .await
+            .write_all(b"btc 101.5\nBTX 1\nnonsense\n{\"ETH\": 99.25}\n")
+            .await
+            .unwrap();
+        prices().await
+    };
+    becomes(json!([["101.5", "99.25", "0.99"], [true, true]]), feed).await;
+    becomes(json!([["101.5", "99.25", "0.99"], [false, true]]), prices).await;
+
+    let replica = &rig.site().deployment().ledgers[0].replicas[0];
+    let metrics =
+        async || Web::open(&replica.metrics_address).await.send("GET", "/metrics", "").await.1;
+    let stale = "tidewater_price_stale{name=\"BTC\"} 1.0";
+    becomes(true, async || String::from_utf8_lossy(&metrics().await).contains(stale)).await;
+
+    drop(input);
+    let output = oracle.wait_with_output().await.unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(log.contains("line 3 is skipped") && log.contains("BTX"), "{log}");
+    rig.finish().await;
+}
