@@ -28,6 +28,7 @@ pub(super) fn check(facts: &Facts, home: LedgerId) -> Vec<Finding> {
     };
     let state = match LinkState::of(ends.at_venue, ends.at_home, &ends.protocol) {
         LinkState::Frozen => Some(ends.frozen()),
+        LinkState::Stale | LinkState::Unknown if facts.only.is_some() => ends.alone(),
         LinkState::Stale => ends.stale(),
         LinkState::Stuck => Some(ends.stuck()),
         LinkState::Retired => facts.left_on(home).map(|left| ends.retiring(&left)),
@@ -98,6 +99,23 @@ impl Ends<'_> {
             "keep its replicas, a relay and its prices running, and follow the runbook's \"Retire a \
              collateral ledger\"",
         )
+    }
+
+    /// What one end can tell without asking the other.
+    fn alone(&self) -> Option<Finding> {
+        let (link, _, peer) = self.each().next()?;
+        if link.is_fresh(&self.protocol) {
+            return client::is_stuck(link, &self.protocol).then(|| self.stuck());
+        }
+        Some(Finding::error(
+            "link_stale",
+            format!("no recent proof has come from {peer}"),
+            format!(
+                "run `tidewater relay --once --ledger {}`. If that fails, {peer} is down: see the \
+                 runbook's \"Watch the venue\"",
+                self.home
+            ),
+        ))
     }
 
     fn stuck(&self) -> Finding {

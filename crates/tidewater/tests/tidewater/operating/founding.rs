@@ -47,8 +47,8 @@ fn send(file: &str, from: &Shell, to: &Shell) {
     fs::copy(from.path().join(file), to.path().join(file)).unwrap();
 }
 
-async fn public_key(block: &str, shell: &Shell) -> String {
-    run(shell, block, &[]).await.lines().last().unwrap().to_owned()
+async fn public_key(block: &str, shell: &Shell, name: &str) -> String {
+    run(shell, block, &[("NAME", name.into())]).await.lines().last().unwrap().to_owned()
 }
 
 impl Party {
@@ -69,9 +69,10 @@ impl Party {
             run(&shell, replica_keys, &variables).await;
             send(&card, &shell, &office);
             replicas.push((shell, variables));
-            operators.push(public_key(own_key, &Shell::new()).await);
+            operators.push(public_key(own_key, &Shell::new(), "ann").await);
         }
-        let key = public_key(own_key, &signer).await;
+        let role = if asset.is_empty() { "reporter" } else { "issuer" };
+        let key = public_key(own_key, &signer, role).await;
         let variables = [
             ("LEDGER", name.into()),
             ("ASSET", asset.into()),
@@ -97,7 +98,7 @@ async fn four_parties_found_a_deployment_from_public_files_alone() {
     parties.iter().for_each(|party| send(&format!("{}.toml", party.name), &party.office, &notary));
     let joined = run(&notary, guide.next(), &[]).await;
 
-    let [check, found, start, relay, oracle, doctor] = [(); 6].map(|()| guide.next());
+    let [check, found, start, relay, oracle, doctor, fund] = [(); 7].map(|()| guide.next());
     let mut services = vec![];
     let mut serve = |shell: &Shell, block, variables: &[_]| {
         services.push(Service::start(script(shell, block, variables), shell.path().join("data")));
@@ -132,11 +133,30 @@ async fn four_parties_found_a_deployment_from_public_files_alone() {
         cluster::read_deployment(&trader.path().join("deployment.toml")).unwrap(),
     );
     let issuer =
-        client.trader(cluster::keys::read(&parties[2].signer.path().join("own.key")).unwrap());
+        client.trader(cluster::keys::read(&parties[2].signer.path().join("issuer.key")).unwrap());
     let (ann, ferro) = (client.trader(SecretKey::from_phrase("ann")), AssetId(1));
     issuer.mint(ferro, ann.key(), Amount::whole(10)).await.unwrap();
     ann.lock(ferro, Amount::whole(10), DAY).await.unwrap();
     becomes(Amount::whole(10), || claimed(&ann)).await;
+
+    let salt = &client.deployment().assets[0];
+    run(
+        &parties[1].signer,
+        fund,
+        &[("ASSET", salt.name.clone()), ("ISSUER", salt.issuer.to_string())],
+    )
+    .await;
+    let pool = async || client.venue().risk().await.unwrap().value.assets[0].pool;
+    becomes(Amount::whole(100_000), pool).await;
+
+    let (mut guide, gateway, host) = (Section::of(GUIDE, "Gateways"), Shell::new(), unused_host());
+    let variables = [("SUBJECT", format!("IP:{host}")), ("HOST", host)];
+    send("deployment.toml", &notary, &gateway);
+    run(&gateway, guide.next(), &variables).await;
+    serve(&gateway, guide.next(), &variables);
+    send("gateway-cert.pem", &gateway, &trader);
+    let check = guide.next();
+    becomes(Ok("Nothing is wrong.\n".into()), || attempt(&trader, check, &variables)).await;
 }
 
 #[tokio::test]
