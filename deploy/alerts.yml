@@ -181,7 +181,7 @@ groups:
           summary: "The insurance fund is down to {{ $value | humanizePercentage }} of its best in the last hour"
           action: "Unless the operators drew on it, look at its positions and the pools' prices, and add to it with `tidewater fund-pool`."
       - alert: TidewaterFundCapNear
-        expr: min by (ledger, market) (tidewater_fund_risk_dollars / ignoring (market) group_left (tidewater_fund_risk_cap_dollars > 0) unless on (instance) tidewater_block_age_seconds > 5) > 0.9
+        expr: min by (ledger, market) (tidewater_fund_risk_dollars / ignoring (market) group_left () (tidewater_fund_risk_cap_dollars > 0) unless on (instance) tidewater_block_age_seconds > 5) > 0.9
         labels: { severity: warning }
         annotations:
           summary: "The fund can take over little more in {{ $labels.market }}, so winners will be deleveraged"

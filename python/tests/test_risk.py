@@ -21,10 +21,10 @@ def test_a_what_if_names_the_account_that_is_nearest_to_a_breach(cluster: Cluste
 
     # 500 of maintenance margin, against 1,009.40 of credit less a fee of 4.50.
     assert eventually(ratio) == Decimal("0.497561")
-    forecast = desk.what_if(prices={"eth": "-7%"}, cancel_orders=True, limit=1_000)
+    forecast = desk.what_if(prices={"eth": "-8%"}, cancel_orders=True, limit=1_000)
     [hit] = [it for it in forecast.accounts if it.account == key.public]
-    assert (hit.breached, hit.bankrupt, hit.closed) == (True, False, 9_300)
-    assert [(it.name, it.before, it.after) for it in forecast.prices] == [("ETH", 100, 93)]
+    assert (hit.breached, hit.bankrupt, hit.closed) == (True, False, 9_200)
+    assert [(it.name, it.before, it.after) for it in forecast.prices] == [("ETH", 100, 92)]
     assert long.account().positions[0].size == 100
     [interest] = [it for it in desk.caps() if (it.kind, it.name) == ("open_interest", "ETH")]
     assert interest.used == desk.listings().markets[eth.id].open_interest

@@ -66,8 +66,10 @@ class Directory:
 
         # If it is neither, looking for the market says so.
         kinds = search(self._listings) or search(await self.listings()) or ["market"]
-        find = {"market": self.market, "asset": self.asset}
-        return [(kind, (await find[kind](name)).id) for kind in kinds]
+        return [
+            (kind, (await self.market(name) if kind == "market" else await self.asset(name)).id)
+            for kind in kinds
+        ]
 
     async def held_asset(self, name: str | int) -> Name | Asset:
         """An asset, for a command on its own ledger. The venue need not be up."""
