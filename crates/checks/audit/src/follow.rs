@@ -20,6 +20,7 @@ use wire::stream::Consistency;
 use wire::*;
 
 use crate::chain::{info, is_restore_between, leads_on, precedes};
+use crate::observation::GONE;
 use crate::{Moment, Observation, Reading};
 
 const READERS_PER_LEDGER: usize = 2;
@@ -69,10 +70,19 @@ pub async fn follow(
     sink: Sender<Observation>,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
+    let mut starts = starts.to_vec();
     if starts[LedgerId::VENUE.index()] != Start::Never {
-        require_every_ledger(client, &client.venue().overview().await?)?;
+        let venue = client.venue().overview().await?;
+        require_every_ledger(client, &venue)?;
+        let retired = |(it, _): &(&Ledger, _)| venue.value.has_retired(it.id());
+        for (ledger, start) in client.ledgers().iter().zip(&mut starts).filter(retired) {
+            if *start == Start::After(GONE) || ledger.overview().await.is_err() {
+                *start = Start::Never;
+                _ = sink.send(Observation::Gone { ledger: ledger.id() }).await;
+            }
+        }
     }
-    let starts = client.ledgers().iter().zip(starts).filter(|(_, start)| **start != Start::Never);
+    let starts = client.ledgers().iter().zip(&starts).filter(|(_, start)| **start != Start::Never);
     let start = async |(ledger, start): (&Ledger, &Start)| {
         Progress::start(ledger, *start, &sink).await.map(|progress| (ledger.id(), progress))
     };
