@@ -55,7 +55,8 @@ impl Config {
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// How long a leader may be silent before it is replaced. Keep it above the round trip between
-    /// replicas. A leader whose process dies is replaced at once, because its connections close.
+    /// replicas. A busy leader that has been punctual gets less, down to a quarter, and one whose
+    /// connections close gets none.
     pub silence: Duration,
     /// The least log that is kept for replicas which fall behind. A large state stretches it to a
     /// quarter of a snapshot's size.

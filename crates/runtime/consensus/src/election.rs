@@ -1,6 +1,7 @@
 //! Decides when a leader has failed, and who stands first. None of this bears on safety.
 //!
-//! A leader has failed when it falls silent, or at once when its connection closes. The seats after
+//! A leader has failed when its silence outlasts a follower's [`Patience`], or at once when its
+//! connection closes, which the kernel does only after it has freed a dead process's memory. The seats after
 //! it then stand in turn, so votes rarely split. Each first asks for pre-votes, which a replica
 //! that still hears the leader refuses, so one deaf or paused replica disturbs nobody.
 
@@ -12,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::node::Node;
+use crate::patience::Patience;
 use crate::raft::{NOBODY, Raft};
 use crate::{Config, SEATS, Seat};
 
@@ -32,7 +34,10 @@ pub(crate) struct Pulse {
 
 struct Times {
     leader: Option<Seat>,
-    /// When the leader counts as failed.
+    /// When it was last heard, unless it has hung up since.
+    heard_at: Option<Instant>,
+    patience: Patience,
+    /// When it counts as failed.
     silent_at: Instant,
     stand_at: Instant,
     /// Rounds since a leader was last heard.
@@ -44,9 +49,16 @@ struct Times {
 impl Pulse {
     pub fn new(config: &Config, random: host::Random) -> Self {
         let now = Instant::now();
-        let answered = [now; SEATS];
-        let times = Times { leader: None, silent_at: now, stand_at: now, rounds: 0, answered };
         let (seat, silence) = (config.seat, config.tuning.silence);
+        let times = Times {
+            leader: None,
+            heard_at: None,
+            patience: Patience::new(silence),
+            silent_at: now,
+            stand_at: now,
+            rounds: 0,
+            answered: [now; SEATS],
+        };
         Self { seat, silence, random, times: Mutex::new(times), sooner: Notify::new() }
     }
 
@@ -68,20 +80,41 @@ impl Pulse {
     /// Tells whether `leader` is news.
     pub fn heard(&self, leader: Seat) -> bool {
         let mut times = self.times.lock();
-        times.silent_at = Instant::now() + self.silence;
-        times.stand_at = times.silent_at + self.turn_after(leader);
-        times.rounds = 0;
         let news = times.leader.replace(leader) != Some(leader);
+        let expects_pulse = times.patience.expects_pulse && !news;
+        self.renew(&mut times, leader, expects_pulse);
         if news {
             self.sooner.notify_one();
         }
         news
     }
 
+    /// A pulse has come from `seat`, which says whether it will send another.
+    pub fn pulsed(&self, seat: Seat, is_last: bool) {
+        let mut times = self.times.lock();
+        if times.leader == Some(seat) {
+            self.renew(&mut times, seat, !is_last);
+        }
+    }
+
+    fn renew(&self, times: &mut Times, leader: Seat, expects_pulse: bool) {
+        let now = Instant::now();
+        if let Some(before) = times.heard_at.replace(now) {
+            times.patience.heard_after(now - before);
+        }
+        times.patience.expects_pulse = expects_pulse;
+        let silent_at = now + times.patience.own();
+        if std::mem::replace(&mut times.silent_at, silent_at) > silent_at {
+            self.sooner.notify_one();
+        }
+        times.stand_at = silent_at + self.turn_after(leader);
+        times.rounds = 0;
+    }
+
     pub fn hung_up(&self, seat: Seat) {
         let mut times = self.times.lock();
         if times.leader == Some(seat) {
-            times.silent_at = Instant::now();
+            (times.heard_at, times.silent_at) = (None, Instant::now());
             times.stand_at = times.silent_at + self.turn_after(seat);
             self.sooner.notify_one();
         }
@@ -90,7 +123,9 @@ impl Pulse {
     /// Whether a leader seems alive. It gives up a little early, because the candidate's clock
     /// started from another copy of the last heartbeat.
     pub fn has_leader(&self) -> bool {
-        Instant::now() + self.silence / TURNS_PER_SILENCE < self.times.lock().silent_at
+        let times = self.times.lock();
+        let least = times.patience.least();
+        times.heard_at.is_some_and(|at| at.elapsed() < least - least / TURNS_PER_SILENCE)
     }
 
     /// Gives a round of voting, this replica's or another's, time to finish.
@@ -120,7 +155,7 @@ impl Pulse {
     pub async fn sleep_fairly(&self, deadline: Instant) {
         let deadline = deadline.max(Instant::now());
         sleep_until(deadline).await;
-        let moment = self.silence / TURNS_PER_SILENCE;
+        let moment = self.times.lock().patience.least() / TURNS_PER_SILENCE;
         if deadline.elapsed() > moment {
             sleep(2 * moment).await;
         }

@@ -5,11 +5,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
 use openraft::impls::OneshotResponder;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::net::Lane;
+use crate::net::protocol::Request;
 use crate::node::Node;
+use crate::patience::pulse_gap;
 use crate::raft::{Block, Raft};
 use crate::rejoin::Report;
 use crate::{Member, Position, Refusal, Seat, rejoin};
@@ -17,6 +21,10 @@ use crate::{Member, Position, Refusal, Seat, rejoin};
 /// How long a handover may take before its caller is told that it failed.
 const HANDOVER: Duration = Duration::from_secs(3);
 const RECORD_RETRY: Duration = Duration::from_millis(100);
+/// A leader is busy if its log grew by this much in the time of a round of pulses. That is 24 blocks
+/// a second by default, and an idle ledger makes 10 to 15.
+const BUSY_ENTRIES_MIN: u64 = 12;
+const ROUND_PULSES: u32 = 24;
 
 /// Orders are carried out in the sequence given, and only in their own term.
 pub(crate) enum Order {
@@ -57,6 +65,35 @@ async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Seat) {
         tracing::info!(term, successor, "stepping down");
         node.pulse.restart(Instant::now());
         drop(raft.trigger().transfer_leader(successor.into()).await);
+    }
+}
+
+/// Sends pulses while blocks are frequent, so that followers can notice a failure sooner.
+pub(crate) async fn pulse_while_busy(node: &Node, raft: &Raft) {
+    let gap = pulse_gap(node.config.tuning.silence);
+    let pulse = |is_last| {
+        let request = Request::Pulse { is_last };
+        node.peers.seats().for_each(|seat| node.peers.tell(seat, Lane::Control, request.clone()));
+    };
+    let last_index = || raft.metrics().borrow_watched().last_log_index.unwrap_or(0);
+    let (mut status, mut is_busy) = (node.role.watch(), false);
+    loop {
+        if status.wait_for(|status| status.leading.is_some()).await.is_err() {
+            return;
+        }
+        let (term, first) = (node.role.won(), last_index());
+        if is_busy {
+            for _ in (0..ROUND_PULSES).take_while(|_| node.role.won() == term) {
+                pulse(false);
+                sleep(gap).await;
+            }
+        } else {
+            sleep(gap * ROUND_PULSES).await;
+        }
+        let stays_busy = node.role.won() == term && last_index() >= first + BUSY_ENTRIES_MIN;
+        if std::mem::replace(&mut is_busy, stays_busy) && !stays_busy {
+            pulse(true);
+        }
     }
 }
 

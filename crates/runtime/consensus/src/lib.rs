@@ -18,6 +18,7 @@ mod machine;
 mod memo;
 mod net;
 mod node;
+mod patience;
 mod raft;
 mod reads;
 mod rejoin;

@@ -85,7 +85,7 @@ impl Service {
             (Request::Piece { last, number }, _) => {
                 shortcut::piece(self, caller.seat, last, number).await
             }
-            (Request::Note(_) | Request::Cut { .. }, _) | (_, None) => None,
+            (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _) | (_, None) => None,
             (request, Some(_)) if self.shows_given_up(&request) => {
                 self.given_up.notify_one();
                 None

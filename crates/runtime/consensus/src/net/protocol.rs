@@ -100,6 +100,10 @@ pub(crate) enum Request {
     },
     /// The sender is rejoining as this incarnation. For a [`Response::Recorded`].
     Record(Incarnation),
+    /// From a busy leader, which promises another soon unless this is the last. Gets no answer.
+    Pulse {
+        is_last: bool,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -116,6 +116,9 @@ impl Connection {
                         (_, Request::Cut { position, hash }) => {
                             service.node.peer_hashes.add(caller.seat, position, hash);
                         }
+                        (_, Request::Pulse { is_last }) => {
+                            service.node.pulse.pulsed(caller.seat, is_last);
+                        }
                         // The first poll hands a request to Raft. If it could be made to yield,
                         // a later append might overtake it.
                         (id, request) => answering.push(coop::unconstrained(

@@ -39,6 +39,52 @@ async fn a_silent_leader_is_replaced_within_450_ms() {
     assert!(slowest_failover(ms(20), Group::power_off).await < ms(450));
 }
 
+/// Has the leader propose a block every 20 ms.
+async fn keep_busy(group: &Group, leader: Seat, seconds: u32) {
+    for _ in 0..50 * seconds {
+        group.propose(leader, "busy");
+        sleep(ms(20)).await;
+    }
+}
+
+/// A group, and its leader, which has just been busy and punctual for 25 s.
+async fn busy_group(seed: u64) -> (Group, Seat) {
+    let group = Group::new(seed).await;
+    group.world.set_delay(ms(0)..ms(1));
+    let leader = group.leader().await;
+    keep_busy(&group, leader, 25).await;
+    (group, leader)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_leader_that_falls_silent_is_replaced_within_100_ms() {
+    let (mut group, leader) = busy_group(7).await;
+    group.power_off(leader);
+    let failed = Instant::now();
+    group.until_some("another leads", |group| group.leading(&others(&[leader]))).await;
+    assert!(failed.elapsed() < ms(100), "{:?}", failed.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_keeps_its_term_as_its_stalls_grow_and_when_it_is_no_longer_busy() {
+    let (group, leader) = busy_group(8).await;
+    let term = group.status(leader).term;
+    let stall = async |millis| {
+        group.cut(leader, &others(&[leader]));
+        sleep(ms(millis)).await;
+        group.heal();
+    };
+    for millis in [35, 80, 180] {
+        stall(millis).await;
+        keep_busy(&group, leader, 1).await;
+    }
+    keep_busy(&group, leader, 40).await;
+    sleep(ms(1_500)).await;
+    stall(140).await;
+    sleep(ms(1_000)).await;
+    assert_eq!(ALL.map(|seat| group.status(seat).term), [term; 5]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_is_replaced_at_a_round_trip_of_150_ms() {
     assert!(slowest_failover(ms(75), Group::power_off).await < ms(2000));
