@@ -17,6 +17,7 @@ use crate::freeze;
 use crate::merge::merged;
 use crate::metrics::Counts;
 use crate::recent::{Recent, implied, weight};
+use crate::spare::Duplicates;
 use crate::window::Window;
 use crate::{Passage, ProofStream, Route};
 
@@ -32,6 +33,7 @@ pub(crate) struct Carrier {
     passage: Passage,
     random: Random,
     counts: Counts,
+    duplicates: Duplicates,
     /// `None` since a proof was last taken, so that a first setback is tried again at once.
     backoff: Option<Backoff>,
 }
@@ -65,7 +67,8 @@ impl Carrier {
     ) -> client::Result<Self> {
         let source = client.ledger(route.source)?.separate();
         let destination = client.ledger(route.destination)?.separate();
-        Ok(Self { route, source, destination, passage, random, counts, backoff: None })
+        let (duplicates, backoff) = Default::default();
+        Ok(Self { route, source, destination, passage, random, counts, duplicates, backoff })
     }
 
     pub async fn run(mut self) {
@@ -77,6 +80,7 @@ impl Carrier {
                 let mut supply = rewound.unwrap_or_else(|| self.supply_from(cursor));
                 let mut window = Window::default();
                 let setback = self.push(&connection, &mut window, &mut supply, cursor).await;
+                self.duplicates.reset();
                 if window.is_wide() {
                     // They may all be refused, and a gateway makes a connection wait for each.
                     connection.close();
@@ -117,7 +121,7 @@ impl Carrier {
                 |error: &client::Error| tracing::warn!(?route, code = error.code(), "{error}");
             proofs.next().await.inspect_err(warn).ok().map(|proof| (proof, proofs))
         });
-        let proofs = (self.passage)(route, merged(proofs));
+        let proofs = (self.passage)(route, merged(proofs, self.duplicates.clone()));
         Supply { proofs, recent: Recent::new(cursor), again: VecDeque::new() }
     }
 
@@ -148,6 +152,9 @@ impl Carrier {
                 _ = polls.tick(), if has_room => (0, self.cursor_request()),
                 Some((answer, expected)) = in_flight.next() => {
                     window.answered();
+                    if let Some(Response::Delivered(delivered)) = &answer {
+                        self.duplicates.count(delivered.is_news);
+                    }
                     match self.judge(answer, expected, supply.recent.head()) {
                         Ok(cursor) => (known, self.backoff) = (cursor, None),
                         Err(setback) => return setback,

@@ -11,6 +11,7 @@ mod metrics;
 mod once;
 mod precedence;
 mod recent;
+mod spare;
 mod window;
 
 use std::sync::Arc;

@@ -52,6 +52,38 @@ async fn a_relay_killed_midway_through_half_a_million_is_succeeded_from_the_curs
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_relay_that_is_never_first_delivers_seldom_until_the_first_is_gone() {
+    let ledgers = Ledgers::start().await;
+    let first = ledgers.relay(Arc::new(|_, proofs| proofs));
+    let runs = Arc::new(AtomicUsize::new(0));
+    let (counted, late) = (runs.clone(), slow(2 * MS, &Arc::default()));
+    ledgers.relay(Arc::new(move |route, proofs| {
+        let counted = counted.clone();
+        let count = move |it: &Proof| _ = counted.fetch_add(it.run.messages.len().min(1), Relaxed);
+        late(route, proofs).inspect(count).boxed()
+    }));
+    sleep(1_000 * MS).await;
+    // How many runs the second relay takes for a message every 5 ms, for a second.
+    let stream = async || {
+        runs.store(0, Relaxed);
+        let ledgers = &ledgers;
+        let send = async |number| {
+            sleep(5 * MS * number).await;
+            ledgers.send(Flow::ToVenue, 1).await;
+        };
+        future::join_all((0..200).map(send)).await;
+        runs.load(Relaxed)
+    };
+    stream().await;
+    let as_spare = stream().await;
+    assert!((45..=52).contains(&as_spare), "{as_spare}");
+    first.abort();
+    let alone = stream().await;
+    assert!((190..=200).contains(&alone), "{alone}");
+    ledgers.wait_for(Flow::ToVenue, 600).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn seizures_overtake_a_backlog_of_releases() {
     let ledgers = Ledgers::start().await;
     ledgers.send(Flow::Drops, 200_000).await;
