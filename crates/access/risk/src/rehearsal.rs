@@ -92,7 +92,7 @@ impl<'a> Rehearsal<'a> {
                 } else {
                     Span(u64::MAX)
                 },
-                seizures: seizing.map(|(_, seizure)| (*seizure, Height(u64::MAX))).collect(),
+                seizures: seizing.map(|(_, seizure)| (*seizure, Height::NEVER)).collect(),
             }
         };
         Ok(Self {

@@ -117,7 +117,7 @@ pub struct Bound {
 impl Bound {
     /// The venue takes a retired ledger to be past every expiry, so all claims on it have lapsed.
     pub fn retired(self) -> Self {
-        Self { upper: Some(Height(u64::MAX)), ..self }
+        Self { upper: Some(Height::NEVER), ..self }
     }
 
     pub fn is_retired(self) -> bool {

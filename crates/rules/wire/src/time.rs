@@ -33,6 +33,9 @@ impl Stamp {
 }
 
 impl Height {
+    /// Above any height that a ledger reaches.
+    pub const NEVER: Self = Self(u64::MAX);
+
     #[inline]
     pub fn plus(self, heights: u64) -> Height {
         Height(self.0.saturating_add(heights))

@@ -160,7 +160,9 @@ impl Venue {
     pub(super) fn must_be_credited(&self, lock: &Message) -> bool {
         let Message::Locked { lien, owner, asset, added, expiry } = *lock else { return false };
         let extends = self.book(owner).claim(lien).is_some_and(|claim| claim.expiry < expiry);
-        self.world.is_home(asset, lien.ledger) && (added > Amount::ZERO || extends)
+        expiry < Height::NEVER
+            && self.world.is_home(asset, lien.ledger)
+            && (added > Amount::ZERO || extends)
     }
 
     pub(super) fn check_stage_and_credit(&self, claim: &Claim, out: &mut Findings) {

@@ -44,7 +44,14 @@ impl Venue {
         let (known, LienId { ledger, serial }) = (self.claims.place(lien), lien);
         let mismatched =
             known.is_some_and(|it| it.asset != asset || self.accounts[it.account].key != owner);
-        if foreign || mismatched || owner == Key::FUND || known.is_none() && added == Amount::ZERO {
+        // Such a lien would outlast even its ledger's retirement.
+        let is_endless = expiry == Height::NEVER;
+        if foreign
+            || mismatched
+            || is_endless
+            || owner == Key::FUND
+            || known.is_none() && added == Amount::ZERO
+        {
             return;
         }
         let account = known.map_or_else(|| self.accounts.open(owner), |known| known.account);

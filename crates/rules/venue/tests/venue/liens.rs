@@ -184,13 +184,20 @@ fn a_ledger_is_believed_only_about_its_own_liens_and_assets() {
         owner,
         asset,
         added: n("5"),
-        expiry: Height(u64::MAX),
+        expiry: Height(u64::MAX - 1),
     };
     let lies = [
         locked(theirs, key('A'), ALT),
         locked(LienId { serial: 99, ..own }, key('A'), USD),
         locked(own, key('A'), ETH),
         locked(LienId { serial: 99, ..own }, Key::FUND, ETH),
+        Message::Locked {
+            lien: own,
+            owner: key('C'),
+            asset: ETH,
+            added: n("5"),
+            expiry: Height::NEVER,
+        },
         Message::ReleaseAsked { lien: theirs, owner: key('A'), amount: None },
         Message::SeizureResult { seizure: account.seizures[0].id, executed: true },
         Message::PoolFunded { asset: USD, amount: n("5") },
