@@ -29,6 +29,15 @@ impl<'a> Listed<'a> {
         Self { kind: Kind::Stored { table, is_numbered: true }, index: None }
     }
 
+    /// A stored table whose rows point to lists, which `warm_lists` starts fetching from memory.
+    pub fn stored_with_lists<T>(table: &'a mut Table<T>, warm_lists: fn(&T)) -> Self
+    where
+        T: Row + BorshSerialize + BorshDeserialize,
+    {
+        table.warm_lists = warm_lists;
+        Self::stored(table)
+    }
+
     /// A stored table in which replicas may give the same item different rows.
     pub(crate) fn unnumbered<T>(table: &'a mut Table<T>) -> Self
     where

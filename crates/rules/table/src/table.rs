@@ -14,6 +14,9 @@ use crate::prefetch;
 /// Rows are allocated this many at a time and never move, so growing never pauses a block.
 pub(crate) const CHUNK: usize = 512;
 
+/// How many rows' lists are fetched at once, for copying.
+const WARM_BATCH: usize = 16;
+
 /// What a table holds. A row is cloned between two writes, so that must be quick however large it is.
 pub trait Row: Clone + Default + Send + 'static {}
 
@@ -32,6 +35,8 @@ pub struct Table<T> {
     dirty: Bits,
     readers: Vec<Reader<T>>,
     undo: Option<Box<Undo<T>>>,
+    /// Starts fetching what a row points to.
+    pub(crate) warm_lists: fn(&T),
 }
 
 /// Names a reader. Once it is dropped, tables keep nothing more for that reader.
@@ -68,7 +73,7 @@ struct Undo<T> {
 impl<T> Default for Table<T> {
     fn default() -> Self {
         let (chunks, settled, dirty, readers) = Default::default();
-        Self { chunks, len: 0, is_tracked: false, settled, dirty, readers, undo: None }
+        Self { chunks, len: 0, is_tracked: false, settled, dirty, readers, undo: None, warm_lists: |_| () }
     }
 }
 
@@ -192,7 +197,10 @@ impl<T: Row> Table<T> {
         let rows = Vec::from_iter(std::iter::from_fn(|| reader.owed.pop()).take(*more));
         *more -= rows.len();
         rows.iter().for_each(|row| prefetch(at(&self.chunks, *row)));
-        rows.into_iter().for_each(|row| reader.copy(row, at(&self.chunks, row)));
+        for batch in rows.chunks(WARM_BATCH) {
+            batch.iter().for_each(|row| (self.warm_lists)(at(&self.chunks, *row)));
+            batch.iter().for_each(|row| reader.copy(*row, at(&self.chunks, *row)));
+        }
         Some(std::mem::take(&mut reader.copied))
     }
 

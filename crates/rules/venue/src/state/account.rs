@@ -247,7 +247,7 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn tables(&mut self) -> [Listed<'_>; 2] {
-        [Listed::stored(&mut self.list), self.ids.listed()]
+        [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
     }
 
     pub fn reindex(&mut self) -> io::Result<()> {

@@ -39,6 +39,14 @@ impl<K: Grouped, V: Value> Default for Stripes<K, V> {
     }
 }
 
+impl<K, V> Stripe<K, V> {
+    fn warm(&self) {
+        if let Self::List(list) = self {
+            prefetch(list.as_slice());
+        }
+    }
+}
+
 impl<K, V> Default for Stripe<K, V> {
     fn default() -> Self {
         Self::List(vec![])
@@ -87,7 +95,7 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
         K: BorshSerialize + BorshDeserialize,
         V: BorshSerialize + BorshDeserialize,
     {
-        Listed::stored(&mut self.0)
+        Listed::stored_with_lists(&mut self.0, Stripe::warm)
     }
 
     /// It takes little time, however large the `groups` are.
@@ -133,11 +141,7 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
     pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
         let indexes = groups.map(|group| group % STRIPES_MAX).filter(|index| *index < self.0.len());
         indexes.clone().for_each(|index| self.0.warm(index));
-        for index in indexes {
-            if let Stripe::List(list) = &self.0[index] {
-                prefetch(list.as_slice());
-            }
-        }
+        indexes.for_each(|index| self.0[index].warm());
     }
 
     fn of(&self, group: u32) -> Option<&Stripe<K, V>> {
