@@ -73,7 +73,16 @@ struct Undo<T> {
 impl<T> Default for Table<T> {
     fn default() -> Self {
         let (chunks, settled, dirty, readers) = Default::default();
-        Self { chunks, len: 0, is_tracked: false, settled, dirty, readers, undo: None, warm_lists: |_| () }
+        Self {
+            chunks,
+            len: 0,
+            is_tracked: false,
+            settled,
+            dirty,
+            readers,
+            undo: None,
+            warm_lists: |_| (),
+        }
     }
 }
 

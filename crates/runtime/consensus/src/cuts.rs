@@ -5,7 +5,7 @@
 //! announces the hash of its state at each cut, and installs a snapshot only at a cut where a peer's
 //! hash is the same. The other cuts are written too, since later snapshots need them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 
 use futures::future::BoxFuture;
@@ -14,35 +14,15 @@ use store::{Header, Part, Snapshot};
 use tokio::sync::{mpsc, watch};
 
 use crate::compaction::Compaction;
+use crate::endorsement::{Endorsement, Endorsements};
 use crate::net::Lane;
 use crate::net::protocol::Request;
 use crate::raft::{Raft, SnapshotLabel, SnapshotMeta, Types, encode};
 use crate::service::Service;
-use crate::{Cut, Cuts, Position, Seat, StateHash};
+use crate::{Cut, Cuts, Position};
 
 /// How many written cuts may wait for a slower peer to reach them.
 const UNCOMPARED_MAX: usize = 8;
-/// How many of each peer's hashes are remembered, for when this replica is the slower one.
-const HASHES_MAX: usize = 256;
-
-/// The hashes that peers have announced.
-#[derive(Default)]
-pub(crate) struct PeerHashes(watch::Sender<BTreeMap<Seat, VecDeque<(Position, StateHash)>>>);
-
-impl PeerHashes {
-    pub fn add(&self, seat: Seat, position: Position, hash: StateHash) {
-        self.0.send_modify(|peers| {
-            let hashes = peers.entry(seat).or_default();
-            hashes.truncate(HASHES_MAX - 1);
-            hashes.push_front((position, hash));
-        });
-    }
-
-    fn confirm(&self, snapshot: &Snapshot) -> bool {
-        let own = snapshot.header().hash.map(|hash| (snapshot.last().into(), hash));
-        self.0.borrow().values().flatten().any(|theirs| Some(*theirs) == own)
-    }
-}
 
 type Membership = StoredMembershipOf<Types>;
 
@@ -67,14 +47,15 @@ impl Chain {
     async fn write(&mut self, service: &Service, cut: Cut) -> io::Result<()> {
         let (node, store) = (&service.node, service.store.clone());
         let Cut { position, hash, needs, bytes, history } = cut;
-        let announce = |seat| node.peers.tell(seat, Lane::Control, Request::Cut { position, hash });
-        node.peers.seats().for_each(announce);
+        let endorsement = Endorsement::sign(&node.config, position, hash);
+        let announcement = Request::Cut { position, hash, endorsement };
+        node.peers.seats().for_each(|it| node.peers.tell(it, Lane::Control, announcement.clone()));
         let part = node.snapshots.run(move |()| store.write_part(bytes)).await?;
 
         let unneeded = self.parts.len().checked_sub(needs).expect("a cut needs only earlier cuts");
         self.parts.drain(..unneeded);
         self.parts.push(part);
-        let meta = encode(&self.label(position));
+        let meta = encode(&(self.label(position), endorsement));
         let header = Header { last: position.stored(), hash: Some(hash), meta };
         self.uncompared.truncate(UNCOMPARED_MAX - 1);
         self.uncompared.push_front((Snapshot::new(header, self.parts.clone()), history));
@@ -90,11 +71,13 @@ impl Chain {
     }
 
     /// The newest snapshot that a peer agrees with, once the history that it covers is durable.
-    async fn take_confirmed(&mut self, peers: &PeerHashes) -> Option<Snapshot> {
-        let newest = self.uncompared.iter().position(|(snapshot, _)| peers.confirm(snapshot))?;
+    async fn take_confirmed(&mut self, peers: &Endorsements) -> Option<Snapshot> {
+        let confirm =
+            |(place, (own, _)): (_, &(Snapshot, _))| Some((place, peers.add_to(own.header())?));
+        let (newest, header) = self.uncompared.iter().enumerate().find_map(confirm)?;
         let (snapshot, history) = self.uncompared.drain(newest..).next()?;
         history.await;
-        Some(snapshot)
+        Some(Snapshot::new(header, snapshot.parts().to_vec()))
     }
 }
 
@@ -104,8 +87,8 @@ pub(crate) async fn keep(
     raft: &Raft,
     mut chains: mpsc::UnboundedReceiver<Chain>,
 ) -> io::Result<()> {
-    let peers = &service.node.peer_hashes;
-    let mut announced = peers.0.subscribe();
+    let peers = &service.node.endorsements;
+    let mut announced = peers.watch();
     let mut compaction = Compaction::default();
     let Some(mut chain) = chains.recv().await else { return Ok(()) };
     let mut is_first = true;

@@ -9,6 +9,7 @@ use host::Host;
 use openraft::EntryPayload;
 use store::{Header, Snapshot, Store};
 
+use crate::endorsement::read_meta;
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, Layout, NOBODY, Record, SnapshotLabel, decode, encode};
 use crate::{Config, Member, Position, Saved, StartError};
@@ -186,7 +187,7 @@ pub(crate) fn last(store: &Store) -> Option<Position> {
 
 async fn holders(store: &Store) -> io::Result<BTreeMap<u64, Member>> {
     let Some(snapshot) = store.snapshot() else { return Ok(BTreeMap::new()) };
-    let mut layout = decode::<SnapshotLabel>(&snapshot.header().meta)?.layout;
+    let mut layout = read_meta(&snapshot.header().meta)?.0.layout;
     let mut next = snapshot.last().index + 1;
     loop {
         let entries = store.read(next..u64::MAX, SEARCH_BYTES).await?;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendResult, VoteRequest};
 
+use crate::endorsement::read_meta;
 use crate::net::protocol::{
     Append, Candidacy, Hello, Request, Response, SameVersion, ServerFrame, TransferStep,
 };
@@ -24,7 +25,7 @@ pub fn decode_all(bytes: &[u8]) {
         }
         Request::Transfer { step: TransferStep::Begin(manifest), .. } => {
             _ = manifest.pieces();
-            drop(decode::<SnapshotLabel>(&manifest.header.meta).and_then(SnapshotMeta::try_from))
+            drop(read_meta(&manifest.header.meta).and_then(|(it, _)| SnapshotMeta::try_from(it)))
         }
         _ => {}
     }

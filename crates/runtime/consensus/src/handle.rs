@@ -49,7 +49,7 @@ impl Consensus {
         let opened = folder::open_own(&host, &config).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);
         let recalled = memo::recall(&host, &config).await?;
-        let (node, channels) = Node::new(host, config, recalled, notes);
+        let (node, channels) = Node::new(host, config, recalled, machine.founding_state(), notes);
         let (orders, pending_orders) = mpsc::unbounded_channel();
         let (readers, pending_readers) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();
@@ -136,6 +136,7 @@ impl Consensus {
     /// every replica once the decision has committed; repeating it is harmless. The old holder
     /// stops, and the new one rejoins as any empty disk does.
     pub fn replace(&self, seat: Seat, member: Member) {
+        self.node.endorsements.trust(seat, member.key);
         self.node.roster.learn(seat, &member);
     }
 

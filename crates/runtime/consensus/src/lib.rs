@@ -7,6 +7,7 @@ mod compaction;
 mod config;
 mod cuts;
 mod election;
+mod endorsement;
 mod error;
 mod folder;
 #[doc(hidden)]

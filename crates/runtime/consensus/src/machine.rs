@@ -36,7 +36,8 @@ pub struct Entry {
     pub block: Option<Bytes>,
 }
 
-/// The hash of a whole state. Sound replicas have the same one at the same position.
+/// The hash of a whole state. Sound replicas have the same one at the same position, and nobody
+/// must be able to find another state that has it.
 pub type StateHash = [u8; 32];
 
 /// Bytes that, with the cuts just before them, hold the state after one entry.
@@ -99,6 +100,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// It must fail with [`io::ErrorKind::InvalidData`] if the cuts do not make a state of that hash.
     /// The snapshot is then set aside, and another is fetched. Any other error stops the replica.
     fn restore(&mut self, saved: Saved, cuts: Cuts) -> BoxFuture<'_, io::Result<()>>;
+
+    /// The state that the group was founded with, if it is known. A peer's snapshot with no hash is
+    /// taken only if it is this.
+    fn founding_state(&self) -> Option<Vec<u8>> {
+        None
+    }
 
     /// The entries so far may include some that an override or a restore gave up. A `restore` follows,
     /// and nothing that is kept about them may outlast it.

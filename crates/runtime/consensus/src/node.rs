@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
-use crate::cuts::PeerHashes;
 use crate::election::Pulse;
+use crate::endorsement::Endorsements;
 use crate::memo::Memo;
 use crate::net::Peers;
 use crate::role::Role;
@@ -32,7 +32,7 @@ pub(crate) struct Node {
     pub sending: Arc<()>,
     /// Announces the index of a purge that can wait no longer for the followers behind it.
     pub overdue_purge: watch::Sender<u64>,
-    pub peer_hashes: PeerHashes,
+    pub endorsements: Endorsements,
     /// Reads the counters of the Raft that is running, if one is.
     pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
     /// See [`Consensus::loss`](crate::Consensus::loss).
@@ -46,6 +46,7 @@ impl Node {
         host: Host,
         config: Config,
         recalled: Memo,
+        founding_state: Option<Vec<u8>>,
         notes: mpsc::Sender<Note>,
     ) -> (Arc<Self>, JoinSet<()>) {
         let config = Arc::new(config);
@@ -61,7 +62,7 @@ impl Node {
             transfers: host.worker("transfer", ()),
             sending: Arc::default(),
             overdue_purge: watch::Sender::default(),
-            peer_hashes: PeerHashes::default(),
+            endorsements: Endorsements::new(&config, founding_state),
             progress: Mutex::default(),
             loss: Mutex::default(),
             rebuild: Arc::default(),

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use store::{Manifest, Snapshot, Store};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::endorsement::{is_genuine, is_plausible};
 use crate::net::Lane;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
@@ -83,7 +84,7 @@ pub(crate) fn offer(service: &Service, seat: Seat, held: Option<Position>) -> Op
     let is_needed = from < to && purged >= Some(from);
     let saving = logged + if is_needed { SIZE_PER_SAVING * file.size() } else { 0 };
     is_worthwhile(node, saving, file.size()).then(|| {
-        let manifest = file.manifest();
+        let manifest = node.endorsements.manifest_of(&file);
         service.offers.0.lock().insert(seat, (file, Instant::now()));
         Offer { manifest, purged, saving }
     })
@@ -124,6 +125,7 @@ pub(crate) async fn take(
     let is_of_this_history =
         |(_, offer): &(Seat, Offer)| !rejoin::has_skipped(offer.last().term, term);
     let mut offers: Vec<_> = offers.into_iter().flatten().filter(is_of_this_history).collect();
+    offers.retain(|(_, offer)| is_plausible(node, &offer.manifest.header));
     let logged = folder::last(store).map(|last| last.index);
     if let Some(end) = history_end
         && offers.iter().any(|(_, offer)| offer.purged <= logged)
@@ -172,5 +174,6 @@ async fn fetch(node: &Node, store: &Store, seat: Seat, offer: &Offer) -> Option<
         let Ok(Response::Piece(bytes)) = answer else { return None };
         copy = node.transfers.run(move |()| copy.write_piece(&bytes)).await.ok()??;
     }
-    copy.finish()
+    let file = copy.finish()?;
+    is_genuine(node, &file).await.then_some(file)
 }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use store::{Manifest, SnapshotCopy, Store};
 
 use crate::Seat;
+use crate::endorsement::{is_genuine, is_plausible};
 use crate::net::protocol::{Request, Response, TransferStep};
 use crate::net::{Lane, NoAnswer};
 use crate::node::Node;
@@ -32,7 +33,7 @@ pub(crate) async fn send(
     let id = node.host.random.u64();
     let call = |step| node.peers.call(seat, Lane::Snapshot, Request::Transfer { id, step });
 
-    done(call(TransferStep::Begin(file.manifest())).await)?;
+    done(call(TransferStep::Begin(node.endorsements.manifest_of(&file))).await)?;
     tracing::info!(seat, index = file.last().index, bytes = file.size(), "sending a snapshot");
     let mut window = VecDeque::new();
     for number in 0..file.manifest().pieces() {
@@ -78,7 +79,7 @@ struct Arriving {
 }
 
 impl Inbox {
-    /// `None` if the step belongs to no transfer under way, and the sender must begin again.
+    /// `None` if the step belongs to no transfer under way, or the snapshot is refused.
     pub async fn receive(
         &self,
         node: &Node,
@@ -89,6 +90,7 @@ impl Inbox {
     ) -> io::Result<Option<Response>> {
         let (inbox, store) = (self.clone(), store.clone());
         match step {
+            TransferStep::Begin(manifest) if !is_plausible(node, &manifest.header) => Ok(None),
             TransferStep::Begin(manifest) => {
                 node.transfers.run(move |()| inbox.begin(&store, id, manifest)).await
             }
@@ -98,6 +100,9 @@ impl Inbox {
             TransferStep::Install { leader } => {
                 let finished = node.transfers.run(move |()| inbox.take(id)?.copy.finish()).await;
                 let Some(file) = finished else { return Ok(None) };
+                if !is_genuine(node, &file).await {
+                    return Ok(None);
+                }
                 let snapshot =
                     Snapshot { meta: labelled(&file)?, snapshot: SnapshotFile::Received(file) };
                 let installed = raft.install_full_snapshot(leader.into(), snapshot).await;

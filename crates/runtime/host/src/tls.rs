@@ -7,10 +7,12 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use tokio_rustls::rustls::SignatureScheme::ED25519;
 use tokio_rustls::rustls::crypto::ring::sign::any_eddsa_type;
 use tokio_rustls::rustls::sign::CertifiedKey;
 
 use crate::Stream;
+use crate::real::RING;
 
 /// An Ed25519 public key.
 pub type PublicKey = [u8; 32];
@@ -59,6 +61,20 @@ impl Identity {
     pub fn public_key(&self) -> PublicKey {
         self.public
     }
+
+    /// `message` must begin with a tag of its own, since handshakes are signed with the same key.
+    pub fn sign(&self, message: &[u8]) -> [u8; 64] {
+        let signer = self.key.key.choose_scheme(&[ED25519]).expect("it is an Ed25519 key");
+        let signature = signer.sign(message).ok().and_then(|it| it.try_into().ok());
+        signature.expect("Ed25519 signs any message, in 64 bytes")
+    }
+}
+
+/// Whether the holder of `key` has [signed](Identity::sign) `message`.
+pub fn verify(key: &PublicKey, message: &[u8], signature: &[u8; 64]) -> bool {
+    let schemes = RING.signature_verification_algorithms.mapping.iter();
+    let mut algorithms = schemes.filter(|(scheme, _)| *scheme == ED25519).flat_map(|it| it.1);
+    algorithms.any(|it| it.verify_signature(key, message, signature).is_ok())
 }
 
 impl std::fmt::Debug for Identity {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use consensus::{Member, Tuning};
 use host::tls::Identity;
+use ledger::{Ledger, Rules};
 use wire::stream::is_loopback;
 use wire::{Deployment, Key, LedgerId, Refusal, ReplicaId, ReplicaInfo, SecretKey, Span};
 
@@ -105,6 +106,13 @@ impl Config {
             folder: self.folder.clone(),
             tuning: self.options.tuning,
         })
+    }
+
+    /// The ledger's encoded state before its first block.
+    pub(crate) fn founding_state<R: Rules>(&self) -> Result<Vec<u8>, Refusal> {
+        let (ledger, mut bytes) = (Ledger::<R>::found(&self.deployment, self.ledger)?, vec![]);
+        ledger.save(&mut bytes).expect("writing to memory cannot fail");
+        Ok(bytes)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use consensus::{Consensus, Standing};
 use host::Host;
-use ledger::{Ledger, Rules};
+use ledger::Rules;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use wire::ReplicaInfo;
@@ -23,8 +23,7 @@ const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Writes a ledger's first state into an empty folder. Each of its five founders does this once.
 pub async fn found<R: Rules>(host: &Host, config: &Config) -> Result<(), Error> {
-    let mut genesis = Vec::new();
-    Ledger::<R>::found(&config.deployment, config.ledger)?.save(&mut genesis)?;
+    let genesis = config.founding_state::<R>()?;
     Ok(consensus::found(host, &config.for_consensus()?, genesis).await?)
 }
 

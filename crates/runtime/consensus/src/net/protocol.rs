@@ -10,6 +10,7 @@ use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest};
 use store::Manifest;
 
+use crate::endorsement::Endorsement;
 use crate::incarnation::{Incarnation, Incarnations};
 use crate::raft::{Ballot, Record, Types};
 use crate::rejoin::Report;
@@ -88,6 +89,7 @@ pub(crate) enum Request {
     Cut {
         position: Position,
         hash: StateHash,
+        endorsement: Endorsement,
     },
     /// For a [`Response::Offer`] of a snapshot that is much newer than the one `held`.
     Offer {

@@ -15,6 +15,7 @@ use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 
 use super::protocol::{Hello, Request, ServerFrame};
 use super::{FRAME_BYTES_MAX, KEEPALIVE, PATIENCE};
+use crate::endorsement::hear;
 use crate::raft::{decode, encode};
 use crate::service::{Caller, Service};
 
@@ -113,8 +114,8 @@ impl Connection {
                     roster.confirm(caller.seat, self.key)?;
                     match decode::<(Option<u64>, Request)>(&frame)? {
                         (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
-                        (_, Request::Cut { position, hash }) => {
-                            service.node.peer_hashes.add(caller.seat, position, hash);
+                        (_, Request::Cut { position, hash, endorsement }) => {
+                            hear(&service.node, caller.seat, position, hash, endorsement);
                         }
                         (_, Request::Pulse { is_last }) => {
                             service.node.pulse.pulsed(caller.seat, is_last);

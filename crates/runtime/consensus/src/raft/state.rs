@@ -12,8 +12,9 @@ use store::Store;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, watch};
 use tokio::time::Instant;
 
-use super::{LogId, Snapshot, SnapshotLabel, SnapshotMeta, Types, decode};
+use super::{LogId, Snapshot, SnapshotMeta, Types};
 use crate::cuts::Chain;
+use crate::endorsement::read_meta;
 use crate::rejoin::has_skipped;
 use crate::role::Role;
 use crate::{Entry, Position, StateMachine, folder};
@@ -112,7 +113,7 @@ impl State {
 }
 
 pub(crate) fn labelled(file: &store::Snapshot) -> io::Result<SnapshotMeta> {
-    decode::<SnapshotLabel>(&file.header().meta)?.try_into()
+    read_meta(&file.header().meta)?.0.try_into()
 }
 
 fn current(store: &Store) -> io::Result<Option<Snapshot>> {
@@ -166,7 +167,7 @@ impl RaftStateMachine<Types> for State {
         // `openraft`'s conformance suite asks for snapshots of its own accord, and has no peers.
         #[cfg(test)]
         {
-            let label = SnapshotLabel::from(&self.applied);
+            let label = super::SnapshotLabel::from(&self.applied);
             let (last, meta) = (label.last.unwrap_or_default().stored(), super::encode(&label));
             let file = store::Snapshot::new(store::Header { last, hash: None, meta }, Vec::new());
             self.store.install_snapshot(file).await.unwrap();

@@ -44,7 +44,7 @@ pub struct Delivered {
     sink: Option<Cuts>,
 }
 
-fn hash(blocks: &[String]) -> StateHash {
+pub fn hash(blocks: &[String]) -> StateHash {
     let mut hash = StateHash::default();
     hash[..4].copy_from_slice(&crc32fast::hash(&borsh::to_vec(blocks).unwrap()).to_le_bytes());
     hash
@@ -112,6 +112,10 @@ impl StateMachine for List {
             }
             self.0.lock().restore(saved, sink)
         })
+    }
+
+    fn founding_state(&self) -> Option<Vec<u8>> {
+        Some(genesis())
     }
 
     fn disown(&mut self) {

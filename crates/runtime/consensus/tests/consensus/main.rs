@@ -7,6 +7,7 @@ mod elections;
 mod group;
 mod laggards;
 mod list;
+mod lying;
 mod replacing;
 mod replicating;
 mod storms;

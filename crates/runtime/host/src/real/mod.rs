@@ -10,7 +10,7 @@ pub(crate) use clock::SystemClock;
 pub(crate) use disk::FileSystem;
 pub(crate) use net::Tcp;
 pub(crate) use threads::SystemThreads;
-pub(crate) use tls::Rustls;
+pub(crate) use tls::{RING, Rustls};
 
 /// Says what was being attempted, and keeps the error's kind.
 fn explain(error: std::io::Error, attempt: impl std::fmt::Display) -> std::io::Error {

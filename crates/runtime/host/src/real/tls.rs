@@ -23,7 +23,7 @@ use crate::tls::{Identity, PublicKey, Tls, decode_public_key};
 
 // Deprecated for lacking post-quantum key exchange, which Ed25519 identities would not match anyway.
 #[allow(deprecated)]
-static RING: LazyLock<Arc<CryptoProvider>> =
+pub(crate) static RING: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
 
 pub(crate) struct Rustls;

@@ -17,7 +17,7 @@ use crate::fingerprint::{Fingerprint, Sink, Subject, starts_period};
 /// A cut is due after this much effort, which takes about a tenth of a second to replay.
 const EFFORT_MAX: u64 = 1 << 16;
 /// Or after all the effort so far divided by this, since a young state is small and quick to cut.
-const EFFORT_DIVISOR: u64 = 64;
+const EFFORT_DIVISOR: u64 = 16;
 /// How many turns of copying may wait for the recorder. More would only fill memory.
 const TURNS_AHEAD_MAX: usize = 8;
 

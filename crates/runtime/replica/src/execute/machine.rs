@@ -31,6 +31,7 @@ pub struct Machine<R> {
     rechecks: Arc<Rechecks>,
     outputs: Outputs,
     room: Arc<Semaphore>,
+    founding_state: Option<Vec<u8>>,
 }
 
 impl<R: Rules> Machine<R> {
@@ -45,6 +46,7 @@ impl<R: Rules> Machine<R> {
                 outputs.metrics.clone(),
             )),
             outputs,
+            founding_state: config.founding_state::<R>().ok(),
             room: Arc::new(Semaphore::new(UNFINISHED_BYTES_MAX)),
         }
     }
@@ -131,6 +133,10 @@ impl<R: Rules> StateMachine for Machine<R> {
 
     fn restore(&mut self, saved: Saved, cuts: Cuts) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(self.executor.run(|executor| executor.restore(saved, cuts)))
+    }
+
+    fn founding_state(&self) -> Option<Vec<u8>> {
+        self.founding_state.clone()
     }
 
     fn disown(&mut self) {

@@ -1,0 +1,152 @@
+//! Signatures on a state's hash, so that no single replica can make up a snapshot.
+//!
+//! Each replica signs the hash of each of its cuts, and a snapshot carries the signatures that were
+//! compared with it. A replica takes a peer's snapshot only if two seats have signed its hash, and
+//! loading it then checks the state against that hash. Nobody is asked anything at the time, so a
+//! leader can still bring up two followers while the other two replicas are down.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use host::tls::{self, PublicKey};
+use parking_lot::Mutex;
+use store::{Header, Manifest, Snapshot};
+use tokio::sync::watch;
+
+use crate::node::Node;
+use crate::raft::{SnapshotLabel, encode};
+use crate::{Config, Position, Seat, StateHash};
+
+/// How many seats must sign. One of them may be a liar.
+const SIGNERS_MIN: usize = 2;
+/// A snapshot with more is refused unchecked. Each replica that passes it on adds only new keys.
+const ENDORSEMENTS_MAX: usize = 64;
+/// How many of each peer's hashes are remembered, for when this replica is the slower one.
+const HEARD_MAX: usize = 256;
+
+/// One replica's word that its state had some hash after some entry.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Endorsement {
+    key: PublicKey,
+    signature: [u8; 64],
+}
+
+impl Endorsement {
+    pub fn sign(config: &Config, position: Position, hash: StateHash) -> Self {
+        let signature = config.identity.sign(&statement(config, position, hash));
+        Self { key: config.identity.public_key(), signature }
+    }
+
+    fn is_for(&self, config: &Config, position: Position, hash: StateHash) -> bool {
+        tls::verify(&self.key, &statement(config, position, hash), &self.signature)
+    }
+}
+
+fn statement(config: &Config, position: Position, hash: StateHash) -> Vec<u8> {
+    encode(&("tidewater snapshot", &config.group, position, hash))
+}
+
+/// A snapshot's metadata is its label, followed by any number of endorsements.
+pub(crate) fn read_meta(mut meta: &[u8]) -> io::Result<(SnapshotLabel, Vec<Endorsement>)> {
+    let label = SnapshotLabel::deserialize(&mut meta)?;
+    let rest =
+        std::iter::from_fn(|| (!meta.is_empty()).then(|| Endorsement::deserialize(&mut meta)));
+    Ok((label, rest.collect::<io::Result<_>>()?))
+}
+
+type Heard = VecDeque<(Position, StateHash, Endorsement)>;
+
+pub(crate) struct Endorsements {
+    /// What each peer has announced, newest first.
+    heard: watch::Sender<BTreeMap<Seat, Heard>>,
+    /// The seat of each key that the configuration or the state machine has named. The roster will
+    /// not do, since any one peer can add to it.
+    trusted: Mutex<BTreeMap<PublicKey, Seat>>,
+    /// The state before the first entry, which has no signatures and needs none.
+    founding_state: Option<Vec<u8>>,
+    /// The last snapshot that was refused, so that a leader's retries are logged once.
+    refused: Mutex<Option<Position>>,
+}
+
+impl Endorsements {
+    pub fn new(config: &Config, founding_state: Option<Vec<u8>>) -> Self {
+        let trusted = Mutex::new(config.members.iter().map(|it| it.key).zip(0..).collect());
+        Self { heard: Default::default(), trusted, founding_state, refused: Mutex::default() }
+    }
+
+    pub fn trust(&self, seat: Seat, key: PublicKey) {
+        self.trusted.lock().entry(key).or_insert(seat);
+    }
+
+    /// Changes whenever a peer announces a hash.
+    pub fn watch(&self) -> watch::Receiver<impl Sized + Send + Sync + use<>> {
+        self.heard.subscribe()
+    }
+
+    /// `header` with the endorsements of every peer that has announced the same hash, if any has.
+    pub fn add_to(&self, header: &Header) -> Option<Header> {
+        let (own, heard) = ((header.last.into(), header.hash?), self.heard.borrow());
+        let mut same = heard.values().flatten().filter(|it| (it.0, it.1) == own).peekable();
+        same.peek()?;
+        let mut keys = BTreeSet::from_iter(read_meta(&header.meta).ok()?.1.iter().map(|it| it.key));
+        let mut header = header.clone();
+        header.meta.extend(same.filter(|it| keys.insert(it.2.key)).flat_map(|it| encode(&it.2)));
+        Some(header)
+    }
+
+    /// What a peer needs to copy `file`, with the endorsements that have come since it was installed.
+    pub fn manifest_of(&self, file: &Snapshot) -> Manifest {
+        let mut manifest = file.manifest();
+        manifest.header = self.add_to(&manifest.header).unwrap_or(manifest.header);
+        manifest
+    }
+}
+
+/// Notes a peer's announcement, unless the holder of `seat` has not signed it.
+pub(crate) fn hear(node: &Node, seat: Seat, position: Position, hash: StateHash, by: Endorsement) {
+    if node.roster.confirm(seat, by.key).is_ok() && by.is_for(&node.config, position, hash) {
+        node.endorsements.heard.send_modify(|peers| {
+            let heard = peers.entry(seat).or_default();
+            heard.truncate(HEARD_MAX - 1);
+            heard.push_front((position, hash, by));
+        });
+    }
+}
+
+/// Whether a peer's snapshot is worth receiving: two seats have signed it, or it claims to be the
+/// founding state, which [`is_genuine`] checks once it has arrived.
+pub(crate) fn is_plausible(node: &Node, header: &Header) -> bool {
+    let position = Position::from(header.last);
+    let meta = read_meta(&header.meta).ok().filter(|(label, _)| label.last == Some(position));
+    let is_plausible = meta.is_some_and(|(_, endorsements)| {
+        let Some(hash) = header.hash else { return position == Position::default() };
+        let trusted = node.endorsements.trusted.lock();
+        let signer = |it: &Endorsement| {
+            trusted.get(&it.key).filter(|_| it.is_for(&node.config, position, hash))
+        };
+        endorsements.len() <= ENDORSEMENTS_MAX
+            && BTreeSet::from_iter(endorsements.iter().filter_map(signer)).len() >= SIGNERS_MIN
+    });
+    if !is_plausible && node.endorsements.refused.lock().replace(position) != Some(position) {
+        tracing::warn!(
+            index = position.index,
+            "refused a snapshot that two known replicas have not signed; if replicas have been \
+             replaced, copy the current deployment file here and restart"
+        );
+    }
+    is_plausible
+}
+
+/// Whether a plausible snapshot that has arrived may be installed.
+pub(crate) async fn is_genuine(node: &Node, file: &Snapshot) -> bool {
+    let founding = node.endorsements.founding_state.clone();
+    match (file.header().hash, file.parts(), founding) {
+        (Some(_), ..) => true,
+        (None, [part], Some(founding)) if file.size() == founding.len() as u64 => {
+            let part = part.clone();
+            node.transfers.run(move |()| part.read().is_ok_and(|it| it == founding)).await
+        }
+        (None, ..) => false,
+    }
+}
