@@ -50,6 +50,7 @@ fn healthy() -> Facts {
             markets: vec![],
             assets,
             terms: deployment.venue.clone(),
+            fee_tiers: vec![],
             fund_total_cap: Rate::ONE,
         }),
         risk: Some(Box::new(Risk {

@@ -29,6 +29,7 @@ impl Venue {
                 Basis::of(&self.listings.market(*market)?.status, status)
             }
             Operation::SetFundCap { total } => Basis::of(&self.fund.total_cap, total),
+            Operation::SetFeeTiers { tiers } => Basis::of(&self.listings.fee_tiers, tiers),
             Operation::SetSupplyCap { asset, cap } => {
                 Basis::of(&self.listings.asset(*asset)?.supply.cap.unwrap_or_default(), cap)
             }
@@ -47,6 +48,10 @@ impl Venue {
             Operation::SetMarketStatus { market, status } => self.set_status(*market, *status)?,
             Operation::Delist { market, price } => self.delist(*market, *price)?,
             Operation::SetFundCap { total } => self.set_fund_cap(*total)?,
+            Operation::SetFeeTiers { tiers } => {
+                wire::check_fee_tiers(tiers)?;
+                self.listings.fee_tiers.clone_from(tiers);
+            }
             Operation::DrawFund { asset, value, to } => {
                 let payout = self.plan_draw(context, *asset, *value, *to)?;
                 context.emit(operated);

@@ -91,6 +91,8 @@ impl Venue {
                 .collect(),
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
+            volume: account.volume.at(self.now),
+            fee_tier: self.fee_tier(id).copied(),
             written_down: self.write_downs.owed_to(id),
             ..wire::Account::default()
         }
@@ -173,6 +175,7 @@ impl Venue {
             markets: self.listings.markets.iter().map(market).collect(),
             assets: self.listings.assets.iter().map(asset).collect(),
             terms: self.terms.clone(),
+            fee_tiers: self.listings.fee_tiers.clone(),
             fund_total_cap: self.fund.total_cap,
         }
     }

@@ -64,6 +64,7 @@ impl Operation {
             | Self::SetAsset { .. }
             | Self::SetTerms { .. }
             | Self::SetMarketStatus { .. }
+            | Self::SetFeeTiers { .. }
             | Self::SetFundCap { .. } => Some(Query::Listings),
             Self::SetSupplyCap { .. } => Some(Query::Risk),
             &Self::SetMinimumBalance { asset, .. } => Some(Query::MinimumBalance { asset }),
@@ -104,6 +105,9 @@ impl Operation {
             }
             (Self::SetFundCap { total }, View::Listings(listed)) => {
                 Basis::of(&listed.fund_total_cap, total)
+            }
+            (Self::SetFeeTiers { tiers }, View::Listings(listed)) => {
+                Basis::of(&listed.fee_tiers, tiers)
             }
             (Self::SetMinimumBalance { amount, .. }, View::MinimumBalance(current)) => {
                 Basis::of(current, amount)

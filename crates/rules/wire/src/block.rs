@@ -81,6 +81,12 @@ impl Block {
     pub const ALLOWANCE_USUAL: u32 = 512;
 }
 
+impl Record {
+    /// The `term` of a summary, which lacks its commands and the events that no history keeps.
+    /// No leader has this term.
+    pub const SUMMARY_TERM: u64 = 0;
+}
+
 impl Default for Block {
     fn default() -> Self {
         let (version, stamp, height, handovers, proofs, commands) = Default::default();

@@ -175,7 +175,7 @@ pub struct Fill {
     pub price: Price,
     /// What `size` cost, exactly, with the same sign.
     pub notional: Usd,
-    /// Goes from cash to the fund.
+    /// Goes from cash to the fund. A maker's rebate is negative.
     pub fee: Usd,
     /// Goes to cash, for the part of the position that this closed.
     pub realised: Usd,
@@ -293,7 +293,8 @@ impl Event {
             Payout { .. } | PayoutResent { .. } | Paid { .. } => true,
             Order { .. } | OrdersVoided { .. } | Level { .. } | Trade { .. } => false,
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
-            Prices { .. } | Funding { .. } | Doubt { .. } | Paused { .. } => false,
+            Funding { .. } => true,
+            Prices { .. } | Doubt { .. } | Paused { .. } => false,
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
                 false
             }

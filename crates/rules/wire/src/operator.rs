@@ -43,6 +43,8 @@ pub enum Operation {
     Delist { market: MarketId, price: Price },
     /// At the venue: the share of its value that the fund may put at risk in all markets together.
     SetFundCap { total: Rate },
+    /// At the venue: replace the fee tiers of all markets, lowest volume first.
+    SetFeeTiers { tiers: Vec<FeeTier> },
 }
 
 /// One ledger's half of a repair under version 1.

@@ -222,6 +222,9 @@ pub struct Account {
     pub agents: Vec<Agent>,
     /// When the dead-man's switch fires.
     pub cancel_at: Option<Stamp>,
+    pub volume: Volume,
+    /// The best tier that `volume` has earned.
+    pub fee_tier: Option<FeeTier>,
     /// What write-downs have taken from it, and the fund has not yet repaid.
     pub written_down: Usd,
 }
@@ -297,6 +300,7 @@ pub struct Listings {
     pub markets: Vec<ListedMarket>,
     pub assets: Vec<ListedAsset>,
     pub terms: VenueTerms,
+    pub fee_tiers: Vec<FeeTier>,
     /// The share of its value that the fund may put at risk in all markets in one interval.
     pub fund_total_cap: Rate,
 }

@@ -79,6 +79,7 @@ impl Venue {
     fn import_listings(&mut self, listings: Listings) {
         self.operate(&Operation::SetTerms { terms: listings.terms });
         self.operate(&Operation::SetFundCap { total: listings.fund_total_cap });
+        self.operate(&Operation::SetFeeTiers { tiers: listings.fee_tiers });
         for ListedMarket { market, mark, status, doubt, .. } in listings.markets {
             let (id, price) = (market.id, mark.unwrap_or_default());
             self.world.operate(&Operation::SetMarket { market });
@@ -144,6 +145,7 @@ impl Venue {
                 if fired { OrderChange::Triggered } else { OrderChange::Opened },
             );
         }
+        self.fees.import(account, said.volume, self.now.stamp);
         self.agents.import(account, said.agents);
         if said.written_down > Usd::ZERO {
             self.write_downs.given.insert(account, wide(said.written_down));

@@ -141,6 +141,7 @@ impl Venue {
         self.world.operate(operation);
         self.doubts.operate(operation);
         self.stocks.operate(operation);
+        self.fees.operate(operation);
         if let Operation::SetMarketStatus { market, status } = *operation {
             match status {
                 MarketStatus::ReduceOnly => self.reduce_only.insert(market),

@@ -7,6 +7,7 @@ mod cash;
 mod causes;
 mod claims;
 mod doubts;
+mod fees;
 mod fund;
 mod funding;
 mod import;
@@ -39,6 +40,7 @@ use self::cash::Asked;
 use self::causes::Past;
 pub use self::causes::SeizureCause;
 use self::doubts::Doubts;
+use self::fees::Fees;
 use self::funding::Premiums;
 use self::lapses::{Lapses, Watch};
 use self::limits::Limits;
@@ -70,6 +72,7 @@ pub struct Venue {
     past: Past,
     accounts: Map<Key, Book>,
     orders: Orders,
+    fees: Fees,
     premiums: Premiums,
     takeovers: Takeovers,
     /// Whose each unconfirmed seizure is.
@@ -173,6 +176,7 @@ impl Venue {
             past: Past::default(),
             accounts: Map::default(),
             orders: Orders::default(),
+            fees: Fees::default(),
             premiums: Premiums::founded(deployment.markets.len()),
             takeovers: Takeovers::default(),
             booked: ZERO,
@@ -205,6 +209,7 @@ impl Venue {
         out: &mut Findings,
     ) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
         let passed = self.open(block, out);
+        self.fees.advance(self.now.stamp);
         let all = &block.record.effects.events;
         let mut events = all.iter().enumerate().peekable();
         while let Some((place, event)) = events.next() {
@@ -277,6 +282,9 @@ impl Venue {
             }
             Event::Prices { ref markets, ref assets } => self.move_prices(markets, assets, out),
             Event::Claim { account, ref claim, change, amount } => {
+                if self.book(account).claims.is_empty() {
+                    self.fees.allow_reset(account);
+                }
                 self.change_claim(account, claim, change, amount, out)
             }
             Event::Seizure { account, seizure, .. } => self.issue_seizure(account, seizure, out),

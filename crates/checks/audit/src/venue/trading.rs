@@ -1,4 +1,4 @@
-//! Orders and fills: trades add up, fees are at their rates, and new risk is covered.
+//! Orders and fills: trades add up, and new risk is covered.
 
 use wire::*;
 
@@ -8,7 +8,7 @@ use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
 
-fn is_off_book(kind: FillKind) -> bool {
+pub(super) fn is_off_book(kind: FillKind) -> bool {
     matches!(kind, FillKind::Takeover | FillKind::Deleverage | FillKind::Delisting)
 }
 
@@ -159,39 +159,6 @@ impl Venue {
             other.notional = Some(-notional);
         }
         leg.is_taker
-    }
-
-    fn check_fee(&mut self, account: Key, fill: &Fill, is_taker: bool, out: &mut Findings) {
-        // Whoever takes a position off the book for a lapse receives its fee.
-        let paid = std::mem::replace(&mut self.block.last_fee, fill.fee);
-        if is_off_book(fill.kind) && !is_taker && !self.is_v1() && fill.fee == -paid {
-            return;
-        }
-        let market = self.world.market(fill.market);
-        let rate = match (fill.kind, is_taker) {
-            (FillKind::Order, true) => market.map(|market| market.taker_fee),
-            (FillKind::Delisting, _) => None,
-            (FillKind::Lapse, true) if self.is_v1() => None,
-            (FillKind::Liquidation, true) if self.now.stamp < self.free_until => None,
-            (_, true) => Some(self.world.terms.liquidation_fee),
-            (_, false) => market.map(|market| market.maker_fee),
-        };
-        let (fee, most) =
-            (fill.fee, rate.map_or(ZERO, |rate| wide(fill.notional).abs().times(rate) + Wide(1)));
-        require!(
-            out,
-            (ZERO..=most).contains(&wide(fee)),
-            Overcharged,
-            "{account} paid a fee of ${fee}, and the most is ${most}"
-        );
-        let is_fixed = fill.order.is_some() && account != Key::FUND;
-        require!(
-            out,
-            !is_fixed || wide(fee) + Wide(1) >= most,
-            WrongMatch,
-            "{account} paid a fee of ${fee}, and its rate gives ${}",
-            most - Wide(1)
-        );
     }
 
     /// Moves the position, its cost, the result and the fee. Returns the position before.

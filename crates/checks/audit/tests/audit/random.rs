@@ -72,7 +72,7 @@ impl Chaos {
         let (market, asset) = (MarketId(rng.random_range(0..2)), AssetId(rng.random_range(0..2)));
         let price = world.marks[market.index()];
         let statuses = [MarketStatus::ReduceOnly, MarketStatus::Halted, MarketStatus::Open];
-        let operation = match rng.random_range(0..16) {
+        let operation = match rng.random_range(0..18) {
             0..4 => Operation::SetMarketStatus {
                 market,
                 status: statuses[rng.random_range(0..5).min(2)],
@@ -91,6 +91,15 @@ impl Chaos {
                 Operation::DrawFund { asset, value: Usd::whole(20), to: trader("donor").public() }
             }
             13 => Operation::EndGrace,
+            16 | 17 => {
+                let tier = |volume, taker_fee, maker_fee| FeeTier {
+                    volume: Usd::whole(volume),
+                    taker_fee: Rate(taker_fee),
+                    maker_fee: Rate(maker_fee),
+                };
+                let top = tier(rng.random_range(3_000..30_000), rng.random_range(0..300), -200);
+                Operation::SetFeeTiers { tiers: vec![tier(2_000, 400, 100), top] }
+            }
             14 => {
                 let old = world.tape.deployment.markets[market.index()].clone();
                 Operation::SetMarket {

@@ -256,6 +256,29 @@ fn one_that_fills_away_from_the_resting_price_or_past_the_takers_limit() {
 }
 
 #[test]
+fn one_that_ignores_a_tier_or_rebates_more_than_the_taker_paid() {
+    let tier = |text: &str| Operation::SetFeeTiers { tiers: vec![text.parse().unwrap()] };
+    let mut world = long_and_short(Version::CURRENT, |it| it.markets[0].taker_fee = Rate(900));
+    world.operate(VENUE, tier("10000:0.0001:-0.0003")).unwrap();
+    world.trade(&trader("short"), &trader("long"), 10);
+    let retold = |tape: &mut Tape, text| {
+        change!(tape, VENUE, Event::Operated { operation } => **operation = tier(text));
+    };
+    catches(&world, Check::Overcharged, "paid a fee of $0.1, and the most is $0.050001", |tape| {
+        retold(tape, "10000:0.00005:-0.0003")
+    });
+    catches(&world, Check::WrongMatch, "paid a fee of $0.1, and its rate gives $0.9", |tape| {
+        retold(tape, "10001:0.0001:-0.0003")
+    });
+    catches(
+        &world,
+        Check::Overcharged,
+        "got a rebate of $0.3, and the most is $0.1",
+        |tape| change!(tape, VENUE, Event::Fill { fill: Fill { fee: fee @ Usd(..0), .. }, .. } => fee.0 *= 3),
+    );
+}
+
+#[test]
 fn one_that_doubles_a_fee_or_seizes_a_dollar_too_much() {
     for version in BOTH {
         let world = fall_to(long_and_short(version, |it| it.markets[0].taker_fee = Rate(900)), 92);

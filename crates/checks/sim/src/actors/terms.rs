@@ -1,4 +1,4 @@
-//! The venue's operators, who change the terms of markets, assets and the venue while it trades,
+//! The venue's operators, who change the terms of markets, assets, fees and the venue while it trades,
 //! and confirm suspect prices.
 
 use client::At;
@@ -49,7 +49,7 @@ fn change(user: &User) -> Operation {
     let rate = |most: u64| Rate(random.range(0..most) as i64);
     // The first market stays open, for the newcomer who trades once the faults have healed.
     let spare = random.pick(&deployment.markets[1..]).id;
-    match random.range(0..20) {
+    match random.range(0..24) {
         0..7 => {
             let maintenance_margin = Rate(10_000 + rate(60_000).0);
             let market = Market {
@@ -82,6 +82,15 @@ fn change(user: &User) -> Operation {
             use MarketStatus::*;
             let status = *random.pick(&[Open, Open, ReduceOnly, Halted]);
             Operation::SetMarketStatus { market: spare, status }
+        }
+        19..23 => {
+            let tier = |volume, taker_fee, maker_fee| FeeTier {
+                volume: Usd::whole(volume),
+                taker_fee,
+                maker_fee,
+            };
+            let top = tier(random.range(1_000..5_000).into(), rate(300), Rate(-rate(500).0));
+            Operation::SetFeeTiers { tiers: vec![tier(500, Rate(400), rate(100)), top] }
         }
         _ => Operation::Delist { market: spare, price: user.stage.marks.lock()[spare.index()] },
     }

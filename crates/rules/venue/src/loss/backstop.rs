@@ -4,7 +4,7 @@
 //! Outside a sweep the anchor is the mark.
 
 use ledger::Context;
-use wire::{FillKind, MICRO, MarketId, Price, Side, Size, Usd};
+use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
@@ -16,6 +16,7 @@ use crate::state::account::{Account, AccountId, FUND};
 use crate::state::holders::Place;
 use crate::state::listings::MarketState;
 use crate::state::stake::Position;
+use crate::trading::fees::Rates;
 use crate::trading::fills::{Deal, Party};
 use crate::trading::matching::Taker;
 
@@ -213,7 +214,8 @@ impl Venue {
                 continue;
             }
             let (side, size) = (position.closing_side(), magnitude(position.size));
-            let (kind, limit) = (FillKind::Order, unwinding_limit(market, side));
+            let (kind, limit) =
+                (FillKind::Order, unwinding_limit(market, side, &self.listings.fee_tiers));
             let market = position.market;
             let taker = Taker { id: FUND, order: None, kind, market, side, size, limit };
             self.take(context, &taker, budget);
@@ -228,9 +230,10 @@ impl Venue {
     }
 }
 
-/// The fund gives away no more than the fees of opening a position and of buying it back. Otherwise
-/// two traders in a thin market could hand it one at the mark, and take it off the fund for less.
-fn unwinding_limit(market: &MarketState, side: Side) -> Price {
-    let wire::Market { taker_fee, maker_fee, .. } = market.terms;
-    market.worst_price(side, taker_fee + maker_fee + maker_fee)
+/// The fund gives away no more than the lowest fees of opening a position and of buying it back.
+/// Otherwise two traders in a thin market could hand it one at the mark, and take it off the fund
+/// for less. It pays no fee here, so its maker gets no rebate.
+fn unwinding_limit(market: &MarketState, side: Side, tiers: &[wire::FeeTier]) -> Price {
+    let Rates { taker, maker } = Rates::of(&market.terms, tiers.last());
+    market.worst_price(side, (taker + maker).max(Rate::ZERO) + maker.max(Rate::ZERO))
 }

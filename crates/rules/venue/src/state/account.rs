@@ -13,6 +13,7 @@ use super::holding::{Holding, Holdings};
 use super::listings::Listings;
 use super::lookup::Lookup;
 use super::stake::{Exposure, Position, Quote, Stake};
+use super::volume::Volume;
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,6 +45,7 @@ pub(crate) struct Account {
     pub bad_debt: BadDebt,
     /// Its margin to free, less the credit of the lapsed claims that it still holds.
     pub lapse_carry: Usd,
+    pub volume: Volume,
     /// The exposure, and the epoch of the listings that it holds for.
     #[borsh(skip)]
     memo: (u64, Exposure),
@@ -92,6 +94,7 @@ impl Account {
             waiting: false,
             bad_debt: BadDebt::default(),
             lapse_carry: Usd::ZERO,
+            volume: Volume::default(),
             memo: Default::default(),
         }
     }

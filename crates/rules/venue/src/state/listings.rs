@@ -5,8 +5,8 @@ use std::ops::{Index, IndexMut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use planted::Bug;
 use wire::{
-    Amount, Asset, AssetId, Doubt, FinePrice, MICRO, Market, MarketId, MarketStatus, Price, Priced,
-    Rate, Refusal, Side, Size, Usd,
+    Amount, Asset, AssetId, Doubt, FeeTier, FinePrice, MICRO, Market, MarketId, MarketStatus,
+    Price, Priced, Rate, Refusal, Side, Size, Usd,
 };
 
 use super::account::{AccountId, Accounts};
@@ -25,6 +25,7 @@ use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
 pub(crate) struct Listings {
     pub markets: Vec<MarketState>,
     pub assets: Vec<AssetState>,
+    pub fee_tiers: Vec<FeeTier>,
     /// Rises whenever a price, a doubt about it, funding or a term changes. It starts at one.
     pub epoch: u64,
 }
@@ -68,6 +69,7 @@ impl Listings {
         Self {
             markets: markets.iter().map(MarketState::new).collect(),
             assets: assets.iter().map(AssetState::new).collect(),
+            fee_tiers: vec![],
             epoch: 1,
         }
     }
@@ -77,6 +79,7 @@ impl Listings {
         Self {
             markets: old.markets.iter().map(|it| MarketState::upgraded(it, venue)).collect(),
             assets: old.assets.iter().map(AssetState::upgraded).collect(),
+            fee_tiers: vec![],
             epoch: old.epoch,
         }
     }

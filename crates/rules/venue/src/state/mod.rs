@@ -29,6 +29,7 @@ mod stripes;
 pub(crate) mod supply;
 mod trades;
 pub(crate) mod upgrade;
+mod volume;
 
 /// How many commands, messages or rows to fetch from memory at a time.
 pub(crate) const WARM_BATCH: usize = 32;

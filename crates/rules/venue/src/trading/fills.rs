@@ -89,6 +89,9 @@ impl Venue {
         self.counts.positions -= u64::from(held != Size::ZERO);
         account.set_position(after, &self.listings);
         account.cash += realised - party.fee;
+        if party.order.is_some() {
+            account.volume.add(deal.notional, self.now);
+        }
 
         let fill = Fill {
             market: deal.market,

@@ -8,8 +8,8 @@ use super::fills::{Deal, OrderIds, Party};
 use crate::Venue;
 use crate::budget::Budget;
 use crate::margin::Staged;
-use crate::math::{magnitude, mul_div_ceil, share_ceil, value_floor};
-use crate::state::account::{AccountId, FUND};
+use crate::math::{magnitude, mul_div_ceil, value_floor};
+use crate::state::account::AccountId;
 use crate::state::listings::is_within;
 use crate::state::orders::Slot;
 
@@ -117,7 +117,7 @@ impl Venue {
             }
         }
         let notional = value_floor(size, price);
-        let maker_fee = share_ceil(notional, market.terms.maker_fee);
+        let (taker_fee, maker_fee) = self.fees(taker, maker.account, size, price);
         let deal = Deal {
             market: taker.market,
             kind: taker.kind,
@@ -125,11 +125,7 @@ impl Venue {
             size,
             price,
             notional,
-            taker: Party {
-                id: taker.id,
-                order: taker.order,
-                fee: self.taker_fee(taker, size, price),
-            },
+            taker: Party { id: taker.id, order: taker.order, fee: taker_fee },
             maker: Party {
                 id: maker.account,
                 order: Some((maker.id, maker.terms.client_id)),
@@ -139,17 +135,6 @@ impl Venue {
         let reserved = !maker.terms.reduce_only;
         let verdict = self.check_fill(&deal, &deal.maker, maker.terms.side, reserved);
         verdict.map(|()| deal).map_err(|refusal| change_for(&refusal))
-    }
-
-    fn taker_fee(&mut self, taker: &Taker, size: Size, price: Price) -> Usd {
-        let (market, notional) = (&self.listings[taker.market], value_floor(size, price));
-        match taker.kind {
-            FillKind::Order if taker.id != FUND => share_ceil(notional, market.terms.taker_fee),
-            FillKind::Liquidation | FillKind::Lapse => {
-                self.closing_fee(taker.id, taker.kind, taker.market, taker.side.signed(size), price)
-            }
-            _ => Usd::ZERO,
-        }
     }
 
     fn check_taker(&mut self, deal: &Deal) -> Result<(), Refusal> {

@@ -6,6 +6,7 @@ mod amendment;
 pub(crate) mod deposits;
 mod depth;
 pub(crate) mod entry;
+pub(crate) mod fees;
 pub(crate) mod fills;
 mod form;
 pub(crate) mod matching;

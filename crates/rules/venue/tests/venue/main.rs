@@ -7,6 +7,7 @@ mod crashes;
 mod desk;
 mod examples;
 mod faults;
+mod fees;
 mod funding;
 mod histories;
 mod lapses;

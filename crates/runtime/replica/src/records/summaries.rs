@@ -91,6 +91,7 @@ fn summary_of(mut record: Record, previous: u64) -> Record {
     (block.handovers, block.commands) = Default::default();
     (effects.previous, effects.receipts, effects.sent) = (previous, vec![], vec![]);
     effects.events.retain(Event::is_history);
+    record.term = Record::SUMMARY_TERM;
     record
 }
 

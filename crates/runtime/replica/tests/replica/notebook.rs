@@ -123,6 +123,7 @@ impl Rules for Notebook {
                     markets: vec![],
                     assets: vec![],
                     terms,
+                    fee_tiers: vec![],
                     fund_total_cap: wire::Rate::ONE,
                 }))
             }

@@ -73,6 +73,15 @@ Example:
         #[arg(value_name = "TERM=VALUE", required = true)]
         terms: Vec<String>,
     },
+    /// At the venue: replace the fee tiers of all markets
+    #[command(after_help = "\
+Example:
+  tidewater operator propose … fee-tiers 5000000:0.0004:0.0001 100000000:0.0003:-0.00002")]
+    FeeTiers {
+        /// Lowest volume first. A negative maker fee is a rebate. Give none to remove them all
+        #[arg(value_name = "VOLUME:TAKER_FEE:MAKER_FEE")]
+        tiers: Vec<FeeTier>,
+    },
     /// At the venue: set how much of its value the insurance fund may risk in all markets together
     #[command(after_help = "Example:\n  tidewater operator propose … fund-cap 0.3")]
     FundCap {
@@ -172,6 +181,10 @@ impl VenueChange {
                 let terms = amend(listings.terms, &terms)?;
                 require(terms.check())?;
                 Operation::SetTerms { terms }
+            }
+            Self::FeeTiers { tiers } => {
+                require(check_fee_tiers(&tiers))?;
+                Operation::SetFeeTiers { tiers }
             }
             Self::FundCap { total } => {
                 require(check_fund_cap(total))?;

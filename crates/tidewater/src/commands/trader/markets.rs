@@ -71,7 +71,15 @@ impl Markets {
             ["ASSET", "PRICE", "LEDGER", "HAIRCUT", "CONVERSION FEE"],
             listings.assets.iter().map(asset),
         );
-        output.show(&listings, format!("{markets}\n\n{assets}"))
+        let tier = |tier: &wire::FeeTier| {
+            [tier.volume.to_string(), percent(tier.taker_fee), percent(tier.maker_fee)]
+        };
+        let mut sections = vec![markets, assets];
+        if !listings.fee_tiers.is_empty() {
+            let headings = ["FEE TIER FROM VOLUME", "TAKER", "MAKER"];
+            sections.push(table(headings, listings.fee_tiers.iter().map(tier)));
+        }
+        output.show(&listings, sections.join("\n\n"))
     }
 }
 

@@ -47,6 +47,13 @@ pub fn account(account: &Account, labels: &Labels) -> String {
     sections.extend(
         account.cancel_at.map(|at| format!("All orders will be cancelled at {}.", time(at))),
     );
+    if let Some(FeeTier { taker_fee, maker_fee, .. }) = account.fee_tier {
+        let volume = account.volume.this_period.max(account.volume.last_period);
+        let (taker, maker) = (percent(taker_fee), percent(maker_fee));
+        sections.push(format!(
+            "With ${volume} traded, you pay at most {taker} as taker and {maker} as maker."
+        ));
+    }
     if account.margin.equity < account.margin.maintenance {
         sections.push("The account is in breach. Add collateral, or it is liquidated.".to_owned());
     }

@@ -156,6 +156,10 @@ async fn operators_confirm_a_price_and_wind_a_market_down() {
         (rig.margined("long", 20_000).await.0, rig.margined("short", 20_000).await.0);
     trade(&long, &short, limit(Side::Buy, 1, 100)).await;
 
+    enact(&rig, VENUE, runbook("Set fee tiers").next(), &[]).await;
+    let tiers = ["5000000:0.0004:0.0001", "100000000:0.0003:-0.00002"];
+    assert_eq!(listings().await.fee_tiers, tiers.map(|tier| tier.parse().unwrap()));
+
     enact(&rig, VENUE, runbook("Cap the insurance fund's risk").next(), &[]).await;
     assert_eq!(listings().await.fund_total_cap, Rate(300_000));
 

@@ -1,0 +1,132 @@
+//! Fees: each side pays the rate of its market or its tier, and no rebate passes the taker's fee.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::*;
+
+use super::Venue;
+use super::trading::is_off_book;
+use crate::report::{Findings, require};
+use crate::wide::{Wide, ZERO, wide};
+use crate::{Check, Map};
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Fees {
+    tiers: Vec<FeeTier>,
+    period: u64,
+    /// In this period, and in the one before.
+    traded: [Map<Key, Traded>; 2],
+}
+
+/// Bounds on a volume. The venue forgets it when it closes an empty account, which has no event.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Traded {
+    least: Wide,
+    most: Wide,
+}
+
+impl Fees {
+    pub fn operate(&mut self, operation: &Operation) {
+        if let Operation::SetFeeTiers { tiers } = operation {
+            self.tiers.clone_from(tiers);
+        }
+    }
+
+    pub fn advance(&mut self, now: Stamp) {
+        let period = now.0 / VOLUME_PERIOD.0;
+        for _ in 0..period.saturating_sub(self.period).min(2) {
+            self.traded = [Map::default(), std::mem::take(&mut self.traded[0])];
+        }
+        self.period = period;
+    }
+
+    pub fn import(&mut self, account: Key, said: Volume, now: Stamp) {
+        self.advance(now);
+        for (traded, volume) in self.traded.iter_mut().zip([said.this_period, said.last_period]) {
+            traded.insert(account, Traded { least: wide(volume), most: wide(volume) });
+        }
+    }
+
+    /// The account may have been closed since it last traded.
+    pub fn allow_reset(&mut self, account: Key) {
+        let periods = self.traded.iter_mut().filter_map(|traded| traded.get_mut(&account));
+        periods.for_each(|traded| traded.least = ZERO);
+    }
+
+    fn count(&mut self, account: Key, notional: Wide) {
+        let traded = self.traded[0].entry(account).or_default();
+        traded.least += notional;
+        traded.most += notional;
+    }
+
+    /// The lowest and the highest rate that the account may be due, in a market that asks `usual`.
+    fn rates(&self, account: Key, usual: Rate, rate_of: fn(&FeeTier) -> Rate) -> [Rate; 2] {
+        let rate = |bound: fn(&Traded) -> Wide| {
+            let periods = self.traded.iter().map(|it| it.get(&account).map_or(ZERO, bound));
+            let is_earned = |tier: &&FeeTier| periods.clone().any(|it| it >= wide(tier.volume));
+            self.tiers.iter().filter(is_earned).map(rate_of).fold(usual, Rate::min)
+        };
+        [rate(|it| it.most), rate(|it| it.least)]
+    }
+}
+
+impl Venue {
+    pub(super) fn check_fee(
+        &mut self,
+        account: Key,
+        fill: &Fill,
+        is_taker: bool,
+        out: &mut Findings,
+    ) {
+        // Whoever takes a position off the book for a lapse receives its fee.
+        let paid = std::mem::replace(&mut self.block.last_fee, fill.fee);
+        if is_off_book(fill.kind) && !is_taker && !self.is_v1() && fill.fee == -paid {
+            return;
+        }
+        let (fee, notional) = (fill.fee, wide(fill.notional).abs());
+        let floor = if is_taker { ZERO } else { -wide(paid) };
+        let rates = self.fee_rates(account, fill, is_taker);
+        let [least, most] = rates.map_or([ZERO; 2], |[low, high]| {
+            [notional.times(low).max(floor), notional.times(high).max(floor) + Wide(1)]
+        });
+        require!(
+            out,
+            wide(fee) >= floor,
+            Overcharged,
+            "{account} got a rebate of ${}, and the most is ${}",
+            -wide(fee),
+            -floor
+        );
+        require!(
+            out,
+            (least.min(ZERO)..=most).contains(&wide(fee)),
+            Overcharged,
+            "{account} paid a fee of ${fee}, and the most is ${most}"
+        );
+        let has_order = fill.order.is_some();
+        require!(
+            out,
+            !has_order || account == Key::FUND || wide(fee) >= least,
+            WrongMatch,
+            "{account} paid a fee of ${fee}, and its rate gives ${least}"
+        );
+        if has_order && !self.is_v1() {
+            self.fees.count(account, notional);
+        }
+    }
+
+    /// The lowest and the highest rate for one side of a fill, unless it is free.
+    fn fee_rates(&self, account: Key, fill: &Fill, is_taker: bool) -> Option<[Rate; 2]> {
+        let market = self.world.market(fill.market);
+        Some(match (fill.kind, is_taker) {
+            (FillKind::Order, true) => {
+                self.fees.rates(account, market?.taker_fee, |tier| tier.taker_fee)
+            }
+            (FillKind::Delisting, _) => return None,
+            (FillKind::Lapse, true) if self.is_v1() => return None,
+            (FillKind::Liquidation, true) if self.now.stamp < self.free_until => return None,
+            (_, true) => [self.world.terms.liquidation_fee; 2],
+            (kind, false) if is_off_book(kind) => [market?.maker_fee; 2],
+            (_, false) => self.fees.rates(account, market?.maker_fee, |tier| tier.maker_fee),
+        })
+    }
+}

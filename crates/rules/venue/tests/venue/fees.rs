@@ -1,0 +1,83 @@
+//! Fee tiers: who earns one, for how long, and what a rebate may cost.
+
+use wire::Side::{Buy, Sell};
+use wire::*;
+
+use crate::desk::*;
+
+fn tiers(tiers: &[&str]) -> Operation {
+    Operation::SetFeeTiers { tiers: tiers.iter().map(|tier| n(tier)).collect() }
+}
+
+/// The market asks 0.05% of takers and 0.02% of makers.
+fn desk_with(schedule: &[&str]) -> Desk {
+    let mut desk = Desk::with(|it| {
+        (it.markets[0].taker_fee, it.markets[0].maker_fee) = (n("0.0005"), n("0.0002"));
+    });
+    for name in ['A', 'B', 'C'] {
+        desk.lock_for(name, USD, "1000000", Span(100 * DAY.0));
+    }
+    desk.operate(tiers(schedule)).unwrap();
+    desk
+}
+
+/// What the taker and the maker pay for `size` at 100.
+fn fees(desk: &mut Desk, taker: char, maker: char, size: &str) -> [Usd; 2] {
+    let before = [taker, maker].map(|name| desk.margin(name).cash);
+    desk.place(maker, limit(Sell, size, "100")).unwrap();
+    desk.place(taker, limit(Buy, size, "100")).unwrap();
+    [before[0] - desk.margin(taker).cash, before[1] - desk.margin(maker).cash]
+}
+
+#[test]
+fn volume_earns_a_tier_from_the_next_fill_on() {
+    let mut desk = desk_with(&["10000:0.0004:0.0003", "20000:0.0003:-0.0001"]);
+    assert_eq!(fees(&mut desk, 'A', 'B', "100"), [n("5"), n("2")]);
+    assert_eq!(fees(&mut desk, 'A', 'B', "100"), [n("4"), n("2")], "the market's is lower");
+    assert_eq!(fees(&mut desk, 'A', 'B', "100"), [n("3"), n("-1")]);
+    assert_eq!(fees(&mut desk, 'C', 'B', "100"), [n("5"), n("-1")]);
+    let account = desk.account('B');
+    assert_eq!(account.volume, Volume { this_period: n("40000"), last_period: Usd::ZERO });
+    assert_eq!(account.fee_tier, Some(n("20000:0.0003:-0.0001")));
+    assert_eq!(desk.risk().fund_balance, n("19"));
+}
+
+#[test]
+fn a_rebate_is_at_most_the_takers_fee() {
+    let mut desk = desk_with(&["10000:0.0001:-0.0003"]);
+    fees(&mut desk, 'A', 'B', "100");
+    assert_eq!(fees(&mut desk, 'A', 'B', "100"), [n("1"), n("-1")]);
+    assert_eq!(fees(&mut desk, 'C', 'B', "100"), [n("5"), n("-3")]);
+}
+
+#[test]
+fn a_tier_lasts_through_the_next_period() {
+    let mut desk = desk_with(&["10000:0.0001:0"]);
+    fees(&mut desk, 'A', 'B', "100");
+    desk.block_after(VOLUME_PERIOD, vec![]);
+    let account = desk.account('A');
+    assert_eq!(account.volume, Volume { this_period: Usd::ZERO, last_period: n("10000") });
+    assert_eq!(account.fee_tier, Some(n("10000:0.0001:0")));
+    desk.block_after(VOLUME_PERIOD, vec![]);
+    let account = desk.account('A');
+    assert_eq!((account.volume, account.fee_tier), (Volume::default(), None));
+}
+
+#[test]
+fn an_unsound_or_overtaken_schedule_is_refused() {
+    let mut desk = desk_with(&[]);
+    for unsound in [
+        &["-1:0:0"][..],
+        &["0:-0.0001:0"],
+        &["0:0:-1"],
+        &["5:0:0", "5:0:0"],
+        &["5:0:0", "6:0.0001:0"],
+        &["5:0:-0.0001", "6:0:0"],
+    ] {
+        assert_eq!(code(desk.operate(tiers(unsound))), "invalid", "{unsound:?}");
+    }
+    let overtaken = desk.propose(tiers(&["1:0:0"]));
+    desk.operate(tiers(&["2:0:0"])).unwrap();
+    assert_eq!(code(desk.run('o', overtaken)), "proposal_outdated");
+    assert_eq!(desk.listings().fee_tiers, [n("2:0:0")]);
+}
