@@ -7,7 +7,7 @@ use super::Venue;
 use super::trading::is_off_book;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
-use crate::{Check, Map};
+use crate::Map;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Fees {

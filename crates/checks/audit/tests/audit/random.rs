@@ -72,7 +72,7 @@ impl Chaos {
         let (market, asset) = (MarketId(rng.random_range(0..2)), AssetId(rng.random_range(0..2)));
         let price = world.marks[market.index()];
         let statuses = [MarketStatus::ReduceOnly, MarketStatus::Halted, MarketStatus::Open];
-        let operation = match rng.random_range(0..18) {
+        let operation = match rng.random_range(0..16) {
             0..4 => Operation::SetMarketStatus {
                 market,
                 status: statuses[rng.random_range(0..5).min(2)],
@@ -91,15 +91,6 @@ impl Chaos {
                 Operation::DrawFund { asset, value: Usd::whole(20), to: trader("donor").public() }
             }
             13 => Operation::EndGrace,
-            16 | 17 => {
-                let tier = |volume, taker_fee, maker_fee| FeeTier {
-                    volume: Usd::whole(volume),
-                    taker_fee: Rate(taker_fee),
-                    maker_fee: Rate(maker_fee),
-                };
-                let top = tier(rng.random_range(3_000..30_000), rng.random_range(0..300), -200);
-                Operation::SetFeeTiers { tiers: vec![tier(2_000, 400, 100), top] }
-            }
             14 => {
                 let old = world.tape.deployment.markets[market.index()].clone();
                 Operation::SetMarket {
@@ -225,7 +216,21 @@ impl Chaos {
 
 /// One history in three begins under version 1, and upgrades its ledgers one by one.
 fn audit_seed(seed: u64) -> Result<Coverage, String> {
-    let mut chaos = Chaos::found(seed, if seed % 3 == 2 { Version::V1 } else { Version::CURRENT });
+    audit_chaos(
+        seed,
+        Chaos::found(seed, if seed % 3 == 2 { Version::V1 } else { Version::CURRENT }),
+    )
+}
+
+/// The last tier's rebate is more than its takers pay.
+fn audit_fee_tiers(seed: u64) -> Result<Coverage, String> {
+    let mut chaos = Chaos::found(seed, Version::CURRENT);
+    let tiers = ["500:0.0004:0.0001", "3000:0.0001:-0.0002"].map(|tier| tier.parse().unwrap());
+    chaos.world.operate(VENUE, Operation::SetFeeTiers { tiers: tiers.into() }).unwrap();
+    audit_chaos(seed, chaos)
+}
+
+fn audit_chaos(seed: u64, mut chaos: Chaos) -> Result<Coverage, String> {
     let keys: Vec<_> = chaos.traders.iter().map(SecretKey::public).collect();
     let upgrades = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(550..600)));
     let exports = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(700..900)));
@@ -298,6 +303,11 @@ fn require_clean(seed: u64, report: &Report, start: &str) -> Result<(), String> 
 #[test]
 fn random_histories_are_clean_from_their_founding_and_from_exported_states() {
     audit_seeds(audit_seed);
+}
+
+#[test]
+fn random_histories_are_clean_with_fee_tiers() {
+    audit_seeds(audit_fee_tiers);
 }
 
 #[test]
