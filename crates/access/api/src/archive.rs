@@ -1,18 +1,23 @@
 //! The routes' way into the history: on threads that may block, a few short reads at a time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gateway::Gateway;
 use gateway::limits::PATIENCE;
 use history::History;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
-use wire::Refusal;
+use tokio::time::{Instant, sleep, timeout};
+use wire::stream::Consistency::Linearizable;
+use wire::{BlockInfo, Key, LedgerId, Query, Refusal};
 
 use crate::problem::{Fault, Problem};
 
 /// Pages and pieces of statements that are read at once. Others wait their turn, in order.
 const READS_MAX: usize = 8;
+/// Longer than an election, and shorter than the 5 s that clients wait for a first byte.
+pub const VENUE_WAIT: Duration = Duration::from_secs(3);
+const CATCH_UP_POLL: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
 pub struct Archive {
@@ -28,6 +33,33 @@ impl Archive {
 
     pub fn history(&self) -> Result<&History, Fault> {
         self.history.as_ref().ok_or(Fault::HistoryOff)
+    }
+
+    /// Waits until the history has the venue's block `at`.
+    pub async fn reach(&self, at: BlockInfo) -> Result<(), Problem> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let coverage = self.history()?.coverage(LedgerId::VENUE);
+            if coverage.reaches(at) {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                let (through, needed) = (coverage.through, at.number);
+                return Err(history::Error::Behind { through, needed }.into());
+            }
+            sleep(CATCH_UP_POLL).await;
+        }
+    }
+
+    /// Waits until the history has all that the venue has done. If the venue is silent it gives up,
+    /// and returns false.
+    pub async fn catch_up(&self) -> Result<bool, Problem> {
+        self.history()?;
+        // Only the block of the answer matters, and this is about the cheapest to give.
+        let query = Query::Margin { account: Key([0xff; 32]) };
+        let answer = timeout(VENUE_WAIT, self.gateway.venue().query_shared(query, Linearizable));
+        let Ok(answer) = answer.await else { return Ok(false) };
+        self.reach(answer?.at).await.map(|()| true)
     }
 
     pub async fn read<T: Send + 'static>(

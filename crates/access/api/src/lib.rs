@@ -11,8 +11,10 @@ mod feeds;
 mod guards;
 mod json;
 mod lists;
+mod markets;
 mod openapi;
 mod operations;
+mod orders;
 mod pages;
 mod problem;
 mod queries;
@@ -42,7 +44,8 @@ use crate::problem::{Fault, Problem};
 
 /// Every route. Without a `history`, those that need one say so.
 pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Router {
-    let of_history = lists::routes().merge(statement::routes());
+    let of_history =
+        lists::routes().merge(statement::routes()).merge(orders::routes()).merge(markets::routes());
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())
         .merge(pages::routes())

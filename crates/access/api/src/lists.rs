@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use history::{Entry, History, Kind, Page, Paging, ProofFile, Proven};
+use history::{Entry, Filter, History, Kind, Page, Paging, Period, ProofFile, Proven};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -22,6 +22,13 @@ struct OfKind {
     kind: Option<Kind>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct InMarket {
+    /// Only those in the market with this id.
+    pub market: Option<MarketId>,
+}
+
 pub fn routes() -> OpenApiRouter<Archive> {
     OpenApiRouter::new()
         .routes(routes!(account_history))
@@ -31,7 +38,7 @@ pub fn routes() -> OpenApiRouter<Archive> {
 }
 
 impl Archive {
-    async fn page<T: Send + 'static>(
+    pub async fn page<T: Send + 'static>(
         &self,
         paging: Paging,
         list: impl FnOnce(&History, Paging) -> Result<Page<T>, history::Error> + Send + 'static,
@@ -39,19 +46,34 @@ impl Archive {
         let paging = paging.check()?;
         self.read(move |history| list(history, paging)).await.map(Json)
     }
+
+    /// The same, with a first page that takes in every command acknowledged before it.
+    pub async fn current_page<T: Send + 'static>(
+        &self,
+        paging: Paging,
+        list: impl FnOnce(&History, Paging) -> Result<Page<T>, history::Error> + Send + 'static,
+    ) -> Answer<Page<T>> {
+        if paging.check()?.before.is_none() {
+            self.catch_up().await?;
+        }
+        self.page(paging, list).await
+    }
 }
 
 /// A trader's fills, funding, seizures, payouts and liens, newest first
 #[utoipa::path(get, path = "/v1/accounts/{account}/history",
-    params(("account" = Key, Path), OfKind, Paging),
+    params(("account" = Key, Path), OfKind, InMarket, Period, Paging),
     responses((status = OK, body = Page<Entry>)))]
 async fn account_history(
     State(archive): State<Archive>,
     Path(account): Path<Key>,
     Params(OfKind { kind }): Params<OfKind>,
+    Params(InMarket { market }): Params<InMarket>,
+    Params(period): Params<Period>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Entry>> {
-    archive.page(paging, move |history, paging| history.account(account, kind, paging)).await
+    let filter = Filter { kind, market, period: period.check()? };
+    archive.page(paging, move |history, paging| history.account(account, filter, paging)).await
 }
 
 /// Every account's breaches and forced fills, newest first

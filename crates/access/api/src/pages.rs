@@ -51,15 +51,15 @@ struct LienPaging {
 }
 
 /// The `limit` items with the highest ids below `before`, and the `before` of the following page.
-fn page<T: Clone, Id: Copy + Ord>(
-    all: &[T],
+pub fn page<'a, T: Clone + 'a, Id: Copy + Ord>(
+    all: impl IntoIterator<Item = &'a T>,
     id: impl Fn(&T) -> Id,
     before: Option<Id>,
     limit: Option<u32>,
 ) -> Result<(Vec<T>, Option<Id>), Refusal> {
     let size = Paging { before: None, limit }.check()?.size() as usize;
     let is_before = |item: &&T| before.is_none_or(|before| id(item) < before);
-    let mut items: Vec<_> = all.iter().filter(is_before).collect();
+    let mut items: Vec<_> = all.into_iter().filter(is_before).collect();
     let newest_first = |item: &&T| Reverse(id(item));
     let next = (items.len() > size)
         .then(|| id(items.select_nth_unstable_by_key(size - 1, newest_first).1));

@@ -39,6 +39,7 @@ pub enum Fault {
     HistoryOff,
     HistoryDamaged,
     OtherSite,
+    NoSuchOrder,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -116,6 +117,10 @@ impl Fault {
             Fault::UnknownReceipt => (
                 StatusCode::NOT_FOUND,
                 "this gateway has no such receipt; list the lien's receipts here first",
+            ),
+            Fault::NoSuchOrder => (
+                StatusCode::NOT_FOUND,
+                "the account has no such order: it was refused or never sent, or it ended with no fill too long ago",
             ),
             Fault::HistoryOff => (
                 StatusCode::NOT_FOUND,

@@ -1,7 +1,6 @@
 //! A trader's statement, written only as fast as it is read. A slow reader holds one piece of it.
 
 use std::io;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -10,15 +9,15 @@ use axum::response::IntoResponse;
 use client::At;
 use futures::future::try_join;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use gateway::limits::{PATIENCE, UNSENT_BYTES_PAUSE};
+use gateway::limits::UNSENT_BYTES_PAUSE;
 use history::{Closing, Statement};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::stream::Consistency::Linearizable;
 use wire::*;
 
-use crate::archive::Archive;
+use crate::archive::{Archive, VENUE_WAIT};
 use crate::extract::Path;
 use crate::problem::{Problem, unexpected_view};
 
@@ -26,10 +25,6 @@ use crate::problem::{Problem, unexpected_view};
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
 /// Whether the venue was silent, so that the statement ends at the last block stored.
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
-
-/// Longer than an election, and shorter than the 5 s that clients wait for a first byte.
-const VENUE_WAIT: Duration = Duration::from_secs(3);
-const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 pub fn routes() -> OpenApiRouter<Archive> {
     OpenApiRouter::new().routes(routes!(statement))
@@ -50,11 +45,9 @@ async fn statement(
 ) -> Result<impl IntoResponse, Problem> {
     let history = archive.history()?;
     let closing = timeout(VENUE_WAIT, closing(&archive, account)).await.ok().transpose()?;
-    let (deadline, history_only) = (Instant::now() + PATIENCE, closing.is_none());
-    while closing.as_ref().is_some_and(|it| !history.coverage(LedgerId::VENUE).reaches(it.at))
-        && Instant::now() < deadline
-    {
-        sleep(CATCH_UP_POLL).await;
+    let history_only = closing.is_none();
+    if let Some(closing) = &closing {
+        archive.reach(closing.at).await?;
     }
     let headers = [
         (CONTENT_TYPE.as_str(), "text/csv".to_owned()),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_history::{History, Kind, Paging, Writer};
+use tidewater_history::{Filter, History, Kind, Paging, Writer};
 use wire::*;
 
 #[path = "../tests/history/fixture.rs"]
@@ -59,8 +59,15 @@ fn block(number: u64, random: &mut ChaCha8Rng) -> (LedgerId, Record) {
 
 fn time_reads(history: &History) {
     for (name, account) in [("an ordinary trader", trader(1)), ("the busiest trader", trader(0))] {
-        let page =
-            |kind| timed(|| drop(history.account(account, kind, Paging::default()).unwrap()));
+        let page = |kind| {
+            timed(|| {
+                drop(
+                    history
+                        .account(account, Filter { kind, ..Filter::default() }, Paging::default())
+                        .unwrap(),
+                )
+            })
+        };
         let (any, rare) = (page(None), page(Some(Kind::Seizure)));
         let (mut pieces, mut lines) = (None, 0);
         let start = timed(|| pieces = history.statement(account, None).ok());

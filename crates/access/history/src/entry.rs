@@ -8,7 +8,7 @@ use wire::*;
 use crate::Coverage;
 
 /// The most entries on one page.
-const PAGE_MAX: u32 = 1_000;
+pub const PAGE_MAX: u32 = 1_000;
 
 /// What an entry is about.
 // Kinds are stored by number, so a change to this list is a new format.
@@ -82,6 +82,9 @@ pub(crate) enum Subject {
     Liquidations,
     /// The operations that name a market or an asset.
     Listings,
+    /// An account's orders that traded, in the order that they ended.
+    Orders(Key),
+    Funding(MarketId),
 }
 
 impl Paging {
@@ -123,6 +126,15 @@ fn kind_of(reason: CashReason) -> Kind {
         CashReason::Seizure { .. } | CashReason::LateSeizure { .. } => Kind::Seizure,
         CashReason::Payout { .. } | CashReason::PayoutCut { .. } => Kind::Payout,
         _ => Kind::Cash,
+    }
+}
+
+/// The market that a fill or a payment of funding is in.
+pub(crate) fn market_of(event: &Event) -> Option<MarketId> {
+    match *event {
+        Event::Fill { fill: Fill { market, .. }, .. }
+        | Event::Cash { reason: CashReason::Funding { market }, .. } => Some(market),
+        _ => None,
     }
 }
 

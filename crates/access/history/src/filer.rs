@@ -6,8 +6,12 @@ use std::collections::hash_map::Entry;
 use rusqlite::{Connection, params};
 use wire::*;
 
-use crate::entry::{Subject, filing, is_liquidation, lien_of};
+use crate::OrderStatus;
+use crate::candles::Candles;
+use crate::entry::{Subject, filing, is_liquidation, lien_of, market_of};
 use crate::heads::{Head, Heads};
+use crate::orders::index::OrderNames;
+use crate::orders::recent::Changes;
 use crate::row::{Label, Row};
 use crate::seal::seal;
 use crate::{Error, Kind, Names};
@@ -18,27 +22,41 @@ pub(crate) struct Filer<'a> {
     heads: &'a Heads,
     moved: HashMap<Subject, Head>,
     last: u64,
+    pub candles: Candles,
 }
 
 impl<'a> Filer<'a> {
     pub fn new(batch: &'a Connection, heads: &'a Heads) -> Self {
-        Self { batch, heads, moved: HashMap::new(), last: heads.last }
+        Self { batch, heads, moved: HashMap::new(), last: heads.last, candles: Candles::default() }
     }
 
     /// The heads that moved, and the id of the last entry.
-    pub fn finish(self) -> (HashMap<Subject, Head>, u64) {
-        (self.moved, self.last)
+    pub fn finish(self) -> Result<(HashMap<Subject, Head>, u64), Error> {
+        self.candles.store(self.batch)?;
+        Ok((self.moved, self.last))
     }
 
     pub fn record(&mut self, ledger: LedgerId, record: &Record) -> Result<(), Error> {
         let (block, stamp) = (record.number, record.block.stamp);
-        let label = |subject, kind: Kind| Label { subject, kind: kind as u8, ledger, block, stamp };
+        let label = |subject, kind: Kind| Label {
+            subject,
+            kind: kind as u8,
+            ledger,
+            block,
+            stamp,
+            market: None,
+        };
         for event in &record.effects.events {
             if let Some((account, kind)) = filing(event) {
-                self.file(label(Subject::Account(account), kind), encode(event))?;
+                let own =
+                    Label { market: market_of(event), ..label(Subject::Account(account), kind) };
+                self.file(own, encode(event))?;
+                self.candles.add(stamp, event);
                 if is_liquidation(event) {
                     self.file(label(Subject::Liquidations, kind), encode(event))?;
                 }
+            } else if let Event::Funding { market, .. } = *event {
+                self.file(label(Subject::Funding(market), Kind::Funding), encode(event))?;
             } else if ledger == LedgerId::VENUE && Names::default().learn(event) {
                 self.file(label(Subject::Listings, Kind::Cash), encode(event))?;
             }
@@ -49,6 +67,25 @@ impl<'a> Filer<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Files the orders that have ended after trading, and returns the names to find them by.
+    pub fn orders(&mut self, changes: &Changes) -> Result<OrderNames, Error> {
+        let mut names = OrderNames::default();
+        for &(account, ref order) in &changes.orders {
+            if order.status != OrderStatus::Open && order.has_traded() {
+                let label = Label {
+                    subject: Subject::Orders(account),
+                    kind: Kind::Fill as u8,
+                    ledger: LedgerId::VENUE,
+                    block: order.block,
+                    stamp: order.updated,
+                    market: Some(order.order.market),
+                };
+                names.add(account, order, self.file(label, encode(order))?);
+            }
+        }
+        Ok(names)
     }
 
     /// Keeps a proof once, and returns a pointer into it for every lien that it names.
@@ -81,7 +118,8 @@ impl<'a> Filer<'a> {
             Entry::Vacant(place) => place.insert(self.heads.get(self.batch, label.subject)?),
         };
         self.last += 1;
-        let links = head.push(label.kind, self.last)?;
+        let (links, ended) = head.push(&label, self.last)?;
+        ended.map(|run| run.insert(self.batch, self.last)).transpose()?;
         Row { id: self.last, label, links, body }.insert(self.batch)?;
         Ok(self.last)
     }

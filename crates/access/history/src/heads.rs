@@ -12,7 +12,8 @@ use rusqlite::{Connection, OptionalExtension, params};
 use wire::{decode, encode};
 
 use crate::entry::Subject;
-use crate::row::{Links, Row};
+use crate::filter::Run;
+use crate::row::{Label, Links, Row};
 use crate::seal::{seal, unseal};
 use crate::{Error, Kind};
 
@@ -26,8 +27,8 @@ pub(crate) const MILESTONE_EVERY: u32 = 256;
 pub(crate) struct Head {
     /// The id of the newest entry of each kind, or 0.
     newest: [u64; Kind::Cash as usize + 1],
-    milestone: u64,
-    since_milestone: u32,
+    /// The entries since the last milestone.
+    run: Run,
 }
 
 /// What the `heads` table holds.
@@ -54,22 +55,26 @@ impl Head {
         kind.map_or_else(of_any_kind, |kind| self.newest[kind as usize])
     }
 
-    /// Puts entry `id` at the front of the list, and returns what it must point at.
-    pub fn push(&mut self, kind: u8, id: u64) -> Result<Links, Error> {
-        let (previous, milestone) = (self.newest(None), self.milestone);
-        let of_kind = self.newest.get_mut(usize::from(kind));
+    /// Puts entry `id` at the front of the list, and returns what it must point at. If it is a
+    /// milestone, this also returns the run that it ends.
+    pub fn push(&mut self, label: &Label, id: u64) -> Result<(Links, Option<Run>), Error> {
+        let (previous, milestone) = (self.newest(None), self.run.previous);
+        let of_kind = self.newest.get_mut(usize::from(label.kind));
         let of_kind = of_kind.ok_or_else(|| Error::Damaged(format!("entry {id} is of no kind")))?;
         let previous_of_kind = std::mem::replace(of_kind, id);
-        self.since_milestone += 1;
-        if self.since_milestone == MILESTONE_EVERY {
-            (self.milestone, self.since_milestone) = (id, 0);
-        }
-        Ok(Links { previous, previous_of_kind, milestone })
+        self.run.add(label);
+        let ended = Some(self.run).filter(|run| run.length == MILESTONE_EVERY);
+        self.run = ended.map_or(self.run, |run| run.following(id));
+        Ok((Links { previous, previous_of_kind, milestone }, ended))
     }
 }
 
 impl Heads {
-    pub fn recover(database: &Connection) -> Result<Self, Error> {
+    /// Also shows `visit` each entry since the last save.
+    pub fn recover(
+        database: &Connection,
+        mut visit: impl FnMut(&Row) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
         let sealed: Vec<u8> =
             database.query_row("SELECT sealed_saved FROM about", [], |row| row.get(0))?;
         let saved: Saved = unseal("the index's position", &(), &sealed)?;
@@ -79,9 +84,10 @@ impl Heads {
         let mut heads = Self { moved: HashMap::new(), saved, last: saved.through };
         let mut unsaved = database.prepare("SELECT * FROM entries WHERE id > ? ORDER BY id")?;
         for row in unsaved.query_and_then([saved.through], Row::read)? {
-            let Row { id, label, .. } = row?;
+            let row @ Row { id, label, .. } = row?;
+            visit(&row)?;
             let mut head = heads.get(database, label.subject)?;
-            head.push(label.kind, id)?;
+            head.push(&label, id)?;
             heads.advance([(label.subject, head)], id);
         }
         Ok(heads)
@@ -109,8 +115,7 @@ impl Heads {
     }
 
     /// Saves the heads that moved, and returns what should take their place in memory.
-    pub fn save(&self, database: &mut Connection) -> Result<Self, Error> {
-        let batch = database.transaction()?;
+    pub fn save(&self, batch: &Connection) -> Result<Self, Error> {
         let mut rows: Vec<_> =
             self.moved.iter().map(|(subject, head)| (encode(subject), subject, head)).collect();
         rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
@@ -124,7 +129,6 @@ impl Heads {
             }
         }
         batch.execute("UPDATE about SET sealed_saved = ?", [seal(&(), &saved)])?;
-        batch.commit()?;
         Ok(Self { moved: HashMap::new(), saved, last: self.last })
     }
 }

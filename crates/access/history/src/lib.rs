@@ -1,17 +1,22 @@
-//! History that outlives log compaction: each trader's fills, funding, seizures and payouts, and
-//! the proofs of what happened to each lien.
+//! History that outlives log compaction: each trader's orders, fills, funding, seizures and payouts,
+//! each market's candles and funding, and the proofs of what happened to each lien.
 //!
 //! It is built only from committed [`wire::Record`]s, in a process that does not vote. A block's
 //! entries and the place to resume commit together, so a restart neither skips nor repeats one.
 //! Every answer names the blocks that could not be had, and those that a restore undid. Everything
 //! stored has a checksum, so damage is an error and never a wrong figure.
 
+mod candles;
 mod entry;
 mod error;
 mod filer;
+mod filter;
+mod funding;
 mod heads;
 mod line;
+mod list;
 mod names;
+mod orders;
 mod progress;
 mod proof_file;
 mod reader;
@@ -21,9 +26,13 @@ mod statement;
 mod upgrade;
 mod writer;
 
-pub use entry::{Entry, Kind, Page, Paging, Proven};
+pub use candles::{Candle, Interval};
+pub use entry::{Entry, Kind, PAGE_MAX, Page, Paging, Proven};
 pub use error::Error;
+pub use filter::{Filter, Period};
+pub use funding::FundingRate;
 pub use names::Names;
+pub use orders::{OrderReport, OrderStatus};
 pub use progress::{Blocks, Coverage};
 pub use proof_file::ProofFile;
 pub use reader::History;

@@ -4,11 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use wire::{BlockInfo, LedgerId, Record, Restore, Stamp};
+use wire::{BlockInfo, LedgerId, Record, Restore, Span, Stamp};
 
-use crate::Error;
 use crate::row::Row;
 use crate::seal::{seal, unseal};
+use crate::{Error, Period};
 
 /// Which of a ledger's blocks the history holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -40,9 +40,14 @@ pub(crate) struct Progress {
     pub through: u64,
     pub stamp: Stamp,
     pub gaps: Vec<Blocks>,
+    /// No block that is missing is as late as this.
+    pub gaps_end: Stamp,
     /// The restores that the ledger last listed.
     pub restores: Vec<Restore>,
     pub undone: Vec<Undone>,
+    /// An order that has not changed since this stamp may have ended unseen: in a gap, in blocks
+    /// that came as summaries, or by a restore.
+    pub orders_missed: Option<Stamp>,
 }
 
 /// The entries of `blocks` with ids up to `last_entry`.
@@ -79,6 +84,11 @@ impl Progress {
         }
         if record.effects.previous > self.through {
             self.gaps.push(Blocks { after: self.through, through: record.effects.previous });
+            (self.gaps_end, self.orders_missed) =
+                (record.block.stamp.after(Span(1)).max(self.gaps_end), Some(self.stamp));
+        }
+        if record.term == Record::SUMMARY_TERM {
+            self.orders_missed = Some(record.block.stamp);
         }
         (self.through, self.stamp) = (record.number, record.block.stamp);
         true
@@ -98,7 +108,7 @@ impl Progress {
             self.undone.push(Undone { blocks, last_entry });
             self.gaps.retain(|gap| gap.after < kept);
             self.gaps.iter_mut().for_each(|gap| gap.through = gap.through.min(kept));
-            self.through = kept;
+            (self.through, self.orders_missed) = (kept, Some(self.stamp));
         }
     }
 
@@ -110,6 +120,13 @@ impl Progress {
     /// Whether any block between these two is missing.
     pub fn has_gap_between(&self, earlier: u64, later: u64) -> bool {
         self.gaps.iter().any(|gap| gap.through > earlier && gap.after < later)
+    }
+
+    /// The coverage of a list. It leaves out the gaps if they all lie before `period`.
+    pub fn coverage_of(&self, ledger: LedgerId, period: Period) -> Coverage {
+        let mut coverage = self.coverage(ledger);
+        coverage.gaps.retain(|_| period.from < Some(self.gaps_end));
+        coverage
     }
 
     pub fn coverage(&self, ledger: LedgerId) -> Coverage {

@@ -10,10 +10,13 @@ use wire::*;
 
 use crate::entry::{Subject, filing};
 use crate::heads::{Heads, MILESTONE_EVERY};
+use crate::list::{List, Scanned};
+use crate::orders::index::OrderNames;
+use crate::orders::recent::Recent;
 use crate::progress::Progress;
 use crate::row::{Label, Row};
 use crate::seal::unseal;
-use crate::{Coverage, Entry, Error, Kind, Names, Page, Paging, Proven};
+use crate::{Coverage, Entry, Error, Filter, Names, Page, Paging, Proven};
 
 /// Reads one history. Cheap to clone. Each call that runs at once has a connection, and those that
 /// can fail block.
@@ -31,13 +34,8 @@ struct Shared {
 pub(crate) struct Index {
     pub heads: Heads,
     pub ledgers: Vec<Progress>,
-}
-
-/// A subject's entries, or those of one kind.
-#[derive(Clone, Copy)]
-struct List {
-    subject: Subject,
-    kind: Option<Kind>,
+    pub orders: Recent,
+    pub order_names: OrderNames,
 }
 
 /// A place in one subject's entries, read oldest first.
@@ -49,13 +47,8 @@ pub(crate) struct Replay {
 }
 
 impl History {
-    pub(crate) fn new(
-        path: PathBuf,
-        deployment: &Deployment,
-        heads: Heads,
-        ledgers: Vec<Progress>,
-    ) -> Self {
-        let (founding_names, index) = (Names::at_founding(deployment), Index { heads, ledgers });
+    pub(crate) fn new(path: PathBuf, deployment: &Deployment, index: Index) -> Self {
+        let founding_names = Names::at_founding(deployment);
         Self(Arc::new(Shared { path, founding_names, idle: Mutex::default(), index: index.into() }))
     }
 
@@ -69,24 +62,24 @@ impl History {
         self.progress(ledger).restores.pop()
     }
 
-    /// A trader's entries on every ledger, or only those of one kind.
+    /// A trader's entries on every ledger, as far as `filter` admits them.
     pub fn account(
         &self,
         account: Key,
-        kind: Option<Kind>,
+        filter: Filter,
         paging: Paging,
     ) -> Result<Page<Entry>, Error> {
-        self.page(List { subject: Subject::Account(account), kind }, paging, entry)
+        self.page(List { subject: Subject::Account(account), filter }, paging, entry)
     }
 
     /// Every account's breaches and forced fills.
     pub fn liquidations(&self, paging: Paging) -> Result<Page<Entry>, Error> {
-        self.page(List { subject: Subject::Liquidations, kind: None }, paging, entry)
+        self.page(List::whole(Subject::Liquidations), paging, entry)
     }
 
     /// A lien's proven locks, drops and seizures.
     pub fn receipts(&self, lien: LienId, paging: Paging) -> Result<Page<Proven>, Error> {
-        self.page(List { subject: Subject::Lien(lien), kind: None }, paging, proven)
+        self.page(List::whole(Subject::Lien(lien)), paging, proven)
     }
 
     /// Cuts one receipt's message out of the proof that carried it.
@@ -119,7 +112,7 @@ impl History {
 
     /// Starts at the oldest of the entries that `subject` has now.
     pub(crate) fn replay(&self, subject: Subject) -> Result<Replay, Error> {
-        let list = List { subject, kind: None };
+        let list = List::whole(subject);
         self.read(|database| {
             let (mut ends, mut id) = (vec![], self.head(database, list)?);
             while id != 0 {
@@ -134,7 +127,7 @@ impl History {
     pub(crate) fn next_run(&self, replay: &mut Replay) -> Result<Option<Vec<Row>>, Error> {
         let Some(end) = replay.ends.pop() else { return Ok(None) };
         let after = std::mem::replace(&mut replay.read_through, end);
-        let (mut rows, _) = self.read(|it| replay.list.walk(it, end, after, MILESTONE_EVERY))?;
+        let mut rows = self.read(|it| replay.list.scan(it, end, after, MILESTONE_EVERY))?.rows;
         rows.reverse();
         Ok(Some(rows))
     }
@@ -147,7 +140,7 @@ impl History {
         self.0.index.read().ledgers[ledger.index()].clone()
     }
 
-    fn page<T>(
+    pub(crate) fn page<T>(
         &self,
         list: List,
         paging: Paging,
@@ -157,67 +150,39 @@ impl History {
             let ledgers = self.0.index.read().ledgers.clone();
             let start = match paging.before {
                 None => self.head(database, list)?,
-                Some(id) => Row::find(database, id)?
-                    .and_then(|row| list.after(&row))
-                    .ok_or(Error::UnknownPage)?,
+                Some(id) => {
+                    let row = Row::find(database, id)?.filter(|row| list.holds(row));
+                    list.after(database, &row.ok_or(Error::UnknownPage)?)?
+                }
             };
-            let (rows, rest) = list.walk(database, start, 0, paging.size())?;
-            let next = rows.last().map(|row| row.id).filter(|_| rest != 0);
+            let Scanned { rows, stopped_at } = list.scan(database, start, 0, paging.size())?;
+            let next = stopped_at.map(|row| row.id);
             let items = rows.into_iter().map(|row| {
                 let undone = ledgers[row.label.ledger.index()].is_undone(&row);
                 item(row, undone)
             });
-            let coverage = (0..).map(LedgerId).zip(&ledgers).map(|(id, it)| it.coverage(id));
+            let coverage = (0..)
+                .map(LedgerId)
+                .zip(&ledgers)
+                .map(|(id, it)| it.coverage_of(id, list.filter.period));
             Ok(Page { items: items.collect::<Result<_, _>>()?, next, coverage: coverage.collect() })
         })
     }
 
     fn head(&self, database: &Connection, list: List) -> Result<u64, Error> {
-        Ok(self.0.index.read().heads.get(database, list.subject)?.newest(list.kind))
+        Ok(self.0.index.read().heads.get(database, list.subject)?.newest(list.filter.kind))
     }
 
-    fn read<T>(&self, work: impl FnOnce(&Connection) -> Result<T, Error>) -> Result<T, Error> {
+    pub(crate) fn read<T>(
+        &self,
+        work: impl FnOnce(&Connection) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let idle = self.0.idle.lock().pop();
         let database = idle.map_or_else(|| Connection::open_with_flags(&self.0.path, flags), Ok)?;
         let result = work(&database);
         self.0.idle.lock().push(database);
         result
-    }
-}
-
-impl List {
-    /// Up to `count` entries from `id` back, all above `floor`, and the id that follows them.
-    fn walk(
-        self,
-        database: &Connection,
-        mut id: u64,
-        floor: u64,
-        count: u32,
-    ) -> Result<(Vec<Row>, u64), Error> {
-        let snapshot = database.unchecked_transaction()?;
-        let mut rows = vec![];
-        while id > floor && rows.len() < count as usize {
-            let row = self.row(&snapshot, id)?;
-            id = self.after(&row).expect("it is in this list");
-            rows.push(row);
-        }
-        Ok((rows, id))
-    }
-
-    /// Entry `id`, which this list points at.
-    fn row(self, database: &Connection, id: u64) -> Result<Row, Error> {
-        let row = Row::find(database, id)?.filter(|row| row.id == id && self.after(row).is_some());
-        row.ok_or_else(|| Error::Damaged(format!("entry {id} is missing")))
-    }
-
-    /// The id that follows `row`, if `row` is in this list.
-    fn after(self, Row { label, links, .. }: &Row) -> Option<u64> {
-        match self.kind {
-            _ if label.subject != self.subject => None,
-            None => Some(links.previous),
-            Some(kind) => (label.kind == kind as u8).then_some(links.previous_of_kind),
-        }
     }
 }
 

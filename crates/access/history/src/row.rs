@@ -1,7 +1,7 @@
 //! An entry as it is stored. Every row is checked against its checksum as it is read.
 
 use rusqlite::{Connection, params};
-use wire::{LedgerId, Stamp, decode, encode};
+use wire::{LedgerId, MarketId, Stamp, decode, encode};
 
 use crate::Error;
 use crate::entry::Subject;
@@ -15,6 +15,7 @@ pub(crate) struct Label {
     pub ledger: LedgerId,
     pub block: u64,
     pub stamp: Stamp,
+    pub market: Option<MarketId>,
 }
 
 /// The ids of earlier entries of the same subject. Ids start at 1, so 0 stands for none.
@@ -26,6 +27,7 @@ pub(crate) struct Links {
     pub milestone: u64,
 }
 
+#[derive(Clone)]
 pub(crate) struct Row {
     pub id: u64,
     pub label: Label,
@@ -37,7 +39,7 @@ impl Row {
     pub fn insert(&self, database: &Connection) -> Result<(), Error> {
         let Self { id, label, links, body } = self;
         database
-            .prepare_cached("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
+            .prepare_cached("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
             .execute(params![
                 id,
                 encode(&label.subject),
@@ -48,6 +50,7 @@ impl Row {
                 label.ledger.0,
                 label.block,
                 label.stamp.0,
+                label.market.map(|market| market.0),
                 body,
                 self.checksum()
             ])?;
@@ -67,14 +70,15 @@ impl Row {
             ledger: LedgerId(columns.get(6)?),
             block: columns.get(7)?,
             stamp: Stamp(columns.get(8)?),
+            market: columns.get::<_, Option<u16>>(9)?.map(MarketId),
         };
         let links = Links {
             previous: columns.get(3)?,
             previous_of_kind: columns.get(4)?,
             milestone: columns.get(5)?,
         };
-        let row = Self { id: columns.get(0)?, label, links, body: columns.get(9)? };
-        if row.checksum() != columns.get::<_, u32>(10)? {
+        let row = Self { id: columns.get(0)?, label, links, body: columns.get(10)? };
+        if row.checksum() != columns.get::<_, u32>(11)? {
             return Err(Error::Damaged(format!("entry {} fails its checksum", row.id)));
         }
         Ok(row)

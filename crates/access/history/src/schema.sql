@@ -16,14 +16,38 @@ CREATE TABLE entries (
     ledger INTEGER NOT NULL,
     block INTEGER NOT NULL,
     stamp INTEGER NOT NULL,
+    market INTEGER,
     body BLOB NOT NULL,
     checksum INTEGER NOT NULL
 );
+
+-- The times and markets of the entries of a list from milestone `id` back to the one before.
+CREATE TABLE runs (id INTEGER PRIMARY KEY, sealed_run BLOB NOT NULL);
 
 -- Where each list started when `about` was last saved.
 CREATE TABLE heads (subject BLOB PRIMARY KEY, sealed_head BLOB NOT NULL) WITHOUT ROWID;
 
 -- Each accepted proof that holds a lock, drop or seizure, with where the receiver stood.
 CREATE TABLE proofs (id INTEGER PRIMARY KEY, sealed_proof BLOB NOT NULL);
+
+-- Changes to the orders that are kept in memory. Rows are numbered from 0.
+CREATE TABLE order_log (id INTEGER PRIMARY KEY, sealed_orders BLOB NOT NULL);
+
+-- The entry of each order that traded, by a digest of its account and either of its ids.
+CREATE TABLE order_names (
+    generation INTEGER,
+    digest INTEGER,
+    entry INTEGER NOT NULL,
+    PRIMARY KEY (generation, digest)
+) WITHOUT ROWID;
+
+-- Each market's trades in each minute and each hour. Times are in microseconds.
+CREATE TABLE candles (
+    length INTEGER,
+    start INTEGER,
+    market INTEGER,
+    sealed_candle BLOB NOT NULL,
+    PRIMARY KEY (length, start, market)
+) WITHOUT ROWID;
 
 PRAGMA user_version = 2;

@@ -9,7 +9,7 @@ use std::path::Path;
 use rusqlite::Connection;
 use wire::*;
 
-use crate::entry::Subject;
+use crate::entry::{Subject, market_of};
 use crate::filer::{Filer, keep_proof};
 use crate::heads::Heads;
 use crate::progress::Progress;
@@ -51,7 +51,9 @@ fn progress(old: &Connection, ledger: LedgerId) -> Result<Progress, Error> {
     let mut gaps = old.prepare("SELECT after, through FROM gaps WHERE ledger = ? ORDER BY 1")?;
     let gaps =
         gaps.query_map([ledger.0], |row| Ok(Blocks { after: row.get(0)?, through: row.get(1)? }))?;
-    Ok(Progress { through, stamp, gaps: gaps.collect::<Result<_, _>>()?, ..Progress::default() })
+    // Format 1 did not record when its gaps were.
+    let (gaps, gaps_end) = (gaps.collect::<Result<_, _>>()?, Stamp(u64::MAX));
+    Ok(Progress { through, stamp, gaps, gaps_end, ..Progress::default() })
 }
 
 fn copy_proofs(old: &Connection, new: &mut Connection) -> Result<(), Error> {
@@ -74,27 +76,34 @@ fn copy_entries(old: &Connection, new: &mut Connection) -> Result<(), Error> {
         let batch = new.transaction()?;
         let mut filer = Filer::new(&batch, &heads);
         for row in select.query_map((heads.last, BATCH_ENTRIES), |row| row.try_into())? {
-            let (id, subject, kind, ledger, block, stamp, body): (u64, Vec<u8>, _, _, _, _, _) =
-                row?;
+            let (id, subject, kind, ledger, block, stamp, body): (
+                u64,
+                Vec<u8>,
+                _,
+                _,
+                _,
+                _,
+                Vec<u8>,
+            ) = row?;
             let (subject, ledger, stamp) = (decode(&subject)?, LedgerId(ledger), Stamp(stamp));
-            let label = Label { subject, kind, ledger, block, stamp };
-            if filer.file(label, upgraded(subject, body)?)? != id {
+            let event = match subject {
+                Subject::Lien(_) => None,
+                _ => Some(Event::from(decode::<v1::Event>(&body)?)),
+            };
+            let own = event.as_ref().filter(|_| matches!(subject, Subject::Account(_)));
+            own.inspect(|event| filer.candles.add(stamp, event));
+            let label =
+                Label { subject, kind, ledger, block, stamp, market: own.and_then(market_of) };
+            if filer.file(label, event.as_ref().map_or(body, encode))? != id {
                 return Err(Error::Damaged(format!("the entry before {id} is missing")));
             }
         }
-        let (moved, last) = filer.finish();
-        batch.commit()?;
+        let (moved, last) = filer.finish()?;
         if last == heads.last {
             return Ok(());
         }
         heads.advance(moved, last);
-        heads = heads.save(new)?;
-    }
-}
-
-fn upgraded(subject: Subject, body: Vec<u8>) -> Result<Vec<u8>, Error> {
-    match subject {
-        Subject::Lien(_) => Ok(body),
-        _ => Ok(encode(&Event::from(decode::<v1::Event>(&body)?))),
+        heads = heads.save(&batch)?;
+        batch.commit()?;
     }
 }

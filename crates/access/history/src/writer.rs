@@ -7,9 +7,14 @@ use std::path::Path;
 use rusqlite::{Connection, params};
 use wire::*;
 
+use crate::entry::Subject;
 use crate::filer::Filer;
 use crate::heads::{Heads, Saved};
+use crate::orders::index::OrderNames;
+use crate::orders::recent::{self, Recent};
+use crate::orders::tracker::Tracker;
 use crate::progress::Progress;
+use crate::reader::Index;
 use crate::seal::seal;
 use crate::{Error, History, upgrade};
 
@@ -48,9 +53,7 @@ impl Writer {
             FORMAT => require_deployment(&database, deployment)?,
             other => return Err(Error::OtherFormat(other)),
         }
-        let ledgers = deployment.ledger_ids().map(|ledger| Progress::load(&database, ledger));
-        let ledgers = ledgers.collect::<Result<_, _>>()?;
-        let history = History::new(path, deployment, Heads::recover(&database)?, ledgers);
+        let history = History::new(path, deployment, recover(&database, deployment)?);
         Ok(Self { database, history, _lock: lock })
     }
 
@@ -65,15 +68,25 @@ impl Writer {
         let batch = self.database.transaction()?;
         let index = self.history.index().read();
         let (mut filer, mut advanced) = (Filer::new(&batch, &index.heads), BTreeMap::new());
+        let mut tracker = Tracker::new(&index.orders);
         for (ledger, record) in records {
             let progress =
                 advanced.entry(*ledger).or_insert_with(|| index.ledgers[ledger.index()].clone());
             if progress.advance(record) {
                 filer.record(*ledger, record)?;
+                if *ledger == LedgerId::VENUE {
+                    tracker.record(record, progress.orders_missed);
+                }
             }
         }
         advanced.iter().try_for_each(|(ledger, progress)| progress.save(&batch, *ledger))?;
-        let (moved, last) = filer.finish();
+        let changes = Some(tracker.finish()).filter(|changes| !changes.orders.is_empty());
+        let mut order_names = OrderNames::default();
+        if let Some(changes) = &changes {
+            order_names = filer.orders(changes)?;
+            index.orders.log(&batch, changes)?;
+        }
+        let (moved, last) = filer.finish()?;
         drop(index);
         batch.commit()?;
 
@@ -81,8 +94,13 @@ impl Writer {
         let mut index = self.history.index().write();
         index.heads.advance(moved, last);
         advanced.into_iter().for_each(|(ledger, it)| index.ledgers[ledger.index()] = it);
-        let due = index.heads.are_due();
+        changes.into_iter().for_each(|changes| index.orders.apply(changes));
+        index.order_names.extend(order_names);
+        let (due, is_log_stale) = (index.heads.are_due(), index.orders.is_log_stale());
         drop(index);
+        if is_log_stale {
+            self.settle(LedgerId::VENUE, self.history.progress(LedgerId::VENUE))?;
+        }
         if due { self.save() } else { Ok(()) }
     }
 
@@ -91,17 +109,50 @@ impl Writer {
     pub fn rewind(&mut self, ledger: LedgerId, restores: &[Restore]) -> Result<(), Error> {
         let mut progress = self.history.progress(ledger);
         progress.rewind(restores, self.history.index().read().heads.last);
-        progress.save(&self.database, ledger)?;
-        self.history.index().write().ledgers[ledger.index()] = progress;
+        self.settle(ledger, progress)
+    }
+
+    /// Saves a ledger's position, with a new log of only the orders that are still worth keeping.
+    fn settle(&mut self, ledger: LedgerId, progress: Progress) -> Result<(), Error> {
+        let venue = match ledger {
+            LedgerId::VENUE => progress.clone(),
+            _ => self.history.progress(LedgerId::VENUE),
+        };
+        let (batch, kept) =
+            (self.database.transaction()?, |order: &_| recent::is_kept(order, &venue));
+        progress.save(&batch, ledger)?;
+        let rows = self.history.index().read().orders.rewrite_log(&batch, kept)?;
+        batch.commit()?;
+        let mut index = self.history.index().write();
+        index.orders.rewritten(rows, kept);
+        index.ledgers[ledger.index()] = progress;
         Ok(())
     }
 
     /// Writes out what is otherwise found again at the next start, which makes that start quicker.
     pub fn save(&mut self) -> Result<(), Error> {
-        let saved = self.history.index().read().heads.save(&mut self.database)?;
-        self.history.index().write().heads = saved;
+        let (batch, index) = (self.database.transaction()?, self.history.index().read());
+        index.order_names.save(&batch, index.heads.last)?;
+        let saved = index.heads.save(&batch)?;
+        drop(index);
+        batch.commit()?;
+        let mut index = self.history.index().write();
+        (index.heads, index.order_names) = (saved, OrderNames::default());
         Ok(())
     }
+}
+
+/// Rebuilds what is kept in memory.
+fn recover(database: &Connection, deployment: &Deployment) -> Result<Index, Error> {
+    let ledgers = deployment.ledger_ids().map(|ledger| Progress::load(database, ledger));
+    let (ledgers, mut order_names) = (ledgers.collect::<Result<_, _>>()?, OrderNames::default());
+    let heads = Heads::recover(database, |row| {
+        if let Subject::Orders(account) = row.label.subject {
+            order_names.add(account, &decode(&row.body)?, row.id);
+        }
+        Ok(())
+    })?;
+    Ok(Index { heads, ledgers, orders: Recent::recover(database)?, order_names })
 }
 
 fn connect(path: &Path) -> Result<Connection, Error> {

@@ -185,3 +185,34 @@ impl NewOrder {
         Self { market, side, size, kind, reduce_only: false, trigger: None, client_id: None }
     }
 }
+
+impl OpenOrder {
+    /// Its ids: the venue's, and its owner's if it has one.
+    pub fn names(&self) -> impl Iterator<Item = OrderRef> + use<> {
+        [OrderRef::Id(self.id)].into_iter().chain(self.order.client_id.map(OrderRef::ClientId))
+    }
+
+    pub fn is_named(&self, name: OrderRef) -> bool {
+        self.names().any(|own| own == name)
+    }
+}
+
+impl std::str::FromStr for OrderRef {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let own = text.parse().ok().map(Self::ClientId);
+        let numbered = text.parse().ok().map(|id| Self::Id(OrderId(id)));
+        let expected = "an order's number, or its client id of 32 hex digits";
+        own.or(numbered).ok_or_else(|| ParseError::new(text, expected))
+    }
+}
+
+impl std::fmt::Display for OrderRef {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Id(id) => id.fmt(f),
+            Self::ClientId(id) => id.fmt(f),
+        }
+    }
+}

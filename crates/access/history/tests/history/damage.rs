@@ -43,7 +43,7 @@ fn a_damaged_entry_is_named_and_other_traders_are_still_served() {
     writer.store(&[block(1, vec![fill(ADA, "0", "1", "-1"), fill(BOB, "0", "1", "-1")])]).unwrap();
     let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
     database.execute("UPDATE entries SET stamp = stamp + 1 WHERE id = 1", []).unwrap();
-    let page = |account| writer.history().account(account, None, Paging::default());
+    let page = |account| writer.history().account(account, Filter::default(), Paging::default());
     assert!(matches!(page(ADA), Err(Error::Damaged(why)) if why == "entry 1 fails its checksum"));
     assert_eq!(page(BOB).unwrap().items[0].stamp, Stamp(1_000_000));
 }

@@ -1,5 +1,6 @@
 //! Records to store, made without a ledger.
 
+use tidewater_history::{Error, Page, Paging};
 use wire::*;
 
 pub const ADA: Key = Key([1; 32]);
@@ -47,4 +48,121 @@ pub fn cash(account: Key, reason: CashReason, change: &str, cash: &str) -> Event
 
 pub fn usd(text: &str) -> Usd {
     text.parse().unwrap()
+}
+
+/// Every page of a list.
+pub fn pages_of<T>(limit: u32, read: impl Fn(Paging) -> Result<Page<T>, Error>) -> Vec<Vec<T>> {
+    let (mut pages, mut before) = (vec![], None);
+    loop {
+        let page = read(Paging { before, limit: Some(limit) }).unwrap();
+        pages.push(page.items);
+        before = page.next;
+        if before.is_none() {
+            return pages;
+        }
+    }
+}
+
+/// A limit order to buy at `price`, whose client id is `name`.
+#[derive(Clone, Copy)]
+pub struct TestOrder {
+    pub account: Key,
+    pub id: u64,
+    pub name: u128,
+    pub market: MarketId,
+    pub size: i64,
+    pub price: u64,
+}
+
+/// Part of a block: orders that were placed, each with the size that was left open, and events.
+#[derive(Default)]
+pub struct Step(Vec<(TestOrder, i64)>, Vec<Event>);
+
+impl TestOrder {
+    pub fn new(account: Key, id: u64, size: i64) -> Self {
+        Self { account, id, name: id.into(), market: MarketId(0), size, price: 100 }
+    }
+
+    pub fn client_id(self) -> OrderRef {
+        OrderRef::ClientId(ClientOrderId(self.name.to_be_bytes()))
+    }
+
+    fn terms(self, size: i64) -> NewOrder {
+        let kind = OrderKind::Limit { price: Price::whole(self.price) };
+        let order = NewOrder::new(self.market, Side::Buy, Size::whole(size), kind);
+        NewOrder { client_id: Some(ClientOrderId(self.name.to_be_bytes())), ..order }
+    }
+
+    pub fn rests(self) -> Step {
+        Step(vec![(self, self.size)], vec![]).and(self.left(self.size, OrderChange::Opened))
+    }
+
+    /// It is placed, and cancelled unfilled.
+    pub fn is_cancelled(self) -> Step {
+        self.rests().and(self.left(0, OrderChange::Cancelled))
+    }
+
+    /// It is placed, fills `size` at once, and leaves nothing open.
+    pub fn takes(self, size: i64) -> Step {
+        Step(vec![(self, 0)], vec![self.fill(size, false)])
+    }
+
+    /// It fills `size` as the maker.
+    pub fn fills(self, size: i64) -> Step {
+        Step(vec![], vec![self.fill(size, true)])
+    }
+
+    pub fn left(self, size: i64, change: OrderChange) -> Step {
+        let order = OpenOrder { id: OrderId(self.id), order: self.terms(size) };
+        Step(vec![], vec![Event::Order { account: self.account, order, change }])
+    }
+
+    pub fn fill(self, size: i64, maker: bool) -> Event {
+        let Self { account, id, market, price, .. } = self;
+        let Event::Fill { fill, .. } = fill(account, "0", "1", "0") else { unreachable!() };
+        let (order, notional) =
+            (Some(OrderId(id)), Usd::whole(i128::from(size) * i128::from(price)));
+        let (size, price) = (Size::whole(size), Price::whole(price));
+        Event::Fill { account, fill: Fill { market, order, maker, size, price, notional, ..fill } }
+    }
+}
+
+impl Step {
+    pub fn and(mut self, next: Self) -> Self {
+        self.0.extend(next.0);
+        self.1.extend(next.1);
+        self
+    }
+
+    pub fn in_block(self, number: u64) -> (LedgerId, Record) {
+        let (ledger, mut record) = block(number, self.1);
+        for (order, open) in self.0 {
+            let instructions = vec![Instruction::Place { order: order.terms(order.size) }];
+            let command = Command {
+                deployment: DeploymentId([1; 16]),
+                ledger,
+                signer: order.account,
+                request: RequestId([0; 16]),
+                deadline: Stamp(0),
+                action: Action::Trade { account: None, instructions },
+            };
+            let (signature, cosignatures) = (Signature([0; 64]), vec![]);
+            record.block.commands.push(Signed {
+                command,
+                signature,
+                cosignatures,
+                authenticator: None,
+            });
+            let (order, open) = (OrderId(order.id), Size::whole(open));
+            let results = vec![InstructionResult::Placed {
+                order,
+                filled: Size::ZERO,
+                notional: Usd::ZERO,
+                open,
+            }];
+            let (stamp, outcome) = (record.block.stamp, Ok(Done::Traded { results }));
+            record.effects.receipts.push(Receipt { block: number, stamp, outcome });
+        }
+        (ledger, record)
+    }
 }

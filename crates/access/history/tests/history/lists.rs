@@ -1,3 +1,5 @@
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewater_history::*;
 use wire::*;
 
@@ -8,15 +10,9 @@ const FUNDING: CashReason = CashReason::Funding { market: MarketId(0) };
 
 /// The blocks of a trader's entries, page by page.
 fn pages(history: &History, account: Key, kind: Option<Kind>, limit: u32) -> Vec<Vec<u64>> {
-    let (mut pages, mut before) = (vec![], None);
-    loop {
-        let page = history.account(account, kind, Paging { before, limit: Some(limit) }).unwrap();
-        pages.push(page.items.iter().map(|entry| entry.block).collect());
-        before = page.next;
-        if before.is_none() {
-            return pages;
-        }
-    }
+    let filter = Filter { kind, ..Filter::default() };
+    let pages = pages_of(limit, |paging| history.account(account, filter, paging));
+    pages.iter().map(|page| page.iter().map(|entry| entry.block).collect()).collect()
 }
 
 #[test]
@@ -118,8 +114,71 @@ fn a_page_of_one_list_does_not_continue_another() {
     let (_folder, mut writer) = open();
     writer.store(&[block(1, vec![fill(ADA, "0", "0", "0"), fill(BOB, "0", "0", "0")])]).unwrap();
     for (kind, before) in [(None, 2), (Some(Kind::Funding), 1), (None, 0), (None, u64::MAX)] {
-        let page =
-            writer.history().account(ADA, kind, Paging { before: Some(before), limit: None });
+        let page = writer.history().account(
+            ADA,
+            Filter { kind, ..Filter::default() },
+            Paging { before: Some(before), limit: None },
+        );
         assert!(matches!(page, Err(Error::UnknownPage)), "{kind:?} before {before}");
     }
+}
+
+/// Markets come in long stretches and one ledger lags, so that runs are skipped and overlap in time.
+#[test]
+fn every_filter_gives_what_reading_the_whole_list_would() {
+    let (folder, mut writer) = open();
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for number in 1..=3_000 {
+        let market = MarketId([0, 1, 64, 2][number as usize / 700 % 4]);
+        let event = match random.random_range(0..40) {
+            0 => cash(ADA, CashReason::Funding { market }, "1", "1"),
+            _ => TestOrder { market, ..TestOrder::new(ADA, 1, 1) }.fill(1, false),
+        };
+        let late = block(number / 10, vec![cash(ADA, CashReason::WriteDown, "1", "1")]).1;
+        writer.store(&[block(number, vec![event]), (FERROW, late)]).unwrap();
+        if number == 1_500 {
+            drop(writer);
+            writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+        }
+    }
+    let history = writer.history();
+    let read = |filter, limit| pages_of(limit, |it| history.account(ADA, filter, it)).concat();
+    let all = read(Filter::default(), 1_000);
+    assert_eq!(all.len(), 3_300);
+    for _ in 0..200 {
+        let mut time =
+            || random.random_bool(0.6).then(|| Stamp(random.random_range(0..3_100) * 1_000_000));
+        let period = Period { from: time(), to: time() };
+        let kind = [None, Some(Kind::Fill), Some(Kind::Funding), Some(Kind::Cash)]
+            [random.random_range(0..4)];
+        let market = random.random_bool(0.5).then(|| MarketId(random.random_range(0..4)));
+        let admits = |entry: &&Entry| {
+            let own = match entry.event {
+                Event::Fill { fill, .. } => Some(fill.market),
+                Event::Cash { reason: CashReason::Funding { market }, .. } => Some(market),
+                _ => None,
+            };
+            period.contains(entry.stamp)
+                && kind.is_none_or(|kind| kind == entry.kind)
+                && (market.is_none() || market == own)
+        };
+        let (filter, expected) = (Filter { kind, market, period }, all.iter().filter(admits));
+        assert!(read(filter, random.random_range(1..400)).iter().eq(expected), "{filter:?}");
+    }
+}
+
+#[test]
+fn a_period_that_follows_every_gap_is_told_of_none() {
+    let (_folder, mut writer) = open();
+    writer.store(&[block(1, vec![]), block(5, vec![])]).unwrap();
+    let gaps = |seconds: u64| {
+        let period = Period { from: Some(Stamp(seconds * 1_000_000)), to: None };
+        let page = writer.history().account(
+            ADA,
+            Filter { period, ..Filter::default() },
+            Paging::default(),
+        );
+        page.unwrap().coverage[0].gaps.len()
+    };
+    assert_eq!([gaps(5), gaps(6)], [1, 0]);
 }

@@ -3,6 +3,8 @@
 mod damage;
 mod fixture;
 mod lists;
+mod markets;
+mod orders;
 mod receipts;
 mod restores;
 mod statements;

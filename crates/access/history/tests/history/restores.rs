@@ -18,7 +18,7 @@ fn restore(kept: u64, seconds: u64) -> Restore {
 
 /// The block of each of Ada's entries, oldest first, and whether it was undone.
 fn entries(writer: &Writer) -> Vec<(u64, bool)> {
-    let page = writer.history().account(ADA, None, Paging::default()).unwrap();
+    let page = writer.history().account(ADA, Filter::default(), Paging::default()).unwrap();
     page.items.iter().rev().map(|entry| (entry.block, entry.undone)).collect()
 }
 

@@ -54,7 +54,7 @@ fn a_history_of_format_1_opens_whole_after_a_crash_and_an_interrupted_upgrade() 
 1970-01-01T00:00:08.000000Z,8,balance,,,,,,,,-10
 ";
     assert_eq!(statement(&writer, 8, account("-10", "-10", vec![])).unwrap(), expected);
-    let page = writer.history().account(ADA, None, Paging::default()).unwrap();
+    let page = writer.history().account(ADA, Filter::default(), Paging::default()).unwrap();
     assert_eq!(page.items.iter().map(|entry| entry.id).collect::<Vec<_>>(), [3, 2, 1]);
     assert_eq!(page.coverage[FERROW.index()].through, 3);
 }

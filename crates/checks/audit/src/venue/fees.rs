@@ -5,9 +5,9 @@ use wire::*;
 
 use super::Venue;
 use super::trading::is_off_book;
+use crate::Map;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
-use crate::Map;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Fees {

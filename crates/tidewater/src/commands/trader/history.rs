@@ -6,7 +6,8 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
-use history::{Page, ProofFile, Proven};
+use history::{PAGE_MAX, Page, ProofFile, Proven};
+use serde::de::DeserializeOwned;
 use serde_json::json;
 use wire::{Amount, Asset, KEYS, Key, KeySet, LienId, Message, Refusal};
 
@@ -126,7 +127,8 @@ impl Proof {
     pub async fn run(self, output: Output) -> Outcome {
         match self.step {
             Step::List { lien, api } => {
-                let receipts = list(&api.connect()?, lien)?;
+                let route = format!("/v1/liens/{lien}/receipts");
+                let receipts = read_list(&api.connect()?, &route, &[], usize::MAX)?;
                 let assets = api.deployment.read().map(|it| it.assets).unwrap_or_default();
                 let row = |it: &Proven| [it.id.to_string(), describe(&it.message, &assets)];
                 output.show(&receipts, table(["RECEIPT", "WHAT"], receipts.iter().map(row)))
@@ -172,16 +174,25 @@ impl Verify {
     }
 }
 
-fn list(remote: &Remote, lien: LienId) -> Outcome<Vec<Proven>> {
-    let (mut receipts, mut before) = (vec![], String::new());
+/// The newest `most` items of a paged list. `query` holds `NAME=VALUE` pairs.
+pub(super) fn read_list<T: DeserializeOwned>(
+    remote: &Remote,
+    route: &str,
+    query: &[String],
+    most: usize,
+) -> Outcome<Vec<T>> {
+    let limit = format!("limit={}", most.min(PAGE_MAX as usize));
+    let (query, mut items, mut before) =
+        ([query, &[limit]].concat().join("&"), vec![], String::new());
     loop {
-        let page: Page<Proven> = remote.json(&format!("/v1/liens/{lien}/receipts{before}"))?;
-        receipts.extend(page.items);
-        let Some(next) = page.next else {
-            warn_of(page.coverage.iter().map(|it| it.gaps.len()).sum(), "receipts may be missing");
-            return Ok(receipts);
+        let page: Page<T> = remote.json(&format!("{route}?{query}{before}"))?;
+        items.extend(page.items);
+        let Some(next) = page.next.filter(|_| items.len() < most) else {
+            warn_of(page.coverage.iter().map(|it| it.gaps.len()).sum(), "some may be missing");
+            items.truncate(most);
+            return Ok(items);
         };
-        before = format!("?before={next}");
+        before = format!("&before={next}");
     }
 }
 

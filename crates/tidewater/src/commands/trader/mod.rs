@@ -8,6 +8,7 @@ pub mod liens;
 pub mod markets;
 mod names;
 pub mod orders;
+pub mod past;
 mod preview;
 mod show;
 

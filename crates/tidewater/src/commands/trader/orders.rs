@@ -118,13 +118,6 @@ fn report(placed: Placed, asked: Size, output: Output) -> Outcome {
     output.show(&data, format!("Order {order}: {text}."))
 }
 
-/// Reads the venue's number for an order, or the 32 hex digits that its owner gave it.
-fn order_ref(text: &str) -> Result<OrderRef, &'static str> {
-    let own = text.parse().ok().map(OrderRef::ClientId);
-    let numbered = text.parse().ok().map(|id| OrderRef::Id(OrderId(id)));
-    own.or(numbered).ok_or("give the order's number, or its client id of 32 hex digits")
-}
-
 /// Change an open order's price, size or trigger
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -135,7 +128,6 @@ Example:
 #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
 pub struct Amend {
     /// The order's number or client id
-    #[arg(value_parser = order_ref)]
     order: OrderRef,
     /// The new price. Changing it loses the order's place in the queue
     #[arg(long, group = "change")]
@@ -170,7 +162,7 @@ impl Amend {
 #[command(after_help = "Example:\n  tidewater cancel 17\n  tidewater cancel --all --market BTC")]
 pub struct Cancel {
     /// The order's number or client id
-    #[arg(value_parser = order_ref, required_unless_present = "all", conflicts_with_all = ["all", "market"])]
+    #[arg(required_unless_present = "all", conflicts_with_all = ["all", "market"])]
     order: Option<OrderRef>,
     /// Cancel every open order
     #[arg(long)]

@@ -84,7 +84,11 @@ pub fn positions(positions: &[Position], labels: &Labels) -> Option<String> {
     (!positions.is_empty()).then(|| table(headings, positions.iter().map(row)))
 }
 
-fn order_cells(OpenOrder { id, order }: &OpenOrder, fired: bool, labels: &Labels) -> [String; 6] {
+pub fn order_cells(
+    OpenOrder { id, order }: &OpenOrder,
+    fired: bool,
+    labels: &Labels,
+) -> [String; 6] {
     let (price, kind) = match order.kind {
         OrderKind::Limit { price } => (Some(price), "limit".to_owned()),
         OrderKind::ImmediateOrCancel { price } => (Some(price), "ioc".to_owned()),

@@ -5,6 +5,7 @@ mod guards;
 mod history;
 mod http;
 mod lies;
+mod orders;
 mod released;
 mod stream;
 mod tls;

@@ -1,0 +1,58 @@
+//! A market's past: its candles and its funding.
+
+use axum::extract::State;
+use history::{Candle, FundingRate, Interval, Page, Paging, Period};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use wire::*;
+
+use crate::archive::Archive;
+use crate::extract::{Params, Path};
+use crate::problem::Answer;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Length {
+    /// Minutes that divide an hour, or hours that divide a day. `1m` unless given.
+    interval: Option<Span>,
+}
+
+pub fn routes() -> OpenApiRouter<Archive> {
+    OpenApiRouter::new().routes(routes!(candles)).routes(routes!(funding))
+}
+
+/// Candles of the trades on the book, newest first
+///
+/// A page covers `limit` intervals, and leaves out those with no trade.
+#[utoipa::path(get, path = "/v1/markets/{market}/candles",
+    params(("market" = MarketId, Path), Length, Period, Paging),
+    responses((status = OK, body = Page<Candle>)))]
+async fn candles(
+    State(archive): State<Archive>,
+    Path(market): Path<MarketId>,
+    Params(Length { interval }): Params<Length>,
+    Params(period): Params<Period>,
+    Params(paging): Params<Paging>,
+) -> Answer<Page<Candle>> {
+    let (interval, period) =
+        (Interval::new(interval.unwrap_or(Span::seconds(60)))?, period.check()?);
+    archive
+        .page(paging, move |history, paging| history.candles(market, interval, period, paging))
+        .await
+}
+
+/// The funding that a market has charged, newest first
+#[utoipa::path(get, path = "/v1/markets/{market}/funding",
+    params(("market" = MarketId, Path), Period, Paging),
+    responses((status = OK, body = Page<FundingRate>)))]
+async fn funding(
+    State(archive): State<Archive>,
+    Path(market): Path<MarketId>,
+    Params(period): Params<Period>,
+    Params(paging): Params<Paging>,
+) -> Answer<Page<FundingRate>> {
+    let period = period.check()?;
+    archive.page(paging, move |history, paging| history.funding(market, period, paging)).await
+}

@@ -1,0 +1,135 @@
+//! What became of a trader's orders. Each answer takes in every command that was acknowledged before.
+
+use axum::Json;
+use axum::extract::State;
+use client::At;
+use history::{Entry, Filter, Kind, OrderReport, OrderStatus, Page, Paging, Period};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use wire::stream::Consistency::Linearizable;
+use wire::*;
+
+use crate::archive::Archive;
+use crate::extract::{Params, Path};
+use crate::lists::InMarket;
+use crate::pages::page;
+use crate::problem::{Answer, Fault, Problem, unexpected_view};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Traded {
+    /// Leave out the orders that ended with no fill.
+    traded: Option<bool>,
+}
+
+pub fn routes() -> OpenApiRouter<Archive> {
+    OpenApiRouter::new()
+        .routes(routes!(order))
+        .routes(routes!(open_orders))
+        .routes(routes!(finished_orders))
+        .routes(routes!(fills))
+}
+
+impl Archive {
+    /// Reports on those of an account's open orders that `choose` picks from the venue's own list,
+    /// since the history may have missed some.
+    async fn confirmed<T>(
+        &self,
+        account: Key,
+        choose: impl FnOnce(&[OpenOrder]) -> Result<(Vec<OpenOrder>, T), Refusal>,
+    ) -> Result<(Vec<OrderReport>, T), Problem> {
+        self.history()?;
+        let read = self.gateway.venue().query_shared(Query::Account { account }, Linearizable);
+        let At { at, ref value } = *read.await?;
+        let View::Account(view) = value else { return Err(unexpected_view().into()) };
+        let (chosen, rest) = choose(&view.orders)?;
+        self.reach(at).await?;
+        let reports = self.read(move |history| {
+            let confirm = |open: OpenOrder| {
+                let known = history.order(account, OrderRef::Id(open.id))?;
+                Ok(OrderReport::confirmed(known, open, at))
+            };
+            chosen.into_iter().map(confirm).collect()
+        });
+        Ok((reports.await?, rest))
+    }
+}
+
+/// One order, open or finished
+///
+/// If a client id has been used more than once, this is the newest order that had it.
+#[utoipa::path(get, path = "/v1/accounts/{account}/orders/{order}",
+    params(("account" = Key, Path), ("order" = String, Path, description = "Its id, or its client id of 32 hex digits")),
+    responses((status = OK, body = OrderReport)))]
+async fn order(
+    State(archive): State<Archive>,
+    Path((account, name)): Path<(Key, String)>,
+) -> Answer<OrderReport> {
+    let name: OrderRef = name.parse().map_err(Problem::malformed)?;
+    let venue_answers = archive.catch_up().await?;
+    let mut report = archive.read(move |history| history.order(account, name)).await?;
+    if venue_answers && report.is_none_or(|report| report.status == OrderStatus::Unknown) {
+        let named = |all: &[OpenOrder]| {
+            Ok((all.iter().find(|open| open.is_named(name)).copied().into_iter().collect(), ()))
+        };
+        report = archive.confirmed(account, named).await?.0.pop().or(report);
+    }
+    Ok(Json(report.ok_or(Fault::NoSuchOrder)?))
+}
+
+/// An account's open orders with what each has filled, newest first
+#[utoipa::path(get, path = "/v1/accounts/{account}/orders/open",
+    params(("account" = Key, Path), InMarket, Paging),
+    responses((status = OK, body = Page<OrderReport>)))]
+async fn open_orders(
+    State(archive): State<Archive>,
+    Path(account): Path<Key>,
+    Params(InMarket { market }): Params<InMarket>,
+    Params(Paging { before, limit }): Params<Paging>,
+) -> Answer<Page<OrderReport>> {
+    let choose = |all: &[OpenOrder]| {
+        let listed = all.iter().filter(|it| market.is_none_or(|market| market == it.order.market));
+        page(listed, |open| open.id.0, before, limit)
+    };
+    let (mut items, next) = archive.confirmed(account, choose).await?;
+    items.retain(|report| report.status == OrderStatus::Open);
+    Ok(Json(Page { items, next, coverage: vec![archive.history()?.coverage(LedgerId::VENUE)] }))
+}
+
+/// An account's filled and cancelled orders, by when they ended, last first
+#[utoipa::path(get, path = "/v1/accounts/{account}/orders/finished",
+    params(("account" = Key, Path), InMarket, Period, Traded, Paging),
+    responses((status = OK, body = Page<OrderReport>)))]
+async fn finished_orders(
+    State(archive): State<Archive>,
+    Path(account): Path<Key>,
+    Params(InMarket { market }): Params<InMarket>,
+    Params(period): Params<Period>,
+    Params(Traded { traded }): Params<Traded>,
+    Params(paging): Params<Paging>,
+) -> Answer<Page<OrderReport>> {
+    let (period, traded) = (period.check()?, traded.unwrap_or(false));
+    let list = move |history: &history::History, paging| {
+        history.finished_orders(account, market, period, traded, paging)
+    };
+    archive.current_page(paging, list).await
+}
+
+/// An account's fills, newest first
+#[utoipa::path(get, path = "/v1/accounts/{account}/fills",
+    params(("account" = Key, Path), InMarket, Period, Paging),
+    responses((status = OK, body = Page<Entry>)))]
+async fn fills(
+    State(archive): State<Archive>,
+    Path(account): Path<Key>,
+    Params(InMarket { market }): Params<InMarket>,
+    Params(period): Params<Period>,
+    Params(paging): Params<Paging>,
+) -> Answer<Page<Entry>> {
+    let filter = Filter { kind: Some(Kind::Fill), market, period: period.check()? };
+    archive
+        .current_page(paging, move |history, paging| history.account(account, filter, paging))
+        .await
+}

@@ -1,0 +1,92 @@
+//! Walks one subject's entries, newest first.
+
+use rusqlite::Connection;
+
+use crate::entry::Subject;
+use crate::filter::Run;
+use crate::row::Row;
+use crate::{Error, Filter};
+
+/// A page ends early once this many entries have been looked at, which takes about 0.1 s.
+const SCANNED_MAX: usize = 50_000;
+
+/// A subject's entries, or those that a filter admits.
+#[derive(Clone, Copy)]
+pub(crate) struct List {
+    pub subject: Subject,
+    pub filter: Filter,
+}
+
+/// Part of a list.
+#[derive(Default)]
+pub(crate) struct Scanned {
+    pub rows: Vec<Row>,
+    /// The last entry that was looked at, if others follow it.
+    pub stopped_at: Option<Row>,
+}
+
+impl List {
+    pub fn whole(subject: Subject) -> Self {
+        Self { subject, filter: Filter::default() }
+    }
+
+    /// Up to `count` entries from `id` back, all above `floor`.
+    pub fn scan(
+        &self,
+        database: &Connection,
+        mut id: u64,
+        floor: u64,
+        count: u32,
+    ) -> Result<Scanned, Error> {
+        let snapshot = database.unchecked_transaction()?;
+        let (mut scanned, mut looked_at) = (Scanned::default(), 0);
+        while id > floor {
+            let row = self.row(&snapshot, id)?;
+            (id, looked_at) = (self.after(&snapshot, &row)?, looked_at + 1);
+            let is_admitted = self.filter.admits(&row.label);
+            let is_full = scanned.rows.len() + usize::from(is_admitted) >= count as usize;
+            if id > floor && (is_full || looked_at == SCANNED_MAX) {
+                (id, scanned.stopped_at) = (floor, Some(row.clone()));
+            }
+            scanned.rows.extend(is_admitted.then_some(row));
+        }
+        Ok(scanned)
+    }
+
+    /// Entry `id`, which this list points at.
+    pub fn row(&self, database: &Connection, id: u64) -> Result<Row, Error> {
+        let row = Row::find(database, id)?.filter(|row| row.id == id && self.holds(row));
+        row.ok_or_else(|| Error::Damaged(format!("entry {id} is missing")))
+    }
+
+    /// Whether a scan may come to `row`. One that skips runs may land on an entry of any kind.
+    pub fn holds(&self, row: &Row) -> bool {
+        row.label.subject == self.subject
+            && (self.filter.skips_runs() || self.filter.admits(&row.label))
+    }
+
+    /// The next entry to look at after `row`, or 0.
+    pub fn after(
+        &self,
+        database: &Connection,
+        Row { label, links, .. }: &Row,
+    ) -> Result<u64, Error> {
+        let is_of_kind = self.filter.kind.is_some_and(|kind| label.kind == kind as u8);
+        let next = if is_of_kind { links.previous_of_kind } else { links.previous };
+        if next == 0 || next > links.milestone || !self.filter.skips_runs() {
+            return Ok(next);
+        }
+        let mut milestone = links.milestone;
+        while milestone != 0 {
+            let run = Run::ending_at(database, milestone)?;
+            if self.filter.starts_after(&run) {
+                return Ok(0);
+            }
+            if run.previous < next && self.filter.may_match(&run) {
+                break;
+            }
+            milestone = run.previous;
+        }
+        Ok(next.min(milestone))
+    }
+}

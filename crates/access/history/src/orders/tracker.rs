@@ -1,0 +1,154 @@
+//! Follows orders through one batch of the venue's records.
+//!
+//! An order that never waits has no event but its fills, so orders are found in the commands, and
+//! their ids in the receipts.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use wire::*;
+
+use super::recent::{Changes, Recent};
+use super::{OrderReport, OrderStatus};
+
+pub(crate) struct Tracker<'a> {
+    recent: &'a Recent,
+    /// The orders that this batch has changed. Nothing else sees them until it commits.
+    changed: HashMap<OrderId, (Key, OrderReport)>,
+    last_end: Stamp,
+    /// The block being read, and the stamp up to which blocks were missed.
+    now: (u64, Stamp),
+    missed: Option<Stamp>,
+}
+
+impl<'a> Tracker<'a> {
+    pub fn new(recent: &'a Recent) -> Self {
+        let (changed, now, missed) = Default::default();
+        Self { recent, changed, last_end: recent.last_end, now, missed }
+    }
+
+    pub fn finish(self) -> Changes {
+        let mut orders: Vec<_> = self.changed.into_values().collect();
+        orders.sort_by_cached_key(|(_, order)| order.updated);
+        Changes { orders, last_end: self.last_end }
+    }
+
+    pub fn record(&mut self, record: &Record, missed: Option<Stamp>) {
+        (self.now, self.missed) = ((record.number, record.block.stamp), missed);
+        let mut immediate = vec![];
+        for (account, open, left) in placements(record) {
+            let order = OrderReport::new(open, record.number, record.block.stamp);
+            self.changed.insert(open.id, (account, order));
+            immediate.extend((left == Size::ZERO).then_some((account, open.id)));
+        }
+        // The fills of orders that were placed before the history began. An event with the terms follows.
+        let mut strays: Vec<&Fill> = vec![];
+        for event in &record.effects.events {
+            match *event {
+                Event::Fill { account, fill: ref fill @ Fill { order: Some(id), .. } } => {
+                    match self.touch(account, id) {
+                        Some(order) => order.count(fill),
+                        None => strays.push(fill),
+                    }
+                }
+                Event::Order { account, order, change } => {
+                    if self.touch(account, order.id).is_none() {
+                        self.adopt(account, order, &mut strays);
+                    }
+                    self.change(account, order, change);
+                }
+                _ => {}
+            }
+        }
+        for (account, id) in immediate {
+            if let Some(order) = self.touch(account, id) {
+                let is_filled = order.filled == order.order.size;
+                self.end(id, is_filled);
+            }
+        }
+    }
+
+    /// An open order that is about to change.
+    fn touch(&mut self, account: Key, id: OrderId) -> Option<&mut OrderReport> {
+        let (_, order) = match self.changed.entry(id) {
+            Entry::Occupied(changed) => changed.into_mut(),
+            Entry::Vacant(place) => place.insert((account, self.recent.open(account, id)?)),
+        };
+        if order.status != OrderStatus::Open {
+            return None;
+        }
+        order.partial = order.given(self.missed).partial;
+        (order.block, order.updated) = self.now;
+        Some(order)
+    }
+
+    /// Starts to follow an order whose placing was missed.
+    fn adopt(&mut self, account: Key, open: OpenOrder, strays: &mut Vec<&Fill>) {
+        let mut order =
+            OrderReport { partial: true, ..OrderReport::new(open, self.now.0, self.now.1) };
+        strays
+            .extract_if(.., |fill| fill.order == Some(open.id))
+            .for_each(|fill| order.count(fill));
+        self.changed.insert(open.id, (account, order));
+    }
+
+    fn change(
+        &mut self,
+        account: Key,
+        OpenOrder { id, order: terms }: OpenOrder,
+        change: OrderChange,
+    ) {
+        let Some(order) = self.touch(account, id) else { return };
+        let is_over = terms.size == Size::ZERO;
+        let is_filled = matches!(change, OrderChange::Filled | OrderChange::Triggered);
+        let size = match is_over && !is_filled {
+            true => order.order.size.max(order.filled),
+            false => order.filled + terms.size,
+        };
+        // The venue drops the trigger of a stop that has fired.
+        order.order = NewOrder { size, trigger: terms.trigger.or(order.order.trigger), ..terms };
+        order.change = Some(change);
+        if is_over {
+            self.end(id, is_filled);
+        }
+    }
+
+    /// Gives each order an end of its own, so that a stamp marks a place in a list of them.
+    fn end(&mut self, id: OrderId, is_filled: bool) {
+        self.last_end = self.now.1.max(self.last_end.after(Span(1)));
+        self.changed.entry(id).and_modify(|(_, order)| {
+            order.status = if is_filled { OrderStatus::Filled } else { OrderStatus::Cancelled };
+            order.updated = self.last_end;
+        });
+    }
+}
+
+impl OrderReport {
+    fn count(&mut self, fill: &Fill) {
+        self.filled += Size(fill.size.0.abs());
+        self.notional += Usd(fill.notional.0.abs());
+        self.fee += fill.fee;
+    }
+}
+
+/// The orders that a block accepted: whose each is, as it was sent, and how much of it was left open.
+fn placements(record: &Record) -> impl Iterator<Item = (Key, OpenOrder, Size)> {
+    let commands = record.block.commands.iter().zip(&record.effects.receipts);
+    // A command that is sent again gets the receipt of the block that ran it.
+    let batches = commands.filter(|(_, receipt)| receipt.block == record.number).filter_map(
+        |(Signed { command, .. }, receipt)| match (&command.action, &receipt.outcome) {
+            (Action::Trade { account, instructions }, Ok(Done::Traded { results })) => {
+                Some((account.unwrap_or(command.signer), instructions.iter().zip(results)))
+            }
+            _ => None,
+        },
+    );
+    batches.flat_map(|(account, batch)| {
+        batch.filter_map(move |pair| match pair {
+            (&Instruction::Place { order }, &InstructionResult::Placed { order: id, open, .. }) => {
+                Some((account, OpenOrder { id, order }, open))
+            }
+            _ => None,
+        })
+    })
+}

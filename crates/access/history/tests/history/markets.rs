@@ -1,0 +1,68 @@
+use tidewater_history::*;
+use wire::*;
+
+use crate::fixture::*;
+use crate::open;
+
+fn seconds(from: u64, to: u64) -> Period {
+    let [from, to] = [from, to].map(|it| Some(Stamp(it * 1_000_000)));
+    Period { from, to }
+}
+
+#[test]
+fn candles_join_the_trades_of_any_batches_and_leave_out_quiet_intervals() {
+    let (_folder, mut writer) = open();
+    for (second, price, size) in
+        [(60, 100, 1), (70, 104, 2), (119, 99, 1), (120, 101, 3), (600, 90, 1)]
+    {
+        let maker = TestOrder { price, ..TestOrder::new(ADA, 1, 10) };
+        let elsewhere = TestOrder { market: MarketId(1), price: 7, ..maker };
+        let taker = TestOrder { id: 2, account: BOB, ..maker };
+        writer
+            .store(&[taker
+                .takes(size)
+                .and(maker.fills(size))
+                .and(elsewhere.fills(1))
+                .in_block(second)])
+            .unwrap();
+    }
+    let read = |interval: &str, period, limit| {
+        let (history, interval) =
+            (writer.history(), Interval::new(interval.parse().unwrap()).unwrap());
+        let pages =
+            pages_of(limit, |paging| history.candles(MarketId(0), interval, period, paging));
+        let text = |it: &Candle| {
+            let Candle { start, open, high, low, close, volume, notional, trades } = it;
+            format!(
+                "{}: {open} {high} {low} {close} {volume} {notional} {trades}",
+                start.0 / 1_000_000
+            )
+        };
+        pages.iter().flatten().map(text).collect::<Vec<_>>()
+    };
+    let minutes =
+        ["600: 90 90 90 90 1 90 1", "120: 101 101 101 101 3 303 1", "60: 100 104 99 99 4 407 3"];
+    assert_eq!(read("1m", Period::default(), 2), minutes);
+    assert_eq!(read("1m", seconds(61, 600), 100), [minutes[1]]);
+    assert_eq!(read("5m", Period::default(), 100), [minutes[0], "0: 100 104 99 101 7 710 4"]);
+    assert_eq!(read("1d", Period::default(), 100), ["0: 100 104 90 90 8 800 5"]);
+    for unusable in ["0s", "30s", "7m", "90m", "2d"] {
+        assert!(Interval::new(unusable.parse().unwrap()).is_err(), "{unusable}");
+    }
+}
+
+#[test]
+fn each_market_lists_its_own_funding() {
+    let (_folder, mut writer) = open();
+    let charge = |market, rate| Event::Funding {
+        market: MarketId(market),
+        rate: Rate(rate),
+        per_lot: Usd::ZERO,
+        per_contract: Some(FinePrice(1)),
+        open: Some(Span::hours(1)),
+    };
+    let blocks = [1, 2, 3].map(|it| block(it, vec![charge(0, it as i64), charge(1, -1)]));
+    writer.store(&blocks).unwrap();
+    let page = writer.history().funding(MarketId(0), seconds(2, 9), Paging::default()).unwrap();
+    assert_eq!(page.items.iter().map(|it| it.rate).collect::<Vec<_>>(), [Rate(3), Rate(2)]);
+}

@@ -1,0 +1,174 @@
+use tidewater_history::OrderStatus::*;
+use tidewater_history::*;
+use wire::*;
+
+use crate::fixture::*;
+use crate::open;
+
+/// Each order's id, status, size and filled size.
+fn outline(order: &OrderReport) -> (u64, OrderStatus, Size, Size) {
+    (order.id.0, order.status, order.order.size, order.filled)
+}
+
+fn whole(id: u64, status: OrderStatus, size: i64, filled: i64) -> (u64, OrderStatus, Size, Size) {
+    (id, status, Size::whole(size), Size::whole(filled))
+}
+
+fn find(writer: &Writer, name: OrderRef) -> Option<(u64, OrderStatus, Size, Size)> {
+    writer.history().order(ADA, name).unwrap().as_ref().map(outline)
+}
+
+fn by_id(id: u64) -> OrderRef {
+    OrderRef::Id(OrderId(id))
+}
+
+/// The ids of Ada's finished orders, page by page.
+fn finished(writer: &Writer, only_traded: bool, limit: u32) -> Vec<Vec<u64>> {
+    let (history, period) = (writer.history(), Period::default());
+    let pages =
+        pages_of(limit, |paging| history.finished_orders(ADA, None, period, only_traded, paging));
+    pages.iter().map(|page| page.iter().map(|order| order.id.0).collect()).collect()
+}
+
+#[test]
+fn an_order_is_followed_through_fills_an_amendment_and_restarts() {
+    let (folder, mut writer) = open();
+    let order = TestOrder::new(ADA, 5, 10);
+    let steps = [
+        (order.rests(), whole(5, Open, 10, 0)),
+        (order.fills(4).and(order.left(6, OrderChange::PartlyFilled)), whole(5, Open, 10, 4)),
+        (order.left(8, OrderChange::Amended), whole(5, Open, 12, 4)),
+        (order.left(0, OrderChange::MarginShort), whole(5, Cancelled, 12, 4)),
+    ];
+    for (number, (step, expected)) in (1..).zip(steps) {
+        writer.store(&[step.in_block(number)]).unwrap();
+        for _ in 0..2 {
+            assert_eq!(
+                [by_id(5), order.client_id()].map(|it| find(&writer, it)),
+                [Some(expected); 2]
+            );
+            drop(writer);
+            writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+        }
+    }
+    let report = writer.history().order(ADA, by_id(5)).unwrap().unwrap();
+    assert_eq!((report.placed, report.updated), (Stamp(1_000_000), Stamp(4_000_000)));
+    assert_eq!((report.notional, report.fee), (usd("400"), usd("1")));
+    assert_eq!((report.change, report.partial), (Some(OrderChange::MarginShort), false));
+    assert_eq!(writer.history().order(BOB, by_id(5)).unwrap(), None);
+}
+
+#[test]
+fn an_order_that_never_waits_is_found_in_its_command_and_only_once() {
+    let (_folder, mut writer) = open();
+    let (all, some) = (TestOrder::new(ADA, 1, 3), TestOrder::new(ADA, 2, 3));
+    let first = all.takes(3).and(some.takes(1)).in_block(1);
+    let mut resent = block(2, vec![]);
+    resent.1.block.commands = first.1.block.commands.clone();
+    resent.1.effects.receipts = first.1.effects.receipts.clone();
+    writer.store(&[first, resent]).unwrap();
+    assert_eq!(find(&writer, all.client_id()), Some(whole(1, Filled, 3, 3)));
+    assert_eq!(find(&writer, some.client_id()), Some(whole(2, Cancelled, 3, 1)));
+    assert_eq!(finished(&writer, false, 10), [[2, 1]]);
+}
+
+#[test]
+fn a_client_id_names_its_newest_order_in_any_generation() {
+    let (_folder, mut writer) = open();
+    let named = |id| TestOrder { name: 77, ..TestOrder::new(ADA, id, 1) };
+    let steps = [named(1).takes(1), named(2).is_cancelled(), named(3).takes(1), named(4).rests()];
+    for (number, step) in (1..).zip(steps) {
+        writer.store(&[step.in_block(number)]).unwrap();
+        writer.save().unwrap();
+        assert_eq!(find(&writer, named(0).client_id()).unwrap().0, number);
+    }
+    assert_eq!(find(&writer, by_id(1)), Some(whole(1, Filled, 1, 1)));
+    assert_eq!(find(&writer, by_id(5)), None);
+}
+
+#[test]
+fn pages_join_traded_and_unfilled_orders_that_ended_in_one_block() {
+    let (_folder, mut writer) = open();
+    let order = |id| TestOrder::new(ADA, id, 1);
+    let traded =
+        |id| order(id).rests().and(order(id).fills(1)).and(order(id).left(0, OrderChange::Filled));
+    let steps = (1..=7).map(|id| if id % 3 == 1 { traded(id) } else { order(id).is_cancelled() });
+    writer.store(&[steps.reduce(Step::and).unwrap().in_block(1)]).unwrap();
+    assert_eq!(finished(&writer, false, 2), [vec![7, 6], vec![5, 4], vec![3, 2], vec![1]]);
+    assert_eq!(finished(&writer, true, 2), [vec![7, 4], vec![1]]);
+}
+
+#[test]
+fn a_flood_of_unfilled_orders_takes_bounded_disk_and_pushes_out_only_its_own() {
+    let (folder, mut writer) = open();
+    let (bobs, traded) = (TestOrder::new(BOB, 1, 1), TestOrder::new(ADA, 2, 1));
+    let waiting = TestOrder::new(ADA, 3, 1);
+    writer
+        .store(&[bobs.is_cancelled().and(traded.takes(1)).and(waiting.rests()).in_block(1)])
+        .unwrap();
+    for number in 2..=200 {
+        let flood = (0..1_000).map(|it| TestOrder::new(ADA, number * 1_000 + it, 1).is_cancelled());
+        writer.store(&[flood.reduce(Step::and).unwrap().in_block(number)]).unwrap();
+    }
+    drop(writer);
+    let bytes = folder.path().join("history.sqlite").metadata().unwrap().len();
+    assert!(bytes < 4_000_000, "199,000 orders took {bytes} bytes");
+
+    let writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    let kept: Vec<_> = (200_000..201_000).rev().chain([2]).collect();
+    assert_eq!(finished(&writer, false, 1_000).concat(), kept);
+    assert_eq!(find(&writer, by_id(3)), Some(whole(3, Open, 1, 0)));
+    assert_eq!(writer.history().order(BOB, by_id(1)).unwrap().unwrap().status, Cancelled);
+}
+
+#[test]
+fn an_order_that_may_have_ended_unseen_is_never_called_open() {
+    let summary = (LedgerId::VENUE, Record { term: Record::SUMMARY_TERM, ..block(2, vec![]).1 });
+    for missed in [summary, block(3, vec![])] {
+        let (_folder, mut writer) = open();
+        let (order, next) = (TestOrder::new(ADA, 1, 10), missed.1.number + 1);
+        writer.store(&[order.rests().in_block(1), missed]).unwrap();
+        assert_eq!(find(&writer, by_id(1)), Some(whole(1, Unknown, 10, 0)));
+        writer.store(&[order.left(7, OrderChange::Amended).in_block(next)]).unwrap();
+        let report = writer.history().order(ADA, by_id(1)).unwrap().unwrap();
+        assert_eq!((outline(&report), report.partial), (whole(1, Open, 7, 0), true));
+    }
+}
+
+#[test]
+fn an_order_from_before_the_history_is_reported_in_part() {
+    let (_folder, mut writer) = open();
+    let order = TestOrder::new(ADA, 1, 10);
+    writer.store(&[order.fills(2).and(order.left(0, OrderChange::Filled)).in_block(1)]).unwrap();
+    let report = writer.history().order(ADA, by_id(1)).unwrap().unwrap();
+    assert_eq!((outline(&report), report.partial), (whole(1, Filled, 2, 2), true));
+}
+
+#[test]
+fn a_restore_takes_back_the_orders_that_ended_in_its_lost_blocks() {
+    let (folder, mut writer) = open();
+    let order = |id| TestOrder::new(ADA, id, 1);
+    let kept = order(1).takes(1).and(order(2).is_cancelled()).in_block(1);
+    let lost = order(3).takes(1).and(order(4).is_cancelled()).and(order(5).rests()).in_block(2);
+    writer.store(&[kept, lost]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }]).unwrap();
+    writer.store(&[block(2, vec![])]).unwrap();
+    drop(writer);
+    let writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    assert_eq!(finished(&writer, false, 10), [[1, 2]]);
+    let statuses = [3, 4, 5].map(|id| find(&writer, by_id(id)).map(|it| it.1));
+    assert_eq!(statuses, [None, None, Some(Unknown)]);
+}
+
+#[test]
+fn a_batch_that_fails_counts_no_fill_twice() {
+    let (_folder, mut writer) = open();
+    let order = TestOrder::new(ADA, 1, 10);
+    writer.store(&[order.rests().in_block(1)]).unwrap();
+    let good = order.fills(4).and(order.left(6, OrderChange::PartlyFilled)).in_block(2);
+    let mut broken = block(3, vec![]);
+    broken.1.effects.deliveries.push(Delivery { proof: 0, before: Frontier::default() });
+    writer.store(&[good.clone(), broken]).unwrap_err();
+    writer.store(&[good]).unwrap();
+    assert_eq!(find(&writer, by_id(1)), Some(whole(1, Open, 10, 4)));
+}
