@@ -134,7 +134,7 @@ fn every_filter_gives_what_reading_the_whole_list_would() {
             0 => cash(ADA, CashReason::Funding { market }, "1", "1"),
             _ => TestOrder { market, ..TestOrder::new(ADA, 1, 1) }.fill(1, false),
         };
-        let late = block(number / 10, vec![cash(ADA, CashReason::WriteDown, "1", "1")]).1;
+        let late = block(number.div_ceil(10), vec![cash(ADA, CashReason::WriteDown, "1", "1")]).1;
         writer.store(&[block(number, vec![event]), (FERROW, late)]).unwrap();
         if number == 1_500 {
             drop(writer);
