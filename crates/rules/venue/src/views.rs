@@ -163,6 +163,7 @@ impl Venue {
             open_interest: it.open_interest,
             funding_rate: it.funding.rate(),
             status: it.status,
+            fund_risk: it.fund_risk,
             doubt: it.feed.doubt(),
         };
         let asset = |it: &AssetState| ListedAsset {
@@ -177,6 +178,7 @@ impl Venue {
             terms: self.terms.clone(),
             fee_tiers: self.listings.fee_tiers.clone(),
             fund_total_cap: self.fund.total_cap,
+            next_settlement: self.next_settlement(),
         }
     }
 

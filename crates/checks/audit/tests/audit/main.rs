@@ -3,6 +3,7 @@
 mod doctored;
 mod extremes;
 mod honest;
+mod membership;
 mod minimums;
 mod proposals;
 mod random;
@@ -10,5 +11,6 @@ mod repairs;
 mod saved;
 mod story;
 mod tape;
+mod treasury;
 mod world;
 mod wrong_venues;
