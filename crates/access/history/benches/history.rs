@@ -1,87 +1,132 @@
-//! Times the history as it grows: storing fills, reading pages, and writing a statement.
+//! Times the history as it grows: storing orders and fills, reading lists, and starting again.
 //!
-//! `cargo bench -p tidewater-history -- [MILLIONS OF FILLS]`. There are 180,000 traders, and one
-//! of them has a third of the fills. A batch is a quarter of a second at 40,000 fills a second.
+//! `cargo bench -p tidewater-history -- [MILLIONS OF ORDERS]`. There are 180,000 traders in 64
+//! markets, and one of them sends a third of the orders. One order in five takes the oldest of the
+//! 300,000 that rest, and the others rest until they are taken or cancelled. A block is a batch: 25 ms
+//! at 80,000 orders a second. Its stamp moves by a second, so a million orders span 500 s.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_history::{Filter, History, Kind, Paging, Writer};
+use tidewater_history::{Filter, History, Interval, Kind, Paging, Period, Writer};
 use wire::*;
 
 #[path = "../tests/history/fixture.rs"]
 #[allow(dead_code)]
 mod fixture;
 
+use fixture::{Step, TestOrder};
+
 const TRADERS: u32 = 180_000;
-const FILLS_PER_BLOCK: u64 = 100;
-const BLOCKS_PER_BATCH: u64 = 100;
-const BATCHES_PER_MILLION: u64 = 1_000_000 / FILLS_PER_BLOCK / BLOCKS_PER_BATCH;
+const MARKETS: u16 = 64;
+const RESTING: usize = 300_000;
+const ORDERS_PER_BLOCK: u64 = 2_000;
+const BLOCKS_PER_MILLION: u64 = 1_000_000 / ORDERS_PER_BLOCK;
+
+struct Traffic {
+    random: ChaCha8Rng,
+    resting: VecDeque<TestOrder>,
+    /// The busiest trader's first order that traded.
+    oldest: Option<TestOrder>,
+}
 
 fn trader(number: u32) -> Key {
     Key(Hash::of(&[&number.to_le_bytes()]).0)
 }
 
 fn main() {
-    let millions = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(5);
+    let millions = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10);
     let folder = tempfile::tempdir().unwrap();
-    let mut writer = Writer::open(folder.path(), &fixture::deployment(1)).unwrap();
-    let mut random = ChaCha8Rng::seed_from_u64(1);
-    let mut number = 0;
-    for million in 1..=millions {
-        let (mut storing, written) = (Duration::ZERO, bytes_written());
-        for _ in 0..BATCHES_PER_MILLION {
-            let batch: Vec<_> = (number + 1..=number + BLOCKS_PER_BATCH)
-                .map(|number| block(number, &mut random))
-                .collect();
-            number += BLOCKS_PER_BATCH;
-            storing += timed(|| writer.store(&batch).unwrap());
-        }
-        let size = folder.path().join("history.sqlite").metadata().unwrap().len();
+    let open = || Writer::open(folder.path(), &fixture::deployment(1)).unwrap();
+    let mut traffic =
+        Traffic { random: ChaCha8Rng::seed_from_u64(1), resting: VecDeque::new(), oldest: None };
+    let mut writer = open();
+    for million in 0..millions {
+        let (written, blocks) = (bytes_written(), 1..=BLOCKS_PER_MILLION);
+        let blocks = blocks.map(|it| [traffic.block(million * BLOCKS_PER_MILLION + it)]);
+        let times: Vec<_> = blocks.map(|batch| timed(|| writer.store(&batch).unwrap())).collect();
         println!(
-            "million {million}: {:.0} fills/s, {} bytes written a fill, {} MB on disk",
-            1e6 / storing.as_secs_f64(),
+            "million {}: {:.0} orders/s, the slowest batch {:.0?}, {} bytes written an order, {} MB on disk",
+            million + 1,
+            1e6 / times.iter().sum::<Duration>().as_secs_f64(),
+            times.iter().max().unwrap(),
             (bytes_written() - written) / 1_000_000,
-            size / 1_000_000
+            folder.path().join("history.sqlite").metadata().unwrap().len() / 1_000_000
         );
     }
-    time_reads(&writer.history());
+    time_reads(&writer.history(), traffic.oldest.unwrap());
+    drop(writer);
+    println!("starting after a crash: {:.1?}", timed(open));
 }
 
-fn block(number: u64, random: &mut ChaCha8Rng) -> (LedgerId, Record) {
-    let fills = (0..FILLS_PER_BLOCK).map(|_| {
+impl Traffic {
+    fn block(&mut self, number: u64) -> (LedgerId, Record) {
+        let ids = number * ORDERS_PER_BLOCK..(number + 1) * ORDERS_PER_BLOCK;
+        ids.map(|id| self.order(id)).fold(Step::default(), Step::and).in_block(number)
+    }
+
+    fn order(&mut self, id: u64) -> Step {
+        let random = &mut self.random;
         let who = if random.random_ratio(1, 3) { 0 } else { random.random_range(1..TRADERS) };
-        fixture::fill(trader(who), "0", "0", "0")
-    });
-    fixture::block(number, fills.collect())
-}
-
-fn time_reads(history: &History) {
-    for (name, account) in [("an ordinary trader", trader(1)), ("the busiest trader", trader(0))] {
-        let page = |kind| {
-            timed(|| {
-                drop(
-                    history
-                        .account(account, Filter { kind, ..Filter::default() }, Paging::default())
-                        .unwrap(),
-                )
-            })
-        };
-        let (any, rare) = (page(None), page(Some(Kind::Seizure)));
-        let (mut pieces, mut lines) = (None, 0);
-        let start = timed(|| pieces = history.statement(account, None).ok());
-        let count = |piece: Vec<u8>| piece.iter().filter(|byte| **byte == b'\n').count();
-        let statement = timed(|| lines = pieces.unwrap().map(Result::unwrap).map(count).sum());
-        println!(
-            "{name}: a page in {any:.1?}, of a rare kind in {rare:.1?}; {lines} statement lines in {statement:.1?}, the first after {start:.1?}"
-        );
+        let (name, market) = (random.random(), MarketId(random.random_range(0..MARKETS)));
+        let order = TestOrder { name, market, ..TestOrder::new(trader(who), id, 1) };
+        if random.random_ratio(1, 5)
+            && let Some(maker) = self.resting.pop_front()
+        {
+            self.oldest = self.oldest.or((who == 0).then_some(order));
+            let taken = TestOrder { market: maker.market, ..order }.takes(1);
+            return taken.and(maker.fills(1)).and(maker.left(0, OrderChange::Filled));
+        }
+        self.resting.push_back(order);
+        let cancelled = self.resting.drain(..self.resting.len().saturating_sub(RESTING));
+        cancelled.map(|it| it.left(0, OrderChange::Cancelled)).fold(order.rests(), Step::and)
     }
 }
 
-fn timed(work: impl FnOnce()) -> Duration {
+fn time_reads(history: &History, oldest: TestOrder) {
+    let (market, page, always) = (MarketId(7), Paging::default(), Period::default());
+    let early = Period { from: None, to: Some(Stamp(100_000_000)) };
+    let report = |what: &str, time: Duration| println!("{what}: {time:.1?}");
+    for (name, account) in [("an ordinary trader", trader(1)), ("the busiest trader", trader(0))] {
+        let report = |what, time| report(&format!("{name}, {what}"), time);
+        let fills = Filter::of_kind(Kind::Fill);
+        for (what, filter) in [
+            ("a page", Filter::default()),
+            ("a page of a rare kind", Filter::of_kind(Kind::Seizure)),
+            ("fills in one market", Filter { market: Some(market), ..fills }),
+            ("the earliest fills", Filter { period: early, ..fills }),
+        ] {
+            report(what, timed(|| history.account(account, filter, page).unwrap()));
+        }
+        for (what, market, period) in [
+            ("finished orders", None, always),
+            ("finished orders in one market", Some(market), always),
+            ("the earliest finished orders", None, early),
+        ] {
+            let read = || history.finished_orders(account, market, period, false, page).unwrap();
+            report(what, timed(read));
+        }
+        let mut lines = 0;
+        let count = |piece: Vec<u8>| piece.iter().filter(|byte| **byte == b'\n').count();
+        let pieces = || history.statement(account, None).unwrap().map(Result::unwrap);
+        let time = timed(|| lines = pieces().map(count).sum::<usize>());
+        println!("{name}, a statement of {lines} lines: {time:.1?}");
+    }
+    for (what, name) in
+        [("its id", OrderRef::Id(OrderId(oldest.id))), ("its client id", oldest.client_id())]
+    {
+        let time = timed(|| history.order(oldest.account, name).unwrap().unwrap());
+        report(&format!("the oldest order by {what}"), time);
+    }
+    let interval = Interval::new(Span::seconds(60)).unwrap();
+    report("100 candles", timed(|| history.candles(market, interval, always, page).unwrap()));
+}
+
+fn timed<T>(work: impl FnOnce() -> T) -> Duration {
     let start = Instant::now();
-    work();
+    let _result = work();
     start.elapsed()
 }
 

@@ -119,7 +119,7 @@ impl TestOrder {
 
     pub fn fill(self, size: i64, maker: bool) -> Event {
         let Self { account, id, market, price, .. } = self;
-        let Event::Fill { fill, .. } = fill(account, "0", "1", "0") else { unreachable!() };
+        let Event::Fill { fill, .. } = fill(account, "1", "1", "0") else { unreachable!() };
         let (order, notional) =
             (Some(OrderId(id)), Usd::whole(i128::from(size) * i128::from(price)));
         let (size, price) = (Size::whole(size), Price::whole(price));

@@ -128,7 +128,7 @@ fn a_page_of_one_list_does_not_continue_another() {
 fn every_filter_gives_what_reading_the_whole_list_would() {
     let (folder, mut writer) = open();
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    for number in 1..=3_000 {
+    for number in 1..=3_000u64 {
         let market = MarketId([0, 1, 64, 2][number as usize / 700 % 4]);
         let event = match random.random_range(0..40) {
             0 => cash(ADA, CashReason::Funding { market }, "1", "1"),
