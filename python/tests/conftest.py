@@ -74,6 +74,17 @@ class Cluster:
     def key(self, name):
         return SecretKey.read(self.folder / "keys" / f"{name}.key")
 
+    def propose(self, *change):
+        """Has three of the venue's operators make a change."""
+        file = self.folder / "change.json"
+        first, *others = (self.folder / f"keys/operator-tidewater-{n}.key" for n in range(3))
+        steps = [["propose", "--ledger", "tidewater", "--key", first, "--out", file, *change]]
+        steps += [["sign", file, "--key", key] for key in others] + [["submit", file]]
+        environment = {"TIDEWATER_DEPLOYMENT": self.folder / "deployment.toml"}
+        for step in steps:
+            subprocess.run([PROGRAM, "operator", *step], env=environment, check=True)
+        file.unlink()
+
     def report(self):
         reporters = [self.client(self.key(f"reporter-{n}")) for n in range(3)]
         listings = reporters[0].listings()
@@ -134,8 +145,8 @@ class Cluster:
                 os.kill(pid, signal.SIGCONT)
 
 
-@pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
+@contextmanager
+def running_cluster(tmp_path_factory):
     cluster = Cluster(tmp_path_factory.mktemp("cluster") / "data")
     cluster.oracle.start()
     try:
@@ -148,3 +159,9 @@ def cluster(tmp_path_factory):
             client.close()
         cluster.up.terminate()
         cluster.up.communicate()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    with running_cluster(tmp_path_factory) as cluster:
+        yield cluster

@@ -1,6 +1,6 @@
 """A typed client for Tidewater: `Client` blocks, and `AsyncClient` is the same for asyncio."""
 
-from . import models, orders
+from . import events, models, orders
 from .blocking import Client
 from .client import AsyncClient
 from .errors import (
@@ -28,6 +28,7 @@ __all__ = [
     "TidewaterError",
     "Unreachable",
     "Update",
+    "events",
     "models",
     "orders",
 ]

@@ -16,10 +16,11 @@ from . import feeds, models
 from .directory import Directory
 from .encoding import lien_parts
 from .errors import FalseAnswer, LockReturned, OutcomeUnknown, Refused, Unreachable
-from .history import OnGap, Pages, refuse_gap, write_statement
+from .history import OnGap, Pages, past_fill, period, refuse_gap, write_statement
 from .keys import SecretKey
+from .orders import reference
 from .transport import Transport, Unsettled, pauses
-from .values import Duration, Json, Number, decimal_text, duration_text, microseconds
+from .values import Duration, Json, Number, Time, decimal_text, duration_text, microseconds
 
 VENUE = 0
 CLOCK_KEPT_SECONDS = 5.0
@@ -238,6 +239,9 @@ class AsyncClient:
         kind: str | None = None,
         account: str | None = None,
         *,
+        market: str | int | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
         on_gap: OnGap = refuse_gap,
         undone: bool = False,
     ) -> AsyncGenerator[models.HistoryItem, None]:
@@ -246,16 +250,87 @@ class AsyncClient:
         Where the history lacks blocks, this raises `HistoryIncomplete`, or calls `on_gap` and goes
         on. Entries that a restore has undone are left out, unless `undone` is set.
         """
-        pages = Pages(self._transport, self._path(account), kind)
-        while not pages.is_finished:
-            for item in await pages.next():
-                # The block of an undone entry says nothing about its place among the others.
-                for gap in [] if item.undone else pages.take_gaps(newer_than=item):
-                    on_gap(gap)
-                if undone or not item.undone:
-                    yield item
-        for gap in pages.take_gaps():
-            on_gap(gap)
+        query = {"kind": kind, **await self._filter(market, since, until)}
+        path, parse = self._path(account) + "/history", models.HistoryItem.model_validate
+        async for item in Pages(self._transport, path, query, parse).items(on_gap, undone):
+            yield item
+
+    async def order_status(
+        self, order: int | None = None, *, client_id: int | None = None, account: str | None = None
+    ) -> models.OrderReport:
+        """What has become of an order. It takes in every command that has been acknowledged."""
+        [name] = reference(order, client_id).values()
+        answer = await self._transport.json(f"{self._path(account)}/orders/{name}", "status")
+        return models.OrderReport.model_validate(answer)
+
+    async def open_orders(
+        self, market: str | int | None = None, *, account: str | None = None
+    ) -> AsyncGenerator[models.OrderReport, None]:
+        """Newest first, with what each has filled. The list is the venue's, so it has no gap."""
+        path, query = self._path(account) + "/orders/open", await self._filter(market)
+        pages = Pages(self._transport, path, query, models.OrderReport.model_validate)
+        async for item in pages.items(on_gap=lambda _: None):
+            yield item
+
+    async def finished_orders(
+        self,
+        market: str | int | None = None,
+        *,
+        since: Time | None = None,
+        until: Time | None = None,
+        traded: bool = False,
+        account: str | None = None,
+        on_gap: OnGap = refuse_gap,
+    ) -> AsyncGenerator[models.OrderReport, None]:
+        """By when they ended, last first. With `traded`, only those that had a fill."""
+        query = {**await self._filter(market, since, until), "traded": str(traded).lower()}
+        path, parse = self._path(account) + "/orders/finished", models.OrderReport.model_validate
+        async for item in Pages(self._transport, path, query, parse).items(on_gap):
+            yield item
+
+    async def fills(
+        self,
+        market: str | int | None = None,
+        *,
+        since: Time | None = None,
+        until: Time | None = None,
+        account: str | None = None,
+        on_gap: OnGap = refuse_gap,
+    ) -> AsyncGenerator[models.PastFill, None]:
+        """Newest first, from those of every command that has been acknowledged."""
+        path, query = self._path(account) + "/fills", await self._filter(market, since, until)
+        async for item in Pages(self._transport, path, query, past_fill).items(on_gap):
+            yield item
+
+    async def candles(
+        self,
+        market: str | int,
+        interval: Duration = "1m",
+        *,
+        since: Time | None = None,
+        until: Time | None = None,
+        on_gap: OnGap = refuse_gap,
+    ) -> AsyncGenerator[models.Candle, None]:
+        """Newest first. An interval with no trade has none."""
+        path = f"/v1/markets/{(await self.market(market)).id}/candles"
+        query = {"interval": duration_text(interval), **period(since, until)}
+        pages = Pages(self._transport, path, query, models.Candle.model_validate)
+        async for item in pages.items(on_gap):
+            yield item
+
+    async def funding(
+        self,
+        market: str | int,
+        *,
+        since: Time | None = None,
+        until: Time | None = None,
+        on_gap: OnGap = refuse_gap,
+    ) -> AsyncGenerator[models.FundingRate, None]:
+        """A market's rates, newest first. `history("funding")` has what an account paid."""
+        path, query = f"/v1/markets/{(await self.market(market)).id}/funding", period(since, until)
+        pages = Pages(self._transport, path, query, models.FundingRate.model_validate)
+        async for item in pages.items(on_gap):
+            yield item
 
     async def feed(
         self,
@@ -352,6 +427,12 @@ class AsyncClient:
 
     async def _preview(self, action: Json) -> models.Preview:
         return models.Preview.model_validate(await self._read(self._path() + "/preview", action))
+
+    async def _filter(
+        self, market: str | int | None, since: Time | None = None, until: Time | None = None
+    ) -> Json:
+        id = None if market is None else (await self.market(market)).id
+        return {"market": id, **period(since, until)}
 
     async def _read(self, path: str, body: Json | None = None) -> Any:
         return (await self._transport.json(path, "value", body))["value"]

@@ -5,13 +5,34 @@ import time
 from typing import Any
 
 import aiohttp
+from pydantic import TypeAdapter
 
+from . import events as typed
+from . import models
 from .errors import Refused, Unreachable
 from .models import BlockInfo, Model
 from .transport import ATTEMPT_SECONDS, Transport, parse_object, pauses
 from .values import Json
 
 PASSING_TROUBLE = ("unavailable", "overloaded", "not_leader")
+
+View = (
+    models.Account
+    | models.Holdings
+    | models.Margin
+    | models.Book
+    | list[models.Trade]
+    | models.Listings
+    | Model
+)
+_VIEWS: dict[str, TypeAdapter[Any]] = {
+    "account": TypeAdapter(models.Account),
+    "holdings": TypeAdapter(models.Holdings),
+    "margin": TypeAdapter(models.Margin),
+    "book": TypeAdapter(models.Book),
+    "trades": TypeAdapter(list[models.Trade]),
+    "listings": TypeAdapter(models.Listings),
+}
 
 
 class Snapshot(Model):
@@ -25,6 +46,12 @@ class Snapshot(Model):
     def value(self) -> Any:
         return self.view["value"]
 
+    @property
+    def parsed(self) -> View:
+        """`value`, as the model that reading it would give."""
+        adapter = _VIEWS.get(self.view["type"])
+        return adapter.validate_python(self.value) if adapter else Model.model_validate(self.value)
+
 
 class Update(Model):
     """One block's events."""
@@ -32,6 +59,11 @@ class Update(Model):
     sequence: int
     at: BlockInfo
     events: list[Json]
+
+    @property
+    def parsed(self) -> list[typed.Event]:
+        """`events`, as the types in `tidewater.events`."""
+        return [typed.parse(event) for event in self.events]
 
 
 class Feed:

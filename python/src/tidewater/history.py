@@ -1,17 +1,18 @@
 """Reads a gateway's history, and never passes over a gap in silence."""
 
-from collections.abc import Callable
-from typing import BinaryIO
+from collections.abc import AsyncGenerator, Callable
+from typing import BinaryIO, Generic, TypeVar
 from urllib.parse import urlencode
 
 import aiohttp
 
 from .errors import HistoryIncomplete, Unreachable
-from .models import Gap, HistoryItem
+from .models import Gap, HistoryItem, PastFill, Recorded
 from .transport import Transport, read_json
-from .values import Json
+from .values import Json, Time, stamp
 
 OnGap = Callable[[Gap], object]
+Item = TypeVar("Item", bound=Recorded)
 
 PAGE_SIZE = 1_000
 KINDS_ON_EVERY_LEDGER = (None, "lien", "payout")
@@ -25,34 +26,63 @@ def refuse_gap(gap: Gap) -> None:
     raise HistoryIncomplete(gap)
 
 
-class Pages:
-    """An account's entries, all from one gateway, since each numbers them differently."""
+def period(since: Time | None, until: Time | None) -> Json:
+    """The query for the times from `since` on, and before `until`."""
+    ends = {"from": since, "to": until}
+    return {name: stamp(time) for name, time in ends.items() if time is not None}
+
+
+def past_fill(entry: Json) -> PastFill:
+    place = {name: entry[name] for name in ("block", "stamp", "undone")}
+    return PastFill.model_validate(entry["event"]["fill"] | place)
+
+
+class Pages(Generic[Item]):
+    """One list, all from one gateway, since each numbers its entries differently."""
 
     def __init__(
-        self, transport: Transport, account_path: str, kind: str | None, gateway: str | None = None
+        self,
+        transport: Transport,
+        path: str,
+        query: Json,
+        parse: Callable[[Json], Item],
+        gateway: str | None = None,
     ) -> None:
-        self._transport, self._path, self._gateway = transport, account_path, gateway
-        self._kind = kind
+        self._transport, self._path, self._gateway = transport, path, gateway
+        self._query, self._parse = query, parse
         self._before: int | None = None
         self._gaps: list[Gap] | None = None
         self.is_finished = False
 
-    async def next(self, limit: int = PAGE_SIZE) -> list[HistoryItem]:
-        query = {"limit": limit, "kind": self._kind, "before": self._before}
+    async def items(self, on_gap: OnGap, undone: bool = False) -> AsyncGenerator[Item, None]:
+        """Every item, newest first, with each gap reported in its place."""
+        while not self.is_finished:
+            for item in await self.next():
+                # The block of an undone entry says nothing about its place among the others.
+                for gap in [] if item.undone else self.take_gaps(newer_than=item):
+                    on_gap(gap)
+                if undone or not item.undone:
+                    yield item
+        for gap in self.take_gaps():
+            on_gap(gap)
+
+    async def next(self, limit: int = PAGE_SIZE) -> list[Item]:
+        query = {"limit": limit, **self._query, "before": self._before}
         given = {name: value for name, value in query.items() if value is not None}
-        path = f"{self._path}/history?{urlencode(given)}"
+        path = f"{self._path}?{urlencode(given)}"
         page = await self._transport.call(path, self._read, gateway=self._gateway)
         self._before, self.is_finished = page["next"], page["next"] is None
         if self._gaps is None:
+            is_venues = self._query.get("kind", "fill") not in KINDS_ON_EVERY_LEDGER
             self._gaps = [
                 Gap(ledger=it["ledger"], **gap)
                 for it in page["coverage"]
-                if it["ledger"] == 0 or self._kind in KINDS_ON_EVERY_LEDGER
+                if it["ledger"] == 0 or not is_venues
                 for gap in reversed(it["gaps"])
             ]
-        return [HistoryItem.model_validate(item) for item in page["items"]]
+        return [self._parse(item) for item in page["items"]]
 
-    def take_gaps(self, newer_than: HistoryItem | None = None) -> list[Gap]:
+    def take_gaps(self, newer_than: Item | None = None) -> list[Gap]:
         """The gaps that have not been taken yet: all of them, or those that follow an entry."""
         item, gaps = newer_than, self._gaps or []
         taken = [
@@ -84,7 +114,13 @@ async def write_statement(
     path = account_path + "/statement"
     gateway, gaps = await transport.call(path, copy, silence=STATEMENT_SILENCE_SECONDS)
     if gaps:
-        pages = Pages(transport, account_path, "cash", gateway)
+        pages = Pages(
+            transport,
+            account_path + "/history",
+            {"kind": "cash"},
+            HistoryItem.model_validate,
+            gateway,
+        )
         await pages.next(limit=1)
         for gap in pages.take_gaps():
             on_gap(gap)

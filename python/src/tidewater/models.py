@@ -2,11 +2,14 @@
 
 from datetime import timedelta
 from decimal import Decimal
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict
 
 from .values import Json, microseconds
+
+if TYPE_CHECKING:
+    from . import events
 
 Side = Literal["buy", "sell"]
 Span = Annotated[timedelta, BeforeValidator(lambda it: timedelta(microseconds=microseconds(it)))]
@@ -14,6 +17,12 @@ Span = Annotated[timedelta, BeforeValidator(lambda it: timedelta(microseconds=mi
 
 class Model(BaseModel):
     model_config = ConfigDict(frozen=True, extra="allow")
+
+
+class Tagged(Model):
+    """One of several cases, whose other fields depend on its `type`."""
+
+    type: str
 
 
 class BlockInfo(Model):
@@ -69,9 +78,54 @@ class ListedAsset(Model):
     doubt: Doubt | None = None
 
 
+class FeeTier(Model):
+    """Fees for accounts that have traded `volume`. A negative one is a rebate."""
+
+    volume: Decimal
+    taker_fee: Decimal
+    maker_fee: Decimal
+
+
+class Terms(Model):
+    settlement_interval: Span
+    order_value_min: Decimal
+
+
 class Listings(Model):
     markets: list[ListedMarket]
     assets: list[ListedAsset]
+    fee_tiers: list[FeeTier] = []
+    terms: Json = {}
+
+    @property
+    def venue_terms(self) -> Terms:
+        return Terms.model_validate(self.terms)
+
+
+class MarketPrice(Model):
+    market: int
+    price: Decimal
+
+
+class AssetPrice(Model):
+    asset: int
+    price: Decimal
+
+
+class Priced(Model):
+    """A `market` or an `asset`, as `type` says."""
+
+    type: str
+    market: int | None = None
+    asset: int | None = None
+
+
+class Bound(Model):
+    """What the venue knows of a ledger's height. Its collateral backs new risk while `fresh`."""
+
+    proven: int
+    upper: int | None
+    fresh: bool
 
 
 class Level(Model):
@@ -85,6 +139,7 @@ class Book(Model):
 
 
 class Trade(Model):
+    id: int | None = None
     stamp: int
     side: Side
     price: Decimal
@@ -106,6 +161,21 @@ class Lien(Model):
 class Balance(Model):
     asset: int
     free: Decimal
+
+
+class Holdings(Model):
+    balances: list[Balance]
+    liens: list[Lien]
+
+
+class Difference(Model):
+    """What a link's repair found the venue to have `booked`, and the ledger `stated`."""
+
+    account: str
+    asset: int
+    booked: Decimal
+    stated: Decimal
+    cash: Decimal
 
 
 class Claim(Model):
@@ -163,18 +233,54 @@ class OrderKind(Model):
     slippage: Decimal | None = None
 
 
+class Trigger(Model):
+    type: Literal["stop", "take_profit"]
+    mark: Decimal
+
+
 class Order(Model):
     market: int
     side: Side
     size: Decimal
     kind: OrderKind
     reduce_only: bool
+    trigger: Trigger | None = None
     client_id: str | None
 
 
 class OpenOrder(Model):
     id: int
     order: Order
+
+
+class Fill(Model):
+    """One account's side of a trade. `size` and `notional` are negative for a sale."""
+
+    market: int
+    kind: str
+    trade: int | None = None
+    order: int | None
+    client_id: str | None = None
+    maker: bool
+    size: Decimal
+    price: Decimal
+    notional: Decimal
+    fee: Decimal
+    """Negative for a rebate."""
+    realised: Decimal
+    position: Decimal
+    cash: Decimal
+
+
+class CashReason(Model):
+    type: str
+    market: int | None = None
+    """For funding."""
+
+
+class Volume(Model):
+    this_period: Decimal = Decimal(0)
+    last_period: Decimal = Decimal(0)
 
 
 class Account(Model):
@@ -185,6 +291,8 @@ class Account(Model):
     fired: list[int] = []
     """The ids of the stops and take-profits that have fired, and are still trying to fill."""
     cancel_at: int | None
+    volume: Volume = Volume()
+    fee_tier: FeeTier | None = None
     written_down: Decimal = Decimal(0)
     """What write-downs have taken from it, and the insurance fund has not yet repaid."""
 
@@ -269,15 +377,68 @@ class Collateral(Model):
     payouts: list[PayoutInFlight]
 
 
-class HistoryItem(Model):
+class Recorded(Model):
+    """Something in a history. One with no `block` of its own comes after every gap."""
+
+    ledger: int = 0
+    block: int = 0
+    undone: bool = False
+    """Whether its ledger was restored to a time before it, so that it no longer counts."""
+
+
+class HistoryItem(Recorded):
     id: int
-    ledger: int
-    block: int
     stamp: int
     kind: str
     event: Json
-    undone: bool = False
-    """Whether its ledger was restored to a time before it, so that it no longer counts."""
+
+    @property
+    def parsed(self) -> "events.Event":
+        """`event`, as one of the types in `tidewater.events`."""
+        from . import events  # It imports this module.
+
+        return events.parse(self.event)
+
+
+class PastFill(Fill, Recorded):
+    stamp: int
+
+
+class OrderReport(Recorded):
+    """What has become of an order. The `size` of its `order` counts what has filled."""
+
+    id: int
+    order: Order
+    status: Literal["open", "filled", "cancelled", "unknown"]
+    change: str | None
+    """Its last `order` event, which says why it was cancelled."""
+    filled: Decimal
+    notional: Decimal
+    fee: Decimal
+    placed: int
+    updated: int
+    partial: bool
+    """Whether the history missed some of its life, and so may have missed fills."""
+
+
+class Candle(Recorded):
+    start: int
+    open: Decimal
+    high: Decimal
+    low: Decimal
+    close: Decimal
+    volume: Decimal
+    notional: Decimal
+    trades: int
+
+
+class FundingRate(Recorded):
+    """`rate` is for eight hours, and was paid for the time that the market was `open`."""
+
+    stamp: int
+    rate: Decimal
+    per_contract: Decimal | None
+    open: Span | None
 
 
 class Gap(Model):

@@ -54,7 +54,7 @@ def amend(
     `total` counts what has filled, so it means the same whatever fills meanwhile. `size` is the
     most to leave instead, and needs a `price`. `trigger` moves a stop or a take-profit.
     """
-    named = _reference(order, client_id)
+    named = reference(order, client_id)
     if size is None:
         changes = {"price": price, "total": total, "trigger": trigger}
         texts = {k: None if v is None else decimal_text(v) for k, v in changes.items()}
@@ -66,7 +66,7 @@ def amend(
 
 
 def cancel(order: int | None = None, *, client_id: int | None = None) -> Json:
-    return {"type": "cancel", "order": _reference(order, client_id)}
+    return {"type": "cancel", "order": reference(order, client_id)}
 
 
 def cancel_all(market: Market | int | None = None) -> Json:
@@ -77,7 +77,7 @@ def _market_id(market: Market | int) -> int:
     return market.id if isinstance(market, Market) else market
 
 
-def _reference(order: int | None, client_id: int | None) -> Json:
+def reference(order: int | None, client_id: int | None) -> Json:
     if (order is None) == (client_id is None):
         raise ValueError("name the order by its id or by its client id")
     return {"id": order} if client_id is None else {"client_id": f"{client_id:032x}"}

@@ -1,7 +1,7 @@
 """Numbers and durations as the API spells them. Nothing is ever rounded."""
 
 import re
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from typing import Any
 
@@ -12,6 +12,9 @@ Number = Decimal | int | str
 
 Duration = timedelta | str
 """A `timedelta`, or text such as "2h 30m"."""
+
+Time = datetime | int
+"""A `datetime` with a time zone, or a stamp: microseconds since 1970."""
 
 _MICROSECONDS = {
     "us": 1,
@@ -58,3 +61,11 @@ def microseconds(duration: Duration) -> int:
 
 def duration_text(duration: Duration) -> str:
     return f"{microseconds(duration)}us"
+
+
+def stamp(time: Time) -> int:
+    if isinstance(time, int):
+        return time
+    if time.tzinfo is None:
+        raise ValueError(f"{time!r} has no time zone")
+    return microseconds(time - datetime.fromtimestamp(0, UTC))

@@ -1,0 +1,216 @@
+"""The exchange's description, its connection, and the calls that need no account."""
+
+from collections.abc import Iterable
+from datetime import timedelta
+from functools import cached_property
+from itertools import islice
+from typing import Any, TypeVar
+
+import ccxt
+
+from .. import models
+from ..blocking import Client
+from ..keys import SecretKey
+from ..values import Json
+from . import params as given
+from . import structures
+from .errors import translated
+
+Item = TypeVar("Item")
+
+LIMIT_DEFAULT = 1_000
+TIMEFRAMES = ("1m", "3m", "5m", "15m", "30m", "1h", "2h", "4h", "6h", "8h", "12h", "1d")
+CALLS = (
+    "fetch_markets",
+    "fetch_ticker",
+    "fetch_tickers",
+    "fetch_order_book",
+    "fetch_trades",
+    "fetch_ohlcv",
+    "fetch_funding_rate",
+    "fetch_funding_rate_history",
+    "fetch_balance",
+    "fetch_positions",
+    "fetch_trading_fee",
+    "fetch_funding_history",
+    "create_order",
+    "create_orders",
+    "edit_order",
+    "cancel_order",
+    "cancel_all_orders",
+    "cancel_all_orders_after",
+    "fetch_order",
+    "fetch_open_orders",
+    "fetch_closed_orders",
+    "fetch_canceled_orders",
+    "fetch_my_trades",
+    "fetch_order_trades",
+)
+"""The unified calls that are written here."""
+_INHERITED = (
+    "createLimitOrder",
+    "createMarketOrder",
+    "createPostOnlyOrder",
+    "createReduceOnlyOrder",
+    "createStopLossOrder",
+    "createTakeProfitOrder",
+    "createTriggerOrder",
+    "fetchL2OrderBook",
+)
+
+
+def description(usual: Json) -> Json:
+    """CCXT's `usual` description of an exchange, as it is for this one."""
+    written = {name.replace("_", "") for name in CALLS}
+    has = {name: name.lower() in written or name in _INHERITED for name in usual["has"]}
+    return {
+        **usual,
+        "id": "tidewater",
+        "name": "Tidewater",
+        "dex": True,
+        "has": {**has, "publicAPI": True, "privateAPI": True, "swap": True},
+        "timeframes": {it: it for it in TIMEFRAMES},
+        "urls": {"api": "http://127.0.0.1:8080"},
+        "precisionMode": ccxt.TICK_SIZE,
+        "timeout": 30_000,
+        "requiredCredentials": {"apiKey": False, "secret": False, "privateKey": True},
+    }
+
+
+def select(newest_first: Iterable[Item], since: int | None, limit: int | None) -> list[Item]:
+    """As CCXT lists things: oldest first, and the first `limit` after `since` or else the last."""
+    if since is None:
+        return list(islice(newest_first, limit or LIMIT_DEFAULT))[::-1]
+    return list(newest_first)[::-1][:limit]
+
+
+class MarketData(ccxt.Exchange):  # type: ignore[misc]
+    def describe(self) -> Json:
+        return description(super().describe())
+
+    @cached_property
+    def client(self) -> Client:
+        """The client underneath, which can also lock and release collateral."""
+        key = SecretKey(bytes.fromhex(self.privateKey.strip())) if self.privateKey else None
+        options = {"patience": self.timeout / 1_000, **self.options.get("client", {})}
+        return Client(self.urls["api"], key, account=self.walletAddress or None, **options)
+
+    def close(self) -> None:
+        if client := self.__dict__.pop("client", None):
+            client.close()
+
+    @translated
+    def fetch_markets(self, params: Json | None = None) -> list[Json]:
+        given.refuse(params)
+        listings = self.client.listings()
+        markets = (structures.market(it, listings.venue_terms) for it in listings.markets)
+        return [self.safe_market_structure(it) for it in markets]
+
+    @translated
+    def fetch_order_book(
+        self, symbol: str, limit: int | None = None, params: Json | None = None
+    ) -> Json:
+        given.refuse(params)
+        book = self.client.book(self._market_id(symbol), limit or 50)
+        sides = {"bids": structures.levels(book.bids), "asks": structures.levels(book.asks)}
+        return {**sides, **self._now(symbol), "nonce": None}
+
+    def fetch_ticker(self, symbol: str, params: Json | None = None) -> Json:
+        [ticker] = self.fetch_tickers([symbol], params).values()
+        return ticker
+
+    @translated
+    def fetch_tickers(
+        self, symbols: list[str] | None = None, params: Json | None = None
+    ) -> dict[str, Json]:
+        given.refuse(params)
+        self.load_markets()
+        listings, tickers = self.client.listings(), {}
+        since = (self.milliseconds() - 86_400_000) * 1_000
+        for market in map(self.market, symbols or self.symbols):
+            id = int(market["id"])
+            day = list(self.client.candles(id, "15m", since=since, on_gap=self._warn_of))
+            fields = structures.ticker(listings.markets[id], self.client.book(id, 1), day)
+            now = self._now(market["symbol"])
+            tickers[market["symbol"]] = self.safe_ticker({**fields, **now}, market)
+        return tickers
+
+    @translated
+    def fetch_trades(
+        self,
+        symbol: str,
+        since: int | None = None,
+        limit: int | None = None,
+        params: Json | None = None,
+    ) -> list[Json]:
+        given.refuse(params)
+        id = self._market_id(symbol)
+        trades = [it for it in self.client.trades(id) if it.stamp >= (since or 0) * 1_000]
+        chosen = select(reversed(trades), since, limit)
+        return [self.safe_trade(self._in(id, structures.public_trade(it))) for it in chosen]
+
+    @translated
+    def fetch_ohlcv(
+        self,
+        symbol: str,
+        timeframe: str = "1m",
+        since: int | None = None,
+        limit: int | None = None,
+        params: Json | None = None,
+    ) -> list[list[Any]]:
+        id, period = self._market_id(symbol), given.period(since, params)
+        if since is not None:
+            span = (limit or LIMIT_DEFAULT) * self.parse_timeframe(timeframe) * 1_000_000
+            end = period["since"] + span
+            period["until"] = min(end, period["until"] or end)
+        candles = self.client.candles(id, timeframe, **period, on_gap=self._warn_of)
+        return [structures.candle(it) for it in select(candles, since, limit)]
+
+    @translated
+    def fetch_funding_rate(self, symbol: str, params: Json | None = None) -> Json:
+        given.refuse(params)
+        id, listings = self._market_id(symbol), self.client.listings()
+        listed, interval = listings.markets[id], listings.venue_terms.settlement_interval
+        return {
+            **structures.info(listed),
+            **self._now(symbol),
+            "markPrice": structures.number(listed.mark),
+            "fundingRate": structures.rate_for(listed.funding_rate, interval),
+            "interval": f"{interval / timedelta(hours=1):g}h",
+        }
+
+    @translated
+    def fetch_funding_rate_history(
+        self,
+        symbol: str | None = None,
+        since: int | None = None,
+        limit: int | None = None,
+        params: Json | None = None,
+    ) -> list[Json]:
+        if symbol is None:
+            raise ccxt.ArgumentsRequired("tidewater lists funding for one symbol at a time")
+        id, usual = self._market_id(symbol), self.client.listings().venue_terms.settlement_interval
+        rates = self.client.funding(id, **given.period(since, params), on_gap=self._warn_of)
+        return [
+            self._in(id, structures.info(it) | structures.when(it.stamp))
+            | {"fundingRate": structures.rate_for(it.rate, usual if it.open is None else it.open)}
+            for it in select(rates, since, limit)
+        ]
+
+    def _market_id(self, symbol: str) -> int:
+        self.load_markets()
+        return int(self.market(symbol)["id"])
+
+    def _optional_id(self, symbol: str | None) -> int | None:
+        return None if symbol is None else self._market_id(symbol)
+
+    def _in(self, market: int, fields: Json) -> Json:
+        """Adds the symbol. Markets are loaded again if this one was listed since."""
+        self.load_markets(reload=str(market) not in (self.markets_by_id or {}))
+        return {**fields, "symbol": self.safe_symbol(str(market))}
+
+    def _now(self, symbol: str) -> Json:
+        return {**structures.when(self.microseconds()), "symbol": self.market(symbol)["symbol"]}
+
+    def _warn_of(self, gap: models.Gap) -> None:
+        self.logger.warning("the history lacks blocks %d to %d", gap.after + 1, gap.through)

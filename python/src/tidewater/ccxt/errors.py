@@ -1,0 +1,65 @@
+"""This package's exceptions as CCXT's."""
+
+import functools
+from collections.abc import Callable
+from typing import ParamSpec, TypeVar
+
+import ccxt
+
+from ..errors import OutcomeUnknown, Refused, TidewaterError, Unreachable
+
+Arguments = ParamSpec("Arguments")
+Value = TypeVar("Value")
+
+_CODES = {
+    ccxt.InsufficientFunds: ("margin_short", "in_liquidation"),
+    ccxt.OrderNotFound: ("unknown_order", "no_such_order"),
+    ccxt.DuplicateOrderId: ("client_id_in_use",),
+    ccxt.OrderImmediatelyFillable: ("would_cross",),
+    ccxt.OrderNotFillable: ("no_liquidity",),
+    ccxt.InvalidOrder: (
+        "off_tick",
+        "off_lot",
+        "out_of_range",
+        "order_too_small",
+        "outside_band",
+        "nothing_to_reduce",
+        "open_interest_cap",
+        "market_reduce_only",
+    ),
+    ccxt.MarketClosed: ("market_delisted",),
+    ccxt.BadSymbol: ("unknown_market",),
+    ccxt.PermissionDenied: ("not_allowed",),
+    ccxt.BadRequest: ("invalid", "malformed", "past_limit"),
+    ccxt.NotSupported: ("history_off",),
+}
+_BY_CODE = {code: kind for kind, codes in _CODES.items() for code in codes}
+
+
+def _kind_of(error: TidewaterError) -> type[Exception]:
+    kind: type[Exception]
+    match error:
+        case Refused(retryable=True) | Unreachable():
+            kind = ccxt.ExchangeNotAvailable
+        case Refused(code=code):
+            kind = _BY_CODE.get(code, ccxt.ExchangeError)
+        case OutcomeUnknown():
+            kind = ccxt.RequestTimeout
+        case _:
+            kind = ccxt.ExchangeError
+    return kind
+
+
+def translated(method: Callable[Arguments, Value]) -> Callable[Arguments, Value]:
+    """Makes a method raise only CCXT's exceptions. The original is their `__cause__`."""
+
+    @functools.wraps(method)
+    def call(*args: Arguments.args, **kwargs: Arguments.kwargs) -> Value:
+        try:
+            return method(*args, **kwargs)
+        except TidewaterError as error:
+            raise _kind_of(error)(f"tidewater {error}") from error
+        except ValueError as error:
+            raise ccxt.BadRequest(f"tidewater {error}") from error
+
+    return call

@@ -1,0 +1,66 @@
+"""Reads the `params` of CCXT's calls. One that is not understood is refused, and never ignored."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import ccxt
+
+from ..values import Json
+
+_KINDS = {"GTC": "limit", "IOC": "immediate_or_cancel", "PO": "post_only"}
+
+
+@contextmanager
+def reading(params: Json | None) -> Iterator[Json]:
+    """A copy to `pop` from. Whatever is left in it at the end is refused."""
+    left = {name: value for name, value in (params or {}).items() if value is not None}
+    yield left
+    if left:
+        raise ccxt.NotSupported(f"tidewater does not take {', '.join(left)} in this call")
+
+
+def refuse(params: Json | None) -> None:
+    with reading(params):
+        pass
+
+
+def client_id(params: Json) -> int | None:
+    if (text := params.pop("clientOrderId", None)) is None:
+        return None
+    if not re.fullmatch("[0-9a-f]{32}", str(text)):
+        raise ccxt.BadRequest("tidewater needs 32 hex digits as a clientOrderId, like uuid4().hex")
+    return int(text, 16)
+
+
+def order_name(id: str | None, params: Json | None) -> dict[str, Any]:
+    """The arguments that name an order: its `clientOrderId` if there is one, and otherwise `id`."""
+    with reading(params) as left:
+        own = client_id(left)
+    if own is not None:
+        return {"client_id": own}
+    if not str(id).isdecimal():
+        raise ccxt.OrderNotFound(f"tidewater has no order {id!r}; its ids are numbers")
+    return {"order": int(str(id))}
+
+
+def kind(params: Json) -> Any:
+    time_in_force = str(params.pop("timeInForce", "GTC")).upper()
+    if params.pop("postOnly", False):
+        if time_in_force == "IOC":
+            raise ccxt.InvalidOrder("tidewater cannot make an order both postOnly and IOC")
+        time_in_force = "PO"
+    if time_in_force not in _KINDS:
+        raise ccxt.NotSupported(f"tidewater's timeInForce is one of {', '.join(_KINDS)}")
+    return _KINDS[time_in_force]
+
+
+def period(since: int | None, params: Json | None) -> dict[str, Any]:
+    """`since` and the parameter `until`, which CCXT includes, as stamps."""
+    with reading(params) as left:
+        until = left.pop("until", None)
+    return {
+        "since": None if since is None else since * 1_000,
+        "until": None if until is None else (until + 1) * 1_000,
+    }

@@ -1,0 +1,180 @@
+"""The API's answers in the shape of CCXT's unified structures, before its `safe_` methods.
+
+CCXT counts in floats and milliseconds. The exact figures are in each structure's `info`.
+"""
+
+from datetime import timedelta
+from decimal import Decimal
+from typing import Any
+
+import ccxt
+
+from .. import models
+from ..values import Json
+
+QUOTE = "USD"
+RATE_PERIOD = timedelta(hours=8)
+"""The venue quotes funding for this long, and CCXT for one payment."""
+
+_STATUSES = {"open": "open", "filled": "closed", "cancelled": "canceled", "unknown": None}
+_TIMES_IN_FORCE = {"limit": "GTC", "post_only": "PO", "immediate_or_cancel": "IOC", "market": "IOC"}
+
+
+def number(value: Decimal | None) -> float | None:
+    return None if value is None else float(value)
+
+
+def when(stamp: int) -> Json:
+    return {"timestamp": stamp // 1_000, "datetime": ccxt.Exchange.iso8601(stamp // 1_000)}
+
+
+def info(model: models.Model) -> Json:
+    return {"info": model.model_dump(mode="json")}
+
+
+def rate_for(rate: Decimal, span: timedelta) -> float:
+    return float(rate) * (span / RATE_PERIOD)
+
+
+def market(listed: models.ListedMarket, terms: models.Terms) -> Json:
+    it = listed.market
+    return {
+        **info(listed),
+        "id": str(it.id),
+        "symbol": f"{it.name}/{QUOTE}:{QUOTE}",
+        "base": it.name,
+        "baseId": it.name,
+        **dict.fromkeys(("quote", "quoteId", "settle", "settleId"), QUOTE),
+        "type": "swap",
+        "subType": "linear",
+        **dict.fromkeys(("swap", "contract", "linear"), True),
+        **dict.fromkeys(("spot", "margin", "future", "option", "inverse"), False),
+        "active": listed.status in ("open", "reduce_only"),
+        "contractSize": 1.0,
+        "taker": float(it.taker_fee),
+        "maker": float(it.maker_fee),
+        "precision": {"amount": float(it.lot), "price": float(it.tick)},
+        "limits": {
+            "leverage": {"min": 1.0, "max": float(1 / it.initial_margin)},
+            "amount": {"min": float(it.lot), "max": None},
+            "price": {"min": float(it.tick), "max": None},
+            "cost": {"min": float(terms.order_value_min), "max": None},
+        },
+        "marginModes": {"cross": True, "isolated": False},
+    }
+
+
+def levels(side: list[models.Level]) -> list[list[float]]:
+    return [[float(level.price), float(level.size)] for level in side]
+
+
+def candle(it: models.Candle) -> list[Any]:
+    return [it.start // 1_000, *map(float, (it.open, it.high, it.low, it.close, it.volume))]
+
+
+def ticker(listed: models.ListedMarket, book: models.Book, day: list[models.Candle]) -> Json:
+    """`day` is newest first."""
+    fields = {
+        **info(listed),
+        "markPrice": number(listed.mark),
+        "baseVolume": float(sum(it.volume for it in day)),
+        "quoteVolume": float(sum(it.notional for it in day)),
+    }
+    for name, side in (("bid", book.bids), ("ask", book.asks)):
+        fields[name], fields[f"{name}Volume"] = levels(side)[0] if side else (None, None)
+    if day:
+        fields["high"], fields["low"] = max(it.high for it in day), min(it.low for it in day)
+        fields["open"], fields["close"] = day[-1].open, day[0].close
+    return {name: float(it) if isinstance(it, Decimal) else it for name, it in fields.items()}
+
+
+def public_trade(it: models.Trade) -> Json:
+    return {
+        **info(it),
+        **when(it.stamp),
+        "id": None if it.id is None else str(it.id),
+        "side": it.side,
+        "price": str(it.price),
+        "amount": str(it.size),
+    }
+
+
+def own_trade(it: models.PastFill) -> Json:
+    return {
+        **info(it),
+        **when(it.stamp),
+        "id": None if it.trade is None else str(it.trade),
+        "order": None if it.order is None else str(it.order),
+        "side": "buy" if it.size > 0 else "sell",
+        "takerOrMaker": "maker" if it.maker else "taker",
+        "price": str(it.price),
+        "amount": str(abs(it.size)),
+        "cost": str(abs(it.notional)),
+        "fee": {"currency": QUOTE, "cost": str(it.fee)},
+    }
+
+
+def order_terms(it: models.Order) -> Json:
+    mark = it.trigger and str(it.trigger.mark)
+    return {
+        "clientOrderId": it.client_id,
+        "type": "market" if it.kind.type == "market" else "limit",
+        "timeInForce": _TIMES_IN_FORCE[it.kind.type],
+        "postOnly": it.kind.type == "post_only",
+        "reduceOnly": it.reduce_only,
+        "side": it.side,
+        "price": it.kind.price and str(it.kind.price),
+        "triggerPrice": mark,
+        "amount": str(it.size),
+    }
+
+
+def order(it: models.OrderReport) -> Json:
+    return {
+        **info(it),
+        **when(it.placed),
+        **order_terms(it.order),
+        "id": str(it.id),
+        "lastUpdateTimestamp": it.updated // 1_000,
+        "status": _STATUSES[it.status],
+        "filled": str(it.filled),
+        "cost": str(it.notional),
+        "fee": {"currency": QUOTE, "cost": str(it.fee)},
+    }
+
+
+def placed_order(sent: models.Order, result: models.Result) -> Json:
+    """What the venue's answer says of a new order. It has no time and no fee."""
+    ended = "closed" if result.filled == sent.size else "canceled"
+    if result.refusal:
+        return {**info(result), **order_terms(sent), "status": "rejected"}
+    return {
+        **info(result),
+        **order_terms(sent),
+        "id": str(result.order),
+        "status": "open" if result.open else ended,
+        "filled": str(result.filled),
+        "cost": str(result.notional),
+    }
+
+
+def position(it: models.Position, terms: models.Market) -> Json:
+    value = abs(it.cost + it.unrealised)
+    return {
+        **info(it),
+        "side": "long" if it.size > 0 else "short",
+        "contracts": float(abs(it.size)),
+        "contractSize": 1.0,
+        "entryPrice": float(it.cost / it.size),
+        "markPrice": float(value / abs(it.size)),
+        "notional": float(value),
+        "unrealizedPnl": float(it.unrealised),
+        "liquidationPrice": number(it.liquidation_price),
+        "initialMargin": float(value * terms.initial_margin),
+        "initialMarginPercentage": float(terms.initial_margin),
+        "maintenanceMargin": float(value * terms.maintenance_margin),
+        "maintenanceMarginPercentage": float(terms.maintenance_margin),
+        "leverage": float(1 / terms.initial_margin),
+        "marginMode": "cross",
+        "hedged": False,
+    }

@@ -1,0 +1,131 @@
+"""CCXT's unified calls, on a cluster of their own so that the books hold only what is put there."""
+
+import asyncio
+import subprocess
+import sys
+
+import ccxt
+import pytest
+
+from conftest import ROOT, eventually, running_cluster
+from tidewater.ccxt import AsyncTidewater, Tidewater
+
+BTC, ETH, SOL = (f"{name}/USD:USD" for name in ("BTC", "ETH", "SOL"))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with running_cluster(tmp_path_factory) as cluster:
+        cluster.propose("terms", "settlement_interval=3s", "price_age_max=60s")
+        yield cluster
+
+
+@pytest.fixture
+def trader(cluster, tmp_path):
+    """Makes exchanges for new accounts with $980 of credit. The last one's key is `trader.key`."""
+    made = []
+
+    def make(kind=Tidewater):
+        (path := tmp_path / "trader.key").unlink(missing_ok=True)
+        cluster.trader(locked=1_000)[0].write(path)
+        config = {"urls": {"api": cluster.url}, "privateKey": path.read_text(), "timeout": 120_000}
+        made.append(kind(config))
+        return made[-1]
+
+    yield make
+    for exchange in made:
+        if isinstance(exchange, Tidewater):
+            exchange.cancel_all_orders()
+            exchange.close()
+
+
+def quote(maker, symbol, bid=99, ask=100):
+    sides = {"buy": bid, "sell": ask}
+    order = {"symbol": symbol, "type": "limit", "amount": 5, "params": {"postOnly": True}}
+    return maker.create_orders([{**order, "side": it, "price": sides[it]} for it in sides])
+
+
+def test_a_script_of_unified_calls_reads_places_fetches_and_cancels(cluster, trader, tmp_path):
+    quote(trader(), BTC)
+    trader()
+    script = [sys.executable, ROOT / "python/examples/ccxt_tour.py"]
+    said = subprocess.check_output([*script, cluster.url, tmp_path / "trader.key"], text=True)
+    assert said.splitlines() == [
+        "market swap USD 0.01",
+        "book 99.0 100.0",
+        "balance 980.0",
+        "open [97.02]",
+        "cancelled canceled",
+        "bought closed 2.0 100.0 0.09",
+        "position long 2.0 100.0",
+        "trade taker",
+        "close 100.0",
+        "positions []",
+    ]
+
+
+def test_orders_are_edited_triggered_listed_and_refused_as_ccxt_expects(trader):
+    maker, taker = trader(), trader()
+    start, (bid, ask) = maker.milliseconds(), quote(maker, ETH)
+    rest = taker.create_order(ETH, "limit", "buy", 6, 100, {"timeInForce": "IOC"})
+    assert (rest["status"], rest["filled"], rest["remaining"]) == ("canceled", 5, 1)
+    edited = maker.edit_order(bid["id"], ETH, "limit", "buy", 2, 98)
+    assert (edited["id"], edited["amount"], edited["price"]) == (bid["id"], 2, 98)
+    assert [it["id"] for it in maker.fetch_closed_orders(ETH, start)] == [ask["id"]]
+    assert [it["id"] for it in taker.fetch_canceled_orders()] == [rest["id"]]
+    [made], [public] = maker.fetch_order_trades(ask["id"]), maker.fetch_trades(ETH)
+    assert (made["id"], made["side"], made["cost"]) == (public["id"], "sell", 500)
+    ticker = maker.fetch_ticker(ETH)
+    assert [ticker[it] for it in ("bid", "ask", "last", "baseVolume")] == [98, None, 100, 5]
+
+    for params in ({"triggerPrice": 90}, {"triggerPrice": 110}, {"stopLossPrice": 80}):
+        taker.create_order(ETH, "market", "sell", 1, None, params)
+    held = [
+        (it["info"]["order"]["trigger"]["type"], it["reduceOnly"])
+        for it in taker.fetch_open_orders()
+    ]
+    assert held == [("stop", False), ("take_profit", False), ("stop", True)]
+
+    for error, arguments in [
+        (ccxt.InsufficientFunds, (ETH, "limit", "buy", 9_000, 97)),
+        (ccxt.OrderImmediatelyFillable, (ETH, "limit", "sell", 1, 98, {"postOnly": True})),
+        (ccxt.InvalidOrder, (ETH, "limit", "buy", 1, 200)),
+        (ccxt.BadSymbol, ("DOGE/USD:USD", "limit", "buy", 1, 97)),
+        (ccxt.NotSupported, (ETH, "limit", "buy", 1, 97, {"timeInForce": "FOK"})),
+        (ccxt.NotSupported, (ETH, "limit", "buy", 1, 97, {"stopLoss": {"triggerPrice": 90}})),
+        (ccxt.BadRequest, (ETH, "limit", "buy", 1, 97, {"clientOrderId": "mine"})),
+    ]:
+        with pytest.raises(error):
+            taker.create_order(*arguments)
+    for call in (taker.fetch_order, taker.cancel_order):
+        with pytest.raises(ccxt.OrderNotFound):
+            call(bid["id"])
+    assert [it["status"] for it in quote(taker, ETH, 97, 98)] == ["open", "rejected"]
+
+
+def test_funding_and_fee_tiers_are_reported_and_asyncio_works(cluster, trader):
+    maker, taker = trader(), trader(AsyncTidewater)
+    quote(maker, SOL)
+
+    async def buy():
+        await taker.load_markets()
+        return (await taker.createMarketBuyOrder(SOL, 2))["cost"]
+
+    async def buy_across_a_charge():
+        assert await buy() == 200
+        since = maker.fetch_my_trades(SOL)[0]["timestamp"] + 1
+        rates = eventually(lambda: maker.fetch_funding_rate_history(SOL, since))
+        cluster.propose("fee-tiers", "200:0.0004:-0.0001")
+        await buy()
+        await taker.close()
+        return rates[0]
+
+    charge = asyncio.run(buy_across_a_charge())
+    assert charge["info"]["rate"] == "0.0001" and 0 < charge["fundingRate"] < 1e-6
+    assert [it["fee"]["cost"] for it in maker.fetch_my_trades(SOL)] == [0.03, -0.02]
+    [payment] = maker.fetch_funding_history(SOL)
+    assert (payment["symbol"], payment["amount"] > 0) == (SOL, True)
+    fee = maker.fetch_trading_fee(SOL)
+    assert (fee["taker"], fee["maker"]) == (0.0004, -0.0001)
+    assert maker.fetch_funding_rate(SOL)["markPrice"] == 100
+    cluster.propose("fee-tiers")
