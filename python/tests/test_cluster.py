@@ -10,7 +10,6 @@ import sys
 import threading
 import time
 import urllib.request
-from datetime import timedelta
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -232,58 +231,11 @@ def test_the_market_maker_quotes_both_sides_and_cleans_up(cluster, tmp_path):
     assert client.account().orders == []
 
 
-def test_the_keeper_renews_a_lien_and_tops_up_margin_once(cluster, tmp_path):
-    key, client = cluster.trader(free=1_000, locked=120, life="2h")
-    _, other = cluster.trader(locked=1_000)
-    patiently(other.order, orders.place(0, "sell", 10, 100))
-    patiently(client.order, orders.place(0, "buy", 10))
-    for _ in range(2):
-        run_example(cluster, tmp_path, key, "keeper.py", "--once")
-
-    # Equity was 117.60 less a fee of 0.45, and the keeper wants three times the 50 of maintenance.
-    eventually(lambda: client.margin().equity >= 150)
-
-    def locked_if_renewed(it):
-        return it.lien and it.time_left and it.time_left > timedelta(hours=23) and it.lien.locked
-
-    expected = [Decimal("153.520409")]
-    eventually(lambda: [locked_if_renewed(it) for it in client.collateral().liens] == expected)
-
-
-def test_the_keeper_tops_up_from_another_ledger_while_one_is_dark(cluster, tmp_path):
-    key, client = cluster.trader(free=1_000)
-    _, other = cluster.trader(locked=1_000)
-    cluster.mint("FERRO", key, 150)
-    client.wait_for_credit(client.lock("FERRO", 150, "24h"))
-    patiently(other.order, orders.place(0, "sell", 10, 100))
-    patiently(client.order, orders.place(0, "buy", 10))
-    with cluster.paused(*cluster.replicas("ferrow")):
-        printed = run_example(cluster, tmp_path, key, "keeper.py", "--once")
-    cluster.wait_until_healthy()
-
-    # Equity was 120 less a fee of 0.45, which is 30.45 short of 150.
-    assert "ferrow does not answer, so its liens are left alone\nadded 31.071429 SALT" in printed
-    eventually(lambda: client.margin().equity == 150)
-
-
-def test_with_the_venue_down_free_funds_move_and_the_keeper_renews_nothing(cluster, tmp_path):
-    key, client = cluster.trader(free=10, locked=100, life="2h")
-    (friend_key, friend), [before] = cluster.trader(), client.collateral().liens
-    with cluster.paused(*cluster.replicas("tidewater")):
-        for deployment, amount in [(None, 1), (cluster.folder / "deployment.toml", 2)]:
-            cluster.client(key, deployment=deployment).transfer("SALT", friend_key.public, amount)
-        assert [it.free for it in friend.collateral().free] == [3]
-        printed = run_example(cluster, tmp_path, key, "keeper.py", "--once")
-    cluster.wait_until_healthy()
-    assert f"{before.id} returns by itself in 1:5" in printed
-    assert [it.lien for it in client.collateral().liens] == [before.lien]
-
-
 def test_an_order_that_meets_a_stale_link_is_retryable(cluster):
     _, client = cluster.trader(locked=100)
     with cluster.paused("\0relay\0"):
         eventually(lambda: client.collateral().liens[0].link_fresh is False)
-        with pytest.raises(Refused, match="stale") as refused:
+        with pytest.raises(Refused, match="the link to saltmarsh is stale") as refused:
             client.order(orders.place(0, "buy", 1, 96))
     cluster.wait_until_healthy()
     assert refused.value.retryable

@@ -1,6 +1,7 @@
 //! How a command fails: a stable code, a message that names the cause, and an exit status.
 
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use crate::output::{Output, print_aside};
 
@@ -15,6 +16,9 @@ const BROKEN: u8 = 3;
 /// The same when a command may or may not have run.
 const UNKNOWN: u8 = 4;
 
+/// The deployment that this process has read, whose ledgers' names go in its messages.
+pub static DEPLOYMENT: OnceLock<wire::Deployment> = OnceLock::new();
+
 #[derive(Debug)]
 pub struct Failure {
     pub code: &'static str,
@@ -24,7 +28,9 @@ pub struct Failure {
 
 impl Failure {
     pub fn new(code: &'static str, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), status: FAILED }
+        let message =
+            DEPLOYMENT.get().iter().fold(message.to_string(), |text, it| it.name_links(text));
+        Self { code, message, status: FAILED }
     }
 
     /// The call or one of its files is wrong, so repeating it cannot help.

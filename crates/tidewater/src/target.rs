@@ -8,7 +8,7 @@ use cluster::Site;
 use host::Host;
 use wire::{Deployment, LedgerId, Span};
 
-use crate::failure::{Failure, Outcome};
+use crate::failure::{DEPLOYMENT, Failure, Outcome};
 
 /// A person is waiting, so commands give up sooner than the library does.
 const DEADLINE: Span = Span::seconds(10);
@@ -57,7 +57,9 @@ impl DeploymentFile {
                 format!("{path} does not exist; {advice}"),
             ));
         }
-        Ok(cluster::read_deployment(&self.path)?)
+        let deployment = cluster::read_deployment(&self.path)?;
+        DEPLOYMENT.get_or_init(|| deployment.clone());
+        Ok(deployment)
     }
 
     /// A client that talks to the replicas themselves.

@@ -1,6 +1,6 @@
 """A typed client for Tidewater: `Client` blocks, and `AsyncClient` is the same for asyncio."""
 
-from . import models, orders
+from . import models, orders, treasury
 from .blocking import Client
 from .client import AsyncClient
 from .errors import (
@@ -30,4 +30,5 @@ __all__ = [
     "Update",
     "models",
     "orders",
+    "treasury",
 ]

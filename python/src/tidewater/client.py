@@ -6,20 +6,21 @@ import os
 import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Sequence
+from decimal import Decimal
 from pathlib import Path
 from ssl import SSLContext
 from tempfile import TemporaryDirectory
 from typing import Any, Literal, Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
-from . import feeds, models
+from . import feeds, models, treasury
 from .directory import Directory
 from .encoding import lien_parts
 from .errors import FalseAnswer, LockReturned, OutcomeUnknown, Refused, Unreachable
 from .history import OnGap, Pages, refuse_gap, write_statement
 from .keys import SecretKey
 from .transport import Transport, Unsettled, pauses
-from .values import Duration, Json, Number, decimal_text, duration_text, microseconds
+from .values import Duration, Json, Number, Time, decimal_text, duration_text, microseconds
 
 VENUE = 0
 CLOCK_KEPT_SECONDS = 5.0
@@ -36,9 +37,9 @@ def _optional(spell: Callable[[Value], str], value: Value | None) -> str | None:
 class AsyncClient:
     """One trader's connection to Tidewater, through the first of `gateways` that answers.
 
-    `key` signs commands. An agent passes its own key and the `account` that it acts for, and a
-    reader needs no key. A command must run within `deadline`, and a call keeps trying for
-    `patience` seconds.
+    `key` signs commands. An agent or a keeper passes its own key and the `account` that it acts
+    for, and a reader needs no key. A command must run within `deadline`, and a call keeps trying
+    for `patience` seconds.
 
     With the path of the `deployment` file, no id that is signed comes from a gateway. With that or
     only the deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this one.
@@ -115,6 +116,49 @@ class AsyncClient:
         The request must reach the venue `within` that long, or else by the command's deadline.
         """
         await self.execute(lien_parts(lien)[0], _release(lien, amount, seize_max, within))
+
+    async def extend_all(
+        self, life: Duration, asset: str | int | None = None
+    ) -> treasury.Outcomes[models.Lien]:
+        """Extends every lien, or those on one asset, unless it already lasts longer."""
+        held = None if asset is None else await self._directory.held_asset(asset)
+        collateral, outcomes = await self.collateral(), treasury.Outcomes[models.Lien]()
+        homes = [held.ledger] if held else range(1, len(collateral.ledgers))
+        liens = treasury.select(collateral, held.id if held else None, homes)
+        await outcomes.add(liens, lambda lien: self.extend(lien, life))
+        return outcomes
+
+    async def release_all(
+        self, asset: str | int | None = None, *, seize_max: Number | None = None
+    ) -> treasury.Outcomes[models.Released]:
+        """Frees all that margin can spare, and seizes at most `seize_max` dollars in all."""
+        wanted = None if asset is None else (await self.asset(asset)).id
+        return await treasury.release_each(
+            treasury.select(await self.collateral(), wanted, [VENUE]),
+            None if seize_max is None else Decimal(decimal_text(seize_max)),
+            lambda lien, limit: self.release(lien, seize_max=limit),
+        )
+
+    async def pay_debt(self, lien: str, dollars: Number | None = None) -> treasury.DebtPaid:
+        """Pays what the account owes, or at most `dollars` of it, by a seizure from this lien."""
+        action = {"type": "pay_debt", "lien": lien, "value": _optional(decimal_text, dollars)}
+        return treasury.DebtPaid.model_validate(await self.execute(VENUE, action))
+
+    async def approve_keeper(
+        self,
+        keeper: str,
+        asset: str | int,
+        budget: Number,
+        *,
+        life: Duration = "30d",
+        lien_life_max: Duration = "7d",
+    ) -> None:
+        """For `life`, lets a key renew this asset's liens and lock `budget` more of it in all."""
+        lives = {"life": duration_text(life), "lien_life_max": duration_text(lien_life_max)}
+        await self._set_keeper(asset, {"key": keeper, "budget": decimal_text(budget), **lives})
+
+    async def revoke_keeper(self, asset: str | int) -> None:
+        await self._set_keeper(asset, None)
 
     async def transfer(self, asset: str | int, to: str, amount: Number) -> None:
         await self._move(asset, "transfer", amount, to=to)
@@ -214,10 +258,29 @@ class AsyncClient:
         answer = await self._transport.json(self._path(account) + "/collateral", "liens")
         return models.Collateral.model_validate(answer)
 
-    async def statement(self, account: str | None = None, *, on_gap: OnGap = refuse_gap) -> str:
-        """CSV whose `change` column adds up to the balance. `on_gap` is as for `history`."""
-        out = io.BytesIO()
-        await write_statement(self._transport, self._path(account), out, on_gap)
+    async def explain(
+        self, seizure: int | None = None, *, breach: int | None = None, account: str | None = None
+    ) -> treasury.Explanation:
+        """The arithmetic behind a seizure, the breach in a block, or else the latest of either."""
+        given = {k: v for k, v in {"seizure": seizure, "breach": breach}.items() if v is not None}
+        path = f"{self._path(account)}/explanation?{urlencode(given)}"
+        return treasury.Explanation.model_validate(await self._transport.json(path, "steps"))
+
+    async def statement(
+        self,
+        account: str | None = None,
+        *,
+        collateral: bool = False,
+        start: Time | None = None,
+        end: Time | None = None,
+        on_gap: OnGap = refuse_gap,
+    ) -> str:
+        """CSV that adds up to the balance, or with `collateral` to what is free and locked.
+
+        It runs from `start` to just before `end`. `on_gap` is as for `history`.
+        """
+        out, path = io.BytesIO(), self._path(account)
+        await write_statement(self._transport, path, collateral, (start, end), out, on_gap)
         return out.getvalue().decode()
 
     async def save_statement(
@@ -225,12 +288,16 @@ class AsyncClient:
         path: str | os.PathLike[str],
         account: str | None = None,
         *,
+        collateral: bool = False,
+        start: Time | None = None,
+        end: Time | None = None,
         on_gap: OnGap = refuse_gap,
     ) -> None:
         """Writes a statement of any size to a file, which appears only once it is whole."""
+        route = self._path(account)
         with TemporaryDirectory(dir=Path(path).parent) as folder:
             with (part := Path(folder, "part")).open("wb") as out:
-                await write_statement(self._transport, self._path(account), out, on_gap)
+                await write_statement(self._transport, route, collateral, (start, end), out, on_gap)
             part.replace(path)
 
     async def history(
@@ -344,11 +411,22 @@ class AsyncClient:
     async def _move(self, asset: str | int, kind: str, amount: Number, **fields: str) -> Json:
         found = await self._directory.held_asset(asset)
         action = {"type": kind, "asset": found.id, "amount": decimal_text(amount), **fields}
-        return await self.execute(found.ledger, action)
+        return await self.execute(found.ledger, self._kept(action) if kind == "lock" else action)
 
     async def _change(self, lien: str, action: Json) -> models.Lien:
-        done = await self.execute(lien_parts(lien)[0], {**action, "lien": lien})
+        done = await self.execute(lien_parts(lien)[0], self._kept({**action, "lien": lien}))
         return models.Lien.model_validate(done["lien"])
+
+    def _kept(self, upkeep: Json) -> Json:
+        """For another's account, a lock, top-up or extension is sent as its keeper."""
+        if self._acts_for in (None, self._key and self._key.public):
+            return upkeep
+        return {"type": "keep", "owner": self._acts_for, "upkeep": upkeep}
+
+    async def _set_keeper(self, asset: str | int, terms: Json | None) -> None:
+        found = await self._directory.held_asset(asset)
+        action = {"type": "approve_keeper", "asset": found.id, "terms": terms}
+        await self.execute(found.ledger, action)
 
     async def _preview(self, action: Json) -> models.Preview:
         return models.Preview.model_validate(await self._read(self._path() + "/preview", action))

@@ -41,7 +41,13 @@ def _record(**fields: Encoder) -> Encoder:
 
 def _choice(**variants: Encoder) -> Encoder:
     tags = {name: bytes([tag]) for tag, name in enumerate(variants)}
-    return lambda value: tags[value["type"]] + variants[value["type"]](value)
+
+    def encode(value: Json) -> bytes:
+        if (name := value.get("type")) not in variants:
+            raise ValueError(f"there is no {name!r}; choose from {', '.join(variants)}")
+        return tags[name] + variants[name](value)
+
+    return encode
 
 
 _u16, _u64, _key, _id = _integer(2), _integer(8), _hex(32), _hex(16)
@@ -101,12 +107,15 @@ _instruction = _choice(
         order=_order_ref, price=_optional(_price), total=_optional(_size), trigger=_optional(_price)
     ),
 )
+_upkeep = {
+    "lock": _record(asset=_u16, amount=_amount, life=_span),
+    "top_up": _record(lien=_lien, amount=_amount, life=_optional(_span)),
+    "extend": _record(lien=_lien, life=_span),
+}
 _action = _choice(
     mint=_record(asset=_u16, grants=_list(_record(to=_key, amount=_amount))),
     transfer=_record(asset=_u16, to=_key, amount=_amount),
-    lock=_record(asset=_u16, amount=_amount, life=_span),
-    top_up=_record(lien=_lien, amount=_amount, life=_optional(_span)),
-    extend=_record(lien=_lien, life=_span),
+    **_upkeep,
     release=_record(lien=_lien, amount=_optional(_amount)),
     fund_pool=_record(asset=_u16, amount=_amount),
     trade=_record(account=_optional(_key), instructions=_list(_instruction)),
@@ -122,6 +131,12 @@ _action = _choice(
     release_with_limits=_record(
         lien=_lien, amount=_optional(_amount), seize_max=_optional(_usd), within=_optional(_span)
     ),
+    pay_debt=_record(lien=_lien, value=_optional(_usd)),
+    approve_keeper=_record(
+        asset=_u16,
+        terms=_optional(_record(key=_key, life=_span, lien_life_max=_span, budget=_amount)),
+    ),
+    keep=_record(owner=_key, upkeep=_choice(**_upkeep)),
 )
 _command = _record(
     deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action

@@ -9,7 +9,7 @@ import aiohttp
 from .errors import HistoryIncomplete, Unreachable
 from .models import Gap, HistoryItem
 from .transport import Transport, read_json
-from .values import Json
+from .values import Json, Time, stamp
 
 OnGap = Callable[[Gap], object]
 
@@ -68,7 +68,12 @@ class Pages:
 
 
 async def write_statement(
-    transport: Transport, account_path: str, out: BinaryIO, on_gap: OnGap
+    transport: Transport,
+    account_path: str,
+    of_collateral: bool,
+    period: tuple[Time | None, Time | None],
+    out: BinaryIO,
+    on_gap: OnGap,
 ) -> None:
     """Copies a statement to `out` as it arrives. One that breaks off is fetched again."""
 
@@ -81,10 +86,13 @@ async def write_statement(
             out.write(chunk)
         return gateway, int(response.headers.get(GAPS_HEADER, 0))
 
-    path = account_path + "/statement"
+    ends = {k: stamp(v) for k, v in zip(("from", "to"), period, strict=True) if v is not None}
+    name = "collateral-statement" if of_collateral else "statement"
+    path = f"{account_path}/{name}?{urlencode(ends)}"
     gateway, gaps = await transport.call(path, copy, silence=STATEMENT_SILENCE_SECONDS)
     if gaps:
-        pages = Pages(transport, account_path, "cash", gateway)
+        pages = Pages(transport, account_path, "lien" if of_collateral else "cash", gateway)
         await pages.next(limit=1)
         for gap in pages.take_gaps():
-            on_gap(gap)
+            if (gap.ledger != 0) == of_collateral:
+                on_gap(gap)

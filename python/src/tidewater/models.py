@@ -33,6 +33,7 @@ class Market(Model):
     band: Decimal
     taker_fee: Decimal
     maker_fee: Decimal
+    open_interest_cap: Decimal
 
 
 class Asset(Model):
@@ -72,6 +73,8 @@ class ListedAsset(Model):
 class Listings(Model):
     markets: list[ListedMarket]
     assets: list[ListedAsset]
+    next_settlement: int | None = None
+    """The stamp from which settlement next seizes what accounts owe."""
 
 
 class Level(Model):
@@ -261,12 +264,35 @@ class LedgerRead(Model):
     at: BlockInfo | None
 
 
+class Keeper(Model):
+    """A key that may renew one asset's liens to `lien_life_max`, and lock `budget` more of it."""
+
+    asset: int
+    key: str
+    until: int
+    lien_life_max: Span
+    budget: Decimal
+
+
+class AssetTotals(Model):
+    """A sum is `None` if the ledger that knows it did not answer."""
+
+    asset: int
+    liens: int
+    free: Decimal | None
+    locked: Decimal | None
+    claimed: Decimal | None
+    credit: Decimal | None
+
+
 class Collateral(Model):
     margin: Margin | None
     ledgers: list[LedgerRead]
     free: list[Balance]
     liens: list[LienWhereabouts]
     payouts: list[PayoutInFlight]
+    keepers: list[Keeper] = []
+    totals: list[AssetTotals] = []
 
 
 class HistoryItem(Model):

@@ -1,9 +1,11 @@
 """Instructions for `trade`, which takes up to 100 at once."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 from .models import Market, Side
 from .values import Json, Number, decimal_text
+
+Kind = Literal["limit", "immediate_or_cancel", "post_only"]
 
 
 def place(
@@ -12,7 +14,7 @@ def place(
     size: Number,
     price: Number | None = None,
     *,
-    kind: Literal["limit", "immediate_or_cancel", "post_only"] = "limit",
+    kind: Kind = "limit",
     slippage: Number = "0.01",
     reduce_only: bool = False,
     stop: Number | None = None,
@@ -20,6 +22,8 @@ def place(
     client_id: int | None = None,
 ) -> Json:
     """An order at `price`, or without one a market order at most `slippage` from the mark."""
+    if kind not in get_args(Kind):
+        raise ValueError(f"there is no kind {kind!r}; choose from {', '.join(get_args(Kind))}")
     if price is None and kind == "post_only":
         raise ValueError("a post-only order needs a price")
     marks = {"stop": stop, "take_profit": take_profit}

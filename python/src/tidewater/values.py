@@ -1,7 +1,7 @@
 """Numbers and durations as the API spells them. Nothing is ever rounded."""
 
 import re
-from datetime import timedelta
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any
 
@@ -12,6 +12,9 @@ Number = Decimal | int | str
 
 Duration = timedelta | str
 """A `timedelta`, or text such as "2h 30m"."""
+
+Time = datetime | date | int
+"""A `datetime` with its zone, a `date` in UTC, or a stamp in microseconds since 1970."""
 
 _MICROSECONDS = {
     "us": 1,
@@ -58,3 +61,12 @@ def microseconds(duration: Duration) -> int:
 
 def duration_text(duration: Duration) -> str:
     return f"{microseconds(duration)}us"
+
+
+def stamp(at: Time) -> int:
+    if isinstance(at, int):
+        return at
+    moment = at if isinstance(at, datetime) else datetime.combine(at, time(), UTC)
+    if moment.tzinfo is None:
+        raise ValueError(f"{at!r} has no time zone")
+    return microseconds(moment - datetime.fromtimestamp(0, UTC))

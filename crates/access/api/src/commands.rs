@@ -1,6 +1,9 @@
 //! Signed commands, and what a client needs to know before it signs one.
 
 use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use gateway::limits::JUNK_COST;
 use gateway::{Gateway, Seat};
@@ -69,7 +72,7 @@ async fn submit(
     State(gateway): State<Gateway>,
     Extension(seat): Extension<Seat>,
     Body(signed, bytes): Body<Signed>,
-) -> Answer<Accepted> {
+) -> Result<impl IntoResponse, Problem> {
     let upstream = gateway.upstream(signed.command.ledger)?;
     let verified = Verified::check(signed);
     if verified.is_err() {
@@ -79,8 +82,12 @@ async fn submit(
         seat.throttle.restored().await;
     }
     let Receipt { block, stamp, outcome } = upstream.submit(verified?, bytes).await?;
-    let done = outcome.map_err(|refusal| Problem::decided(refusal, block, stamp))?;
-    Ok(Json(Accepted { block, stamp, done }))
+    let (status, body) = match outcome.map_err(|refusal| Problem::decided(refusal, block, stamp)) {
+        Ok(done) => (StatusCode::OK, serde_json::to_string(&Accepted { block, stamp, done })),
+        Err(problem) => (problem.status(), serde_json::to_string(&problem)),
+    };
+    let body = gateway.deployment().name_links(body.expect("a receipt is plain data"));
+    Ok((status, [(CONTENT_TYPE, "application/json")], body))
 }
 
 /// The bytes to sign for a command

@@ -6,11 +6,13 @@
 
 mod archive;
 mod commands;
+mod explanation;
 mod extract;
 mod feeds;
 mod guards;
 mod json;
 mod lists;
+mod market_path;
 mod openapi;
 mod operations;
 mod pages;
@@ -42,7 +44,7 @@ use crate::problem::{Fault, Problem};
 
 /// Every route. Without a `history`, those that need one say so.
 pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Router {
-    let of_history = lists::routes().merge(statement::routes());
+    let of_history = lists::routes().merge(statement::routes()).merge(explanation::routes());
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())
         .merge(pages::routes())

@@ -36,6 +36,8 @@ pub enum Fault {
     BodyTooLarge,
     TooSlow,
     UnknownReceipt,
+    UnknownMarket,
+    NothingToExplain,
     HistoryOff,
     HistoryDamaged,
     OtherSite,
@@ -73,7 +75,7 @@ impl Problem {
         malformed(cause).into()
     }
 
-    fn status(&self) -> StatusCode {
+    pub fn status(&self) -> StatusCode {
         match &*self.error {
             _ if self.block.is_some() => StatusCode::CONFLICT,
             Cause::Fault { code, .. } => code.explained().0,
@@ -116,6 +118,13 @@ impl Fault {
             Fault::UnknownReceipt => (
                 StatusCode::NOT_FOUND,
                 "this gateway has no such receipt; list the lien's receipts here first",
+            ),
+            Fault::UnknownMarket => {
+                (StatusCode::NOT_FOUND, "no market has this id or name; see /v1/listings")
+            }
+            Fault::NothingToExplain => (
+                StatusCode::NOT_FOUND,
+                "this gateway's history has no such seizure or breach of this account's",
             ),
             Fault::HistoryOff => (
                 StatusCode::NOT_FOUND,

@@ -16,6 +16,7 @@ use wire::stream::Consistency;
 use wire::*;
 
 use crate::extract::{Body, Params, Path};
+use crate::market_path::MarketPath;
 use crate::problem::{Answer, Problem};
 
 const DEPTH_DEFAULT: u32 = 50;
@@ -122,11 +123,11 @@ async fn listings(reader: Reader) -> Rendered {
 
 /// A market's best prices
 #[utoipa::path(get, path = "/v1/markets/{market}/book",
-    params(("market" = MarketId, Path), Depth, Freshness),
+    params(("market" = String, Path, description = "Its id or its name"), Depth, Freshness),
     responses((status = OK, body = Read<Book>)))]
 async fn book(
     reader: Reader,
-    Path(market): Path<MarketId>,
+    MarketPath(market): MarketPath,
     Params(Depth { depth }): Params<Depth>,
 ) -> Rendered {
     reader.ask_venue(Query::Book { market, depth: depth.unwrap_or(DEPTH_DEFAULT) }).await
@@ -134,9 +135,9 @@ async fn book(
 
 /// A market's latest trades, newest last
 #[utoipa::path(get, path = "/v1/markets/{market}/trades",
-    params(("market" = MarketId, Path), Freshness),
+    params(("market" = String, Path, description = "Its id or its name"), Freshness),
     responses((status = OK, body = Read<Vec<Trade>>)))]
-async fn trades(reader: Reader, Path(market): Path<MarketId>) -> Rendered {
+async fn trades(reader: Reader, MarketPath(market): MarketPath) -> Rendered {
     reader.ask_venue(Query::Trades { market }).await
 }
 

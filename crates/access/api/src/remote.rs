@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gateway::HistoryStatus;
+use history::Period;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use ureq::http::Response;
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::{Agent, Body};
-use wire::Key;
 
 use crate::statement::{GAPS_HEADER, HISTORY_ONLY_HEADER};
 
@@ -39,9 +39,9 @@ pub enum RemoteError {
 pub struct RemoteStatement {
     /// Reading it fails if the gateway breaks off.
     pub csv: Box<dyn Read>,
-    /// How many runs of the venue's blocks the history lacks.
+    /// How many runs of blocks the history lacks.
     pub gaps: usize,
-    /// Whether the venue was silent, so that it ends with the cash at the last block stored.
+    /// Whether a ledger was silent, so that it ends at the last block stored.
     pub history_only: bool,
 }
 
@@ -95,8 +95,10 @@ impl Remote {
         self.json("/v1/status").map(|Status { history }| history)
     }
 
-    pub fn statement(&self, account: Key) -> Result<RemoteStatement, RemoteError> {
-        let response = self.get(&format!("/v1/accounts/{account}/statement"))?;
+    pub fn statement(&self, route: &str, period: Period) -> Result<RemoteStatement, RemoteError> {
+        let ends = [("from", period.from), ("to", period.to)];
+        let query = ends.iter().filter_map(|(end, at)| Some(format!("{end}={}", at.as_ref()?.0)));
+        let response = self.get(&format!("{route}?{}", Vec::from_iter(query).join("&")))?;
         let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
         let gaps = header(GAPS_HEADER).and_then(|gaps| gaps.parse().ok());
         Ok(RemoteStatement {

@@ -1,4 +1,4 @@
-//! A trader's statement, written only as fast as it is read. A slow reader holds one piece of it.
+//! A trader's statements, written only as fast as they are read. A slow reader holds one piece.
 
 use std::io;
 use std::time::Duration;
@@ -8,10 +8,10 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use client::At;
-use futures::future::try_join;
+use futures::future::{join_all, try_join};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use gateway::limits::{PATIENCE, UNSENT_BYTES_PAUSE};
-use history::{Closing, Statement};
+use history::{Closing, Period, Statement};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -19,27 +19,27 @@ use wire::stream::Consistency::Linearizable;
 use wire::*;
 
 use crate::archive::Archive;
-use crate::extract::Path;
+use crate::extract::{Params, Path};
 use crate::problem::{Problem, unexpected_view};
 
-/// How many runs of the venue's blocks the history lacks.
+/// How many runs of blocks the history lacks, on the ledgers that the statement covers.
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
-/// Whether the venue was silent, so that the statement ends at the last block stored.
+/// Whether one of them was silent, so that the statement ends at the last block stored.
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
 
 /// Longer than an election, and shorter than the 5 s that clients wait for a first byte.
-const VENUE_WAIT: Duration = Duration::from_secs(3);
+pub const LEDGER_WAIT: Duration = Duration::from_secs(3);
 const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 pub fn routes() -> OpenApiRouter<Archive> {
-    OpenApiRouter::new().routes(routes!(statement))
+    OpenApiRouter::new().routes(routes!(statement)).routes(routes!(collateral_statement))
 }
 
 /// A trader's statement, whose `change` column adds up to the balance
 ///
 /// A long one is sent as it is written. If that fails, the body breaks off without its last chunk.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement",
-    params(("account" = Key, Path)),
+    params(("account" = Key, Path), Period),
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
         ("tidewater-history-only" = bool, description = "The venue was silent, so it ends with the cash"),
@@ -47,30 +47,68 @@ pub fn routes() -> OpenApiRouter<Archive> {
 async fn statement(
     State(archive): State<Archive>,
     Path(account): Path<Key>,
+    Params(period): Params<Period>,
 ) -> Result<impl IntoResponse, Problem> {
-    let history = archive.history()?;
-    let closing = timeout(VENUE_WAIT, closing(&archive, account)).await.ok().transpose()?;
-    let (deadline, history_only) = (Instant::now() + PATIENCE, closing.is_none());
-    while closing.as_ref().is_some_and(|it| !history.coverage(LedgerId::VENUE).reaches(it.at))
+    let period = period.check()?;
+    let closing = timeout(LEDGER_WAIT, closing(&archive, account)).await.ok().transpose()?;
+    let headers =
+        catch_up(&archive, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))]).await?;
+    let statement = archive.read(move |it| it.statement(account, period, closing)).await?;
+    Ok((headers, body(archive, statement).await?))
+}
+
+/// An owner's statement of the collateral ledgers, which adds up to what is free and locked
+///
+/// It is sent as the other statement is.
+#[utoipa::path(get, path = "/v1/accounts/{account}/collateral-statement",
+    params(("account" = Key, Path), Period),
+    responses((status = OK, body = str, content_type = "text/csv", headers(
+        ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
+        ("tidewater-history-only" = bool, description = "A ledger was silent, so its part ends at the last block stored"),
+    ))))]
+async fn collateral_statement(
+    State(archive): State<Archive>,
+    Path(owner): Path<Key>,
+    Params(period): Params<Period>,
+) -> Result<impl IntoResponse, Problem> {
+    let period = period.check()?;
+    let homes = Vec::from_iter(archive.gateway.deployment().ledger_ids().skip(1));
+    let closings = join_all(homes.iter().map(|home| holdings(&archive, *home, owner))).await;
+    let ends = closings.iter().map(|it| it.as_ref().map(|(at, _)| *at));
+    let headers = catch_up(&archive, &Vec::from_iter(homes.into_iter().zip(ends))).await?;
+    let statement =
+        archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
+    Ok((headers, body(archive, statement).await?))
+}
+
+/// Waits until the history has the block at which each ledger answered, and returns the headers.
+pub async fn catch_up(
+    archive: &Archive,
+    ends: &[(LedgerId, Option<BlockInfo>)],
+) -> Result<[(&'static str, String); 3], Problem> {
+    let (history, deadline) = (archive.history()?, Instant::now() + PATIENCE);
+    while ends.iter().any(|(id, end)| end.is_some_and(|at| !history.coverage(*id).reaches(at)))
         && Instant::now() < deadline
     {
         sleep(CATCH_UP_POLL).await;
     }
-    let headers = [
+    let gaps: usize = ends.iter().map(|(id, _)| history.coverage(*id).gaps.len()).sum();
+    Ok([
         (CONTENT_TYPE.as_str(), "text/csv".to_owned()),
-        (GAPS_HEADER, history.coverage(LedgerId::VENUE).gaps.len().to_string()),
-        (HISTORY_ONLY_HEADER, history_only.to_string()),
-    ];
-    let statement = archive.read(move |history| history.statement(account, closing)).await?;
+        (GAPS_HEADER, gaps.to_string()),
+        (HISTORY_ONLY_HEADER, ends.iter().any(|(_, end)| end.is_none()).to_string()),
+    ])
+}
 
+async fn body(archive: Archive, statement: Statement) -> Result<Body, Problem> {
     // Most statements are short, and so are checked whole before their status is chosen.
     let (mut rest, mut start) = (pieces(archive, statement).boxed(), vec![]);
     while start.len() < UNSENT_BYTES_PAUSE {
-        let Some(piece) = rest.try_next().await? else { return Ok((headers, start.into())) };
+        let Some(piece) = rest.try_next().await? else { return Ok(start.into()) };
         start.extend(piece);
     }
     let rest = rest.map_err(|_| io::Error::other("the statement broke off"));
-    Ok((headers, Body::from_stream(stream::iter([Ok(start)]).chain(rest))))
+    Ok(Body::from_stream(stream::iter([Ok(start)]).chain(rest)))
 }
 
 async fn closing(archive: &Archive, account: Key) -> Result<Closing, Refusal> {
@@ -82,6 +120,12 @@ async fn closing(archive: &Archive, account: Key) -> Result<Closing, Refusal> {
         }
         _ => Err(unexpected_view()),
     }
+}
+
+async fn holdings(archive: &Archive, home: LedgerId, owner: Key) -> Option<(BlockInfo, Holdings)> {
+    let asked = archive.gateway.upstream(home).ok()?.query(Query::Holdings { owner }, Linearizable);
+    let At { at, value } = timeout(LEDGER_WAIT, asked).await.ok()?.ok()?;
+    if let View::Holdings(holdings) = value { Some((at, holdings)) } else { None }
 }
 
 /// Each piece takes a turn of its own, so a long statement keeps no short one waiting.

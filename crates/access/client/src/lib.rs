@@ -19,6 +19,7 @@
 
 mod account;
 mod backoff;
+mod bulk;
 mod clock;
 mod connection;
 mod directory;
@@ -40,6 +41,7 @@ mod replicas;
 mod resumable;
 mod roster;
 mod survey;
+mod totals;
 mod trader;
 mod unsent;
 mod whereabouts;
@@ -65,6 +67,7 @@ pub use records::{Records, Summaries, Summary};
 pub use survey::{
     LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, is_stuck, survey,
 };
+pub use totals::AssetTotals;
 pub use trader::{Placed, Released, Trader};
 pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts};
 

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use wire::*;
 
 use crate::survey::{link_to, read};
-use crate::{Client, Ledger, Reading};
+use crate::{AssetTotals, Client, Ledger, Reading};
 
 /// One trader's collateral on every ledger. What depends on a silent ledger is left out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -24,6 +24,8 @@ pub struct Whereabouts {
     pub liens: Vec<LienWhereabouts>,
     /// Issued by the venue, and not yet paid by the asset's ledger.
     pub payouts: Vec<PayoutInFlight>,
+    pub keepers: Vec<Keeper>,
+    pub totals: Vec<AssetTotals>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -78,8 +80,17 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
         }
     };
     let margin = at_venue.as_ref().map(|account| account.margin);
-    let (free, liens, payouts) = Default::default();
-    let mut all = Whereabouts { account, margin, ledgers: vec![reading], free, liens, payouts };
+    let (free, liens, payouts, keepers, totals) = Default::default();
+    let mut all = Whereabouts {
+        account,
+        margin,
+        ledgers: vec![reading],
+        free,
+        liens,
+        payouts,
+        keepers,
+        totals,
+    };
     for Home { reading, holdings, locks, payouts, .. } in at_homes {
         let link = overview.as_deref().and_then(|view| link_to(view, reading.ledger));
         let locks = unapplied(locks, link);
@@ -93,10 +104,13 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
             locks: locks.as_deref(),
         };
         all.liens.extend(sides.liens());
-        all.free.extend(holdings.into_iter().flat_map(|holdings| holdings.balances));
+        let Holdings { balances, keepers, .. } = holdings.unwrap_or_default();
+        all.free.extend(balances);
+        all.keepers.extend(keepers);
         all.payouts.extend(payouts);
         all.ledgers.push(reading);
     }
+    all.totals = all.add_up();
     all
 }
 

@@ -7,6 +7,7 @@ import {
   amount, badge, dollars, duration, element, figures, millionths, note, price, priced, quiet, stack,
   table, time, warning, words,
 } from "./parts.js";
+import { keepers, totals } from "./treasury.js";
 
 const STAGE_TONES = { backing: "good", expiring: "warn", lapsed: "bad" };
 const wide = { wide: true };
@@ -25,7 +26,9 @@ export function accountPanels(key) {
     panel("Positions", async () => positions(...(await Promise.all([account(), read("listings")]))), wide),
     panel("Open orders", named(account, orders), wide),
     panel("Free funds", named(collateral, free)),
-    panel("Agents", async () => agents(await account())),
+    panel("Locked in all", named(collateral, totals)),
+    panel("Agents", async () => agents(await account()), wide),
+    panel("Keepers", named(collateral, keepers), wide),
     panel("Seizures", (view) => seizures(path, view), wide),
     panel("History", (view) => history(path, view), wide),
   ];

@@ -64,6 +64,10 @@ export function describe(event, name, expiry) {
     }
     case "paid":
       return { kind: "payout arrived", detail: `${units(event)}, number ${event.payout}` };
+    case "transfer": {
+      const { type, from, to } = event.kind;
+      return { kind: words(type), detail: units(event) + (from ? ` from ${from}` : to ? ` to ${to}` : "") };
+    }
     case "payout_resent":
       return { kind: "payout sent again", detail: `${units(event)}, number ${event.payout}` };
     case "lien": {

@@ -6,6 +6,7 @@ import {
   accountLink, amount, badge, button, count, decimal, dollars, element, millionths, note, price,
   stack, table, time, warning, words,
 } from "./parts.js";
+import { explanation } from "./treasury.js";
 
 const KINDS = {
   "All": null, "Fills": "fill", "Funding": "funding", "Payouts": "payout", "Liens": "lien",
@@ -55,9 +56,10 @@ export async function history(path, view) {
   const [page, expiry] = await Promise.all([turnTo(`${path}/history`, { limit: 50, kind }, view), expiries(path)]);
   const filters = Object.entries(KINDS).map(([text, it]) =>
     button(text, () => view.set({ kind: it, trail: [] }), { "aria-pressed": it === kind }));
-  const statement = element("a", { href: `v1/${path}/statement`, download: "statement.csv" }, "Statement (CSV)");
+  const statements = [["statement", "Statement"], ["collateral-statement", "Collateral statement"]].map(([file, text]) =>
+    element("a", { href: `v1/${path}/${file}`, download: `${file}.csv` }, `${text} (CSV)`));
   return page.framed(
-    element("p", { class: "buttons" }, ...filters, statement),
+    element("p", { class: "buttons" }, ...filters, ...statements),
     table(rowsOf(page.items, page.name, expiry), {
       "Time": (it) => time(it.stamp),
       "Event": (it) => it.kind,
@@ -76,6 +78,7 @@ export async function seizures(path, view) {
     const cancelled = entry.undone ? "undone" : late.includes(entry.event.seizure.id) && "reversed";
     return { ...entry.event.seizure, ...seizureTerms(entry.event), entry, cancelled };
   });
+  const { why } = view;
   const counted = rows.filter((it) => !it.cancelled);
   const paid = decimal(counted.reduce((all, it) => all + millionths(it.value), 0n));
   const lines = table(rows, {
@@ -86,8 +89,10 @@ export async function seizures(path, view) {
     "Conversion fee": (it) => dollars(it.fee),
     "Debt paid": (it) => dollars(it.value),
     "Reason": (it) => element("span", {}, words(it.reason), it.cancelled ? badge(it.cancelled, "warn") : ""),
+    "Arithmetic": (it) => (it.entry.undone ? "" : button("Show", () => view.set({ why: it.id }), { "aria-pressed": it.id === why })),
   }, { key: (it) => it.entry.id });
-  return page.framed(lines, rows.length ? note(dollars(paid), ` of debt was paid ${page.isWhole ? "in all" : "on this page"}.`) : "");
+  const total = rows.length ? note(dollars(paid), ` of debt was paid ${page.isWhole ? "in all" : "on this page"}.`) : "";
+  return page.framed(why === undefined ? "" : await explanation(path, why), lines, total);
 }
 
 export async function liquidations(view) {

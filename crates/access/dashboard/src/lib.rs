@@ -11,7 +11,7 @@ const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's route, media type and content.
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/dashboard/main.js", SCRIPT, include_str!("../assets/main.js")),
@@ -22,6 +22,7 @@ const FILES: [(&str, &str, &str); 11] = [
     ("/dashboard/cluster.js", SCRIPT, include_str!("../assets/cluster.js")),
     ("/dashboard/account.js", SCRIPT, include_str!("../assets/account.js")),
     ("/dashboard/history.js", SCRIPT, include_str!("../assets/history.js")),
+    ("/dashboard/treasury.js", SCRIPT, include_str!("../assets/treasury.js")),
     ("/dashboard/events.js", SCRIPT, include_str!("../assets/events.js")),
 ];
 

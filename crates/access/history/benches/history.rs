@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_history::{History, Kind, Paging, Writer};
+use tidewater_history::{History, Kind, Paging, Period, Writer};
 use wire::*;
 
 #[path = "../tests/history/fixture.rs"]
@@ -63,7 +63,7 @@ fn time_reads(history: &History) {
             |kind| timed(|| drop(history.account(account, kind, Paging::default()).unwrap()));
         let (any, rare) = (page(None), page(Some(Kind::Seizure)));
         let (mut pieces, mut lines) = (None, 0);
-        let start = timed(|| pieces = history.statement(account, None).ok());
+        let start = timed(|| pieces = history.statement(account, Period::default(), None).ok());
         let count = |piece: Vec<u8>| piece.iter().filter(|byte| **byte == b'\n').count();
         let statement = timed(|| lines = pieces.unwrap().map(Result::unwrap).map(count).sum());
         println!(

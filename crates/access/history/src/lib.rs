@@ -6,12 +6,16 @@
 //! Every answer names the blocks that could not be had, and those that a restore undid. Everything
 //! stored has a checksum, so damage is an error and never a wrong figure.
 
+mod cash_statement;
+mod collateral_statement;
 mod entry;
 mod error;
+mod explanation;
 mod filer;
 mod heads;
 mod line;
 mod names;
+mod period;
 mod progress;
 mod proof_file;
 mod reader;
@@ -19,13 +23,18 @@ mod row;
 mod seal;
 mod statement;
 mod upgrade;
+mod working;
 mod writer;
 
+pub use cash_statement::Closing;
 pub use entry::{Entry, Kind, Page, Paging, Proven};
 pub use error::Error;
+pub use explanation::{Explanation, Incident};
 pub use names::Names;
+pub use period::Period;
 pub use progress::{Blocks, Coverage};
 pub use proof_file::ProofFile;
 pub use reader::History;
-pub use statement::{Closing, Statement};
+pub use statement::Statement;
+pub use working::Step;
 pub use writer::Writer;

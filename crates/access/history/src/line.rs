@@ -6,6 +6,7 @@ use serde::Serialize;
 use wire::*;
 
 use crate::Names;
+use crate::working::worth;
 
 #[derive(Default, Serialize)]
 pub(crate) struct Line {
@@ -142,7 +143,7 @@ impl Describer {
     fn seizure(&self, kind: &str, id: SeizureId) -> Line {
         let details = self.seizure.filter(|(it, _)| it.id == id).map(|(seizure, price)| Line {
             price,
-            fee: price.map(|it| Usd(seizure.amount.wide() * it.wide() / MICRO) - seizure.value),
+            fee: price.map(|it| worth(seizure.amount, it, Rate::ZERO) - seizure.value),
             lien: Some(seizure.lien),
             reason: Some(seizure.reason),
             ..self.in_asset(kind, seizure.asset, seizure.amount)

@@ -107,6 +107,15 @@ impl Progress {
         self.undone.iter().any(|it| row.id <= it.last_entry && row.label.block > it.blocks.after)
     }
 
+    /// The block that ends a statement, and its stamp: `at`, or else the last one stored.
+    pub fn end(&self, ledger: LedgerId, at: Option<BlockInfo>) -> Result<(u64, Stamp), Error> {
+        match at {
+            Some(at) if self.coverage(ledger).reaches(at) => Ok((at.number, at.stamp)),
+            Some(at) => Err(Error::Behind { through: self.through, needed: at.number }),
+            None => Ok((self.through, self.stamp)),
+        }
+    }
+
     /// Whether any block between these two is missing.
     pub fn has_gap_between(&self, earlier: u64, later: u64) -> bool {
         self.gaps.iter().any(|gap| gap.through > earlier && gap.after < later)

@@ -69,3 +69,16 @@ impl Names {
         self.assets.extend_from_slice(&more.assets);
     }
 }
+
+impl Deployment {
+    /// Puts the ledger's name in a refusal about a link. The rules know only its number.
+    pub fn name_links(&self, text: String) -> String {
+        const LINK: &str = "the link to";
+        if !text.contains(LINK) {
+            return text;
+        }
+        self.ledgers.iter().enumerate().fold(text, |text, (id, ledger)| {
+            text.replace(&format!("{LINK} ledger {id} "), &format!("{LINK} {} ", ledger.name))
+        })
+    }
+}

@@ -71,7 +71,9 @@ pub enum Refusal {
     MarginShort { needed: Usd, available: Usd },
     #[error("${needed} of cash is needed and ${available} is available; gains count once realised")]
     CashShort { needed: Usd, available: Usd },
-    #[error("the link to ledger {ledger} is stale, so its collateral backs no new risk; try again")]
+    #[error(
+        "the link to ledger {ledger} is stale, so the venue cannot rely on what is held there; try again"
+    )]
     LinkStale { ledger: LedgerId },
     #[error("prices are too old; try again")]
     PricesStale,

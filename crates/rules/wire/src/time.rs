@@ -1,7 +1,7 @@
 //! A ledger's two measures of time: its stamps and its heights.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::ParseError;
 use crate::derives::*;
@@ -67,6 +67,22 @@ impl From<Span> for Duration {
 impl From<Duration> for Span {
     fn from(duration: Duration) -> Self {
         Span(duration.as_micros().try_into().unwrap_or(u64::MAX))
+    }
+}
+
+/// Microseconds since 1970, or a date or a time in UTC.
+impl std::str::FromStr for Stamp {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let time = |text: &str| humantime::parse_rfc3339_weak(text).ok();
+        let written = || {
+            let time = time(text).or_else(|| time(&format!("{text}T00:00:00")))?;
+            Some(Span::from(time.duration_since(UNIX_EPOCH).ok()?).0)
+        };
+        let expected =
+            "microseconds since 1970, or a UTC time such as 2027-01-05 or 2027-01-05T18:30:00Z";
+        text.parse().ok().or_else(written).map(Self).ok_or_else(|| ParseError::new(text, expected))
     }
 }
 

@@ -52,6 +52,8 @@ commands! {
     TopUp(trader::liens::TopUp),
     Extend(trader::liens::Extend),
     Release(trader::liens::Release),
+    PayDebt(trader::debts::PayDebt),
+    Keeper(trader::keeper::Keeper),
     Order(trader::orders::Order),
     Amend(trader::orders::Amend),
     Cancel(trader::orders::Cancel),
@@ -65,6 +67,7 @@ commands! {
     Transfer(trader::funds::Transfer),
     Agent(trader::keys::Agent),
     Statement(trader::history::Statement),
+    Explain(trader::explain::Explain),
     Proof(trader::history::Proof),
 
     // Serving

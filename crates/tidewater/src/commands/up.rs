@@ -8,6 +8,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 use wire::Span;
 
+use super::oracle::set_price::are_reporters;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::until_stopped;
@@ -52,7 +53,7 @@ pub struct Up {
 }
 
 impl Up {
-    pub async fn run(self, output: Output) -> Outcome {
+    pub async fn run(mut self, output: Output) -> Outcome {
         let cluster = self.found_or_open()?;
         let outcome = until_stopped(self.serve(&cluster, output)).await;
         cluster.shut_down().await;
@@ -89,7 +90,7 @@ impl Up {
         Ok(cluster)
     }
 
-    async fn serve(&self, cluster: &Cluster, output: Output) -> Outcome {
+    async fn serve(&mut self, cluster: &Cluster, output: Output) -> Outcome {
         let mut gateway = cluster.gateway(0)?;
         if let Some(http) = self.http {
             gateway.http = http.to_string();
@@ -97,10 +98,11 @@ impl Up {
         }
         cluster.start_core(self.relays.into())?;
         cluster.start(Process::Gateway(0))?;
+        cluster.ready().await?;
+        self.no_oracle = self.no_oracle || oracle_is_replaced(cluster).await?;
         if !self.no_oracle {
             cluster.start(Process::Oracle)?;
         }
-        cluster.ready().await?;
         if !self.no_maker {
             cluster.start(Process::Maker)?;
         }
@@ -113,6 +115,10 @@ impl Up {
                 tracing::warn!("{error}");
             }
             for (process, error) in cluster.dead() {
+                if process == Process::Oracle && oracle_is_replaced(cluster).await? {
+                    cluster.kill(process);
+                    continue;
+                }
                 tracing::warn!("{error}; starting it again");
                 cluster.start(process)?;
             }
@@ -166,4 +172,14 @@ impl Up {
             text,
         )
     }
+}
+
+/// Whether operators have chosen other reporters, which leaves this cluster's oracle nothing to do.
+async fn oracle_is_replaced(cluster: &Cluster) -> Outcome<bool> {
+    let (keys, listings) = (cluster.site().reporters()?, cluster.client().venue().listings().await);
+    let is_replaced = listings.is_ok_and(|it| !are_reporters(&keys, &it.value.terms));
+    if is_replaced {
+        tracing::warn!("the venue has other reporters now, so no oracle runs here");
+    }
+    Ok(is_replaced)
 }

@@ -104,7 +104,16 @@ async fn every_command_of_the_tutorial_runs() {
         (&json!([]), &json!([])),
         "the trader has left"
     );
-    for expected in ["1500 SALT is on its way", ",payout,", ",seizure,", "Proven: seizure"] {
+    for expected in [
+        "1500 SALT is on its way",
+        ",payout,",
+        ",seizure,",
+        "Proven: seizure",
+        "You now owe $",
+        "Renewed 1 lien",
+        "The account was in breach, and",
+        ",closing,",
+    ] {
         assert!(printed.contains(expected), "no {expected:?} in:\n{printed}");
     }
     assert_eq!(shell.text("set-price ETH 100").await, "ETH is at $100.", "however large the step");
@@ -179,4 +188,32 @@ async fn up_refuses_a_taken_port_a_bad_file_and_a_folder_that_is_not_its_own() {
     fs::remove_file(&file).unwrap();
     shell.fails("up", 1, "folder_not_empty").await;
     assert!(Path::exists(&shell.path().join("tidewater-data/keys/issuer-SALT.key")));
+}
+
+#[tokio::test]
+async fn with_other_reporters_up_runs_no_oracle_and_the_toys_say_why_they_fail() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let first = Up::start(&shell, "--ledgers 1 --no-maker").await;
+    let (site, count) = (
+        cluster::Site::open(&shell.path().join("tidewater-data")).unwrap(),
+        first.children().len(),
+    );
+    let client = client::Client::new(host::Host::real(), site.deployment().clone());
+    let reporters = vec![wire::SecretKey::from_phrase("reporter").public()];
+    let terms = wire::VenueTerms { reporters, ..site.deployment().venue.clone() };
+    let operators = site.operators(VENUE).unwrap();
+    let signed = client.venue().sign_operation(&operators, wire::Operation::SetTerms { terms });
+    client.venue().submit(signed.await.unwrap()).await.unwrap().outcome.unwrap();
+    becomes(count - 1, async || first.children().len()).await;
+    let why = shell.fails("set-price BTC 1", 1, "not_allowed").await;
+    assert!(why.starts_with("operators have replaced this cluster's own reporters"), "{why}");
+    assert_eq!(first.end(Signal::INT).await, Some(0));
+
+    let second = Up::start(&shell, "--no-maker").await;
+    assert_eq!(second.children().len(), count - 1);
+    fs::remove_file(shell.path().join("tidewater-data/keys/issuer-SALT.key")).unwrap();
+    shell.text("keys new").await;
+    let why = shell.fails("faucet SALT 1", 1, "no_issuer").await;
+    assert!(why.ends_with("use `tidewater mint` with that key"), "{why}");
+    assert_eq!(second.end(Signal::INT).await, Some(0));
 }

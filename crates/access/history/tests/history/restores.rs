@@ -42,7 +42,7 @@ fn a_restore_marks_what_it_undid_and_its_block_numbers_are_stored_again() {
 1970-01-01T00:00:50.000000Z,2,fill,BTC,2,100,0,1,9,-1,-2
 1970-01-01T00:00:50.000000Z,2,cash,,,,,,,,-2
 ";
-    assert_eq!(text(writer.history().statement(ADA, None)).unwrap(), expected);
+    assert_eq!(text(writer.history().statement(ADA, Period::default(), None)).unwrap(), expected);
 }
 
 #[test]
@@ -62,6 +62,10 @@ fn a_statement_waits_for_a_restore_that_the_history_has_not_seen() {
     writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
     let at = BlockInfo { number: 2, stamp: restore(1, 50).stamp, ..BlockInfo::default() };
     let (margin, positions, names) = Default::default();
-    let statement = writer.history().statement(ADA, Some(Closing { at, margin, positions, names }));
+    let statement = writer.history().statement(
+        ADA,
+        Period::default(),
+        Some(Closing { at, margin, positions, names }),
+    );
     assert!(matches!(statement, Err(Error::Behind { .. })));
 }

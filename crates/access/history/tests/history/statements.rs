@@ -1,4 +1,4 @@
-use tidewater_history::{Closing, Error, Statement, Writer};
+use tidewater_history::{Closing, Error, Period, Statement, Writer};
 use wire::*;
 
 use crate::fixture::*;
@@ -21,7 +21,11 @@ pub fn statement(writer: &Writer, number: u64, account: Account) -> Result<Strin
 fn statement_of(key: Key, writer: &Writer, number: u64, account: Account) -> Result<String, Error> {
     let at = BlockInfo { number, stamp: Stamp(number * 1_000_000), ..BlockInfo::default() };
     let (history, Account { margin, positions, .. }) = (writer.history(), account);
-    text(history.statement(key, Some(Closing { at, margin, positions, names: history.names()? })))
+    text(history.statement(
+        key,
+        Period::default(),
+        Some(Closing { at, margin, positions, names: history.names()? }),
+    ))
 }
 
 pub fn account(cash: &str, balance: &str, positions: Vec<Position>) -> Account {
@@ -99,7 +103,7 @@ fn a_long_statement_comes_in_small_pieces() {
     writer.store(&[block(1, fills.collect())]).unwrap();
     let lines =
         |piece: Result<Vec<u8>, _>| str::from_utf8(&piece.unwrap()).unwrap().lines().count();
-    let pieces = writer.history().statement(ADA, None).unwrap();
+    let pieces = writer.history().statement(ADA, Period::default(), None).unwrap();
     assert_eq!(pieces.map(lines).collect::<Vec<_>>(), [257, 256, 88, 1]);
 }
 
@@ -153,7 +157,7 @@ fn a_seizure_shows_its_asset_units_price_and_fee_and_a_late_one_gives_them_back(
 1970-01-01T00:00:01.000000Z,1,late_seizure,,,100,,-50,4,-1950,-300,FERRO,20,1-7,release
 1970-01-01T00:00:01.000000Z,1,cash,,,,,,,,-300
 ";
-    assert_eq!(text(writer.history().statement(ADA, None)).unwrap(), expected);
+    assert_eq!(text(writer.history().statement(ADA, Period::default(), None)).unwrap(), expected);
 }
 
 #[test]
@@ -169,5 +173,5 @@ fn without_the_venue_a_statement_ends_with_the_cash_and_knows_later_listings() {
 1970-01-01T00:00:01.000000Z,1,fill,DOGE,2,100,0,1,9,-1,-1,,,,,31,05050505050505050505050505050505
 1970-01-01T00:00:02.000000Z,2,cash,,,,,,,,-1
 ";
-    assert_eq!(text(writer.history().statement(ADA, None)).unwrap(), expected);
+    assert_eq!(text(writer.history().statement(ADA, Period::default(), None)).unwrap(), expected);
 }

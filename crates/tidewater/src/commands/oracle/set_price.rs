@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::Client;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use wire::{LedgerId, MarketId, MarketStatus, Operation, Price, SecretKey};
+use wire::{LedgerId, Listings, MarketId, MarketStatus, Operation, Price, SecretKey, VenueTerms};
 
 use super::{Prices, REPORT_EVERY, Reporters, listed_price, replay, walk};
 use crate::failure::{Failure, Outcome};
@@ -37,7 +37,11 @@ impl SetPrice {
         let client = self.target.connect()?;
         let keys = self.target.deployment.local_secret(|site| site.reporters())?;
         // Unlike an oracle, this gives up on a venue that is silent.
-        let markets = client.venue().listings().await?.value.markets;
+        let Listings { markets, terms, .. } = client.venue().listings().await?.value;
+        if !are_reporters(&keys, &terms) {
+            let why = "operators have replaced this cluster's own reporters, so prices now come only from the new ones";
+            return Err(Failure::new("not_allowed", why));
+        }
         let (name, price) = (self.name.to_ascii_uppercase(), self.price);
         let market = markets.iter().find(|it| it.market.name.eq_ignore_ascii_case(&name));
         if market
@@ -54,6 +58,10 @@ impl SetPrice {
         }
         output.show(&json!({ "name": name, "price": price }), format!("{name} is at ${price}."))
     }
+}
+
+pub fn are_reporters(keys: &[SecretKey], terms: &VenueTerms) -> bool {
+    keys.iter().all(|key| terms.reporters.contains(&key.public()))
 }
 
 /// Reports `price` until it has outlasted the oracle's next reports. If the step is so large that

@@ -1,13 +1,17 @@
 //! Commands that read one account: `account` and `collateral`.
 
-use client::AccountChange;
+use client::{AccountChange, Reading};
 use serde_json::json;
 use wire::Key;
 
+use super::debts::settlement_note;
 use super::{Labels, READ_WAIT, Signer, show};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::until_stopped;
+
+/// How many liens `collateral` lists, unless it is asked for all.
+const LIENS_SHOWN: usize = 20;
 
 /// Show margin, positions and open orders at the venue
 #[derive(clap::Args)]
@@ -29,8 +33,8 @@ impl Account {
         let (labels, read) = tokio::join!(Labels::read(&client), client.venue().account(key));
         let client::At { at, value: account } = read?;
         if !self.follow {
-            return output
-                .show(&json!({ "at": at, "account": account }), show::account(&account, &labels));
+            let text = show::account(&account, &labels) + &settlement_note(&client, &account).await;
+            return output.show(&json!({ "at": at, "account": account }), text);
         }
         let mut follower = client.follow(key);
         until_stopped(async {
@@ -44,12 +48,15 @@ impl Account {
     }
 }
 
-/// Where is my collateral? Each lien's amount, credit, stage, time left and anything in flight
+/// Where is my collateral? Totals, and each lien's amount, credit, stage, time left and anything in flight
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater collateral")]
 pub struct Collateral {
     /// Whose collateral [default: your own]
     account: Option<Key>,
+    /// List every lien, and not only the 20 that expire first. JSON always has them all
+    #[arg(long)]
+    all: bool,
     #[command(flatten)]
     signer: Signer,
 }
@@ -60,10 +67,15 @@ impl Collateral {
         let client = self.signer.target.connect()?;
         let (labels, all) =
             tokio::join!(Labels::read(&client), client::whereabouts(&client, key, READ_WAIT));
-        output.show(&all, show::whereabouts(&all, &labels))?;
-        match all.ledgers.iter().find_map(|reading| reading.error.as_ref()) {
-            Some(error) => Err(Failure::new("unreachable", format!("this is incomplete: {error}"))),
-            None => Ok(()),
-        }
+        let liens_max = if self.all { usize::MAX } else { LIENS_SHOWN };
+        output.show(&all, show::whereabouts(&all, &labels, liens_max))?;
+        require_answers(&all.ledgers)
+    }
+}
+
+pub(super) fn require_answers(ledgers: &[Reading]) -> Outcome {
+    match ledgers.iter().find_map(|reading| reading.error.as_ref()) {
+        Some(error) => Err(Failure::new("unreachable", format!("this is incomplete: {error}"))),
+        None => Ok(()),
     }
 }

@@ -5,7 +5,7 @@ use serde_json::json;
 use wire::{Amount, AssetName, Key, Rate, Usd};
 
 use super::{Signer, names};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
 /// So much of one asset.
@@ -35,7 +35,14 @@ impl Faucet {
         let Signer { key, target } = &self.signer;
         let (to, client) = (key.account_or_own(self.to)?, target.connect()?);
         let asset = &names::held_asset(&client, &self.funds.asset).await?;
-        let issuer = target.deployment.local_secret(|site| site.issuer(&asset.name))?;
+        let issuer = target.deployment.local_secret(|site| Ok(site.issuer(&asset.name)))?;
+        let issuer = issuer.map_err(|error| {
+            let why = format!(
+                "the faucet has no key for {}'s issuer ({error}); use `tidewater mint` with that key",
+                asset.name
+            );
+            Failure::new("no_issuer", why)
+        })?;
         mint(&client.trader(issuer), asset, self.funds.amount, to, output).await
     }
 }

@@ -1,14 +1,16 @@
 //! Commands that read a gateway's history: `statement` and `proof`.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
-use history::{Page, ProofFile, Proven};
+use history::{Entry, Page, Period, ProofFile, Proven};
+use serde::de::DeserializeOwned;
 use serde_json::json;
-use wire::{Amount, Asset, KEYS, Key, KeySet, LienId, Message, Refusal};
+use wire::{Amount, Asset, Event, KEYS, Key, KeySet, LienId, Message, Refusal, Stamp};
 
 use super::KeyFile;
 use crate::api_address::ApiAddress;
@@ -21,7 +23,7 @@ const PROOF_BYTES_MAX: u64 = 8 << 20;
 
 /// Which gateway to ask.
 #[derive(clap::Args)]
-struct Api {
+pub(super) struct Api {
     #[command(flatten)]
     address: ApiAddress,
     #[command(flatten)]
@@ -30,10 +32,21 @@ struct Api {
 
 /// Print fills, fees, funding, seizures and payouts as CSV that adds up to the balance
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater statement > statement.csv")]
+#[command(
+    after_help = "Example:\n  tidewater statement > statement.csv\n  tidewater statement --collateral --from 2027-01-01 --to 2027-02-01"
+)]
 pub struct Statement {
     /// Whose statement [default: your own]
     account: Option<Key>,
+    /// The statement of the collateral ledgers instead: every movement of free and locked units
+    #[arg(long)]
+    collateral: bool,
+    /// Start at this UTC date or time, with an opening line
+    #[arg(long, value_name = "TIME")]
+    from: Option<Stamp>,
+    /// End just before this UTC date or time
+    #[arg(long, value_name = "TIME")]
+    to: Option<Stamp>,
     #[command(flatten)]
     key: KeyFile,
     #[command(flatten)]
@@ -54,11 +67,16 @@ pub struct Proof {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// List a lien's receipts, newest first
-    #[command(after_help = "Example:\n  tidewater proof list 1-42")]
+    /// List the receipts of some liens, or of all that an account has had, newest first
+    #[command(after_help = "Example:\n  tidewater proof list\n  tidewater proof list 1-42")]
     List {
-        /// The lien, such as 1-42
-        lien: LienId,
+        /// The liens, such as 1-42 [default: all of yours]
+        liens: Vec<LienId>,
+        /// List those of this account instead
+        #[arg(long, value_name = "KEY", conflicts_with = "liens")]
+        account: Option<Key>,
+        #[command(flatten)]
+        key: KeyFile,
         #[command(flatten)]
         api: Api,
     },
@@ -92,7 +110,7 @@ struct Verify {
 }
 
 impl Api {
-    fn connect(&self) -> Outcome<Remote> {
+    pub(super) fn connect(&self) -> Outcome<Remote> {
         self.address.connect(&self.deployment)
     }
 }
@@ -100,11 +118,17 @@ impl Api {
 impl Statement {
     pub async fn run(self, output: Output) -> Outcome {
         let account = self.key.account_or_own(self.account)?;
+        let (name, silent, end) = match self.collateral {
+            true => ("collateral-statement", "a collateral ledger", "holdings"),
+            false => ("statement", "the venue", "cash"),
+        };
+        let (route, period) =
+            (format!("/v1/accounts/{account}/{name}"), Period { from: self.from, to: self.to });
         let RemoteStatement { mut csv, gaps, history_only } =
-            self.api.connect()?.statement(account)?;
+            self.api.connect()?.statement(&route, period)?;
         if history_only {
             eprintln!(
-                "warning: the venue did not answer, so this ends with the cash last recorded"
+                "warning: {silent} did not answer, so this ends with the {end} last recorded"
             );
         }
         warn_of(gaps, "what they changed is on the not_recorded lines");
@@ -125,8 +149,12 @@ impl Statement {
 impl Proof {
     pub async fn run(self, output: Output) -> Outcome {
         match self.step {
-            Step::List { lien, api } => {
-                let receipts = list(&api.connect()?, lien)?;
+            Step::List { mut liens, account, key, api } => {
+                let remote = api.connect()?;
+                if liens.is_empty() {
+                    liens = liens_of(&remote, key.account_or_own(account)?)?;
+                }
+                let receipts = receipts_of(&remote, &liens)?;
                 let assets = api.deployment.read().map(|it| it.assets).unwrap_or_default();
                 let row = |it: &Proven| [it.id.to_string(), describe(&it.message, &assets)];
                 output.show(&receipts, table(["RECEIPT", "WHAT"], receipts.iter().map(row)))
@@ -172,16 +200,40 @@ impl Verify {
     }
 }
 
-fn list(remote: &Remote, lien: LienId) -> Outcome<Vec<Proven>> {
-    let (mut receipts, mut before) = (vec![], String::new());
+/// Every lien that the account's history mentions.
+fn liens_of(remote: &Remote, account: Key) -> Outcome<Vec<LienId>> {
+    let (entries, _) =
+        list::<Entry>(remote, &format!("/v1/accounts/{account}/history?kind=lien&"))?;
+    let liens = entries.iter().filter_map(|entry| match entry.event {
+        Event::Lien { lien, .. } => Some(lien.id),
+        Event::Claim { claim, .. } => Some(claim.lien),
+        _ => None,
+    });
+    Ok(BTreeSet::from_iter(liens).into_iter().collect())
+}
+
+fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
+    let (mut receipts, mut gaps) = (vec![], 0);
+    for lien in liens {
+        let (more, lacking) = list::<Proven>(remote, &format!("/v1/liens/{lien}/receipts?"))?;
+        receipts.extend(more);
+        gaps = lacking;
+    }
+    warn_of(gaps, "receipts may be missing");
+    receipts.sort_by_key(|it| Reverse(it.id));
+    Ok(receipts)
+}
+
+/// All of a list's pages, and how many gaps the history has.
+fn list<T: DeserializeOwned>(remote: &Remote, route: &str) -> Outcome<(Vec<T>, usize)> {
+    let (mut items, mut before) = (vec![], String::new());
     loop {
-        let page: Page<Proven> = remote.json(&format!("/v1/liens/{lien}/receipts{before}"))?;
-        receipts.extend(page.items);
+        let page: Page<T> = remote.json(&format!("{route}limit=1000{before}"))?;
+        items.extend(page.items);
         let Some(next) = page.next else {
-            warn_of(page.coverage.iter().map(|it| it.gaps.len()).sum(), "receipts may be missing");
-            return Ok(receipts);
+            return Ok((items, page.coverage.iter().map(|it| it.gaps.len()).sum()));
         };
-        before = format!("?before={next}");
+        before = format!("&before={next}");
     }
 }
 

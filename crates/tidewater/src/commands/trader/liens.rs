@@ -7,8 +7,9 @@ use std::time::Duration;
 use client::{LienWhereabouts, Released, Trader};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use wire::{Action, Amount, Lien, LienId, Span, Usd};
+use wire::{Action, Amount, Claim, Lien, LienId, Span, Usd};
 
+use super::bulk::Selection;
 use super::preview::preview;
 use super::{Labels, READ_WAIT, Signer, names, show};
 use crate::failure::{Failure, Outcome};
@@ -65,10 +66,12 @@ impl TopUp {
 
 /// Move a lien's expiry later
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater extend 1-42 --life 14days")]
+#[command(
+    after_help = "Example:\n  tidewater extend 1-42 --life 14days\n  tidewater extend --all --life 14days"
+)]
 pub struct Extend {
-    /// The lien, as `tidewater collateral` lists it
-    lien: LienId,
+    #[command(flatten)]
+    liens: Selection,
     /// How long from now it is to last
     #[arg(long, value_name = "DURATION")]
     life: Span,
@@ -79,7 +82,10 @@ pub struct Extend {
 impl Extend {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.signer.trader()?;
-        let lien = trader.extend(self.lien, self.life).await?;
+        let Some(lien) = self.liens.lien else {
+            return self.liens.extend(&trader, self.life, output).await;
+        };
+        let lien = trader.extend(lien, self.life).await?;
         report(&trader, lien, output).await
     }
 }
@@ -87,18 +93,18 @@ impl Extend {
 /// Get collateral back. What you owe is seized first
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  tidewater release 1-42 1000 --preview\n  tidewater release 1-42"
+    after_help = "Example:\n  tidewater release 1-42 1000 --preview\n  tidewater release 1-42\n  tidewater release --all --asset SALT"
 )]
 pub struct Release {
-    /// The lien, as `tidewater collateral` lists it
-    lien: LienId,
+    #[command(flatten)]
+    liens: Selection,
     /// How much [default: all that your margin can spare]
     amount: Option<Amount>,
     /// Only show what it would do to your margin
-    #[arg(long)]
+    #[arg(long, conflicts_with = "all")]
     preview: bool,
     /// Ask on the lien's own ledger. The venue then judges it when the request arrives
-    #[arg(long, conflicts_with = "preview")]
+    #[arg(long, conflicts_with_all = ["preview", "all"])]
     at_home: bool,
     /// With --at-home: how long the request may take to arrive [default: the command's deadline]
     #[arg(long, value_name = "DURATION", requires = "at_home")]
@@ -113,7 +119,10 @@ pub struct Release {
 impl Release {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.signer.trader()?;
-        let Self { lien, amount, seize_max, within, .. } = self;
+        let Self { amount, seize_max, within, .. } = self;
+        let Some(lien) = self.liens.lien else {
+            return self.liens.release(&trader, seize_max, output).await;
+        };
         if self.preview {
             let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
             return preview(&trader, action, output).await;
@@ -149,11 +158,7 @@ impl Release {
         let data =
             json!({ "lien": lien, "released": amount, "seizures": seizures, "arrived": arrived });
         let mut sections = vec![format!("Released {amount} of lien {lien}. {place}.")];
-        sections.extend(show::seizures(
-            "This was seized first, for what you owed:",
-            &seizures,
-            &labels,
-        ));
+        sections.extend(show::seized_first(&seizures, &labels));
         output.show(&data, sections.join("\n\n"))
     }
 }
@@ -172,25 +177,43 @@ fn expiry_note(lien: Option<LienWhereabouts>) -> String {
     lien.and_then(note).unwrap_or_default()
 }
 
-async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
-    let settled = timeout(READ_WAIT, settled(trader, lien.id));
-    let (settled, labels) = tokio::join!(settled, Labels::read(trader.client()));
+/// What the venue made of a lock, top-up or extension.
+pub(super) struct Arrival {
+    claim: Option<Claim>,
+    /// How much it sent back, of a lien that is still there.
+    pub returned: Amount,
+    pub is_emptied: bool,
+}
+
+/// Waits a moment for the venue to hear of `lien` as its owner was told of it.
+pub(super) async fn arrival(trader: &Trader, lien: Lien) -> Arrival {
+    let settled = timeout(READ_WAIT, settled(trader, lien.id)).await;
     let now = settled.as_ref().ok().and_then(Option::as_ref);
-    let claim = now.and_then(|it| it.claim);
     let dropped = now.and_then(|it| it.lien).map_or(lien.dropped, |it| it.dropped);
-    let returned = dropped.max(lien.dropped) - lien.dropped;
-    let credit = match (claim, settled) {
+    Arrival {
+        claim: now.and_then(|it| it.claim),
+        returned: dropped.max(lien.dropped) - lien.dropped,
+        is_emptied: matches!(settled, Ok(None)),
+    }
+}
+
+async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
+    let (Arrival { claim, returned, is_emptied }, labels) =
+        tokio::join!(arrival(trader, lien), Labels::read(trader.client()));
+    let credit = match (claim, is_emptied) {
         (Some(claim), _) if returned > Amount::ZERO => format!(
             "The venue returned {returned} for want of room under the asset's supply cap, \
              and gives ${} of credit for the rest",
             claim.credit
         ),
         (Some(claim), _) => format!("The venue gives ${} of credit for it", claim.credit),
-        (None, Ok(None)) => {
+        (None, true) => {
             "The venue has returned or seized all of it; `tidewater collateral` shows what is free"
                 .to_owned()
         }
-        (None, _) => "The venue has not heard yet; `tidewater status` shows the link".to_owned(),
+        (None, false) => {
+            "The venue has not heard yet; `tidewater status` shows the link".to_owned()
+        }
     };
     let remaining = lien.remaining - returned.min(lien.remaining);
     let (id, asset) = (lien.id, labels.asset_name(lien.asset));

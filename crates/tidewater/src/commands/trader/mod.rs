@@ -1,8 +1,12 @@
 //! A trader's commands, and the key and the client that they share.
 
 pub mod account;
+mod bulk;
+pub mod debts;
+pub mod explain;
 pub mod funds;
 pub mod history;
+pub mod keeper;
 pub mod keys;
 pub mod liens;
 pub mod markets;

@@ -36,6 +36,11 @@ pub async fn preview(trader: &Trader, action: Action, output: Output) -> Outcome
             ));
             None
         }
+        Some(Done::DebtPaid { seizure, owed }) => {
+            let heading = format!("This would be seized, and you would then owe ${owed}:");
+            sections.extend(seizures(&heading, &[*seizure], &labels));
+            None
+        }
         _ => preview.refusal.as_ref(),
     };
     output.show(preview, sections.join("\n\n"))?;

@@ -73,8 +73,8 @@ pub fn positions(positions: &[Position], labels: &Labels) -> Option<String> {
             or_dash(liquidation_price),
         ]
     };
-    let headings = ["POSITION", "SIZE", "COST", "UNREALISED", "FUNDING", "LIQUIDATED AT"];
-    (!positions.is_empty()).then(|| table(headings, positions.iter().map(row)))
+    let headings = ["POSITION", "SIZE", "COST", "UNREALISED", "FUNDING", "IN BREACH AT"];
+    table_of(headings, positions.iter().map(row))
 }
 
 fn order_cells(OpenOrder { id, order }: &OpenOrder, fired: bool, labels: &Labels) -> [String; 6] {
@@ -101,9 +101,20 @@ fn order_cells(OpenOrder { id, order }: &OpenOrder, fired: bool, labels: &Labels
     [id.to_string(), market, word(&order.side), order.size.to_string(), or_dash(price), terms]
 }
 
-pub fn whereabouts(all: &Whereabouts, labels: &Labels) -> String {
-    let free = all.free.iter().map(|it| [labels.asset_name(it.asset), it.free.to_string()]);
-    let free = (!all.free.is_empty()).then(|| table(["ASSET", "FREE"], free));
+/// With more than `liens_max` liens, it lists only those that expire first.
+pub fn whereabouts(all: &Whereabouts, labels: &Labels, liens_max: usize) -> String {
+    let totals = all.totals.iter().map(|it| {
+        let [free, locked, claimed] = [it.free, it.locked, it.claimed].map(or_dash);
+        [
+            labels.asset_name(it.asset),
+            free,
+            it.liens.to_string(),
+            locked,
+            claimed,
+            or_dash(it.credit),
+        ]
+    });
+    let totals = table_of(["ASSET", "FREE", "LIENS", "LOCKED", "CLAIM", "CREDIT"], totals);
     let headings = [
         "LIEN",
         "ASSET",
@@ -115,15 +126,31 @@ pub fn whereabouts(all: &Whereabouts, labels: &Labels) -> String {
         "EXPIRES IN",
         "IN FLIGHT",
     ];
-    let liens = all.liens.iter().map(|lien| lien_cells(lien, labels));
-    let liens = (!all.liens.is_empty()).then(|| table(headings, liens));
+    let (mut liens, count) = (Vec::from_iter(&all.liens), all.liens.len());
+    let cut = (count > liens_max).then(|| {
+        liens.sort_by_key(|it| it.time_left);
+        liens.truncate(liens_max);
+        format!(
+            "These are the {liens_max} of {count} liens that expire first. --all lists every one."
+        )
+    });
+    let liens = table_of(headings, liens.into_iter().map(|lien| lien_cells(lien, labels)));
     let payouts = all
         .payouts
         .iter()
         .map(|it| [it.id.to_string(), labels.asset_name(it.asset), it.amount.to_string()]);
-    let payouts =
-        (!all.payouts.is_empty()).then(|| table(["PAYOUT", "ASSET", "IN FLIGHT"], payouts));
-    let sections: Vec<_> = free.into_iter().chain(liens).chain(payouts).collect();
+    let payouts = table_of(["PAYOUT", "ASSET", "IN FLIGHT"], payouts);
+    let keepers = all.keepers.iter().map(|&Keeper { asset, key, until, lien_life_max, budget }| {
+        [
+            key.to_string(),
+            labels.asset_name(asset),
+            budget.to_string(),
+            lien_life_max.to_string(),
+            time(until),
+        ]
+    });
+    let keepers = table_of(["KEEPER", "ASSET", "MAY STILL LOCK", "RENEWS TO", "UNTIL"], keepers);
+    let sections = Vec::from_iter([totals, liens, cut, payouts, keepers].into_iter().flatten());
     if !sections.is_empty() {
         sections.join("\n\n")
     } else if all.ledgers.iter().all(|it| it.at.is_some()) {
@@ -131,6 +158,14 @@ pub fn whereabouts(all: &Whereabouts, labels: &Labels) -> String {
     } else {
         "The ledgers that answered have no funds or liens of this account's.".to_owned()
     }
+}
+
+/// A table, if it has any rows.
+fn table_of<const N: usize>(
+    headings: [&str; N],
+    rows: impl ExactSizeIterator<Item = [String; N]>,
+) -> Option<String> {
+    (rows.len() > 0).then(|| table(headings, rows))
 }
 
 fn lien_cells(lien: &LienWhereabouts, labels: &Labels) -> [String; 9] {
@@ -165,4 +200,12 @@ pub fn seizures(heading: &str, seizures: &[Seizure], labels: &Labels) -> Option<
     });
     let columns = ["LIEN", "ASSET", "SEIZED", "DOLLARS AFTER THE CONVERSION FEE"];
     (!seizures.is_empty()).then(|| format!("{heading}\n{}", table(columns, rows)))
+}
+
+pub fn seized_first(taken: &[Seizure], labels: &Labels) -> Option<String> {
+    seizures("This was seized first, for what you owed:", taken, labels)
+}
+
+pub fn liens(count: usize) -> String {
+    format!("{count} lien{}", if count == 1 { "" } else { "s" })
 }

@@ -8,6 +8,7 @@ mod lies;
 mod released;
 mod stream;
 mod tls;
+mod treasury;
 pub mod web;
 
 use serde_json::{Value, json};

@@ -1,0 +1,267 @@
+//! The collateral ledgers' statement. For each asset, its changes add up to what is free and locked.
+//!
+//! It is checked against the free balance that each transfer names, and against the holdings at the
+//! end. A difference gets a `not_recorded` line if a gap can account for it, or version 1 of the
+//! rules, which recorded no transfers. Any other is an error.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use serde::Serialize;
+use wire::*;
+
+use crate::progress::Progress;
+use crate::row::{Label, Row};
+use crate::statement::{Book, Sheet, time};
+use crate::{Error, History, Names, Period, Statement};
+
+/// Units of an asset, with a sign. `Usd` is the signed decimal with room for them.
+type Units = Usd;
+
+#[derive(Default, Serialize)]
+struct Line {
+    time: String,
+    block: u64,
+    kind: String,
+    asset: String,
+    free_change: Option<Units>,
+    locked_change: Option<Units>,
+    free: Units,
+    locked: Units,
+    lien: Option<LienId>,
+    counterparty: Option<Key>,
+    payout: Option<u64>,
+}
+
+/// What one event did to an asset.
+struct Movement {
+    asset: AssetId,
+    free: Units,
+    locked: Units,
+    /// The free balance that it left, if it says.
+    free_after: Option<Units>,
+    line: Line,
+}
+
+/// One collateral ledger, and where the statement ends on it.
+struct Home {
+    progress: Progress,
+    end: (u64, Stamp),
+    holdings: Option<Holdings>,
+}
+
+/// One asset's running totals.
+#[derive(Default)]
+struct Totals {
+    ledger: LedgerId,
+    now: (u64, Stamp),
+    free: Units,
+    locked: Units,
+    is_open: bool,
+    has_transfers: bool,
+}
+
+struct Collateral {
+    homes: BTreeMap<LedgerId, Home>,
+    period: Period,
+    names: Names,
+    totals: BTreeMap<AssetId, Totals>,
+    sheet: Sheet<Line>,
+}
+
+impl History {
+    /// Everything that moved an owner's units. `closings` has its holdings on each collateral ledger,
+    /// in order. Without one, that ledger's part ends at the last block stored.
+    pub fn collateral_statement(
+        &self,
+        owner: Key,
+        period: Period,
+        closings: Vec<Option<(BlockInfo, Holdings)>>,
+    ) -> Result<Statement, Error> {
+        let home = |(ledger, closing): (LedgerId, Option<(BlockInfo, Holdings)>)| {
+            let (progress, (at, holdings)) = (self.progress(ledger), closing.unzip());
+            Ok((ledger, Home { end: progress.end(ledger, at)?, progress, holdings }))
+        };
+        let homes = (1..).map(LedgerId).zip(closings).map(home).collect::<Result<_, Error>>()?;
+        let (names, (totals, sheet)) = (self.names()?, Default::default());
+        Statement::new(self, owner, Collateral { homes, period, names, totals, sheet })
+    }
+}
+
+impl Book for Collateral {
+    fn add(&mut self, row: &Row) -> Result<(), Error> {
+        let Label { ledger, block, stamp, .. } = row.label;
+        let Some(home) = self.homes.get(&ledger) else { return Ok(()) };
+        let undone = home.progress.is_undone(row);
+        if (block > home.end.0 && !undone) || self.period.has_ended_by(stamp) {
+            return Ok(());
+        }
+        let Some(Movement { asset, free, locked, free_after, line }) = movement(decode(&row.body)?)
+        else {
+            return Ok(());
+        };
+        self.totals.entry(asset).or_insert(Totals { ledger, ..Totals::default() });
+        if !self.period.starts_after(stamp) {
+            self.open(asset);
+        }
+        let totals = self.totals_of(asset);
+        totals.now = (block, stamp);
+        if undone {
+            self.write(asset, Line { kind: format!("undone_{}", line.kind), ..line }, None);
+            return Ok(());
+        }
+        // Where the event does not say, the least that it shows to have been there will do.
+        let free_before = free_after.map_or(totals.free.max(-free), |after| after - free);
+        let locked_before = totals.locked.max(-locked);
+        self.reconcile(asset, free_before, locked_before)?;
+        self.totals_of(asset).has_transfers |= free_after.is_some();
+        self.write(asset, line, Some((free, locked)));
+        Ok(())
+    }
+
+    /// The ledgers' entries are interleaved, so an entry of the period may always follow.
+    fn is_complete(&self) -> bool {
+        false
+    }
+
+    fn close(&mut self) -> Result<(), Error> {
+        let mut held = BTreeMap::<AssetId, (Units, Units)>::new();
+        for (&ledger, home) in &self.homes {
+            let holdings = home.holdings.iter().filter(|_| !self.period.has_ended_by(home.end.1));
+            let free = holdings
+                .clone()
+                .flat_map(|it| &it.balances)
+                .map(|it| (it.asset, it.free, Amount::ZERO));
+            let locked =
+                holdings.flat_map(|it| &it.liens).map(|it| (it.asset, Amount::ZERO, it.remaining));
+            for (asset, free, locked) in free.chain(locked) {
+                self.totals.entry(asset).or_insert(Totals { ledger, ..Totals::default() });
+                let sum = held.entry(asset).or_default();
+                *sum = (sum.0 + units(free), sum.1 + units(locked));
+            }
+        }
+        for asset in Vec::from_iter(self.totals.keys().copied()) {
+            self.open(asset);
+            let Home { end, ref holdings, .. } = self.homes[&self.totals[&asset].ledger];
+            let (to, is_known) = (self.period.to.filter(|to| *to <= end.1), holdings.is_some());
+            let totals = self.totals_of(asset);
+            totals.now = to.map_or(end, |to| (totals.now.0, to));
+            if is_known && to.is_none() {
+                let (free, locked) = held.get(&asset).copied().unwrap_or_default();
+                self.reconcile(asset, free, locked)?;
+            }
+            self.write(asset, of_kind("closing"), None);
+        }
+        Ok(())
+    }
+
+    fn take_text(&mut self) -> io::Result<Vec<u8>> {
+        self.sheet.take_text()
+    }
+}
+
+impl Collateral {
+    fn totals_of(&mut self, asset: AssetId) -> &mut Totals {
+        self.totals.get_mut(&asset).expect("an asset gets its totals when it is first seen")
+    }
+
+    /// Writes what came before the period as one line.
+    fn open(&mut self, asset: AssetId) {
+        let end = self.homes[&self.totals[&asset].ledger].end.1;
+        let (from, totals) = (self.period.from, self.totals_of(asset));
+        if let (false, Some(from)) = (std::mem::replace(&mut totals.is_open, true), from) {
+            totals.now.1 = from.min(end);
+            let brought_forward =
+                (std::mem::take(&mut totals.free), std::mem::take(&mut totals.locked));
+            self.write(asset, of_kind("opening"), Some(brought_forward));
+        }
+    }
+
+    /// Checks the lines so far against what the ledger says that they came to.
+    fn reconcile(&mut self, asset: AssetId, free: Units, locked: Units) -> Result<(), Error> {
+        let totals = &self.totals[&asset];
+        if (free, locked) == (totals.free, totals.locked) {
+            return Ok(());
+        }
+        let is_excused = self.homes[&totals.ledger].progress.has_gap_between(0, totals.now.0)
+            || (!totals.has_transfers && locked == totals.locked);
+        if !is_excused {
+            return Err(Error::Damaged(format!(
+                "at block {} of ledger {}, its entries leave {} of asset {asset} free and {} locked, \
+                 and the ledger had {free} and {locked}",
+                totals.now.0, totals.ledger, totals.free, totals.locked
+            )));
+        }
+        self.write(
+            asset,
+            of_kind("not_recorded"),
+            Some((free - totals.free, locked - totals.locked)),
+        );
+        Ok(())
+    }
+
+    fn write(&mut self, asset: AssetId, line: Line, change: Option<(Units, Units)>) {
+        let ((free_change, locked_change), totals) = (change.unzip(), self.totals_of(asset));
+        totals.free += free_change.unwrap_or_default();
+        totals.locked += locked_change.unwrap_or_default();
+        if let Totals { is_open: true, now: (block, stamp), free, locked, .. } = *totals {
+            let (time, asset) = (time(stamp), self.names.asset(asset));
+            self.sheet.lines.push(Line {
+                time,
+                block,
+                asset,
+                free_change,
+                locked_change,
+                free,
+                locked,
+                ..line
+            });
+        }
+    }
+}
+
+/// `None` if the event is about no free or locked units.
+fn movement(event: Event) -> Option<Movement> {
+    let (asset, amount, [free, locked], free_after, line) = match event {
+        Event::Transfer { asset, kind, amount, free, .. } => {
+            let (name, counterparty) = match kind {
+                TransferKind::Minted => ("mint", None),
+                TransferKind::Received { from } => ("transfer_in", Some(from)),
+                TransferKind::Sent { to } => ("transfer_out", Some(to)),
+                TransferKind::PoolFunded => ("pool_funded", None),
+            };
+            (
+                asset,
+                amount,
+                [kind.sign(), 0],
+                Some(units(free)),
+                Line { counterparty, ..of_kind(name) },
+            )
+        }
+        Event::Lien { lien, change, amount } => {
+            let (name, signs) = match change {
+                LienChange::Locked => ("lock", [-1, 1]),
+                LienChange::ToppedUp => ("top_up", [-1, 1]),
+                LienChange::Extended => ("extension", [0, 0]),
+                LienChange::Released => ("release", [1, -1]),
+                LienChange::Expired => ("expiry", [1, -1]),
+                LienChange::Seized => ("seizure", [0, -1]),
+            };
+            (lien.asset, amount, signs, None, Line { lien: Some(lien.id), ..of_kind(name) })
+        }
+        Event::Paid { payout, asset, amount, .. } => {
+            (asset, amount, [1, 0], None, Line { payout: Some(payout.0), ..of_kind("payout") })
+        }
+        _ => return None,
+    };
+    let [free, locked] = [free, locked].map(|sign| Usd(sign * amount.wide()));
+    Some(Movement { asset, free, locked, free_after, line })
+}
+
+fn units(amount: Amount) -> Units {
+    Usd(amount.wide())
+}
+
+fn of_kind(kind: &str) -> Line {
+    Line { kind: kind.to_owned(), ..Line::default() }
+}

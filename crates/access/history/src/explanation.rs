@@ -1,0 +1,157 @@
+//! Finds a seizure or a breach in an account's history, and says why it happened.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use wire::*;
+
+use crate::working::{Step, working};
+use crate::{Entry, Error, History, Kind, Names, Paging};
+
+/// What to explain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Incident {
+    Seizure(SeizureId),
+    Breach {
+        block: u64,
+    },
+    /// The account's latest seizure or breach.
+    Latest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    /// The venue's block.
+    pub block: u64,
+    pub stamp: Stamp,
+    /// `None` for a breach.
+    pub seizure: Option<Seizure>,
+    /// Whether the seizure reached its lien in time, once that is known.
+    pub executed: Option<bool>,
+    pub figures: Option<Box<Figures>>,
+    /// What happened and why, a sentence at a time.
+    pub summary: Vec<String>,
+    pub steps: Vec<Step>,
+}
+
+impl History {
+    /// `None` if the history has no such incident.
+    pub fn explain(&self, account: Key, incident: Incident) -> Result<Option<Explanation>, Error> {
+        let (mut seizure, mut breach, mut results) = (None, None, vec![]);
+        if !matches!(incident, Incident::Breach { .. }) {
+            seizure = self.newest(account, Kind::Seizure, |entry| match entry.event {
+                Event::Seizure { seizure, .. } => {
+                    !matches!(incident, Incident::Seizure(id) if id < seizure.id)
+                }
+                Event::SeizureSettled { seizure, executed, .. } => {
+                    if incident == Incident::Latest || incident == Incident::Seizure(seizure.id) {
+                        results.push((seizure.id, executed));
+                    }
+                    false
+                }
+                _ => false,
+            })?;
+        }
+        if !matches!(incident, Incident::Seizure(_)) {
+            breach = self.newest(account, Kind::Breach, |entry| {
+                matches!(entry.event, Event::Breach { .. })
+                    && !matches!(incident, Incident::Breach { block } if block < entry.block)
+            })?;
+        }
+        let Some(Entry { block, stamp, event, .. }) =
+            seizure.into_iter().chain(breach).max_by_key(|entry| entry.id)
+        else {
+            return Ok(None);
+        };
+        let (found, seizure, figures) = match event {
+            Event::Seizure { seizure, figures, .. } => {
+                (Incident::Seizure(seizure.id), Some(seizure), figures)
+            }
+            Event::Breach { figures, .. } => (Incident::Breach { block }, None, figures),
+            _ => unreachable!("only those were looked for"),
+        };
+        if incident != found && incident != Incident::Latest {
+            return Ok(None);
+        }
+        let result = results.iter().find(|(id, _)| Incident::Seizure(*id) == found);
+        let (executed, names) = (result.map(|(_, executed)| *executed), self.names()?);
+        let steps = figures.as_ref().map(|it| working(it, seizure.as_ref(), &names));
+        let summary = summary(seizure, executed, figures.as_deref(), &names);
+        Ok(Some(Explanation {
+            block,
+            stamp,
+            seizure,
+            executed,
+            figures,
+            summary,
+            steps: steps.unwrap_or_default(),
+        }))
+    }
+
+    /// The newest entry of a kind that is `wanted`, and that no restore has undone.
+    fn newest(
+        &self,
+        account: Key,
+        kind: Kind,
+        mut wanted: impl FnMut(&Entry) -> bool,
+    ) -> Result<Option<Entry>, Error> {
+        let mut paging = Paging::default();
+        loop {
+            let page = self.account(account, Some(kind), paging)?;
+            let found = page.items.into_iter().find(|entry| !entry.undone && wanted(entry));
+            if found.is_some() || page.next.is_none() {
+                return Ok(found);
+            }
+            paging.before = page.next;
+        }
+    }
+}
+
+fn summary(
+    seizure: Option<Seizure>,
+    executed: Option<bool>,
+    figures: Option<&Figures>,
+    names: &Names,
+) -> Vec<String> {
+    let mut sentences = match seizure {
+        None => vec!["The account was found in breach.".to_owned()],
+        Some(Seizure { id, lien, asset, amount, value, reason }) => vec![
+            format!(
+                "Seizure {id} took {amount} {} of lien {lien}, and paid ${value} of debt.",
+                names.asset(asset)
+            ),
+            why(reason).to_owned(),
+        ],
+    };
+    sentences.push(match figures {
+        Some(Figures { equity, requirement, debt, .. }) => format!(
+            "It owed ${debt}, and had ${equity} of equity against ${requirement} of maintenance margin."
+        ),
+        None => "It ran under version 1 of the rules, which recorded no figures.".to_owned(),
+    });
+    if executed == Some(false) {
+        sentences
+            .push("The lien had expired, so nothing left it and the debt came back.".to_owned());
+    }
+    sentences
+}
+
+fn why(reason: SeizureReason) -> &'static str {
+    match reason {
+        SeizureReason::Breach => {
+            "The account was in breach, and liquidation first seizes what is owed."
+        }
+        SeizureReason::Release => {
+            "The account asked for a release, which first seizes what is owed."
+        }
+        SeizureReason::Lapse => {
+            "One of the account's claims had lapsed, which seizes what is owed."
+        }
+        SeizureReason::Settlement => {
+            "Settlement seizes what each account owes, losses on open positions included."
+        }
+        SeizureReason::PoolShort => {
+            "The pool was short of a payout, and called in the account's debt without a fee."
+        }
+        SeizureReason::Chosen => "The account chose to pay from this lien.",
+    }
+}

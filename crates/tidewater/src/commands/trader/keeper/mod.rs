@@ -1,0 +1,113 @@
+//! `tidewater keeper`: an owner approves a key, which then keeps the account's liens.
+
+mod plan;
+mod run;
+
+use serde_json::json;
+use wire::{Amount, KeeperTerms, Key, Span};
+
+use super::account::require_answers;
+use super::{READ_WAIT, Signer, names};
+use crate::failure::Outcome;
+use crate::output::Output;
+
+/// Renew liens and top up margin, with a key that can do nothing else
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater keys new --key keeper.key
+  tidewater keeper approve \"$(tidewater keys show --key keeper.key)\" SALT=5000 FERRO=0
+  tidewater keeper run \"$(tidewater keys show)\" --key keeper.key")]
+pub struct Keeper {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    Approve(Approve),
+    Revoke(Revoke),
+    Run(run::Run),
+}
+
+/// As the owner: let a key renew and add to your liens. Each asset's ledger enforces the limits
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater keeper approve KEY SALT=5000 FERRO=0 --life 90days")]
+struct Approve {
+    /// The keeper's public key
+    keeper: Key,
+    /// Each asset that it is to keep, and how much it may lock in all. With 0 it only renews
+    #[arg(value_name = "ASSET=BUDGET", required = true, value_parser = budget)]
+    budgets: Vec<(String, Amount)>,
+    /// How long the approval lasts
+    #[arg(long, value_name = "DURATION", default_value = "30days")]
+    life: Span,
+    /// The longest life that it may give a lien, and the life that it renews to
+    #[arg(long, value_name = "DURATION", default_value = "7days")]
+    lien_life_max: Span,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+/// As the owner: stop your keeper at once
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater keeper revoke")]
+struct Revoke {
+    /// For this asset [default: for all]
+    asset: Option<String>,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+fn budget(text: &str) -> Result<(String, Amount), String> {
+    let (asset, amount) = text.split_once('=').ok_or("write it like SALT=5000")?;
+    Ok((asset.to_owned(), amount.parse().map_err(|why| format!("{why}"))?))
+}
+
+impl Keeper {
+    pub async fn run(self, output: Output) -> Outcome {
+        match self.step {
+            Step::Approve(approve) => approve.run(output).await,
+            Step::Revoke(revoke) => revoke.run(output).await,
+            Step::Run(run) => run.run(output).await,
+        }
+    }
+}
+
+impl Approve {
+    async fn run(self, output: Output) -> Outcome {
+        let (owner, mut assets) = (self.signer.trader()?, vec![]);
+        for (name, budget) in &self.budgets {
+            assets.push((names::held_asset(owner.client(), name).await?, *budget));
+        }
+        let Self { keeper: key, life, lien_life_max, .. } = self;
+        for (asset, budget) in assets {
+            let terms = KeeperTerms { key, life, lien_life_max, budget };
+            owner.approve_keeper(asset.id, Some(terms)).await?;
+            let text = format!(
+                "For {life}, the keeper may renew your {} liens to {lien_life_max}, and lock {budget} more.",
+                asset.name
+            );
+            output.show(&json!({ "asset": asset.id, "terms": terms }), text)?;
+        }
+        Ok(())
+    }
+}
+
+impl Revoke {
+    async fn run(self, output: Output) -> Outcome {
+        let owner = self.signer.trader()?;
+        let (assets, homes) = match &self.asset {
+            Some(name) => (vec![names::held_asset(owner.client(), name).await?.id], vec![]),
+            None => {
+                let mut all = client::whereabouts(owner.client(), owner.key(), READ_WAIT).await;
+                (all.keepers.iter().map(|it| it.asset).collect(), all.ledgers.split_off(1))
+            }
+        };
+        let revoked = assets.iter().map(|asset| owner.approve_keeper(*asset, None));
+        futures::future::join_all(revoked).await.into_iter().try_for_each(|result| result)?;
+        let text = format!("Revoked the keeper for {} of your assets.", assets.len());
+        output.show(&json!({ "revoked": assets }), text)?;
+        require_answers(&homes)
+    }
+}

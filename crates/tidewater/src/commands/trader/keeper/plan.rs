@@ -1,0 +1,118 @@
+//! What a keeper should do, given what the ledgers say. Nothing here sends or waits.
+
+use client::{LienWhereabouts, Whereabouts};
+use wire::*;
+
+/// A smaller top-up is not worth its command, and the venue returns a new lien under a cent.
+const TOP_UP_MIN: Usd = Usd::whole(1);
+
+/// When to top up and how far, in multiples of maintenance margin.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Cover {
+    /// Top up when equity falls below this multiple of maintenance margin
+    #[arg(long, value_name = "TIMES", default_value = "2", value_parser = multiple)]
+    pub below: Rate,
+    /// Top up to this multiple
+    #[arg(long, value_name = "TIMES", default_value = "3", value_parser = multiple)]
+    pub to: Rate,
+}
+
+fn multiple(text: &str) -> Result<Rate, String> {
+    let rate = text.parse().ok().filter(|it| (Rate::ONE..=Rate::whole(1_000)).contains(it));
+    rate.ok_or_else(|| "it must be a number from 1 to 1000".to_owned())
+}
+
+/// One look at the account, while the venue answers.
+pub struct Situation<'a> {
+    /// Its `keepers` are only this key's approvals.
+    pub all: &'a Whereabouts,
+    pub margin: Margin,
+    pub assets: &'a [ListedAsset],
+    /// The ledgers whose links are fresh.
+    pub fresh: Vec<LedgerId>,
+    pub protocol: Protocol,
+}
+
+pub struct TopUp {
+    pub asset: AssetId,
+    /// `None` if it needs a new one.
+    pub lien: Option<LienId>,
+    pub amount: Amount,
+    pub life: Span,
+    pub credit: Usd,
+}
+
+impl Cover {
+    /// How far `equity` is from the target, once it is below the trigger. An account with no
+    /// positions has nothing to save.
+    pub fn shortfall(self, equity: Usd, maintenance: Usd) -> Usd {
+        let times = |rate: Rate| Usd(maintenance.0 * rate.wide() / MICRO);
+        match maintenance > Usd::ZERO && equity < times(self.below) {
+            true => times(self.to) - equity,
+            false => Usd::ZERO,
+        }
+    }
+}
+
+/// A lien is renewed when it has half of the time for which a renewal backs new risk.
+pub fn notice(keeper: &Keeper, protocol: Protocol) -> Span {
+    Span(keeper.lien_life_max.0.saturating_sub(protocol.span_of(protocol.backing_window()).0) / 2)
+}
+
+impl Situation<'_> {
+    pub fn due_for_renewal(&self, keeper: &Keeper) -> Vec<LienId> {
+        let least = Span(keeper.lien_life_max.0 - notice(keeper, self.protocol).0);
+        let due = self.live(keeper.asset).filter(|it| it.time_left < Some(least));
+        due.map(|it| it.id).collect()
+    }
+
+    /// What is on its way over a fresh link counts, so that it is not sent twice. Nothing arrives
+    /// soon over a stale one.
+    pub fn shortfall(&self, cover: Cover) -> Usd {
+        let arriving = self.all.liens.iter().filter(|it| self.fresh.contains(&it.id.ledger));
+        // A lock that lands between two reads looks like a release, so both count.
+        let credits = arriving.filter_map(|it| {
+            let amount = it.in_flight.map(|it| it.locking + it.releasing)?;
+            Some(Usd(amount.wide() * self.credit_each(it.asset)? / MICRO))
+        });
+        cover.shortfall(self.margin.equity + credits.sum(), self.margin.maintenance)
+    }
+
+    /// The approvals to top up from: first the asset that costs least if it is seized.
+    pub fn cheapest_first(&self) -> Vec<Keeper> {
+        let terms = |it: &Keeper| self.assets.get(it.asset.index()).map(|it| &it.asset);
+        let mut keepers = self.all.keepers.clone();
+        keepers.sort_by_key(|it| terms(it).map(|it| (it.conversion_fee, it.haircut)));
+        keepers
+    }
+
+    /// As much toward `short` as one asset's budget and free funds allow.
+    pub fn top_up(&self, keeper: &Keeper, short: Usd) -> Option<TopUp> {
+        let &Keeper { asset, budget, lien_life_max: life, .. } = keeper;
+        let listed = self.assets.get(asset.index())?;
+        if short <= Usd::ZERO || !listed.fresh || !self.fresh.contains(&listed.asset.ledger) {
+            return None;
+        }
+        let each = self.credit_each(asset)?;
+        let free = self.all.free.iter().find(|it| it.asset == asset)?.free;
+        let needed = (short.max(TOP_UP_MIN).0 * MICRO + each - 1) / each;
+        let amount = Amount(needed.min(free.min(budget).wide()) as u64);
+        let credit = Usd(amount.wide() * each / MICRO);
+
+        let height = self.all.ledgers[listed.asset.ledger.index()].at?.height;
+        let latest = height.plus(self.protocol.heights_ceil(life));
+        let allowed = self.live(asset).filter(|it| it.expiry <= latest);
+        let lien = allowed.max_by_key(|it| it.expiry).map(|it| it.id);
+        (credit >= TOP_UP_MIN).then_some(TopUp { asset, lien, amount, life, credit })
+    }
+
+    /// The credit that a whole unit gives, in micro-dollars, if it gives any.
+    fn credit_each(&self, asset: AssetId) -> Option<i128> {
+        let ListedAsset { asset, price, .. } = self.assets.get(asset.index())?;
+        Some(price.as_ref()?.wide() * (MICRO - asset.haircut.wide()) / MICRO).filter(|it| *it > 0)
+    }
+
+    fn live(&self, asset: AssetId) -> impl Iterator<Item = &LienWhereabouts> {
+        self.all.liens.iter().filter(move |it| it.asset == asset && it.lien.is_some())
+    }
+}

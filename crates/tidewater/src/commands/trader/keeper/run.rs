@@ -1,0 +1,215 @@
+//! `tidewater keeper run`. It keeps no state that matters, so it may be stopped at any time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use client::{Trader, Whereabouts};
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+use wire::{Amount, AssetId, Keeper, Key, LienId, Span, Usd};
+
+use super::plan::{Cover, Situation, TopUp, notice};
+use crate::commands::trader::liens::arrival;
+use crate::commands::trader::{Labels, READ_WAIT, Signer, show};
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::service::until_stopped;
+
+const MARGIN_EVERY: Duration = Duration::from_millis(500);
+/// The liens may be many, so they are read only this often unless something needs doing.
+const LIENS_EVERY_MAX: Duration = Duration::from_secs(60);
+/// How long an asset is left alone once the venue has sent a top-up back, which wastes the budget.
+const RETURNED_WAIT: Duration = Duration::from_secs(600);
+const WARNING_EVERY: Duration = Duration::from_secs(60);
+const APPROVAL_NOTICE: Span = Span::hours(24);
+
+/// As the keeper: renew the owner's liens in time, and top up its margin from its free funds
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater keeper run OWNER --key keeper.key --below 2 --to 3")]
+pub struct Run {
+    /// The account that approved this key
+    owner: Key,
+    #[command(flatten)]
+    cover: Cover,
+    /// Look once and exit, with status 1 if anything needs the owner's attention
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+struct Keeping {
+    /// Signs as the keeper, for the owner.
+    trader: Trader,
+    key: Key,
+    cover: Cover,
+    output: Output,
+    returned: BTreeMap<AssetId, Instant>,
+    /// What the last look could not put right, each with its code.
+    troubles: Vec<Failure>,
+    next_look: Instant,
+}
+
+impl Run {
+    pub async fn run(self, output: Output) -> Outcome {
+        if self.cover.to < self.cover.below {
+            return Err(Failure::bad_input("invalid", "--to must be at least --below"));
+        }
+        let trader = self.signer.trader()?;
+        let (key, trader, cover) = (trader.key(), trader.as_agent_of(self.owner), self.cover);
+        let (returned, troubles, next_look) = (BTreeMap::new(), vec![], Instant::now());
+        let mut keeping = Keeping { trader, key, cover, output, returned, troubles, next_look };
+        if !self.once {
+            return until_stopped(keeping.keep()).await;
+        }
+        keeping.look().await?;
+        let join = |first: Failure, next: Failure| Failure {
+            message: format!("{}. Also, {}", first.message, next.message),
+            ..first
+        };
+        keeping.troubles.into_iter().reduce(join).map_or(Ok(()), Err)
+    }
+}
+
+impl Keeping {
+    async fn keep(&mut self) -> Outcome {
+        let mut warned = BTreeMap::<&str, Instant>::new();
+        loop {
+            if Instant::now() >= self.next_look || self.is_margin_thin().await {
+                self.look().await?;
+                warned.retain(|_, at| at.elapsed() < WARNING_EVERY);
+                self.troubles.retain(|it| !warned.contains_key(it.code));
+                for Failure { code, message, .. } in self.troubles.drain(..) {
+                    tracing::warn!(code, "{message}");
+                    warned.insert(code, Instant::now());
+                }
+            }
+            sleep(MARGIN_EVERY).await;
+        }
+    }
+
+    async fn is_margin_thin(&self) -> bool {
+        let margin = timeout(READ_WAIT, self.trader.client().venue().margin(self.trader.key()));
+        let Ok(Ok(client::At { value, .. })) = margin.await else { return false };
+        self.cover.shortfall(value.equity, value.maintenance) > Usd::ZERO
+    }
+
+    /// Does all that needs doing now. It fails only if it cannot say what it did.
+    async fn look(&mut self) -> Outcome {
+        let client = self.trader.client().clone();
+        let (venue, protocol) = (client.venue(), client.deployment().protocol);
+        let (mut all, labels, at_venue) = tokio::join!(
+            client::whereabouts(&client, self.trader.key(), READ_WAIT),
+            Labels::read(&client),
+            timeout(READ_WAIT, async { tokio::try_join!(venue.listings(), venue.overview()) }),
+        );
+        all.keepers.retain(|it| it.key == self.key);
+        self.check_approvals(&all, &labels);
+        let every = all.keepers.iter().map(|it| Duration::from(notice(it, protocol)) / 4);
+        let every = every.min().unwrap_or(READ_WAIT).min(LIENS_EVERY_MAX);
+        self.next_look = Instant::now() + every;
+
+        let (Some(margin), Ok(Ok((listings, overview)))) = (all.margin, at_venue) else {
+            self.troubles.insert(0, venue_silent(&all));
+            return Ok(());
+        };
+        let fresh = overview.value.links.iter().filter(|it| it.bound.is_some_and(|it| it.fresh));
+        let (assets, fresh) = (&listings.value.assets, fresh.map(|it| it.peer).collect());
+        let situation = Situation { all: &all, margin, assets, fresh, protocol };
+        let topped_up = self.top_up(&situation, &labels).await?;
+        for keeper in &all.keepers {
+            let mut due = situation.due_for_renewal(keeper);
+            due.retain(|lien| !topped_up.contains(lien));
+            self.renew(keeper, &due, &labels).await?;
+        }
+        Ok(())
+    }
+
+    fn check_approvals(&mut self, all: &Whereabouts, labels: &Labels) {
+        for home in all.ledgers[1..].iter().filter(|it| it.at.is_none()) {
+            let why = format!("{} does not answer, so its liens are left alone", home.name);
+            self.troubles.push(Failure::new("unreachable", why));
+        }
+        if all.keepers.is_empty() {
+            let why = "no ledger that answers has the owner's approval of this key; see `tidewater keeper approve`";
+            self.troubles.push(Failure::new("not_allowed", why));
+        }
+        let now = all.ledgers.iter().find_map(|it| it.at).unwrap_or_default().stamp;
+        for it in all
+            .keepers
+            .iter()
+            .filter(|it| it.until.since(now) < APPROVAL_NOTICE.min(it.lien_life_max))
+        {
+            let (asset, time) = (labels.asset_name(it.asset), show::time(it.until));
+            let why = format!("the approval for {asset} ends at {time}");
+            self.troubles.push(Failure::new("approval_ending", why));
+        }
+    }
+
+    /// Returns the liens that it added to, which that also renews.
+    async fn top_up(&mut self, situation: &Situation<'_>, labels: &Labels) -> Outcome<Vec<LienId>> {
+        let (mut short, mut sent) = (situation.shortfall(self.cover), vec![]);
+        self.returned.retain(|_, at| at.elapsed() < RETURNED_WAIT);
+        for keeper in
+            situation.cheapest_first().iter().filter(|it| !self.returned.contains_key(&it.asset))
+        {
+            let Some(TopUp { asset, lien, amount, life, credit }) = situation.top_up(keeper, short)
+            else {
+                continue;
+            };
+            let result = match lien {
+                Some(lien) => self.trader.top_up(lien, amount, Some(life)).await,
+                None => self.trader.lock(asset, amount, life).await,
+            };
+            let Ok(lien) = result.map_err(|error| self.troubles.push(error.into())) else {
+                continue;
+            };
+            let text = format!("Added {amount} {} to lien {}.", labels.asset_name(asset), lien.id);
+            self.output.show(&json!({ "added": amount, "lien": lien }), text)?;
+            short -= credit;
+            sent.push(lien);
+        }
+        for &lien in &sent {
+            let arrival = arrival(&self.trader, lien).await;
+            if arrival.returned > Amount::ZERO || arrival.is_emptied {
+                self.returned.insert(lien.asset, Instant::now());
+                let why = format!("the venue sent back or seized what was added to {}", lien.id);
+                self.troubles.push(Failure::new("lock_returned", why));
+            }
+        }
+        if short > Usd::ZERO {
+            let why = format!(
+                "equity is ${short} short of its target, and no more is free, within the budget and on a fresh link"
+            );
+            self.troubles.push(Failure::new("margin_short", why));
+        }
+        Ok(sent.iter().map(|lien| lien.id).collect())
+    }
+
+    async fn renew(&mut self, keeper: &Keeper, due: &[LienId], labels: &Labels) -> Outcome {
+        let (life, mut renewed, mut failure) = (keeper.lien_life_max, vec![], None);
+        for (lien, result) in self.trader.extend_each(due, life).await {
+            match result {
+                Ok(_) => renewed.push(lien),
+                Err(error) => _ = failure.get_or_insert(error),
+            }
+        }
+        self.troubles.extend(failure.map(Failure::from));
+        if renewed.is_empty() {
+            return Ok(());
+        }
+        let (count, asset) = (show::liens(renewed.len()), labels.asset_name(keeper.asset));
+        let data = json!({ "renewed": renewed, "life": life });
+        self.output.show(&data, format!("Renewed {count} on {asset} to {life}."))
+    }
+}
+
+/// Expiry is the only way out of a venue that never returns, and renewing would put it off.
+fn venue_silent(all: &Whereabouts) -> Failure {
+    let last = all.liens.iter().filter_map(|it| it.time_left).max().unwrap_or_default();
+    let why = format!(
+        "the venue does not answer, so nothing is renewed or topped up, and the last lien returns by itself in {}",
+        show::roughly(last)
+    );
+    Failure::new("venue_silent", why)
+}

@@ -1,0 +1,179 @@
+//! A treasurer's commands: debts, explanations, statements, many liens at once, and the keeper.
+
+use client::Trader;
+
+use super::*;
+use crate::shell::Shell;
+
+/// A shell whose key has `salt`, and a client with the same key.
+async fn owner(rig: &Rig, salt: u64) -> (Shell, Trader) {
+    let shell = Shell::for_site(rig.site()).patient();
+    shell.text("keys new").await;
+    shell.text(&format!("faucet SALT {salt}")).await;
+    let key = cluster::keys::read(&shell.path().join("trader.key")).unwrap();
+    (shell, rig.client.trader(key))
+}
+
+async fn lock(owner: &Trader, salt: u64, hours: u64) -> LienId {
+    let (before, amount) = (claimed(owner).await, Amount::whole(salt));
+    let lien = owner.lock(SALT, amount, Span::hours(hours)).await.unwrap();
+    becomes(before + amount, || claimed(owner)).await;
+    lien.id
+}
+
+/// Each line's cells `from..to`.
+fn cells(csv: &str, from: usize, to: usize) -> Vec<String> {
+    csv.lines().skip(1).map(|line| Vec::from_iter(line.split(','))[from..to].join(",")).collect()
+}
+
+#[tokio::test]
+async fn a_chosen_payment_and_a_breach_are_explained_and_stated() {
+    let (rig, web) = open().await;
+    let ((shell, alice), (maker, _)) =
+        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    let (first, chosen) = (lock(&alice, 100, 2).await, lock(&alice, 50, 48).await);
+    shell.fails("explain", 1, "nothing_to_explain").await;
+    shell.fails(&format!("pay-debt {chosen}"), 1, "nothing_owed").await;
+    trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
+    rig.move_price(Price::whole(97)).await;
+    assert!(
+        shell.text("account").await.contains("It owes $30.45, which settlement seizes from 20")
+    );
+    let preview = shell.text(&format!("pay-debt {chosen} 10 --preview")).await;
+    assert!(preview.contains("you would then owe $20.45"), "{preview}");
+    assert_eq!(
+        shell.text(&format!("pay-debt {chosen}")).await,
+        format!("Paid $30.45 with 30.45 SALT of lien {chosen}. You now owe $0.")
+    );
+
+    let steps = |told: &Value| -> Vec<String> {
+        let line = |it: &Value| {
+            ["what", "working", "result"].map(|key| it[key].as_str().unwrap()).join(" | ")
+        };
+        told["steps"].as_array().unwrap().iter().map(line).collect()
+    };
+    let expected = [
+        "Value of BTC | 10 at a mark of 97 | 970",
+        "Unrealised result | value 970 - cost 1000 | -30",
+        "Balance | cash -0.45 + unrealised -30 + funding 0 | -30.45",
+        "Credit for SALT | 150 × 1 × (1 - haircut 0.02) | 147",
+        "Equity | credit 147 + balance -30.45 | 116.55",
+        "Margin for BTC | 10 × 97 × 0.05 | 48.5",
+        "Maintenance margin | the sum of the margins | 48.5",
+        "Debt | the balance, if it is negative | 30.45",
+        "SALT to pay it all | 30.45 ÷ (1 × (1 - conversion fee 0)) | 30.45",
+        "SALT seized | all of that | 30.45",
+        "Debt paid | 30.45 × 1 × (1 - 0) | 30.45",
+        "Conversion fee | 30.45 × 1 - 30.45 | 0",
+    ];
+    assert_eq!(steps(&shell.json("explain").await), expected);
+
+    // Equity falls to 43.159 against 44.8. The seizure of 74 adds only its haircut, 1.48.
+    rig.move_price(Price(89_600_000)).await;
+    becomes(Amount(45_550_000), || claimed(&alice)).await;
+    let second = shell.json("explain 2").await;
+    assert_eq!(
+        second["summary"][0],
+        format!("Seizure 2 took 74 SALT of lien {first}, and paid $74 of debt.")
+    );
+    let breach = shell.text(&format!("explain --breach {}", second["block"])).await;
+    assert!(breach.contains("had $43.159 of equity against $44.8 of maintenance"), "{breach}");
+    assert_eq!(steps(&shell.json("explain 1").await), expected);
+    shell.fails("explain 3", 1, "nothing_to_explain").await;
+
+    let from = second["stamp"].as_u64().unwrap();
+    let kinds = async |options: String| {
+        let csv = shell.text(&format!("statement {options}")).await;
+        Vec::from_iter(
+            cells(&csv, 2, 3)
+                .into_iter()
+                .zip(cells(&csv, 10, 11))
+                .map(|(kind, total)| format!("{kind} {total}")),
+        )
+    };
+    assert_eq!(kinds(format!("--to {from}")).await, ["fill -0.45", "seizure 30", "cash 30"]);
+    assert_eq!(kinds(format!("--from {from}")).await[..2], ["opening 30", "seizure 104"]);
+    assert_eq!(kinds("--from 2020-01-01 --to 2020-02-01".into()).await, ["opening 0", "cash 0"]);
+    shell.fails("statement --from 2020-02-01 --to 2020-01-01", 1, "invalid").await;
+
+    assert_eq!(web.peek("/v1/markets/btc/trades").await["value"][0]["price"], "100");
+    assert_eq!(web.peek("/v1/markets/DOGE/book").await["error"]["code"], "unknown_market");
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn many_liens_are_added_up_extended_released_and_stated() {
+    let (rig, _web) = open().await;
+    let ((shell, alice), (maker, _)) =
+        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    for hours in (2..26).chain([72]) {
+        lock(&alice, 10, hours).await;
+    }
+    let listed = shell.text("collateral").await;
+    assert_eq!(
+        Vec::from_iter(listed.lines().nth(1).unwrap().split_whitespace()),
+        ["SALT", "750", "25", "250", "250", "245"]
+    );
+    assert!(
+        listed.ends_with("the 20 of 25 liens that expire first. --all lists every one."),
+        "{listed}"
+    );
+    assert_eq!(shell.text("collateral --all").await.lines().count(), 29);
+    assert_eq!(
+        shell.text("extend --all --life 2days").await,
+        "Extended 24 liens to 2days. Left 1 lien with at least that long to live."
+    );
+
+    // The position needs 100 of credit, which is 102.040817 SALT, and its fee of 0.45 is seized.
+    trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
+    shell.fails("release --all --seize-max 0.44", 1, "seizure_too_large").await;
+    assert_eq!(claimed(&alice).await, Amount::whole(250));
+    shell.text("release --all --asset salt").await;
+    shell.text(&format!("transfer SALT 7 --to {}", maker.key())).await;
+    becomes(Amount(102_040_817), || claimed(&alice)).await;
+    becomes(Amount(890_509_183), || free(&alice)).await;
+
+    let lines = cells(&shell.text("statement --collateral").await, 2, 8);
+    assert_eq!(lines[..2], ["mint,SALT,1000,0,1000,0", "lock,SALT,-10,10,990,10"]);
+    assert_eq!(lines.last().unwrap(), "closing,SALT,,,890.509183,102.040817");
+    for part in ["seizure,SALT,0,-0.45,", "transfer_out,SALT,-7,0,"] {
+        assert_eq!(lines.iter().filter(|line| line.starts_with(part)).count(), 1, "{lines:#?}");
+    }
+    let receipts = shell.text("proof list").await;
+    assert_eq!(
+        ["lock of", "extension of", "seizure 1,"].map(|it| receipts.matches(it).count()),
+        [25, 24, 1]
+    );
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
+    let rig = Rig::start().await;
+    let ((shell, alice), (maker, _)) =
+        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    let (soon, _) = (lock(&alice, 100, 2).await, lock(&alice, 50, 72).await);
+    trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
+    let key = shell.json("keys new --key keeper.key").await["key"].as_str().unwrap().to_owned();
+    let run = format!("keeper run {} --key keeper.key", alice.key());
+    shell.fails(&format!("{run} --once"), 1, "not_allowed").await;
+    shell.text(&format!("keeper approve {key} SALT=100 --lien-life-max 1day")).await;
+    assert_eq!(shell.text(&format!("{run} --once")).await, "Renewed 1 lien on SALT to 1day.");
+    shell.fails(&format!("release {soon} --key keeper.key"), 1, "unknown_lien").await;
+
+    // At 94 equity is 86.55, below twice the 47 of margin. Three times takes 54.45 more credit.
+    let mut keeper = shell.command(&run).stdout(std::process::Stdio::null()).spawn().unwrap();
+    let locked = async || alice.holdings(SALTMARSH).await.unwrap().liens[0].locked;
+    rig.move_price(Price::whole(94)).await;
+    becomes(Amount(155_561_225), locked).await;
+    rig.move_price(Price::whole(88)).await;
+    becomes(Amount::whole(200), locked).await;
+    keeper.kill().await.unwrap();
+    rig.move_price(Price::whole(84)).await;
+    shell.fails(&format!("{run} --once"), 1, "margin_short").await;
+
+    assert_eq!(shell.text("keeper revoke").await, "Revoked the keeper for 1 of your assets.");
+    shell.fails(&format!("{run} --once"), 1, "not_allowed").await;
+    assert_eq!(free(&alice).await, Amount::whole(750));
+    rig.finish().await;
+}
