@@ -3,6 +3,8 @@
 //! A record waits until every block whose checkpoint it holds has been executed. The model is
 //! therefore always at a state that the ledgers could all have been in at once.
 
+mod alone;
+mod membership;
 mod resume;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
+use self::membership::Membership;
 pub(crate) use self::resume::Model;
 use crate::bounds::Knowledge;
 use crate::chain::{Chain, Known};
@@ -38,6 +41,7 @@ struct Followed {
     #[borsh(skip)]
     commands: Commands,
     signers: Signers,
+    membership: Membership,
     /// What the venue knows of this ledger.
     knowledge: Knowledge,
     /// The newest checkpoint of the venue's whose urgent lane this ledger has applied in full.
@@ -56,24 +60,31 @@ struct Followed {
 /// An exported state does not say what its ledger has echoed, so until the next, any echo may be.
 const ANY_ECHO: Echo = Echo { term: u64::MAX, stamp: Stamp(0) };
 
-impl Auditor {
-    /// An auditor of a sound deployment, as it was founded.
-    pub fn new(deployment: &Deployment) -> Self {
-        let followed = |id| Followed {
+impl Followed {
+    fn new(deployment: &Deployment, id: LedgerId) -> Self {
+        let is_founder = id.index() < deployment.founders();
+        Self {
             chain: Chain::new(id, deployment.protocol.pace),
             commands: Commands::default(),
             signers: Signers::new(deployment, id),
+            membership: if is_founder { Membership::Linked } else { Membership::Unlinked },
             knowledge: Knowledge::default(),
             echo: None,
             queue: VecDeque::new(),
             executed: 0,
             importing: None,
             early: BTreeMap::new(),
-        };
+        }
+    }
+}
+
+impl Auditor {
+    /// An auditor of a sound deployment, as it was founded.
+    pub fn new(deployment: &Deployment) -> Self {
         Self {
             deployment: deployment.clone(),
             protocol: deployment.protocol,
-            ledgers: deployment.ledger_ids().map(followed).collect(),
+            ledgers: deployment.ledger_ids().map(|id| Followed::new(deployment, id)).collect(),
             money: Some(Money::new(deployment)),
             findings: Findings::new(deployment.ledgers.iter().map(|it| it.name.clone()).collect()),
             causes: vec![],
@@ -88,10 +99,11 @@ impl Auditor {
 
     /// Where it needs each ledger's records to go on from.
     pub fn starts(&self) -> Vec<Start> {
-        self.ledgers
-            .iter()
-            .map(|it| it.chain.newest().map_or(Start::Founding, Start::After))
-            .collect()
+        let start = |it: &Followed| match it.is_watched() {
+            true => it.chain.newest().map_or(Start::Founding, Start::After),
+            false => Start::Never,
+        };
+        self.ledgers.iter().map(start).collect()
     }
 
     /// Checks all that this observation makes checkable, and returns the causes of the seizures
@@ -104,6 +116,7 @@ impl Auditor {
                 .findings
                 .at(id, block)
                 .violate(Check::MalformedRecord, "there is no such ledger"),
+            (Some(ledger), _) if !ledger.is_watched() => {}
             (Some(_), Observation::State { at, page, .. }) => self.import(id, at, &page),
             (Some(ledger), _) if ledger.importing.is_some() => self.findings.count().unchecked += 1,
             (Some(ledger), Observation::Record { at, encoded, .. }) => {
@@ -137,7 +150,8 @@ impl Auditor {
             .filter_map(|id| self.awaited_by(id))
             .filter(|(source, _)| self.ledgers[source.index()].queue.is_empty())
             .collect();
-        let out = &mut self.findings;
+        let (only, out) = (self.only(), &mut self.findings);
+        out.report.only = only.map(|own| out.name(own));
         out.report.awaited =
             awaited.iter().map(|(ledger, block)| out.place(*ledger, *block)).collect();
         for ledger in &mut self.ledgers {
@@ -162,7 +176,9 @@ impl Auditor {
                 }
             }
         }
-        if let Some(money) = self.money.as_ref().filter(|_| out.report.partial.is_empty()) {
+        if let Some(money) =
+            self.money.as_ref().filter(|_| out.report.partial.is_empty() && only.is_none())
+        {
             money.check_across_links(out);
         }
         self.findings.report
@@ -219,6 +235,9 @@ impl Auditor {
 
     fn execute(&mut self, id: LedgerId, record: &Record, seen: Moment) {
         self.findings.at(id, record.number).count().blocks += 1;
+        if self.only().is_some() {
+            self.follow_unwatched(record);
+        }
         for Proof { certificate, .. } in &record.block.proofs {
             let (checkpoint, out) = (&certificate.checkpoint, &mut self.findings);
             let addressed = checkpoint.destination == id
@@ -247,12 +266,14 @@ impl Auditor {
             arrived = money.lanes.deliver(id, record, is_out_of_sight, out);
         }
         if id == LedgerId::VENUE {
+            self.take_membership(record);
             self.take_bounds(record)
         } else {
             self.take_echo(id, record)
         }
         if let Some(money) = &mut self.money {
-            let bounds = self.ledgers.iter().map(|ledger| ledger.knowledge.declared()).collect();
+            let linked = self.ledgers.iter().take_while(|it| it.membership != Membership::Unlinked);
+            let bounds = linked.map(|ledger| ledger.knowledge.declared()).collect();
             let block = money::Executed { ledger: id, record, accepted, arrived, bounds };
             self.causes.extend(money.execute(&block, &mut self.findings));
         }
@@ -288,7 +309,8 @@ impl Auditor {
                 ledger.knowledge.declare(*bound);
             }
         }
-        for Followed { chain, knowledge, .. } in &mut self.ledgers[1..] {
+        for Followed { chain, knowledge, membership, .. } in &mut self.ledgers[1..] {
+            membership.check(chain.ledger(), knowledge.declared(), &mut self.findings);
             knowledge.enter(record.term, self.protocol.pace);
             for checkpoint in offered.iter().filter(|it| it.source == chain.ledger()) {
                 knowledge.learn(checkpoint, now, &self.protocol);

@@ -5,7 +5,7 @@ use serde_json::json;
 use wire::Key;
 
 use super::debts::settlement_note;
-use super::{Labels, READ_WAIT, Signer, show};
+use super::{Labels, READ_WAIT, Signer, show, stuck};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::until_stopped;
@@ -65,10 +65,10 @@ impl Collateral {
     pub async fn run(self, output: Output) -> Outcome {
         let key = self.signer.key.account_or_own(self.account)?;
         let client = self.signer.target.connect()?;
-        let (labels, all) =
-            tokio::join!(Labels::read(&client), client::whereabouts(&client, key, READ_WAIT));
-        let liens_max = if self.all { usize::MAX } else { LIENS_SHOWN };
-        output.show(&all, show::whereabouts(&all, &labels, liens_max))?;
+        let all = client::whereabouts(&client, key, READ_WAIT);
+        let (labels, all, lanes) = tokio::join!(Labels::read(&client), all, stuck::survey(&client));
+        let text = show::whereabouts(&all, &labels, if self.all { usize::MAX } else { LIENS_SHOWN });
+        output.show(&all, text + &stuck::advice(&client, &all, &lanes))?;
         require_answers(&all.ledgers)
     }
 }
