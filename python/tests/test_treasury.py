@@ -71,10 +71,10 @@ def test_all_liens_are_extended_and_released_and_the_statement_adds_up(cluster: 
     assert list(client.release_all(seize_max=0).done.values()) == [10, 10, 10]
     eventually(lambda: not client.collateral().liens)
     releases = [("release", "80", "20"), ("release", "90", "10"), ("release", "100", "0")]
-    assert lines(start=middle) == [("opening", "70", "30"), *releases, ("closing", "100", "0")]
-    assert lines(start=date(2020, 1, 1), end=middle)[-1] == ("closing", "70", "30")
-    with pytest.raises(Refused, match="earlier"):
-        lines(start=datetime.now(UTC), end=0)
+    assert lines(since=middle) == [("opening", "70", "30"), *releases, ("closing", "100", "0")]
+    assert lines(since=date(2020, 1, 1), until=middle)[-1] == ("closing", "70", "30")
+    with pytest.raises(Refused, match="is after"):
+        lines(since=datetime.now(UTC), until=0)
 
 
 def test_a_keeper_signs_for_its_owner_until_it_is_revoked(cluster: Cluster) -> None:

@@ -271,16 +271,16 @@ class AsyncClient:
         account: str | None = None,
         *,
         collateral: bool = False,
-        start: Time | None = None,
-        end: Time | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
         on_gap: OnGap = refuse_gap,
     ) -> str:
         """CSV that adds up to the balance, or with `collateral` to what is free and locked.
 
-        It runs from `start` to just before `end`. `on_gap` is as for `history`.
+        It runs from `since` to just before `until`. `on_gap` is as for `history`.
         """
         out, path = io.BytesIO(), self._path(account)
-        await write_statement(self._transport, path, collateral, (start, end), out, on_gap)
+        await write_statement(self._transport, path, collateral, (since, until), out, on_gap)
         return out.getvalue().decode()
 
     async def save_statement(
@@ -289,15 +289,15 @@ class AsyncClient:
         account: str | None = None,
         *,
         collateral: bool = False,
-        start: Time | None = None,
-        end: Time | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
         on_gap: OnGap = refuse_gap,
     ) -> None:
         """Writes a statement of any size to a file, which appears only once it is whole."""
-        route = self._path(account)
+        route, period = self._path(account), (since, until)
         with TemporaryDirectory(dir=Path(path).parent) as folder:
             with (part := Path(folder, "part")).open("wb") as out:
-                await write_statement(self._transport, route, collateral, (start, end), out, on_gap)
+                await write_statement(self._transport, route, collateral, period, out, on_gap)
             part.replace(path)
 
     async def history(

@@ -83,7 +83,7 @@ async def release_each(
     if seize_max is not None:
         seized = sum(it.value for done in outcomes.done.values() for it in done.seizures)
         is_known = all(isinstance(it, Refused) for it in outcomes.failed.values())
-        left = millionths(max(seize_max - seized, 0)) if is_known else 0
+        left = max(millionths(seize_max - seized), 0) if is_known else 0
         share = Decimal(left // max(len(liens) - 1, 1)).scaleb(-6)
     await outcomes.add(liens[1:], lambda lien: release(lien, share))
     return outcomes

@@ -4,17 +4,14 @@ use axum::Json;
 use axum::extract::State;
 use history::{Explanation, Incident};
 use serde::Deserialize;
-use tokio::time::timeout;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use wire::stream::Consistency::Linearizable;
-use wire::{Key, LedgerId, Query, Refusal, SeizureId};
+use wire::{Key, Refusal, SeizureId};
 
 use crate::archive::Archive;
 use crate::extract::{Params, Path};
 use crate::problem::{Answer, Fault};
-use crate::statement::{LEDGER_WAIT, catch_up};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -44,10 +41,7 @@ async fn explanation(
         (_, Some(block)) => Incident::Breach { block },
         _ => Incident::Latest,
     };
-    // What has just happened must be found, but a silent venue need not be waited for.
-    let now = archive.gateway.venue().query(Query::Margin { account }, Linearizable);
-    let at = timeout(LEDGER_WAIT, now).await.ok().and_then(Result::ok).map(|read| read.at);
-    catch_up(&archive, &[(LedgerId::VENUE, at)]).await?;
+    archive.catch_up().await?;
     let found = archive.read(move |history| history.explain(account, incident)).await?;
     Ok(Json(found.ok_or(Fault::NothingToExplain)?))
 }

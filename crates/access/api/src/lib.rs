@@ -13,8 +13,10 @@ mod guards;
 mod json;
 mod lists;
 mod market_path;
+mod markets;
 mod openapi;
 mod operations;
+mod orders;
 mod pages;
 mod problem;
 mod queries;
@@ -45,7 +47,11 @@ use crate::problem::{Fault, Problem};
 
 /// Every route. Without a `history`, those that need one say so.
 pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Router {
-    let of_history = lists::routes().merge(statement::routes()).merge(explanation::routes());
+    let of_history = lists::routes()
+        .merge(statement::routes())
+        .merge(orders::routes())
+        .merge(markets::routes())
+        .merge(explanation::routes());
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())
         .merge(pages::routes())

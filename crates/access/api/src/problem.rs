@@ -41,6 +41,7 @@ pub enum Fault {
     HistoryOff,
     HistoryDamaged,
     OtherSite,
+    NoSuchOrder,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -125,6 +126,10 @@ impl Fault {
             Fault::NothingToExplain => (
                 StatusCode::NOT_FOUND,
                 "this gateway's history has no such seizure or breach of this account's",
+            ),
+            Fault::NoSuchOrder => (
+                StatusCode::NOT_FOUND,
+                "the account has no such order: it was refused or never sent, or it ended with no fill too long ago",
             ),
             Fault::HistoryOff => (
                 StatusCode::NOT_FOUND,

@@ -1,7 +1,6 @@
 //! A trader's statements, written only as fast as they are read. A slow reader holds one piece.
 
 use std::io;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -10,15 +9,15 @@ use axum::response::IntoResponse;
 use client::At;
 use futures::future::{join_all, try_join};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use gateway::limits::{PATIENCE, UNSENT_BYTES_PAUSE};
+use gateway::limits::UNSENT_BYTES_PAUSE;
 use history::{Closing, Period, Statement};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::stream::Consistency::Linearizable;
 use wire::*;
 
-use crate::archive::Archive;
+use crate::archive::{Archive, VENUE_WAIT};
 use crate::extract::{Params, Path};
 use crate::problem::{Problem, unexpected_view};
 
@@ -26,10 +25,6 @@ use crate::problem::{Problem, unexpected_view};
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
 /// Whether one of them was silent, so that the statement ends at the last block stored.
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
-
-/// Longer than an election, and shorter than the 5 s that clients wait for a first byte.
-pub const LEDGER_WAIT: Duration = Duration::from_secs(3);
-const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 pub fn routes() -> OpenApiRouter<Archive> {
     OpenApiRouter::new().routes(routes!(statement)).routes(routes!(collateral_statement))
@@ -50,9 +45,8 @@ async fn statement(
     Params(period): Params<Period>,
 ) -> Result<impl IntoResponse, Problem> {
     let period = period.check()?;
-    let closing = timeout(LEDGER_WAIT, closing(&archive, account)).await.ok().transpose()?;
-    let headers =
-        catch_up(&archive, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))]).await?;
+    let closing = timeout(VENUE_WAIT, closing(&archive, account)).await.ok().transpose()?;
+    let headers = headers(&archive, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))]).await?;
     let statement = archive.read(move |it| it.statement(account, period, closing)).await?;
     Ok((headers, body(archive, statement).await?))
 }
@@ -75,23 +69,23 @@ async fn collateral_statement(
     let homes = Vec::from_iter(archive.gateway.deployment().ledger_ids().skip(1));
     let closings = join_all(homes.iter().map(|home| holdings(&archive, *home, owner))).await;
     let ends = closings.iter().map(|it| it.as_ref().map(|(at, _)| *at));
-    let headers = catch_up(&archive, &Vec::from_iter(homes.into_iter().zip(ends))).await?;
+    let headers = headers(&archive, &Vec::from_iter(homes.into_iter().zip(ends))).await?;
     let statement =
         archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
     Ok((headers, body(archive, statement).await?))
 }
 
 /// Waits until the history has the block at which each ledger answered, and returns the headers.
-pub async fn catch_up(
+async fn headers(
     archive: &Archive,
     ends: &[(LedgerId, Option<BlockInfo>)],
 ) -> Result<[(&'static str, String); 3], Problem> {
-    let (history, deadline) = (archive.history()?, Instant::now() + PATIENCE);
-    while ends.iter().any(|(id, end)| end.is_some_and(|at| !history.coverage(*id).reaches(at)))
-        && Instant::now() < deadline
-    {
-        sleep(CATCH_UP_POLL).await;
+    for &(ledger, end) in ends {
+        if let Some(at) = end {
+            archive.reach_on(ledger, at).await?;
+        }
     }
+    let history = archive.history()?;
     let gaps: usize = ends.iter().map(|(id, _)| history.coverage(*id).gaps.len()).sum();
     Ok([
         (CONTENT_TYPE.as_str(), "text/csv".to_owned()),
@@ -124,7 +118,7 @@ async fn closing(archive: &Archive, account: Key) -> Result<Closing, Refusal> {
 
 async fn holdings(archive: &Archive, home: LedgerId, owner: Key) -> Option<(BlockInfo, Holdings)> {
     let asked = archive.gateway.upstream(home).ok()?.query(Query::Holdings { owner }, Linearizable);
-    let At { at, value } = timeout(LEDGER_WAIT, asked).await.ok()?.ok()?;
+    let At { at, value } = timeout(VENUE_WAIT, asked).await.ok()?.ok()?;
     if let View::Holdings(holdings) = value { Some((at, holdings)) } else { None }
 }
 

@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 use wire::*;
 
 use crate::working::{Step, working};
-use crate::{Entry, Error, History, Kind, Names, Paging};
+use crate::{Entry, Error, Filter, History, Kind, Names, Paging};
 
 /// What to explain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,7 +96,7 @@ impl History {
     ) -> Result<Option<Entry>, Error> {
         let mut paging = Paging::default();
         loop {
-            let page = self.account(account, Some(kind), paging)?;
+            let page = self.account(account, Filter::of_kind(kind), paging)?;
             let found = page.items.into_iter().find(|entry| !entry.undone && wanted(entry));
             if found.is_some() || page.next.is_none() {
                 return Ok(found);

@@ -47,6 +47,8 @@ pub enum Operation {
     AddLedger { ledger: LedgerId, info: Box<LedgerInfo> },
     /// At the venue: make every claim on a collateral ledger lapse, now and for good.
     RetireLedger { ledger: LedgerId },
+    /// At the venue: replace the fee tiers of all markets, lowest volume first.
+    SetFeeTiers { tiers: Vec<FeeTier> },
 }
 
 /// One ledger's half of a repair under version 1.

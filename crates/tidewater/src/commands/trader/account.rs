@@ -67,7 +67,8 @@ impl Collateral {
         let client = self.signer.target.connect()?;
         let all = client::whereabouts(&client, key, READ_WAIT);
         let (labels, all, lanes) = tokio::join!(Labels::read(&client), all, stuck::survey(&client));
-        let text = show::whereabouts(&all, &labels, if self.all { usize::MAX } else { LIENS_SHOWN });
+        let text =
+            show::whereabouts(&all, &labels, if self.all { usize::MAX } else { LIENS_SHOWN });
         output.show(&all, text + &stuck::advice(&client, &all, &lanes))?;
         require_answers(&all.ledgers)
     }

@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
-use history::{Entry, Page, Period, ProofFile, Proven};
+use history::{Entry, PAGE_MAX, Page, Period, ProofFile, Proven};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use wire::{Amount, Asset, Event, KEYS, Key, KeySet, LienId, Message, Refusal, Stamp};
@@ -202,8 +202,8 @@ impl Verify {
 
 /// Every lien that the account's history mentions.
 fn liens_of(remote: &Remote, account: Key) -> Outcome<Vec<LienId>> {
-    let (entries, _) =
-        list::<Entry>(remote, &format!("/v1/accounts/{account}/history?kind=lien&"))?;
+    let route = format!("/v1/accounts/{account}/history");
+    let (entries, _) = read_pages::<Entry>(remote, &route, &["kind=lien".to_owned()], usize::MAX)?;
     let liens = entries.iter().filter_map(|entry| match entry.event {
         Event::Lien { lien, .. } => Some(lien.id),
         Event::Claim { claim, .. } => Some(claim.lien),
@@ -215,7 +215,8 @@ fn liens_of(remote: &Remote, account: Key) -> Outcome<Vec<LienId>> {
 fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
     let (mut receipts, mut gaps) = (vec![], 0);
     for lien in liens {
-        let (more, lacking) = list::<Proven>(remote, &format!("/v1/liens/{lien}/receipts?"))?;
+        let (more, lacking) =
+            read_pages::<Proven>(remote, &format!("/v1/liens/{lien}/receipts"), &[], usize::MAX)?;
         receipts.extend(more);
         gaps = lacking;
     }
@@ -224,13 +225,33 @@ fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
     Ok(receipts)
 }
 
-/// All of a list's pages, and how many gaps the history has.
-fn list<T: DeserializeOwned>(remote: &Remote, route: &str) -> Outcome<(Vec<T>, usize)> {
-    let (mut items, mut before) = (vec![], String::new());
+/// The newest `most` items of a paged list. `query` holds `NAME=VALUE` pairs.
+pub(super) fn read_list<T: DeserializeOwned>(
+    remote: &Remote,
+    route: &str,
+    query: &[String],
+    most: usize,
+) -> Outcome<Vec<T>> {
+    let (items, gaps) = read_pages(remote, route, query, most)?;
+    warn_of(gaps, "some may be missing");
+    Ok(items)
+}
+
+/// The same, and how many gaps the history has.
+fn read_pages<T: DeserializeOwned>(
+    remote: &Remote,
+    route: &str,
+    query: &[String],
+    most: usize,
+) -> Outcome<(Vec<T>, usize)> {
+    let limit = format!("limit={}", most.min(PAGE_MAX as usize));
+    let (query, mut items, mut before) =
+        ([query, &[limit]].concat().join("&"), vec![], String::new());
     loop {
-        let page: Page<T> = remote.json(&format!("{route}limit=1000{before}"))?;
+        let page: Page<T> = remote.json(&format!("{route}?{query}{before}"))?;
         items.extend(page.items);
-        let Some(next) = page.next else {
+        let Some(next) = page.next.filter(|_| items.len() < most) else {
+            items.truncate(most);
             return Ok((items, page.coverage.iter().map(|it| it.gaps.len()).sum()));
         };
         before = format!("&before={next}");
