@@ -1,6 +1,6 @@
 """A typed client for Tidewater: `Client` blocks, and `AsyncClient` is the same for asyncio."""
 
-from . import events, models, orders
+from . import events, models, orders, treasury
 from .blocking import Client
 from .client import AsyncClient
 from .errors import (
@@ -31,4 +31,5 @@ __all__ = [
     "events",
     "models",
     "orders",
+    "treasury",
 ]

@@ -26,7 +26,7 @@ def refuse_gap(gap: Gap) -> None:
     raise HistoryIncomplete(gap)
 
 
-def period(since: Time | None, until: Time | None) -> Json:
+def period_query(since: Time | None, until: Time | None) -> Json:
     """The query for the times from `since` on, and before `until`."""
     ends = {"from": since, "to": until}
     return {name: stamp(time) for name, time in ends.items() if time is not None}
@@ -98,7 +98,12 @@ class Pages(Generic[Item]):
 
 
 async def write_statement(
-    transport: Transport, account_path: str, out: BinaryIO, on_gap: OnGap
+    transport: Transport,
+    account_path: str,
+    of_collateral: bool,
+    period: tuple[Time | None, Time | None],
+    out: BinaryIO,
+    on_gap: OnGap,
 ) -> None:
     """Copies a statement to `out` as it arrives. One that breaks off is fetched again."""
 
@@ -111,16 +116,14 @@ async def write_statement(
             out.write(chunk)
         return gateway, int(response.headers.get(GAPS_HEADER, 0))
 
-    path = account_path + "/statement"
+    name = "collateral-statement" if of_collateral else "statement"
+    path = f"{account_path}/{name}?{urlencode(period_query(*period))}"
     gateway, gaps = await transport.call(path, copy, silence=STATEMENT_SILENCE_SECONDS)
     if gaps:
-        pages = Pages(
-            transport,
-            account_path + "/history",
-            {"kind": "cash"},
-            HistoryItem.model_validate,
-            gateway,
-        )
+        query = {"kind": "lien" if of_collateral else "cash"}
+        parse = HistoryItem.model_validate
+        pages = Pages(transport, account_path + "/history", query, parse, gateway)
         await pages.next(limit=1)
         for gap in pages.take_gaps():
-            on_gap(gap)
+            if (gap.ledger != 0) == of_collateral:
+                on_gap(gap)

@@ -1,7 +1,7 @@
 """Numbers and durations as the API spells them. Nothing is ever rounded."""
 
 import re
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any
 
@@ -13,8 +13,8 @@ Number = Decimal | int | str
 Duration = timedelta | str
 """A `timedelta`, or text such as "2h 30m"."""
 
-Time = datetime | int
-"""A `datetime` with a time zone, or a stamp: microseconds since 1970."""
+Time = datetime | date | int
+"""A `datetime` with its zone, a `date` in UTC, or a stamp in microseconds since 1970."""
 
 _MICROSECONDS = {
     "us": 1,
@@ -63,9 +63,10 @@ def duration_text(duration: Duration) -> str:
     return f"{microseconds(duration)}us"
 
 
-def stamp(time: Time) -> int:
-    if isinstance(time, int):
-        return time
-    if time.tzinfo is None:
-        raise ValueError(f"{time!r} has no time zone")
-    return microseconds(time - datetime.fromtimestamp(0, UTC))
+def stamp(at: Time) -> int:
+    if isinstance(at, int):
+        return at
+    moment = at if isinstance(at, datetime) else datetime.combine(at, time(), UTC)
+    if moment.tzinfo is None:
+        raise ValueError(f"{at!r} has no time zone")
+    return microseconds(moment - datetime.fromtimestamp(0, UTC))

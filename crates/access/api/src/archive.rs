@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::FromRef;
 use gateway::Gateway;
 use gateway::limits::PATIENCE;
 use history::History;
@@ -37,9 +38,13 @@ impl Archive {
 
     /// Waits until the history has the venue's block `at`.
     pub async fn reach(&self, at: BlockInfo) -> Result<(), Problem> {
+        self.reach_on(LedgerId::VENUE, at).await
+    }
+
+    pub async fn reach_on(&self, ledger: LedgerId, at: BlockInfo) -> Result<(), Problem> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let coverage = self.history()?.coverage(LedgerId::VENUE);
+            let coverage = self.history()?.coverage(ledger);
             if coverage.reaches(at) {
                 return Ok(());
             }
@@ -75,5 +80,11 @@ impl Archive {
             self.gateway.metrics().history_damaged.inc();
         }
         Ok(done?)
+    }
+}
+
+impl FromRef<Archive> for Gateway {
+    fn from_ref(archive: &Archive) -> Self {
+        archive.gateway.clone()
     }
 }

@@ -6,11 +6,13 @@
 
 mod archive;
 mod commands;
+mod explanation;
 mod extract;
 mod feeds;
 mod guards;
 mod json;
 mod lists;
+mod market_path;
 mod markets;
 mod openapi;
 mod operations;
@@ -18,6 +20,7 @@ mod orders;
 mod pages;
 mod problem;
 mod queries;
+mod relaying;
 mod remote;
 mod server;
 mod statement;
@@ -44,16 +47,21 @@ use crate::problem::{Fault, Problem};
 
 /// Every route. Without a `history`, those that need one say so.
 pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Router {
-    let of_history =
-        lists::routes().merge(statement::routes()).merge(orders::routes()).merge(markets::routes());
+    let of_history = lists::routes()
+        .merge(statement::routes())
+        .merge(orders::routes())
+        .merge(markets::routes())
+        .merge(explanation::routes());
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())
         .merge(pages::routes())
+        .merge(relaying::listing())
         .merge(of_history.with_state(Archive::new(gateway.clone(), history)))
         // A command's receipt is never refused for want of room, so commands come after this.
         .layer(from_fn(guards::bound_large_answers))
         .merge(commands::routes())
         .merge(feeds::routes())
+        .merge(relaying::routes())
         .merge(operations::routes())
         .split_for_parts();
     let document = openapi::complete(declared);

@@ -9,7 +9,8 @@ use utoipa_axum::routes;
 use wire::*;
 
 use crate::archive::Archive;
-use crate::extract::{Params, Path};
+use crate::extract::Params;
+use crate::market_path::MarketPath;
 use crate::problem::Answer;
 
 #[derive(Deserialize, IntoParams)]
@@ -27,11 +28,11 @@ pub fn routes() -> OpenApiRouter<Archive> {
 ///
 /// A page covers `limit` intervals, and leaves out those with no trade.
 #[utoipa::path(get, path = "/v1/markets/{market}/candles",
-    params(("market" = MarketId, Path), Length, Period, Paging),
+    params(("market" = String, Path, description = "Its id or its name"), Length, Period, Paging),
     responses((status = OK, body = Page<Candle>)))]
 async fn candles(
     State(archive): State<Archive>,
-    Path(market): Path<MarketId>,
+    MarketPath(market): MarketPath,
     Params(Length { interval }): Params<Length>,
     Params(period): Params<Period>,
     Params(paging): Params<Paging>,
@@ -45,11 +46,11 @@ async fn candles(
 
 /// The funding that a market has charged, newest first
 #[utoipa::path(get, path = "/v1/markets/{market}/funding",
-    params(("market" = MarketId, Path), Period, Paging),
+    params(("market" = String, Path, description = "Its id or its name"), Period, Paging),
     responses((status = OK, body = Page<FundingRate>)))]
 async fn funding(
     State(archive): State<Archive>,
-    Path(market): Path<MarketId>,
+    MarketPath(market): MarketPath,
     Params(period): Params<Period>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<FundingRate>> {

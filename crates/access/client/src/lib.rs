@@ -19,6 +19,7 @@
 
 mod account;
 mod backoff;
+mod bulk;
 mod clock;
 mod connection;
 mod directory;
@@ -28,6 +29,7 @@ mod export;
 mod feed;
 mod feeds;
 mod finder;
+mod lanes;
 mod lateness;
 mod ledger;
 mod line;
@@ -40,6 +42,7 @@ mod replicas;
 mod resumable;
 mod roster;
 mod survey;
+mod totals;
 mod trader;
 mod unsent;
 mod whereabouts;
@@ -58,6 +61,7 @@ pub use error::{Error, Result};
 pub use export::Export;
 pub use feed::{Feed, FeedItem};
 pub use feeds::{Feeds, GATEWAY_SUBSCRIPTIONS_MAX};
+pub use lanes::{LaneSurvey, Route, survey_lanes};
 pub use ledger::Ledger;
 pub use proofs::Proofs;
 pub use queries::At;
@@ -65,6 +69,7 @@ pub use records::{Records, Summaries, Summary};
 pub use survey::{
     LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, is_stuck, survey,
 };
+pub use totals::AssetTotals;
 pub use trader::{Placed, Released, Trader};
 pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts};
 

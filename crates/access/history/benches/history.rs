@@ -110,7 +110,7 @@ fn time_reads(history: &History, oldest: TestOrder) {
         }
         let mut lines = 0;
         let count = |piece: Vec<u8>| piece.iter().filter(|byte| **byte == b'\n').count();
-        let pieces = || history.statement(account, None).unwrap().map(Result::unwrap);
+        let pieces = || history.statement(account, always, None).unwrap().map(Result::unwrap);
         let time = timed(|| lines = pieces().map(count).sum::<usize>());
         println!("{name}, a statement of {lines} lines: {time:.1?}");
     }

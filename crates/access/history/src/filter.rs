@@ -60,7 +60,15 @@ impl Period {
     }
 
     pub fn contains(self, stamp: Stamp) -> bool {
-        self.from.is_none_or(|from| from <= stamp) && self.to.is_none_or(|to| stamp < to)
+        !self.starts_after(stamp) && !self.has_ended_by(stamp)
+    }
+
+    pub(crate) fn starts_after(self, stamp: Stamp) -> bool {
+        self.from.is_some_and(|from| stamp < from)
+    }
+
+    pub(crate) fn has_ended_by(self, stamp: Stamp) -> bool {
+        self.to.is_some_and(|to| to <= stamp)
     }
 }
 

@@ -7,8 +7,11 @@
 //! stored has a checksum, so damage is an error and never a wrong figure.
 
 mod candles;
+mod cash_statement;
+mod collateral_statement;
 mod entry;
 mod error;
+mod explanation;
 mod filer;
 mod filter;
 mod funding;
@@ -24,11 +27,14 @@ mod row;
 mod seal;
 mod statement;
 mod upgrade;
+mod working;
 mod writer;
 
 pub use candles::{Candle, Interval};
+pub use cash_statement::Closing;
 pub use entry::{Entry, Kind, PAGE_MAX, Page, Paging, Proven};
 pub use error::Error;
+pub use explanation::{Explanation, Incident};
 pub use filter::{Filter, Period};
 pub use funding::FundingRate;
 pub use names::Names;
@@ -36,5 +42,6 @@ pub use orders::{OrderReport, OrderStatus};
 pub use progress::{Blocks, Coverage};
 pub use proof_file::ProofFile;
 pub use reader::History;
-pub use statement::{Closing, Statement};
+pub use statement::Statement;
+pub use working::Step;
 pub use writer::Writer;

@@ -71,7 +71,9 @@ pub enum Refusal {
     MarginShort { needed: Usd, available: Usd },
     #[error("${needed} of cash is needed and ${available} is available; gains count once realised")]
     CashShort { needed: Usd, available: Usd },
-    #[error("the link to ledger {ledger} is stale, so its collateral backs no new risk; try again")]
+    #[error(
+        "the link to ledger {ledger} is stale, so the venue cannot rely on what is held there; try again"
+    )]
     LinkStale { ledger: LedgerId },
     #[error("prices are too old; try again")]
     PricesStale,
@@ -142,8 +144,9 @@ pub enum Refusal {
 /// Why a light client would not take a proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[derive(thiserror::Error)]
+#[derive(thiserror::Error, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum ProofFault {
     #[error("it names another deployment, source or destination")]
     Misaddressed,

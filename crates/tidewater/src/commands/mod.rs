@@ -52,6 +52,8 @@ commands! {
     TopUp(trader::liens::TopUp),
     Extend(trader::liens::Extend),
     Release(trader::liens::Release),
+    PayDebt(trader::debts::PayDebt),
+    Keeper(trader::keeper::Keeper),
     Order(trader::orders::Order),
     Amend(trader::orders::Amend),
     Cancel(trader::orders::Cancel),
@@ -69,6 +71,7 @@ commands! {
     Transfer(trader::funds::Transfer),
     Agent(trader::keys::Agent),
     Statement(trader::history::Statement),
+    Explain(trader::explain::Explain),
     Proof(trader::history::Proof),
 
     // Serving
@@ -99,7 +102,8 @@ commands! {
 impl Command {
     /// Whether it serves until it is stopped, with nobody at its terminal.
     pub fn is_server(&self) -> bool {
-        matches!(self, Self::Replica(_) | Self::Relay(_) | Self::Gateway(_) | Self::Oracle(_))
+        matches!(self, Self::Replica(_) | Self::Gateway(_) | Self::Oracle(_))
+            || matches!(self, Self::Relay(relay) if !relay.once)
     }
 
     /// How many threads its async runtime gets.

@@ -176,6 +176,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
             **self._now(symbol),
             "markPrice": structures.number(listed.mark),
             "fundingRate": structures.rate_for(listed.funding_rate, interval),
+            "fundingTimestamp": listings.next_settlement and listings.next_settlement // 1_000,
             "interval": f"{interval / timedelta(hours=1):g}h",
         }
 

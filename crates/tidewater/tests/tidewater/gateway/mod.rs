@@ -6,9 +6,11 @@ mod history;
 mod http;
 mod lies;
 mod orders;
+mod relaying;
 mod released;
 mod stream;
 mod tls;
+mod treasury;
 pub mod web;
 
 use serde_json::{Value, json};
