@@ -394,7 +394,10 @@ class AsyncClient:
         on_gap: OnGap = refuse_gap,
     ) -> AsyncGenerator[models.FundingRate, None]:
         """A market's rates, newest first. `history("funding")` has what an account paid."""
-        path, query = f"/v1/markets/{(await self.market(market)).id}/funding", period_query(since, until)
+        path, query = (
+            f"/v1/markets/{(await self.market(market)).id}/funding",
+            period_query(since, until),
+        )
         pages = Pages(self._transport, path, query, models.FundingRate.model_validate)
         async for item in pages.items(on_gap):
             yield item

@@ -115,7 +115,7 @@ class LockReturned(AccountEvent):
 
 
 class Breach(AccountEvent):
-    pass
+    figures: models.Figures | None = None
 
 
 class Bankruptcy(AccountEvent):
@@ -125,6 +125,7 @@ class Bankruptcy(AccountEvent):
 
 class Seizure(AccountEvent):
     seizure: models.Seizure
+    figures: models.Figures | None = None
 
 
 class SeizureSettled(AccountEvent):

@@ -201,6 +201,21 @@ class Seizure(Model):
     reason: str
 
 
+class Figures(Model):
+    """How an account stood just before a breach or a seizure."""
+
+    equity: Decimal
+    requirement: Decimal
+    debt: Decimal
+    credit: Decimal
+    cash: Decimal
+    cost: Decimal
+    unrealised: Decimal
+    funding: Decimal
+    markets: list[MarketPrice]
+    assets: list[AssetPrice]
+
+
 class Released(Decimal):
     """How much a release freed. `seizures` is what it took first, for what the account owed."""
 

@@ -17,7 +17,7 @@ use wire::*;
 #[allow(dead_code)]
 mod fixture;
 
-use fixture::{Step, TestOrder};
+use fixture::{Activity, TestOrder};
 
 const TRADERS: u32 = 180_000;
 const MARKETS: u16 = 64;
@@ -64,10 +64,10 @@ fn main() {
 impl Traffic {
     fn block(&mut self, number: u64) -> (LedgerId, Record) {
         let ids = number * ORDERS_PER_BLOCK..(number + 1) * ORDERS_PER_BLOCK;
-        ids.map(|id| self.order(id)).fold(Step::default(), Step::and).in_block(number)
+        ids.map(|id| self.order(id)).fold(Activity::default(), Activity::and).in_block(number)
     }
 
-    fn order(&mut self, id: u64) -> Step {
+    fn order(&mut self, id: u64) -> Activity {
         let random = &mut self.random;
         let who = if random.random_ratio(1, 3) { 0 } else { random.random_range(1..TRADERS) };
         let (name, market) = (random.random(), MarketId(random.random_range(0..MARKETS)));
@@ -81,7 +81,7 @@ impl Traffic {
         }
         self.resting.push_back(order);
         let cancelled = self.resting.drain(..self.resting.len().saturating_sub(RESTING));
-        cancelled.map(|it| it.left(0, OrderChange::Cancelled)).fold(order.rests(), Step::and)
+        cancelled.map(|it| it.left(0, OrderChange::Cancelled)).fold(order.rests(), Activity::and)
     }
 }
 

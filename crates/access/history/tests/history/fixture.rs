@@ -76,7 +76,7 @@ pub struct TestOrder {
 
 /// Part of a block: orders that were placed, each with the size that was left open, and events.
 #[derive(Default)]
-pub struct Step(Vec<(TestOrder, i64)>, Vec<Event>);
+pub struct Activity(Vec<(TestOrder, i64)>, Vec<Event>);
 
 impl TestOrder {
     pub fn new(account: Key, id: u64, size: i64) -> Self {
@@ -93,28 +93,28 @@ impl TestOrder {
         NewOrder { client_id: Some(ClientOrderId(self.name.to_be_bytes())), ..order }
     }
 
-    pub fn rests(self) -> Step {
-        Step(vec![(self, self.size)], vec![]).and(self.left(self.size, OrderChange::Opened))
+    pub fn rests(self) -> Activity {
+        Activity(vec![(self, self.size)], vec![]).and(self.left(self.size, OrderChange::Opened))
     }
 
     /// It is placed, and cancelled unfilled.
-    pub fn is_cancelled(self) -> Step {
+    pub fn is_cancelled(self) -> Activity {
         self.rests().and(self.left(0, OrderChange::Cancelled))
     }
 
     /// It is placed, fills `size` at once, and leaves nothing open.
-    pub fn takes(self, size: i64) -> Step {
-        Step(vec![(self, 0)], vec![self.fill(size, false)])
+    pub fn takes(self, size: i64) -> Activity {
+        Activity(vec![(self, 0)], vec![self.fill(size, false)])
     }
 
     /// It fills `size` as the maker.
-    pub fn fills(self, size: i64) -> Step {
-        Step(vec![], vec![self.fill(size, true)])
+    pub fn fills(self, size: i64) -> Activity {
+        Activity(vec![], vec![self.fill(size, true)])
     }
 
-    pub fn left(self, size: i64, change: OrderChange) -> Step {
+    pub fn left(self, size: i64, change: OrderChange) -> Activity {
         let order = OpenOrder { id: OrderId(self.id), order: self.terms(size) };
-        Step(vec![], vec![Event::Order { account: self.account, order, change }])
+        Activity(vec![], vec![Event::Order { account: self.account, order, change }])
     }
 
     pub fn fill(self, size: i64, maker: bool) -> Event {
@@ -127,7 +127,7 @@ impl TestOrder {
     }
 }
 
-impl Step {
+impl Activity {
     pub fn and(mut self, next: Self) -> Self {
         self.0.extend(next.0);
         self.1.extend(next.1);

@@ -93,7 +93,7 @@ fn pages_join_traded_and_unfilled_orders_that_ended_in_one_block() {
     let traded =
         |id| order(id).rests().and(order(id).fills(1)).and(order(id).left(0, OrderChange::Filled));
     let steps = (1..=7).map(|id| if id % 3 == 1 { traded(id) } else { order(id).is_cancelled() });
-    writer.store(&[steps.reduce(Step::and).unwrap().in_block(1)]).unwrap();
+    writer.store(&[steps.reduce(Activity::and).unwrap().in_block(1)]).unwrap();
     assert_eq!(finished(&writer, false, 2), [vec![7, 6], vec![5, 4], vec![3, 2], vec![1]]);
     assert_eq!(finished(&writer, true, 2), [vec![7, 4], vec![1]]);
 }
@@ -108,7 +108,7 @@ fn a_flood_of_unfilled_orders_takes_bounded_disk_and_pushes_out_only_its_own() {
         .unwrap();
     for number in 2..=200 {
         let flood = (0..1_000).map(|it| TestOrder::new(ADA, number * 1_000 + it, 1).is_cancelled());
-        writer.store(&[flood.reduce(Step::and).unwrap().in_block(number)]).unwrap();
+        writer.store(&[flood.reduce(Activity::and).unwrap().in_block(number)]).unwrap();
     }
     drop(writer);
     let bytes = folder.path().join("history.sqlite").metadata().unwrap().len();
