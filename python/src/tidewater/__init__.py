@@ -1,6 +1,6 @@
 """A typed client for Tidewater: `Client` blocks, and `AsyncClient` is the same for asyncio."""
 
-from . import events, models, orders, treasury
+from . import events, models, orders, risk, treasury
 from .blocking import Client
 from .client import AsyncClient
 from .errors import (
@@ -31,5 +31,6 @@ __all__ = [
     "events",
     "models",
     "orders",
+    "risk",
     "treasury",
 ]

@@ -22,6 +22,7 @@ mod problem;
 mod queries;
 mod relaying;
 mod remote;
+mod risk_desk;
 mod server;
 mod statement;
 mod websocket;
@@ -39,6 +40,7 @@ pub use feeds::FeedRequest;
 pub use guards::Sites;
 pub use json::parse;
 pub use remote::{Remote, RemoteError, RemoteStatement};
+pub use risk_desk::RiskDesk;
 pub use server::{Tls, serve};
 
 use crate::archive::Archive;
@@ -46,7 +48,7 @@ use crate::guards::Parameters;
 use crate::problem::{Fault, Problem};
 
 /// Every route. Without a `history`, those that need one say so.
-pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Router {
+pub fn router(gateway: Gateway, history: Option<History>, risk: RiskDesk, sites: Sites) -> Router {
     let of_history = lists::routes()
         .merge(statement::routes())
         .merge(orders::routes())
@@ -54,6 +56,7 @@ pub fn router(gateway: Gateway, history: Option<History>, sites: Sites) -> Route
         .merge(explanation::routes());
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())
+        .merge(risk_desk::routes().with_state(risk))
         .merge(pages::routes())
         .merge(relaying::listing())
         .merge(of_history.with_state(Archive::new(gateway.clone(), history)))
