@@ -116,7 +116,7 @@ impl ProofReader {
             tokio::select! {
                 Some(proof) = own => break Arc::new(proof.map_err(refusal_for)?),
                 shared = self.shared.recv() => match shared {
-                    Ok(proof) if self.is_continued_by(&proof) => {
+                    Ok(proof) if continues(self.cursor, &proof) => {
                         self.catching_up = None;
                         break proof;
                     }
@@ -128,11 +128,6 @@ impl ProofReader {
         Ok(proof)
     }
 
-    fn is_continued_by(&self, proof: &Proof) -> bool {
-        proof.certificate.checkpoint.epoch == self.cursor.epoch
-            && (proof.run.start..=proof.run.end()).contains(&self.cursor.applied)
-    }
-
     fn catch_up(&mut self) -> Result<(), Refusal> {
         if self.catching_up.is_none() {
             let (room, (destination, lane)) = (self.upstream.relay_connection()?, self.lane);
@@ -141,6 +136,15 @@ impl ProofReader {
         }
         Ok(())
     }
+}
+
+/// Whether a relay that has read up to `cursor` misses nothing by taking `proof` next.
+fn continues(cursor: Cursor, proof: &Proof) -> bool {
+    let follows = match proof.run.messages.is_empty() {
+        true => proof.lane_size().is_some_and(|size| size <= cursor.applied),
+        false => (proof.run.start..=proof.run.end()).contains(&cursor.applied),
+    };
+    follows && proof.certificate.checkpoint.epoch == cursor.epoch
 }
 
 impl Courier {
@@ -179,5 +183,25 @@ impl Courier {
             }
             other => Err(refusal_in(other)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proof_without_messages_continues_only_a_reader_that_has_them_all() {
+        let vectors: serde_json::Value =
+            serde_json::from_str(include_str!("../../../../docs/proof-vectors.json")).unwrap();
+        let mut all = vectors["proofs"].as_array().unwrap().iter();
+        let overlapping = all.find(|it| it["name"] == "a run that overlaps them").unwrap();
+        let mut proof: Proof = serde_json::from_value(overlapping["proof"].clone()).unwrap();
+        let taken = |proof: &Proof| {
+            Vec::from_iter((0..7).filter(|&applied| continues(Cursor { epoch: 0, applied }, proof)))
+        };
+        assert_eq!(taken(&proof), [2, 3, 4, 5]);
+        proof.run = Run { lane: 0, start: 0, messages: vec![], boundary: vec![] };
+        assert_eq!(taken(&proof), [5, 6]);
     }
 }

@@ -316,6 +316,8 @@ async fn a_suspension_reaches_the_venue_past_a_rotation_and_its_repair_loses_not
     let rig = Rig::start().await;
     let (ann, lien) = rig.margined("ann", 100).await;
     rig.funded("ann", 5).await;
+    let watching = runbook("Watch the venue").next();
+    becomes(true, async || attempt(&rig.shell, watching, &[]).await.is_ok()).await;
     rig.cluster.kill(RELAY);
     let folders = [0, 1, 2, 3, 4].map(|seat| rig.site().replica_keys(SALTMARSH, ReplicaId(seat)).0);
     let keys = folders.map(|it| cluster::keys::create(&it.join("link-1.key")).unwrap().public());
