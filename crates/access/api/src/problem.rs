@@ -36,10 +36,13 @@ pub enum Fault {
     BodyTooLarge,
     TooSlow,
     UnknownReceipt,
+    UnknownMarket,
+    NothingToExplain,
     HistoryOff,
     HistoryDamaged,
     OtherSite,
     RiskOff,
+    NoSuchOrder,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -74,7 +77,7 @@ impl Problem {
         malformed(cause).into()
     }
 
-    fn status(&self) -> StatusCode {
+    pub fn status(&self) -> StatusCode {
         match &*self.error {
             _ if self.block.is_some() => StatusCode::CONFLICT,
             Cause::Fault { code, .. } => code.explained().0,
@@ -117,6 +120,17 @@ impl Fault {
             Fault::UnknownReceipt => (
                 StatusCode::NOT_FOUND,
                 "this gateway has no such receipt; list the lien's receipts here first",
+            ),
+            Fault::UnknownMarket => {
+                (StatusCode::NOT_FOUND, "no market has this id or name; see /v1/listings")
+            }
+            Fault::NothingToExplain => (
+                StatusCode::NOT_FOUND,
+                "this gateway's history has no such seizure or breach of this account's",
+            ),
+            Fault::NoSuchOrder => (
+                StatusCode::NOT_FOUND,
+                "the account has no such order: it was refused or never sent, or it ended with no fill too long ago",
             ),
             Fault::HistoryOff => (
                 StatusCode::NOT_FOUND,

@@ -219,7 +219,21 @@ impl Chaos {
 
 /// One history in three begins under version 1, and upgrades its ledgers one by one.
 fn audit_seed(seed: u64) -> Result<Coverage, String> {
-    let mut chaos = Chaos::found(seed, if seed % 3 == 2 { Version::V1 } else { Version::CURRENT });
+    audit_chaos(
+        seed,
+        Chaos::found(seed, if seed % 3 == 2 { Version::V1 } else { Version::CURRENT }),
+    )
+}
+
+/// The last tier's rebate is more than its takers pay.
+fn audit_fee_tiers(seed: u64) -> Result<Coverage, String> {
+    let mut chaos = Chaos::found(seed, Version::CURRENT);
+    let tiers = ["500:0.0004:0.0001", "3000:0.0001:-0.0002"].map(|tier| tier.parse().unwrap());
+    chaos.world.operate(VENUE, Operation::SetFeeTiers { tiers: tiers.into() }).unwrap();
+    audit_chaos(seed, chaos)
+}
+
+fn audit_chaos(seed: u64, mut chaos: Chaos) -> Result<Coverage, String> {
     let keys: Vec<_> = chaos.traders.iter().map(SecretKey::public).collect();
     let upgrades = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(550..600)));
     let exports = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(700..900)));
@@ -292,6 +306,11 @@ fn require_clean(seed: u64, report: &Report, start: &str) -> Result<(), String> 
 #[test]
 fn random_histories_are_clean_from_their_founding_and_from_exported_states() {
     audit_seeds(audit_seed);
+}
+
+#[test]
+fn random_histories_are_clean_with_fee_tiers() {
+    audit_seeds(audit_fee_tiers);
 }
 
 #[test]

@@ -5,10 +5,12 @@ mod guards;
 mod history;
 mod http;
 mod lies;
+mod orders;
 mod relaying;
 mod released;
 mod stream;
 mod tls;
+mod treasury;
 pub mod web;
 
 use serde_json::{Value, json};
