@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use host::tls::{self, PublicKey};
 use parking_lot::Mutex;
 use store::{Header, Manifest, Snapshot};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::node::Node;
 use crate::raft::{SnapshotLabel, encode};
@@ -67,12 +67,14 @@ pub(crate) struct Endorsements {
     founding_state: Option<Vec<u8>>,
     /// The last snapshot that was refused, so that a leader's retries are logged once.
     refused: Mutex<Option<Position>>,
+    pub refusals: Notify,
 }
 
 impl Endorsements {
     pub fn new(config: &Config, founding_state: Option<Vec<u8>>) -> Self {
         let trusted = Mutex::new(config.members.iter().map(|it| it.key).zip(0..).collect());
-        Self { heard: Default::default(), trusted, founding_state, refused: Mutex::default() }
+        let (heard, refused, refusals) = Default::default();
+        Self { heard, trusted, founding_state, refused, refusals }
     }
 
     pub fn trust(&self, seat: Seat, key: PublicKey) {
@@ -128,12 +130,14 @@ pub(crate) fn is_plausible(node: &Node, header: &Header) -> bool {
         endorsements.len() <= ENDORSEMENTS_MAX
             && BTreeSet::from_iter(endorsements.iter().filter_map(signer)).len() >= SIGNERS_MIN
     });
-    if !is_plausible && node.endorsements.refused.lock().replace(position) != Some(position) {
-        tracing::warn!(
-            index = position.index,
-            "refused a snapshot that two known replicas have not signed; if replicas have been \
-             replaced, copy the current deployment file here and restart"
-        );
+    if !is_plausible {
+        node.endorsements.refusals.notify_one();
+        if node.endorsements.refused.lock().replace(position) != Some(position) {
+            tracing::warn!(
+                position.index,
+                "refused a snapshot that two known replicas have not signed"
+            );
+        }
     }
     is_plausible
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use host::Host;
+use host::tls::PublicKey;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -136,8 +137,18 @@ impl Consensus {
     /// every replica once the decision has committed; repeating it is harmless. The old holder
     /// stops, and the new one rejoins as any empty disk does.
     pub fn replace(&self, seat: Seat, member: Member) {
-        self.node.endorsements.trust(seat, member.key);
+        self.trust(seat, member.key);
         self.node.roster.learn(seat, &member);
+    }
+
+    /// Counts `key`'s signature on a snapshot as that of `seat`. It must not come from one peer's word.
+    pub fn trust(&self, seat: Seat, key: PublicKey) {
+        self.node.endorsements.trust(seat, key);
+    }
+
+    /// Waits until a snapshot is refused for its signatures, which may be those of unknown holders.
+    pub async fn refused_a_snapshot(&self) {
+        self.node.endorsements.refusals.notified().await;
     }
 
     /// Sets this replica's state and log aside, and fetches them from its peers. It counts as an

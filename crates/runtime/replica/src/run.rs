@@ -134,6 +134,7 @@ async fn start<R: Rules>(
     tasks.spawn(archive.clone().keep());
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));
     tasks.spawn(notices::find_peers(node.clone()));
+    tasks.spawn(notices::find_signers(node.clone()));
     tasks.spawn(follow_replacements(node.clone(), replicas));
     if let Some(listener) = monitors {
         tasks.spawn(monitor::serve(listener, node.clone(), reader));

@@ -30,7 +30,7 @@ async fn lead_with_a_lie(group: &mut Group, liar: Seat, forge: Forge) {
     group.start(liar).await;
     group.until("the liar has rejoined", |group| group.status(liar).is_sound()).await;
     while group.status(liar).leading.is_none() {
-        drop(group.consensus(group.leader().await).hand_over(Some(liar)).await);
+        _ = group.consensus(group.leader().await).hand_over(Some(liar)).await;
         sleep(ms(100)).await;
     }
     assert_eq!(group.blocks(liar)[0], "false");
@@ -54,7 +54,7 @@ async fn a_leaders_made_up_snapshot_is_refused_with_a_false_hash_or_with_none() 
 
         group.start(away).await;
         sleep(ms(5_000)).await;
-        assert_eq!(group.blocks(away), ["first"]);
+        assert_eq!(group.replica(away).list.0.lock().restores, 1, "only its own snapshot");
         group.kill(liar);
         group.until("it has the true state", |group| group.blocks(away) == blocks).await;
     }

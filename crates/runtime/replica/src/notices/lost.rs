@@ -9,12 +9,13 @@ use std::time::Duration;
 use client::Client;
 use consensus::Standing;
 use link::Signers;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use wire::{KEYS, QUORUM};
 
 use crate::node::Node;
 
 const LOST_AFTER: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_millis(500);
 /// The file that holds a data folder's state. The store renames one that is damaged.
 const SNAPSHOT_FILE: &str = "snapshot";
 
@@ -33,6 +34,20 @@ pub async fn find_peers(node: Arc<Node>) {
                 node.seat(&own.announced_replicas(known).await);
             }
         }
+    }
+}
+
+/// Asks who its peers are now, whenever this replica does not know who signed a snapshot.
+pub async fn find_signers(node: Arc<Node>) {
+    let client = Client::new(node.host.clone(), node.config.deployment.clone());
+    loop {
+        node.consensus.refused_a_snapshot().await;
+        if let Some(known) = latest_signers(&node).await {
+            let own = &client.ledgers()[node.config.ledger.index()];
+            let replicas = (0..).zip(own.announced_replicas(known).await);
+            replicas.for_each(|(seat, replica)| node.consensus.trust(seat, replica.identity.0));
+        }
+        sleep(ASK_EVERY).await;
     }
 }
 

@@ -10,4 +10,4 @@ mod lost;
 
 pub use announce::announce;
 pub use board::Noticeboard;
-pub use lost::find_peers;
+pub use lost::{find_peers, find_signers};
