@@ -14,7 +14,7 @@ mod liens;
 mod messages;
 mod statement;
 
-use std::io;
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules, TotalsByOwner};
@@ -125,10 +125,13 @@ impl Rules for Collateral {
     }
 
     fn reindex(&mut self) -> io::Result<()> {
-        self.funds.reindex()?;
-        self.liens.reindex()?;
-        self.keepers.reindex()?;
-        self.totals.by_owner.reindex()
+        thread::scope(|scope| {
+            let liens = scope.spawn(|| self.liens.reindex());
+            self.funds.reindex()?;
+            self.keepers.reindex()?;
+            self.totals.by_owner.reindex()?;
+            liens.join().expect("indexing never panics")
+        })
     }
 
     fn has_work(&self) -> bool {

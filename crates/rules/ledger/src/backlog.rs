@@ -23,7 +23,7 @@ pub(crate) struct Backlog(Map<PageId, Page>);
 /// It is encoded as a list of its messages.
 #[derive(Clone)]
 enum Page {
-    Of(Lane, Range<u64>),
+    Of(Box<Lane>, Range<u64>),
     Loaded(Vec<Payload>),
 }
 
@@ -40,7 +40,7 @@ impl Backlog {
                 for page in pages_of(lane) {
                     let id = (place, number, page.start, lane.digest(page.clone()));
                     if self.0.get(&id).is_none() {
-                        self.0.insert(id, Page::Of(lane.clone(), page));
+                        self.0.insert(id, Page::Of(Box::new(lane.clone()), page));
                     }
                     wanted.push(id);
                 }

@@ -1,20 +1,26 @@
 //! Filling tables from saved [`Changes`](crate::Changes).
 //!
 //! Their contents say which holds the newest copy of each row. So each is read on a thread of its
-//! own, none is ever whole in memory, and no older copy is decoded.
+//! own, none is ever whole in memory, and no older copy is decoded. The newest may hold half of the
+//! rows, so threads that have finished decode rows for the others.
 
 use std::io::{self, BufRead, ErrorKind::InvalidData, Read};
+use std::sync::mpsc::{self, TrySendError};
 use std::thread;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use crate::bits::Bits;
-use crate::encoded::{HEADER_BYTES, Header};
+use crate::encoded::{HEADER_BYTES, Header, rows_in};
 use crate::hashes::{Digest, Shape, hash_of};
 use crate::listed::{AnyTable, stored_among};
 use crate::table::CHUNK;
 use crate::{Contents, Listed, Row, RowHashes, Table};
+
+/// Rows are decoded in batches of about this size, and this many wait for a thread that is free.
+const BATCH_BYTES: usize = 60 << 10;
+const BATCHES_WAITING_MAX: usize = 16;
 
 /// Fills `tables` with the newest copy of each row in what was `saved`, oldest first, and leaves each
 /// reader just after its rows. No row is then dirty.
@@ -40,32 +46,47 @@ pub fn load(
     hashes.reshape(shapes);
     let fillings = tables.iter().zip(&mut hashes.rows).map(|(table, rows)| table.filling(rows));
     let fillings = Vec::from_iter(fillings);
-    let read = |(listed, wanted, reader): (&Vec<_>, Vec<_>, _)| {
-        read_rows(reader, listed, &wanted, &fillings)
+    let decode = |batch: Vec<u8>| {
+        rows_in(&batch).try_for_each(|(it, row)| fillings[usize::from(it.table)].put(it.row, row))
     };
-    in_parallel(jobs, read).into_iter().collect::<io::Result<()>>()?;
+    let (sender, waiting) = mpsc::sync_channel(BATCHES_WAITING_MAX);
+    let waiting = Mutex::new(waiting);
+    let jobs = Vec::from_iter(jobs.into_iter().map(move |job| (job, sender.clone())));
+    let results = in_parallel(jobs, |((listed, wanted, reader), sender)| {
+        read_rows(reader, listed, &wanted, move |batch| match sender.try_send(batch) {
+            Ok(()) => Ok(()),
+            Err(TrySendError::Full(batch) | TrySendError::Disconnected(batch)) => decode(batch),
+        })?;
+        std::iter::from_fn(|| waiting.lock().recv().ok()).try_for_each(decode)
+    });
+    results.into_iter().collect::<io::Result<()>>()?;
     tables.iter_mut().zip(fillings).for_each(|(table, filling)| table.put(filling.finish()));
     Ok(hashes)
 }
 
-/// Reads each row that is `listed`, and decodes those that are `wanted`.
+/// Reads each row that is `listed`, and hands on those that are `wanted` in batches.
 fn read_rows(
     reader: &mut impl BufRead,
     listed: &[(u32, Bits)],
     wanted: &[Bits],
-    tables: &[Box<dyn Filling + '_>],
+    mut hand_on: impl FnMut(Vec<u8>) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut unread = Vec::from_iter(listed.iter().map(|(_, rows)| rows.clone()));
+    let mut batch = Vec::with_capacity(BATCH_BYTES);
     for _ in 0..unread.iter().map(Bits::count).sum() {
-        let Header { table, row, length } = with_next(reader, HEADER_BYTES, borsh::from_slice)?;
-        let table = usize::from(table);
+        let header: Header = with_next(reader, HEADER_BYTES, borsh::from_slice)?;
+        let (table, row, length) = (usize::from(header.table), header.row, header.length as usize);
         require(unread.get_mut(table).is_some_and(|it| it.remove(row)), "a row is not listed")?;
-        with_next(reader, length as usize, |encoded| match wanted.get(table) {
-            Some(rows) if rows.contains(row) => tables[table].put(row, encoded),
-            _ => Ok(()),
+        let is_wanted = wanted.get(table).is_some_and(|rows| rows.contains(row));
+        if is_wanted && batch.len() + HEADER_BYTES + length > BATCH_BYTES {
+            hand_on(std::mem::replace(&mut batch, Vec::with_capacity(BATCH_BYTES)))?;
+        }
+        with_next(reader, length, |encoded| match is_wanted {
+            true => header.serialize(&mut batch).map(|()| batch.extend_from_slice(encoded)),
+            false => Ok(()),
         })?;
     }
-    Ok(())
+    hand_on(batch)
 }
 
 /// Uses the next `length` bytes, which are copied only if they cross the end of `reader`'s buffer.

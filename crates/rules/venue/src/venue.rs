@@ -212,11 +212,13 @@ impl Rules for Venue {
 
     fn reindex(&mut self) -> io::Result<()> {
         thread::scope(|scope| {
-            let others =
-                [scope.spawn(|| self.claims.reindex()), scope.spawn(|| self.orders.reindex())];
+            let others = [
+                scope.spawn(|| self.claims.reindex()),
+                scope.spawn(|| self.orders.reindex()),
+                scope.spawn(|| self.repairs.all_totals().try_for_each(|totals| totals.reindex())),
+            ];
             self.accounts.reindex()?;
             self.listings.index_holders(&self.accounts);
-            self.repairs.all_totals().try_for_each(|totals| totals.reindex())?;
             others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
         })
     }

@@ -5,6 +5,8 @@
 //!
 //! It follows from the positions, and is rebuilt on loading.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use roaring::RoaringBitmap;
 use triomphe::Arc;
@@ -107,12 +109,20 @@ impl Holders {
             let ranking = &mut markets[position.market.index()].0[position.closing_side() as usize];
             ranking.moves.push(Place { rank: position.rank, account });
         }
-        for ranking in markets.iter_mut().flat_map(|holders| &mut holders.0) {
-            ranking.count = ranking.moves.len() as u64;
-            ranking.make_moves();
-            ranking.moves.shrink_to_fit();
-        }
         markets
+    }
+
+    /// Joins what [`of`](Self::of) found in one market, for consecutive ranges of accounts.
+    pub fn join<'a>(shares: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        Self([0, 1].map(|side| {
+            let mut ranks = BTreeMap::<u32, RoaringBitmap>::new();
+            for place in shares.clone().flat_map(|share| &share.0[side].moves) {
+                ranks.entry(place.rank).or_default().insert(place.account.0);
+            }
+            let count = ranks.values().map(RoaringBitmap::len).sum();
+            let ranks = ranks.into_iter().map(|(rank, ids)| (rank, Arc::new(ids))).collect();
+            Ranking { ranks, moves: vec![], count }
+        }))
     }
 
     fn add(&mut self, account: AccountId, position: &Position) {

@@ -4,6 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use planted::Bug;
+use table::in_parallel;
 use wire::{
     Amount, Asset, AssetId, Doubt, FeeTier, FinePrice, MICRO, Market, MarketId, MarketStatus,
     Price, Priced, Rate, Refusal, Side, Size, Usd,
@@ -20,6 +21,9 @@ use super::supply::Supply;
 use super::trades::Trades;
 use super::upgrade::{same, upgraded_trade};
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
+
+/// How many threads rebuild the holders, which is the slowest part of indexing a loaded state.
+const INDEXING_THREADS: u32 = 6;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
@@ -86,10 +90,22 @@ impl Listings {
 
     /// Lists the holders of each market afresh.
     pub fn index_holders(&mut self, accounts: &Accounts) {
-        let ids = (0..accounts.len()).map(AccountId);
-        let positions = ids.flat_map(|id| accounts[id].positions().iter().map(move |it| (id, it)));
-        let holders = Holders::of(self.markets.len(), positions);
-        self.markets.iter_mut().zip(holders).for_each(|(market, holders)| market.holders = holders);
+        let (count, share) = (self.markets.len(), accounts.len().div_ceil(INDEXING_THREADS));
+        let shares = in_parallel(0..INDEXING_THREADS, |thread| {
+            let ids = (thread * share..accounts.len().min((thread + 1) * share)).map(AccountId);
+            let positions = |id| accounts[id].positions().iter().map(move |it| (id, it));
+            Holders::of(count, ids.flat_map(positions))
+        });
+        // Neighbouring markets are about as busy, so they are dealt out in turn.
+        let mut hands = Vec::from_iter((0..INDEXING_THREADS).map(|_| vec![]));
+        for (index, market) in self.markets.iter_mut().enumerate() {
+            hands[index % INDEXING_THREADS as usize].push((index, &mut market.holders));
+        }
+        in_parallel(hands, |hand| {
+            for (index, holders) in hand {
+                *holders = Holders::join(shares.iter().map(|share| &share[index]));
+            }
+        });
     }
 
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
