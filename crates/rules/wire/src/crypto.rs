@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
+use ed25519_zebra::VerificationKey;
 use sha2::{Digest, Sha256, Sha512};
 
 use crate::authenticator::MacKeys;
@@ -53,18 +54,21 @@ impl Key {
 
 /// An Ed25519 secret key. It has no encoding, so it cannot be logged or sent by accident.
 #[derive(Clone)]
-pub struct SecretKey {
-    signing: SigningKey,
+pub struct SecretKey(Arc<Secret>);
+
+struct Secret {
+    seed: [u8; 32],
     public: Key,
-    /// Shared with its clones.
-    mac_keys: Arc<MacKeys>,
+    /// AWS-LC makes the same signatures as `ed25519-zebra` in under half the time.
+    signing: Ed25519KeyPair,
+    mac_keys: MacKeys,
 }
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let signing = SigningKey::from(seed);
-        let public = Key(VerificationKeyBytes::from(&signing).into());
-        Self { signing, public, mac_keys: Arc::default() }
+        let signing = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        let public = Key(signing.public_key().as_ref().try_into().expect("a key has 32 bytes"));
+        Self(Arc::new(Secret { seed, public, signing, mac_keys: MacKeys::default() }))
     }
 
     /// The key that `phrase` stands for. Anyone who guesses the phrase has the key, so this is
@@ -74,15 +78,15 @@ impl SecretKey {
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        self.signing.into()
+        self.0.seed
     }
 
     pub fn public(&self) -> Key {
-        self.public
+        self.0.public
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
-        Signature(self.signing.sign(message).into())
+        Signature(self.0.signing.sign(message).as_ref().try_into().expect("it has 64 bytes"))
     }
 
     /// The X25519 secret that this key shares with the holder of `other`, unless that is weak.
@@ -93,19 +97,29 @@ impl SecretKey {
     }
 
     pub(crate) fn mac_keys(&self) -> &MacKeys {
-        &self.mac_keys
+        &self.0.mac_keys
     }
 }
 
 impl std::fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "the secret key of {}", self.public)
+        write!(f, "the secret key of {}", self.public())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_second_library_makes_the_same_keys_and_signatures() {
+        for byte in 0..=u8::MAX {
+            let (seed, message) = (Hash::of(&[&[byte]]).0, vec![byte; byte.into()]);
+            let (own, other) = (SecretKey::from_seed(seed), ed25519_zebra::SigningKey::from(seed));
+            assert_eq!(own.public().0, <[u8; 32]>::from(VerificationKey::from(&other)));
+            assert_eq!(own.sign(&message).0, other.sign(&message).to_bytes());
+        }
+    }
 
     #[test]
     fn nobody_can_sign_for_the_fund() {
