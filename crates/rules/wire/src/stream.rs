@@ -154,6 +154,13 @@ impl Dialect {
         }
     }
 
+    /// The encoding of `response`.
+    pub fn encode(self, response: Response) -> Vec<u8> {
+        let mut bytes = vec![];
+        self.write(response, &mut bytes);
+        bytes
+    }
+
     /// Appends the encoding of `response`.
     pub fn write(self, response: Response, out: &mut Vec<u8>) {
         match self {

@@ -1,11 +1,12 @@
-//! A topic's recent updates, each encoded once for all its readers.
+//! A topic's recent updates, each encoded once for all its readers who speak one dialect.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use client::At;
 use tokio::time::Instant;
-use wire::stream::{Response, Resume};
+use wire::stream::{Dialect, Response, Resume};
 use wire::{BlockInfo, Refusal, Stamp, View, decode, encode};
 
 use crate::limits::{SNAPSHOT_KEPT, UPDATE_BYTES_KEPT, UPDATES_KEPT};
@@ -20,6 +21,8 @@ pub struct Step {
     is_snapshot: bool,
     arrived: Instant,
     encoded: Box<[u8]>,
+    /// Its other forms, which are made when a reader first needs them.
+    version_1: OnceLock<Box<[u8]>>,
     text: OnceLock<Box<str>>,
 }
 
@@ -31,6 +34,7 @@ impl Step {
             is_snapshot: matches!(response, Response::Snapshot { .. }),
             arrived: Instant::now(),
             encoded: encode(response).into(),
+            version_1: OnceLock::new(),
             text: OnceLock::new(),
         })
     }
@@ -54,14 +58,25 @@ impl Step {
 
     /// This step as `render` writes it. Only the first reader pays for that.
     pub fn text(&self, render: impl FnOnce(Response) -> String) -> &str {
-        self.text.get_or_init(|| render(decode(&self.encoded).expect("it was encoded here")).into())
+        self.text.get_or_init(|| render(self.response()).into())
     }
 
-    /// Appends the encoded [`Response`] that has this `sequence`.
-    pub(crate) fn write(&self, sequence: u64, out: &mut Vec<u8>) {
+    /// Appends the [`Response`] that has this `sequence`, as `dialect` encodes it.
+    pub(crate) fn write(&self, sequence: u64, dialect: Dialect, out: &mut Vec<u8>) {
+        let encoded = match dialect {
+            Dialect::Current => &self.encoded,
+            Dialect::V1 => self.version_1.get_or_init(|| dialect.encode(self.response()).into()),
+        };
         let start = out.len();
-        out.extend_from_slice(&self.encoded);
-        out[start..][SEQUENCE].copy_from_slice(&sequence.to_le_bytes());
+        out.extend_from_slice(encoded);
+        // What version 1 cannot express becomes a refusal, which has another tag and no number.
+        if encoded[0] == self.encoded[0] {
+            out[start..][SEQUENCE].copy_from_slice(&sequence.to_le_bytes());
+        }
+    }
+
+    fn response(&self) -> Response {
+        decode(&self.encoded).expect("it was encoded here")
     }
 }
 
@@ -91,8 +106,14 @@ impl Log {
         })
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.updates.is_empty() && self.snapshot.is_none()
+    /// How long to wait for another update before trimming. Each one that comes trims too, so a
+    /// topic that has gone quiet needs only one trim, when all that it holds has grown old.
+    pub fn trim_after(&self) -> Duration {
+        match (&self.snapshot, self.updates.is_empty()) {
+            (Some(_), _) => SNAPSHOT_KEPT,
+            (None, false) => UPDATES_KEPT,
+            (None, true) => Duration::MAX,
+        }
     }
 
     /// What follows for a reader that has seen everything up to `after`, or nothing.
@@ -134,12 +155,12 @@ impl Log {
     /// Drops what is too old or too much. That is no news to any reader, so it returns `false`.
     pub fn trim(&mut self, now: Instant) -> bool {
         while let Some(oldest) = self.updates.pop_front_if(|oldest| {
-            self.bytes > UPDATE_BYTES_KEPT || now - oldest.arrived > UPDATES_KEPT
+            self.bytes > UPDATE_BYTES_KEPT || now - oldest.arrived >= UPDATES_KEPT
         }) {
             self.bytes -= oldest.encoded.len();
             (self.floor, self.snapshot) = (Some(oldest.place(0)), None);
         }
-        self.snapshot.take_if(|snapshot| now - snapshot.arrived > SNAPSHOT_KEPT);
+        self.snapshot.take_if(|snapshot| now - snapshot.arrived >= SNAPSHOT_KEPT);
         false
     }
 }
@@ -192,8 +213,12 @@ mod tests {
         assert_eq!([10, 12].map(|after| next(&too_much, Some(after))), ["ask", "update 15"]);
 
         let mut too_old = log_of(&[12, 15], 1);
-        too_old.trim(Instant::now() + 2 * UPDATES_KEPT);
-        assert!(too_old.is_empty());
+        for wait in [SNAPSHOT_KEPT, UPDATES_KEPT] {
+            assert_eq!(too_old.trim_after(), wait);
+            tokio::time::advance(wait).await;
+            too_old.trim(Instant::now());
+        }
+        assert_eq!(too_old.trim_after(), Duration::MAX);
         assert_eq!([12, 15].map(|after| next(&too_old, Some(after))), ["ask", "wait"]);
     }
 
@@ -208,14 +233,20 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_step_is_written_with_its_readers_number() {
-        let mut out = vec![7];
-        Step::new(at(3), &update(0, 3, 2)).write(41, &mut out);
-        assert_eq!(out[1..], encode(&update(41, 3, 2)));
-
-        let view = View::Margin(Margin::default());
-        out.clear();
-        Step::snapshot(At { at: at(3), value: view.clone() }).write(42, &mut out);
-        assert_eq!(out, encode(&Response::Snapshot { sequence: 42, at: at(3), view }));
+    async fn a_step_is_written_in_its_readers_dialect_and_with_its_number() {
+        let snapshot = |sequence, view| Response::Snapshot { sequence, at: at(3), view };
+        let responses = |sequence| {
+            let not_in_version_1 = View::Totals(vec![]);
+            let [margin, totals] = [View::Margin(Margin::default()), not_in_version_1];
+            [update(sequence, 3, 2), snapshot(sequence, margin), snapshot(sequence, totals)]
+        };
+        let steps = responses(0).map(|response| Step::new(at(3), &response));
+        for (sequence, dialect) in [(41, Dialect::V1), (42, Dialect::Current), (43, Dialect::V1)] {
+            for (step, response) in steps.iter().zip(responses(sequence)) {
+                let mut out = vec![7];
+                step.write(sequence, dialect, &mut out);
+                assert_eq!(out[1..], dialect.encode(response));
+            }
+        }
     }
 }

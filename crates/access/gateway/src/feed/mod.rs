@@ -8,7 +8,6 @@ mod log;
 mod margin;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use client::{At, FeedItem, Ledger};
 use futures::stream::{Stream, try_unfold};
@@ -26,9 +25,6 @@ use crate::limits::{SNAPSHOT_KEPT, TOPICS_MAX};
 use crate::metrics::Counted;
 use crate::sharing::{Held, Live, Recent};
 use crate::upstream::refusal_for;
-
-/// How often a quiet topic's log is cleared of what is old.
-const TRIM_EVERY: Duration = Duration::from_secs(1);
 
 /// One ledger's topics that have readers.
 pub(crate) struct Topics {
@@ -114,7 +110,7 @@ impl Upstream {
         }
         let mut feed = self.topics.source.resume_feed(topic, after);
         loop {
-            let wait = if log.borrow().is_empty() { Duration::MAX } else { TRIM_EVERY };
+            let wait = log.borrow().trim_after();
             match timeout(wait, feed.next()).await {
                 Ok(Ok(FeedItem::Snapshot { at, view, .. })) => {
                     let step = Step::snapshot(At { at, value: view });

@@ -15,7 +15,7 @@ use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 use wire::stream::{Call, Dialect, Request, Response, Resume};
-use wire::{ProofFault, Refusal, Signed, Topic, Verified, decode, encode};
+use wire::{ProofFault, Refusal, Signed, Topic, Verified, decode};
 
 use super::streams::{Item, Streams};
 use crate::limits::*;
@@ -273,9 +273,10 @@ impl Session {
             }
             match answer {
                 Ok(view @ Response::View { .. }) => {
-                    self.write_if_room(id, Item::Encoded(encode(&view)))
+                    let view = self.dialect.encode(view);
+                    self.write_if_room(id, view.len(), |_, out| out.extend_from_slice(&view));
                 }
-                Ok(response) => self.write(id, &Item::Encoded(encode(&response))),
+                Ok(response) => self.answer(id, response),
                 Err(refusal) => self.refuse(id, refusal),
             }
             next = self.calls.next().now_or_never().flatten();
@@ -286,8 +287,12 @@ impl Session {
         let mut next = Some(first);
         while let Some((id, item)) = next {
             match item {
-                Ok(step @ Item::Step(..)) => self.write_if_room(id, step),
-                Ok(item) => self.write(id, &item),
+                Ok(Item::Step(sequence, step)) => {
+                    self.write_if_room(id, step.bytes(), |dialect, out| {
+                        step.write(sequence, dialect, out)
+                    });
+                }
+                Ok(Item::Own(response)) => self.answer(id, *response),
                 Err(refusal) => self.refuse(id, refusal),
             }
             next = self.may_write().then(|| self.streams.next().now_or_never()).flatten().flatten();
@@ -299,15 +304,19 @@ impl Session {
             self.upstream.metrics.junk.inc();
             self.seat.throttle.charge_junk(JUNK_COST);
         }
-        self.write(id, &Item::Encoded(encode(&Response::Refused(refusal))));
+        self.answer(id, Response::Refused(refusal));
+    }
+
+    fn answer(&mut self, id: u64, response: Response) {
+        self.write(id, |dialect, out| dialect.write(response, out));
     }
 
     /// For views and feeds, which can be of any size.
-    fn write_if_room(&mut self, id: u64, item: Item) {
-        match self.seat.room_for(item.bytes()) {
+    fn write_if_room(&mut self, id: u64, bytes: usize, encode: impl FnOnce(Dialect, &mut Vec<u8>)) {
+        match self.seat.room_for(bytes) {
             Ok(room) => {
                 self.rooms.extend(room);
-                self.write(id, &item);
+                self.write(id, encode);
             }
             Err(refusal) => {
                 self.streams.remove(id);
@@ -316,15 +325,10 @@ impl Session {
         }
     }
 
-    fn write(&mut self, id: u64, item: &Item) {
+    fn write(&mut self, id: u64, encode: impl FnOnce(Dialect, &mut Vec<u8>)) {
         self.writer.queue_with(|frame| {
-            frame.extend_from_slice(&id.to_le_bytes());
-            let start = frame.len();
-            item.write(frame);
-            if self.dialect != Dialect::Current {
-                let response = decode(&frame.split_off(start)).expect("it was encoded here");
-                self.dialect.write(response, frame);
-            }
+            wire::append(&id, frame);
+            encode(self.dialect, frame);
         });
     }
 }

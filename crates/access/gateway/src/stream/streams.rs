@@ -7,35 +7,20 @@ use client::Records;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 use wire::stream::Response;
-use wire::{Proof, Refusal, encode};
+use wire::{Proof, Refusal};
 
 use crate::proofs::ProofReader;
 use crate::upstream::refusal_for;
 use crate::{Step, Subscriber, Subscriptions};
 
-/// A response, ready to be written.
+/// One answer of a subscription.
 pub(super) enum Item {
-    Encoded(Vec<u8>),
+    Own(Box<Response>),
+    /// A step that all the readers of a topic share, and this reader's number for it.
     Step(u64, Arc<Step>),
 }
 
 pub(super) type Streams = Subscriptions<Item>;
-
-impl Item {
-    pub fn bytes(&self) -> usize {
-        match self {
-            Item::Encoded(response) => response.len(),
-            Item::Step(_, step) => step.bytes(),
-        }
-    }
-
-    pub fn write(&self, out: &mut Vec<u8>) {
-        match self {
-            Item::Encoded(response) => out.extend_from_slice(response),
-            Item::Step(sequence, step) => step.write(*sequence, out),
-        }
-    }
-}
 
 impl Subscriptions<Item> {
     pub(super) fn add_feed(&mut self, id: u64, subscriber: Subscriber) -> Result<(), Refusal> {
@@ -53,7 +38,7 @@ impl Subscriptions<Item> {
     ) -> Result<(), Refusal> {
         let proofs = stream::try_unfold((reader, seat), async |(mut reader, seat)| {
             let response = Response::Proof(Proof::clone(&*reader.next().await?));
-            Ok(Some((Item::Encoded(encode(&response)), (reader, seat))))
+            Ok(Some((Item::Own(response.into()), (reader, seat))))
         });
         self.add(id, proofs.boxed())
     }
@@ -70,7 +55,7 @@ impl Subscriptions<Item> {
                 (_, rest) = records.next_with_bytes().await.map_err(refusal_for)?;
             }
             let response = Response::next_part(&mut rest);
-            Ok(Some((Item::Encoded(encode(&response)), (records, rest, seats))))
+            Ok(Some((Item::Own(response.into()), (records, rest, seats))))
         });
         self.add(id, records.boxed())
     }
