@@ -24,6 +24,16 @@ pub fn split(stream: Stream, frame_bytes_max: usize) -> (FrameReader, FrameWrite
     (FrameReader::new(reading, frame_bytes_max), FrameWriter::new(writing))
 }
 
+/// Appends to `frames` the frame that `encode` writes.
+pub fn append(frames: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
+    let start = frames.len();
+    frames.extend_from_slice(&[0; LENGTH_BYTES]);
+    encode(frames);
+    let length = u32::try_from(frames.len() - start - LENGTH_BYTES);
+    let length = length.expect("a frame is under 4 GiB").to_le_bytes();
+    frames[start..start + LENGTH_BYTES].copy_from_slice(&length);
+}
+
 /// The receiving half.
 pub struct FrameReader<R = ReadHalf<Stream>> {
     source: R,
@@ -93,12 +103,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
     /// Adds the frame that `encode` appends to the buffer, which saves a copy.
     pub fn queue_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.buffer.len();
-        self.buffer.extend_from_slice(&[0; LENGTH_BYTES]);
-        encode(&mut self.buffer);
-        let length = u32::try_from(self.buffer.len() - start - LENGTH_BYTES);
-        let length = length.expect("a frame is under 4 GiB").to_le_bytes();
-        self.buffer[start..start + LENGTH_BYTES].copy_from_slice(&length);
+        append(&mut self.buffer, encode);
     }
 
     /// How many bytes wait for a flush.

@@ -15,8 +15,6 @@ use wire::stream::{Dialect, Response};
 use crate::fair::Share;
 use crate::limits::{UNREAD_TIME_MAX, UNSENT_BYTES_PAUSE};
 
-const LENGTH_BYTES: usize = size_of::<u32>();
-
 pub struct Outbox {
     /// Whole frames, or `None` once the connection has been cut off.
     frames: Mutex<Option<Vec<u8>>>,
@@ -43,12 +41,11 @@ impl Outbox {
         let mut guard = self.frames.lock();
         let Some(frames) = guard.as_mut() else { return };
         let start = frames.len();
-        frames.extend_from_slice(&[0; LENGTH_BYTES]);
-        wire::append(&id, frames);
-        self.dialect().write(response, frames);
-        let length = frames.len() - start - LENGTH_BYTES;
-        frames[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
-        let fits = self.unsent.take(LENGTH_BYTES + length);
+        host::frame::append(frames, |frame| {
+            wire::append(&id, frame);
+            self.dialect().write(response, frame);
+        });
+        let fits = self.unsent.take(frames.len() - start);
         if !fits {
             *guard = None;
         }
