@@ -5,12 +5,11 @@ use std::io;
 
 use rustix::time::{Itimerspec, Timespec, timerfd_create, timerfd_settime};
 use rustix::time::{TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
-use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::time::Instant;
 
 pub struct Alarm {
-    /// A timerfd reads as a pipe does, and Tokio takes a pipe without `unsafe`.
+    /// A timerfd becomes readable as a pipe does, and Tokio takes a pipe without `unsafe`.
     timer: pipe::Receiver,
     set_for: Option<Instant>,
 }
@@ -34,7 +33,9 @@ impl Alarm {
                 let once = Itimerspec { it_value, it_interval: Timespec::default() };
                 timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
             }
-            self.timer.read_u64().await?;
+            // Setting the timer again resets it, so there is no need to read it.
+            self.timer.readable().await?;
+            _ = self.timer.try_io(|| io::Result::<()>::Err(io::ErrorKind::WouldBlock.into()));
         }
     }
 }

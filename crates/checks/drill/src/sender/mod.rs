@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use client::{Client, Endpoint, Options};
 use cluster::Site;
-use host::Host;
+use host::{Host, Random};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::mpsc;
@@ -60,7 +60,9 @@ pub struct Post {
 }
 
 /// Starts a sender, which ends when it is done or its cues are dropped.
-pub fn spawn(post: Post, words: Words) -> std::io::Result<Cues> {
+pub fn spawn(mut post: Post, words: Words) -> std::io::Result<Cues> {
+    // Each command draws its request id, and clones of a generator share a lock.
+    post.host.random = Random::from_system();
     let (cues, queue) = mpsc::unbounded_channel();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let work = async move || {
