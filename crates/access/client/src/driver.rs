@@ -1,7 +1,6 @@
 //! The task behind a connection: it gathers calls into
 //! few writes, hands each answer to whoever waits for it, and notices a silent server.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
 use wire::{decode, encode};
 
-use crate::Overflow;
+use crate::{Map, Overflow};
 
 /// A server that says nothing for this long is asked for its status.
 const PING_AFTER: Duration = Duration::from_secs(3);
@@ -81,8 +80,8 @@ pub(crate) struct Driver {
     writer: FrameWriter,
     queue: mpsc::UnboundedReceiver<Outgoing>,
     shared: Arc<Shared>,
-    calls: BTreeMap<u64, oneshot::Sender<Response>>,
-    subscribers: BTreeMap<u64, Subscriber>,
+    calls: Map<u64, oneshot::Sender<Response>>,
+    subscribers: Map<u64, Subscriber>,
     progress: u64,
     feeds: usize,
     mark: Mark,

@@ -1,7 +1,5 @@
 //! Many feeds read through one queue, on as few connections as their server allows.
 
-use std::collections::BTreeMap;
-
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll, unfold};
 use tokio::sync::mpsc;
@@ -10,7 +8,7 @@ use wire::Topic;
 
 use crate::feed::Place;
 use crate::resumable::Resumable;
-use crate::{FeedItem, Ledger, Overflow, Result};
+use crate::{FeedItem, Ledger, Map, Overflow, Result};
 
 /// The most subscriptions that a gateway takes on one connection.
 pub const GATEWAY_SUBSCRIPTIONS_MAX: usize = 4_096;
@@ -21,7 +19,7 @@ const ITEMS_PER_STEP: u64 = 64;
 pub struct Feeds {
     ledger: Ledger,
     /// The group of each tag that was ever added. Groups are filled in order.
-    groups: BTreeMap<u64, usize>,
+    groups: Map<u64, usize>,
     /// By group.
     additions: Vec<mpsc::UnboundedSender<(u64, Topic)>>,
     items: SelectAll<BoxStream<'static, (u64, Result<FeedItem>)>>,
@@ -31,7 +29,7 @@ pub struct Feeds {
 /// The feeds that share one connection.
 struct Group {
     source: Resumable,
-    places: BTreeMap<u64, Place>,
+    places: Map<u64, Place>,
     additions: mpsc::UnboundedReceiver<(u64, Topic)>,
 }
 
@@ -71,7 +69,7 @@ impl Feeds {
     fn open_group(&mut self) {
         let (sender, additions) = mpsc::unbounded_channel();
         let source = Resumable::new(self.ledger.separate(), Overflow::Wait);
-        let group = Group { source, places: BTreeMap::new(), additions };
+        let group = Group { source, places: Map::default(), additions };
         self.items.push(unfold(group, async |mut it| Some((it.next().await, it))).boxed());
         self.additions.push(sender);
     }

@@ -41,6 +41,14 @@ fn is_out_of_time(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. })
 }
 
+/// The encoded request that submits a command, and that command again.
+fn encode_submission(mut signed: Box<Signed>) -> (Vec<u8>, Box<Signed>) {
+    let request = Request::submit(*signed);
+    let encoded = encode(&request);
+    *signed = request.into_command().expect("it was made above");
+    (encoded, signed)
+}
+
 /// Who has a command's signed bytes.
 #[derive(Clone, Copy, PartialEq)]
 enum Holder {
@@ -152,8 +160,22 @@ impl Ledger {
     /// An estimate of the ledger's clock. The first call waits for a connection. The clock is read
     /// afresh every few minutes, and after a refused deadline.
     pub async fn now(&self) -> Result<Stamp> {
-        let reading = timeout(self.0.options.patience, self.read_clock()).await;
-        reading.unwrap_or_else(|_| Err(self.unreachable(None)))
+        let clock = self.line().clock();
+        let now = match clock.now().filter(|_| !clock.is_stale()) {
+            Some(now) => now,
+            // This is rare and its future is large, so boxing it keeps every command's task small.
+            None => Box::pin(timeout(self.0.options.patience, self.read_clock()))
+                .await
+                .unwrap_or_else(|_| Err(self.unreachable(None)))?,
+        };
+        if self.uses_gateway() {
+            let ahead = now.since(Stamp(self.line().dialer().host.clock.wall_micros()));
+            if ahead > self.0.options.clock_skew_max {
+                clock.doubt();
+                return Err(Error::ClockAhead { ledger: self.0.name.clone(), ahead });
+            }
+        }
+        Ok(now)
     }
 
     async fn read_clock(&self) -> Result<Stamp> {
@@ -169,15 +191,7 @@ impl Ledger {
         if clock.now().is_none() {
             self.connection().await;
         }
-        let now = clock.now().ok_or_else(|| self.unreachable(None))?;
-        if self.uses_gateway() {
-            let ahead = now.since(Stamp(self.line().dialer().host.clock.wall_micros()));
-            if ahead > self.0.options.clock_skew_max {
-                clock.doubt();
-                return Err(Error::ClockAhead { ledger: self.0.name.clone(), ahead });
-            }
-        }
-        Ok(now)
+        clock.now().ok_or_else(|| self.unreachable(None))
     }
 
     pub(crate) fn uses_gateway(&self) -> bool {
@@ -226,21 +240,21 @@ impl Ledger {
     /// Sends a command until the ledger gives its final word, which may be a refusal.
     ///
     /// An error other than [`Error::Unknown`] means that no copy has run, or is on its way.
-    pub async fn submit(&self, signed: Signed) -> Result<Receipt> {
-        self.settle(signed, Holder::Caller).await
+    pub fn submit(&self, signed: Signed) -> impl Future<Output = Result<Receipt>> {
+        self.settle(signed.into(), Holder::Caller)
     }
 
-    async fn settle(&self, signed: Signed, holder: Holder) -> Result<Receipt> {
+    /// The command is boxed because an `async fn` keeps room for every copy of its arguments.
+    async fn settle(&self, signed: Box<Signed>, holder: Holder) -> Result<Receipt> {
         self.0.unsent.begin(&signed.command);
-        let request = Request::submit(signed);
-        let answer = self.call(&request).await;
+        let (request, signed) = encode_submission(signed);
+        let answer = self.call(request).await;
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
             && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
         {
             self.line().clock().doubt();
         }
-        let signed = request.into_command().expect("it was made above");
         let left_nothing = matches!(&answer, Err(Failure { refusal, in_doubt: false })
             if *refusal != Some(Refusal::OutcomeForgotten));
         let is_alone = self.0.unsent.end(&signed.command, left_nothing && holder == Holder::Caller);
@@ -262,7 +276,7 @@ impl Ledger {
             }
             Err(Failure { refusal, .. }) => self.error(refusal).to_string(),
         };
-        Err(Error::Unknown { signed: Box::new(signed), cause })
+        Err(Error::Unknown { signed, cause })
     }
 
     /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
@@ -272,7 +286,7 @@ impl Ledger {
         let began = Instant::now();
         let run = async |action| {
             let signed = self.sign_as_of(began, key, action).await?;
-            Ok(self.settle(signed, Holder::ThisCall).await?.outcome?)
+            Ok(self.settle(signed.into(), Holder::ThisCall).await?.outcome?)
         };
         match run(action.clone()).await {
             Err(Error::Refused(refusal))
@@ -288,13 +302,13 @@ impl Ledger {
 
     /// Gets an answer to a request that is safe to repeat.
     pub async fn ask(&self, request: &Request) -> Result<Response> {
-        self.call(request).await.map_err(|failure| self.error(failure.refusal))
+        self.call(encode(request)).await.map_err(|failure| self.error(failure.refusal))
     }
 
     /// Passes on someone else's request, and gives the response that is true for them: whenever a
     /// command may have run, any refusal becomes `Unavailable`, which tells them to resend.
     pub async fn forward(&self, request: &Request) -> Response {
-        self.call(request).await.unwrap_or_else(|Failure { refusal, in_doubt }| {
+        self.call(encode(request)).await.unwrap_or_else(|Failure { refusal, in_doubt }| {
             Response::Refused(match self.error(refusal) {
                 Error::Refused(refusal) if !in_doubt => refusal,
                 error => Refusal::unavailable(error),
@@ -349,10 +363,11 @@ impl Ledger {
         backoff.pause(&self.line().dialer().host.random).await
     }
 
-    async fn call(&self, request: &Request) -> Result<Response, Failure> {
+    async fn call(&self, request: Vec<u8>) -> Result<Response, Failure> {
         let mut failure = Failure { refusal: None, in_doubt: false };
-        let tries = self.keep_trying(encode(request).into(), &mut failure);
-        timeout(self.0.options.patience, tries).await.ok().flatten().ok_or(failure)
+        let patience = self.0.options.patience;
+        let answer = timeout(patience, self.keep_trying(request.into(), &mut failure)).await;
+        answer.ok().flatten().ok_or(failure)
     }
 
     /// Repeats `request` until it is answered or refused for good. `failure` is true at each await.
@@ -375,7 +390,7 @@ impl Ledger {
                 }
             }
             if !connection.is_closed() {
-                self.pause(&mut backoff).await;
+                Box::pin(self.pause(&mut backoff)).await;
             }
         }
     }

@@ -68,6 +68,9 @@ pub use survey::{
 pub use trader::{Placed, Released, Trader};
 pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts};
 
+/// A hash map whose order is the same in every run, as the simulator needs. No server picks its keys.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
 /// How a client reaches its deployment, and how long it keeps trying.
 #[derive(Clone, Debug)]
 pub struct Options {
