@@ -22,7 +22,7 @@ mod wide;
 
 pub use auditor::Auditor;
 pub use follow::{FollowError, Start, export, follow};
-pub use observation::{Acknowledgement, Moment, Observation, Reading};
+pub use observation::{Acknowledgement, Moment, Observation, Reading, Unacknowledged};
 pub use report::{Check, Coverage, Loss, Place, Promise, Report, Violation};
 pub use venue::SeizureCause;
 

@@ -42,6 +42,15 @@ pub struct Acknowledgement {
     pub(crate) receipt: Fingerprint,
 }
 
+/// What the audit needs of a command that is on its way.
+pub struct Unacknowledged {
+    ledger: LedgerId,
+    request: RequestId,
+    deadline: Stamp,
+    sent: Moment,
+    command: Fingerprint,
+}
+
 /// A query and its answer. `Account`, `Holdings`, `Supply` and `Risk` are compared with the model.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reading {
@@ -65,15 +74,7 @@ impl Observation {
 
     /// `sent` must be no later than the first time that any copy of `command` left the client.
     pub fn acknowledged(command: &Command, sent: Moment, receipt: &Receipt) -> Self {
-        Self::Acknowledged(Acknowledgement {
-            ledger: command.ledger,
-            request: command.request,
-            deadline: command.deadline,
-            sent,
-            block: receipt.block,
-            command: Fingerprint::of(command),
-            receipt: Fingerprint::of(receipt),
-        })
+        Unacknowledged::new(command, sent).acknowledged(receipt)
     }
 
     /// The ledger and the block that this is about.
@@ -88,6 +89,21 @@ impl Observation {
             Self::State { ledger, at, .. } => (*ledger, at.number),
             Self::Signed(checkpoint) => (checkpoint.source, checkpoint.block),
         }
+    }
+}
+
+impl Unacknowledged {
+    /// `sent` is as for [`Observation::acknowledged`].
+    pub fn new(command: &Command, sent: Moment) -> Self {
+        let Command { ledger, request, deadline, .. } = *command;
+        Self { ledger, request, deadline, sent, command: Fingerprint::of(command) }
+    }
+
+    pub fn acknowledged(self, receipt: &Receipt) -> Observation {
+        let Self { ledger, request, deadline, sent, command } = self;
+        let (block, receipt) = (receipt.block, Fingerprint::of(receipt));
+        let ack = Acknowledgement { ledger, request, deadline, sent, block, command, receipt };
+        Observation::Acknowledged(ack)
     }
 }
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use audit::{Moment, Observation};
+use audit::{Moment, Observation, Unacknowledged};
 use client::Ledger;
+use futures::TryFutureExt;
 use host::Clock;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -47,7 +48,7 @@ impl Caller {
     }
 
     pub fn flush(&self) {
-        let told = std::mem::take(&mut *self.0.told.lock());
+        let told = self.0.told.lock().split_off(0);
         if !told.is_empty() {
             let _ = self.0.words.send(Word::Told(told));
         }
@@ -60,15 +61,19 @@ impl Caller {
         key: &SecretKey,
         action: Action,
     ) -> client::Result<Receipt> {
-        self.submit(ledger, ledger.sign(key, action).await?).await
+        let submitting = self.submit(ledger, ledger.sign(key, action).await?);
+        submitting.await
     }
 
-    pub async fn submit(&self, ledger: &Ledger, signed: Signed) -> client::Result<Receipt> {
+    /// Its future is small, because it holds no copy of the command.
+    pub fn submit(
+        &self,
+        ledger: &Ledger,
+        signed: Signed,
+    ) -> impl Future<Output = client::Result<Receipt>> {
         let sent = Moment(self.0.clock.as_ref().map_or(0, |clock| clock.boot_micros()));
-        let command = signed.command.clone();
-        let receipt = ledger.submit(signed).await?;
-        self.0.told.lock().push(Observation::acknowledged(&command, sent, &receipt));
-        Ok(receipt)
+        let command = Unacknowledged::new(&signed.command, sent);
+        ledger.submit(signed).inspect_ok(|it| self.0.told.lock().push(command.acknowledged(it)))
     }
 
     /// Has an action carried out exactly once, trying again whatever part of it is put off.

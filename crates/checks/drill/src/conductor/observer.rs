@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use audit::{Auditor, Moment, Observation, Reading};
+use audit::{Auditor, Moment, Observation, Reading, SeizureCause};
 use client::{At, Client, Ledger};
 use futures::future::try_join_all;
 use host::{Host, Worker};
@@ -40,7 +40,7 @@ pub struct Auditing(Worker<Desk>);
 
 struct Desk {
     auditor: Option<Auditor>,
-    watch: Arc<Mutex<Watch>>,
+    causes: Vec<SeizureCause>,
     /// While the last questions are asked: the records that wait for their answers.
     held: Option<Vec<Observation>>,
 }
@@ -57,15 +57,13 @@ impl Desk {
             (Some(held), _) if matches!(observation, Observation::Record { .. }) => {
                 held.push(observation)
             }
-            (_, Some(auditor)) => {
-                let causes = auditor.observe(observation);
-                if !causes.is_empty() {
-                    let mut watch = self.watch.lock();
-                    causes.iter().for_each(|cause| watch.caused(cause.seizure, cause.block));
-                }
-            }
+            (_, Some(auditor)) => self.causes.extend(auditor.observe(observation)),
             _ => {}
         }
+    }
+
+    fn so_far(&mut self) -> audit::Report {
+        self.auditor.take().map(|it| it.report().clone()).unwrap_or_default()
     }
 
     fn finish(&mut self) -> audit::Report {
@@ -77,11 +75,8 @@ impl Desk {
 impl Observer {
     pub fn start(host: &Host, client: &Client) -> Self {
         let watch = Arc::<Mutex<Watch>>::default();
-        let desk = Desk {
-            auditor: Some(Auditor::new(client.deployment())),
-            watch: watch.clone(),
-            held: None,
-        };
+        let auditor = Some(Auditor::new(client.deployment()));
+        let desk = Desk { auditor, causes: vec![], held: None };
         let auditing = Auditing(host.worker("audit", desk));
         let (mut read, mut readers) = (vec![], JoinSet::new());
         for ledger in client.ledgers() {
@@ -124,12 +119,15 @@ impl Observer {
         let read =
             if patient { last.await } else { timeout(HASTY, last).await.unwrap_or_else(silent) };
         self.watch.lock().end();
-        if let Err(why) = read {
+        let report = match read {
+            Ok(()) => self.auditing.0.run(Desk::finish).await,
             // Receipts whose records were never read are not known to be lost.
-            let so_far = |desk: &mut Desk| desk.auditor.take().map(|it| it.report().clone());
-            return (self.auditing.0.run(so_far).await.unwrap_or_default(), Some(why.to_string()));
-        }
-        (self.auditing.0.run(Desk::finish).await, None)
+            Err(_) => self.auditing.0.run(Desk::so_far).await,
+        };
+        let causes = self.auditing.0.run(|desk| std::mem::take(&mut desk.causes)).await;
+        let mut watch = self.watch.lock();
+        causes.iter().for_each(|cause| watch.caused(cause.seizure, cause.block));
+        (report, read.err().map(|why| why.to_string()))
     }
 
     async fn question(&self, ledger: &Ledger) -> Result<()> {

@@ -1,7 +1,6 @@
 //! What one trader knows of itself from its feeds, and what it can afford.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use wire::{Account, Amount, AssetId, Fill, LedgerId, LienId, Listings, Market, MarketId};
 use wire::{AssetPrice, MarketPrice, SecretKey, Side, Size};
@@ -29,7 +28,7 @@ struct AssetQuote {
 }
 
 pub struct Trader {
-    pub key: Arc<SecretKey>,
+    pub key: SecretKey,
     cash: f64,
     pub exposures: Vec<Exposure>,
     pub stakes: Vec<Stake>,
@@ -111,7 +110,7 @@ impl Standing {
 impl Trader {
     pub fn new(key: SecretKey, locks_left: u32) -> Self {
         let (exposures, stakes, funds, orders) = Default::default();
-        Self { key: key.into(), cash: 0.0, exposures, stakes, funds, orders, locks_left }
+        Self { key, cash: 0.0, exposures, stakes, funds, orders, locks_left }
     }
 
     pub fn standing(&self, quotes: &Quotes) -> Standing {

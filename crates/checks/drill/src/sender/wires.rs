@@ -97,7 +97,7 @@ impl Wires {
     pub fn send(
         &mut self,
         trader: usize,
-        key: &Arc<SecretKey>,
+        key: &SecretKey,
         ledger: LedgerId,
         action: Action,
         due: Duration,
