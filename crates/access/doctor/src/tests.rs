@@ -26,6 +26,7 @@ fn healthy() -> Facts {
         };
         let links = deployment.peers_of(id).map(link).collect();
         let view = LedgerView {
+            added: vec![],
             replicas: info.replicas.clone(),
             operators: info.operators,
             links,
@@ -45,11 +46,14 @@ fn healthy() -> Facts {
         |asset: &Asset| ListedAsset { asset: asset.clone(), price: None, fresh: true, doubt: None };
     let assets = deployment.assets.iter().map(listed).collect();
     Facts {
+        only: None,
         ledgers: deployment.ledger_ids().map(ledger).collect(),
         listings: Some(Listings {
+            next_settlement: Stamp(0),
             markets: vec![],
             assets,
             terms: deployment.venue.clone(),
+            fee_tiers: vec![],
             fund_total_cap: Rate::ONE,
         }),
         risk: Some(Box::new(Risk {

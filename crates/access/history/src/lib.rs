@@ -1,17 +1,25 @@
-//! History that outlives log compaction: each trader's fills, funding, seizures and payouts, and
-//! the proofs of what happened to each lien.
+//! History that outlives log compaction: each trader's orders, fills, funding, seizures and payouts,
+//! each market's candles and funding, and the proofs of what happened to each lien.
 //!
 //! It is built only from committed [`wire::Record`]s, in a process that does not vote. A block's
 //! entries and the place to resume commit together, so a restart neither skips nor repeats one.
 //! Every answer names the blocks that could not be had, and those that a restore undid. Everything
 //! stored has a checksum, so damage is an error and never a wrong figure.
 
+mod candles;
+mod cash_statement;
+mod collateral_statement;
 mod entry;
 mod error;
+mod explanation;
 mod filer;
+mod filter;
+mod funding;
 mod heads;
 mod line;
+mod list;
 mod names;
+mod orders;
 mod progress;
 mod proof_file;
 mod reader;
@@ -19,13 +27,21 @@ mod row;
 mod seal;
 mod statement;
 mod upgrade;
+mod working;
 mod writer;
 
-pub use entry::{Entry, Kind, Page, Paging, Proven};
+pub use candles::{Candle, Interval};
+pub use cash_statement::Closing;
+pub use entry::{Entry, Kind, PAGE_MAX, Page, Paging, Proven};
 pub use error::Error;
+pub use explanation::{Explanation, Incident};
+pub use filter::{Filter, Period};
+pub use funding::FundingRate;
 pub use names::Names;
+pub use orders::{OrderReport, OrderStatus};
 pub use progress::{Blocks, Coverage};
 pub use proof_file::ProofFile;
 pub use reader::History;
-pub use statement::{Closing, Statement};
+pub use statement::Statement;
+pub use working::Step;
 pub use writer::Writer;

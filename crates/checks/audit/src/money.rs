@@ -55,6 +55,11 @@ impl Money {
         Ok(Self { lanes, venue, collateral: collateral.collect::<Result<_, _>>()? })
     }
 
+    /// Begins to model the next collateral ledger, from its founding.
+    pub fn add(&mut self, deployment: &Deployment, ledger: LedgerId) {
+        self.collateral.push(Collateral::new(deployment, ledger));
+    }
+
     /// Forgets a ledger, whose exported state is about to come.
     pub fn restart(&mut self, deployment: &Deployment, ledger: LedgerId) {
         match ledger.index().checked_sub(1) {
@@ -113,7 +118,7 @@ impl Money {
 
     /// Checks that each live lien and each pool holds what the venue thinks, plus what is in flight.
     pub fn check_across_links(&self, out: &mut Findings) {
-        for ledger in &self.collateral {
+        for ledger in self.collateral.iter().filter(|it| !self.lanes.is_gone(it.id())) {
             if self.lanes.awaits_repair(ledger.id()) {
                 out.report.unrepaired.push(out.name(ledger.id()));
             } else if let Some(in_flight) = self.lanes.in_flight(ledger.id()) {

@@ -196,6 +196,8 @@ pub struct Report {
     pub partial: Vec<String>,
     /// The exported states that the audit took as given.
     pub states: Vec<Place>,
+    /// Retired ledgers that have been switched off, whose messages it took as given.
+    pub gone: Vec<String>,
     /// The last block that each restore kept.
     pub restores: Vec<Place>,
     pub losses: Vec<Loss>,
@@ -204,6 +206,8 @@ pub struct Report {
     /// Blocks that another ledger's record holds a proof of, and that never came. Nothing from that
     /// record on was checked.
     pub awaited: Vec<Place>,
+    /// The one ledger that was audited, if the others were left out.
+    pub only: Option<String>,
 }
 
 impl Report {
@@ -318,11 +322,17 @@ impl fmt::Display for Report {
             ("observations left unchecked", seen.unchecked),
         ];
         rows.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))?;
+        if let Some(ledger) = &self.only {
+            writeln!(f, "Only {ledger} was checked. What its peers signed was taken as given.")?;
+        }
         for Place { ledger, block } in &self.restores {
             writeln!(f, "{ledger} was restored, and lost whatever had followed block {block}.")?;
         }
         for Place { ledger, block } in &self.states {
             writeln!(f, "{ledger} was checked from its exported state at block {block}.")?;
+        }
+        for ledger in &self.gone {
+            writeln!(f, "{ledger} is retired and switched off, so its records were not checked.")?;
         }
         self.losses.iter().try_for_each(|loss| writeln!(f, "{loss}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;

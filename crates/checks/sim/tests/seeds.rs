@@ -20,7 +20,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let kinds = |prefix| summary.counts.keys().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
-        (21, 12, 11),
+        (21, 12, 12),
         "{:#?}",
         summary.counts
     );
@@ -39,4 +39,12 @@ fn a_seed_repeats_byte_for_byte() {
     let (other, outcome) = (run(8), run(7));
     assert_eq!(outcome, elsewhere.join().unwrap());
     assert_ne!(outcome.trace, other.trace);
+}
+
+#[test]
+fn a_ledger_is_added_and_retired_amid_faults() {
+    let cores = host::Host::real().threads.parallelism();
+    let summary = run_many([17, 49, 81, 113].into_iter(), cores, |_| true);
+    assert_eq!(summary.failures.first_key_value(), None);
+    assert_eq!(summary.counts["operation RetireLedger"], 4);
 }

@@ -1,14 +1,16 @@
 //! Executing a block.
 
+use std::sync::Arc;
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
 use table::Listed;
 use wire::{
-    Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key, KeySet,
-    LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, Queued,
-    Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View, latest_keys,
+    AddedLedger, Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key,
+    KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query,
+    Queued, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View,
+    latest_keys,
 };
 
 use crate::checked::CheckedBlock;
@@ -21,6 +23,10 @@ use crate::rules::{Context, Peer, Rules, Work};
 const STATE_FORMAT: u16 = 2;
 /// How many key rotations may wait for their signatures at once.
 const UNSIGNED_HANDOVERS_MAX: usize = 16;
+
+/// What a block and a proof count for in [`Ledger::effort`], beside their steps.
+const BLOCK_EFFORT: u64 = 4;
+const PROOF_EFFORT: u64 = 8;
 
 /// A restore from a backup skips this many terms, which elections never do. That tells every replica,
 /// through the log itself and from the very first block, that some history may have been lost.
@@ -36,7 +42,9 @@ pub struct Ledger<R> {
     replicas: Vec<ReplicaInfo>,
     pub(crate) last: BlockInfo,
     clock_offset: Span,
+    effort: u64,
     pub(crate) links: Vec<Link>,
+    pub(crate) added: Arc<Vec<AddedLedger>>,
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
     rules: R,
@@ -80,10 +88,12 @@ impl<R: Rules> Ledger<R> {
             replicas: info.replicas.clone(),
             last: BlockInfo::default(),
             clock_offset: Span(0),
+            effort: 0,
             links: deployment
-                .peers_of(ledger)
+                .founding_peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
                 .collect(),
+            added: Arc::default(),
             restores: vec![],
             receipts: Receipts::default(),
             rules: R::found(deployment, ledger),
@@ -135,7 +145,9 @@ impl<R: Rules> Ledger<R> {
             replicas,
             last,
             clock_offset: Span(0),
+            effort: 0,
             links,
+            added: Arc::default(),
             restores: vec![],
             receipts,
             rules,
@@ -169,6 +181,11 @@ impl<R: Rules> Ledger<R> {
         self.clock_offset
     }
 
+    /// Roughly how many steps of work its blocks have taken, since the first of version 2.
+    pub fn effort(&self) -> u64 {
+        self.effort
+    }
+
     /// One link for each peer, in order of ledger.
     pub fn links(&self) -> &[Link] {
         &self.links
@@ -176,6 +193,11 @@ impl<R: Rules> Ledger<R> {
 
     pub fn rules(&self) -> &R {
         &self.rules
+    }
+
+    /// The rules alone, and the last block as they saw it, for trying out what could come next.
+    pub fn into_rules(self) -> (Context, R) {
+        (self.describe_in(Context::default()), self.rules)
     }
 
     /// Executes the committed block that is entry `number` of the log, appended in `term`.
@@ -240,6 +262,11 @@ impl<R: Rules> Ledger<R> {
             .iter_mut()
             .filter_map(|link| link.finish_block(&now, block.version))
             .collect();
+        if self.version > Version::V1 {
+            let refused = (block.commands.len() - new.len()) as u64;
+            let proofs = PROOF_EFFORT * block.proofs.len() as u64;
+            self.effort += BLOCK_EFFORT + proofs + refused + context.work.steps();
+        }
         Executed { effects, checkpoints, work: context.work }
     }
 
@@ -253,6 +280,7 @@ impl<R: Rules> Ledger<R> {
                 links: self.link_views(),
                 protocol: self.protocol,
                 restores: self.restores.clone(),
+                added: self.added.to_vec(),
             }))),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::Unacknowledged { peer, owner } => {
@@ -405,6 +433,8 @@ impl<R: Rules> Ledger<R> {
             Operation::RewindLink { .. } => Err(Refusal::ProposalOutdated),
             Operation::SuspendLink { peer } => self.suspend(context, *peer),
             Operation::RepairLink { repair } => self.repair(context, repair),
+            Operation::AddLedger { ledger, info } => self.add_ledger(*ledger, info),
+            Operation::RetireLedger { ledger } => self.retire_ledger(*ledger),
             _ => return None,
         })
     }

@@ -91,6 +91,8 @@ impl Venue {
                 .collect(),
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
+            volume: account.volume.at(self.now),
+            fee_tier: self.fee_tier(id).copied(),
             written_down: self.write_downs.owed_to(id),
             ..wire::Account::default()
         }
@@ -161,6 +163,7 @@ impl Venue {
             open_interest: it.open_interest,
             funding_rate: it.funding.rate(),
             status: it.status,
+            fund_risk: it.fund_risk,
             doubt: it.feed.doubt(),
         };
         let asset = |it: &AssetState| ListedAsset {
@@ -173,7 +176,9 @@ impl Venue {
             markets: self.listings.markets.iter().map(market).collect(),
             assets: self.listings.assets.iter().map(asset).collect(),
             terms: self.terms.clone(),
+            fee_tiers: self.listings.fee_tiers.clone(),
             fund_total_cap: self.fund.total_cap,
+            next_settlement: self.next_settlement(),
         }
     }
 

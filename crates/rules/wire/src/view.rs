@@ -124,6 +124,7 @@ pub struct Lien {
 pub struct Holdings {
     pub balances: Vec<Balance>,
     pub liens: Vec<Lien>,
+    pub keepers: Vec<Keeper>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,6 +194,8 @@ pub enum SeizureReason {
     Lapse,
     Settlement,
     PoolShort,
+    /// The owner chose to pay from this lien.
+    Chosen,
 }
 
 /// `amount` of an asset, booked at `value`. The account paid `value` + `cut`.
@@ -222,6 +225,9 @@ pub struct Account {
     pub agents: Vec<Agent>,
     /// When the dead-man's switch fires.
     pub cancel_at: Option<Stamp>,
+    pub volume: Volume,
+    /// The best tier that `volume` has earned.
+    pub fee_tier: Option<FeeTier>,
     /// What write-downs have taken from it, and the fund has not yet repaid.
     pub written_down: Usd,
 }
@@ -297,8 +303,11 @@ pub struct Listings {
     pub markets: Vec<ListedMarket>,
     pub assets: Vec<ListedAsset>,
     pub terms: VenueTerms,
+    pub fee_tiers: Vec<FeeTier>,
     /// The share of its value that the fund may put at risk in all markets in one interval.
     pub fund_total_cap: Rate,
+    /// The next settlement, which seizes what accounts owe, comes no sooner than this.
+    pub next_settlement: Stamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -312,6 +321,8 @@ pub struct ListedMarket {
     pub status: MarketStatus,
     /// Why the mark is not `fresh`.
     pub doubt: Option<Doubt>,
+    /// What counts against the insurance fund's caps in this settlement interval.
+    pub fund_risk: Usd,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -15,7 +15,9 @@ use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
 
 use crate::freeze;
 use crate::merge::merged;
+use crate::metrics::Counts;
 use crate::recent::{Recent, implied, weight};
+use crate::spare::Duplicates;
 use crate::window::Window;
 use crate::{Passage, ProofStream, Route};
 
@@ -30,6 +32,8 @@ pub(crate) struct Carrier {
     destination: Ledger,
     passage: Passage,
     random: Random,
+    counts: Counts,
+    duplicates: Duplicates,
     /// `None` since a proof was last taken, so that a first setback is tried again at once.
     backoff: Option<Backoff>,
 }
@@ -59,10 +63,12 @@ impl Carrier {
         route: Route,
         passage: Passage,
         random: Random,
+        counts: Counts,
     ) -> client::Result<Self> {
         let source = client.ledger(route.source)?.separate();
         let destination = client.ledger(route.destination)?.separate();
-        Ok(Self { route, source, destination, passage, random, backoff: None })
+        let (duplicates, backoff) = Default::default();
+        Ok(Self { route, source, destination, passage, random, counts, duplicates, backoff })
     }
 
     pub async fn run(mut self) {
@@ -74,6 +80,7 @@ impl Carrier {
                 let mut supply = rewound.unwrap_or_else(|| self.supply_from(cursor));
                 let mut window = Window::default();
                 let setback = self.push(&connection, &mut window, &mut supply, cursor).await;
+                self.duplicates.reset();
                 if window.is_wide() {
                     // They may all be refused, and a gateway makes a connection wait for each.
                     connection.close();
@@ -101,12 +108,9 @@ impl Carrier {
     }
 
     async fn cursor(&mut self) -> Option<Cursor> {
-        match self.destination.ask(&self.cursor_request()).await {
-            Ok(Response::Cursor(cursor)) => return Some(cursor),
-            Ok(_) => tracing::warn!(route = ?self.route, "the destination gave no cursor"),
-            Err(error) => tracing::warn!(route = ?self.route, code = error.code(), "{error}"),
-        }
-        None
+        let route = self.route;
+        let cursor = self.destination.cursor(route.source, route.lane).await;
+        cursor.inspect_err(|error| tracing::warn!(?route, code = error.code(), "{error}")).ok()
     }
 
     fn supply_from(&self, cursor: Cursor) -> Supply {
@@ -117,7 +121,7 @@ impl Carrier {
                 |error: &client::Error| tracing::warn!(?route, code = error.code(), "{error}");
             proofs.next().await.inspect_err(warn).ok().map(|proof| (proof, proofs))
         });
-        let proofs = (self.passage)(route, merged(proofs));
+        let proofs = (self.passage)(route, merged(proofs, self.duplicates.clone()));
         Supply { proofs, recent: Recent::new(cursor), again: VecDeque::new() }
     }
 
@@ -148,6 +152,9 @@ impl Carrier {
                 _ = polls.tick(), if has_room => (0, self.cursor_request()),
                 Some((answer, expected)) = in_flight.next() => {
                     window.answered();
+                    if let Some(Response::Delivered(delivered)) = &answer {
+                        self.duplicates.count(delivered.is_news);
+                    }
                     match self.judge(answer, expected, supply.recent.head()) {
                         Ok(cursor) => (known, self.backoff) = (cursor, None),
                         Err(setback) => return setback,
@@ -169,7 +176,7 @@ impl Carrier {
         head: Cursor,
     ) -> Result<Cursor, Setback> {
         use ProofFault::{Gap, WrongEpoch};
-        match answer {
+        match answer.map(|answer| self.counts.count(answer)) {
             Some(Response::Cursor(at)) if at.applied.saturating_sub(head.applied) > BEHIND_MAX => {
                 Err(Setback::Useless)
             }

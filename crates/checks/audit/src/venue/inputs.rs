@@ -103,6 +103,7 @@ impl Venue {
             &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => {
                 self.allow_release(signer, lien, amount, seize_max)
             }
+            &Action::PayDebt { lien, value } => self.block.payments.push((signer, lien, value)),
             &Action::Payout { asset, value, cut_max } => self.block.payouts.push(Asked {
                 account: signer,
                 to: signer,
@@ -141,6 +142,7 @@ impl Venue {
         self.world.operate(operation);
         self.doubts.operate(operation);
         self.stocks.operate(operation);
+        self.fees.operate(operation);
         if let Operation::SetMarketStatus { market, status } = *operation {
             match status {
                 MarketStatus::ReduceOnly => self.reduce_only.insert(market),

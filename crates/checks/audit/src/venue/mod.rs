@@ -7,6 +7,8 @@ mod cash;
 mod causes;
 mod claims;
 mod doubts;
+mod fees;
+mod figures;
 mod fund;
 mod funding;
 mod import;
@@ -39,6 +41,7 @@ use self::cash::Asked;
 use self::causes::Past;
 pub use self::causes::SeizureCause;
 use self::doubts::Doubts;
+use self::fees::Fees;
 use self::funding::Premiums;
 use self::lapses::{Lapses, Watch};
 use self::limits::Limits;
@@ -70,6 +73,7 @@ pub struct Venue {
     past: Past,
     accounts: Map<Key, Book>,
     orders: Orders,
+    fees: Fees,
     premiums: Premiums,
     takeovers: Takeovers,
     /// Whose each unconfirmed seizure is.
@@ -123,6 +127,8 @@ struct Open {
     releases: Map<(Key, LienId), Wide>,
     /// For each owner, how much its releases may seize.
     seizure_limits: Map<Key, Wide>,
+    /// The liens that owners chose to pay from, in order, and the most that each was to pay.
+    payments: Vec<(Key, LienId, Option<Usd>)>,
     payouts: Vec<Asked>,
     /// A seizure whose claim has not been cut yet.
     seizing: Option<(Key, Seizure)>,
@@ -173,6 +179,7 @@ impl Venue {
             past: Past::default(),
             accounts: Map::default(),
             orders: Orders::default(),
+            fees: Fees::default(),
             premiums: Premiums::founded(deployment.markets.len()),
             takeovers: Takeovers::default(),
             booked: ZERO,
@@ -205,6 +212,7 @@ impl Venue {
         out: &mut Findings,
     ) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
         let passed = self.open(block, out);
+        self.fees.advance(self.now.stamp);
         let all = &block.record.effects.events;
         let mut events = all.iter().enumerate().peekable();
         while let Some((place, event)) = events.next() {
@@ -277,9 +285,15 @@ impl Venue {
             }
             Event::Prices { ref markets, ref assets } => self.move_prices(markets, assets, out),
             Event::Claim { account, ref claim, change, amount } => {
+                if self.book(account).claims.is_empty() {
+                    self.fees.allow_reset(account);
+                }
                 self.change_claim(account, claim, change, amount, out)
             }
-            Event::Seizure { account, seizure, .. } => self.issue_seizure(account, seizure, out),
+            Event::Seizure { account, seizure, ref figures } => {
+                self.check_figures(account, figures.as_deref(), out);
+                self.issue_seizure(account, seizure, out)
+            }
             Event::SeizureSettled { account, seizure, executed } => {
                 self.settle_seizure(account, seizure, executed, out)
             }
@@ -327,7 +341,10 @@ impl Venue {
             Event::Cash { account, reason, change, cash } => {
                 self.move_cash(account, reason, change, cash, out)
             }
-            Event::Breach { account, .. } => self.check_breach(account, out),
+            Event::Breach { account, ref figures } => {
+                self.check_figures(account, figures.as_deref(), out);
+                self.check_breach(account, out)
+            }
             Event::Payout { account, ref payout } => self.pay_out(account, payout, out),
             _ => {}
         }
@@ -348,6 +365,12 @@ impl Venue {
         }
         if let Some((_, Seizure { id, .. })) = open.seizing {
             out.violate(Check::WrongClaim, format_args!("seizure {id} cut no claim"));
+        }
+        for (owner, lien, _) in open.payments {
+            out.violate(
+                Check::WrongClaim,
+                format_args!("{owner}'s payment took nothing of {lien}"),
+            );
         }
         if let Some((lien, _, rest)) = open.unadmitted {
             out.violate(

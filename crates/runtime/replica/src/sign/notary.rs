@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use link::{Link, Outbox, Unsigned};
+use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
 use wire::{Attestation, Certificate, KEYS, LedgerId, ReplicaId, Stamp};
@@ -34,14 +35,15 @@ impl Final {
     }
 }
 
-/// By destination.
-pub type Finals = BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>;
+/// By destination. It grows when the venue adds a ledger.
+pub type Finals = Arc<Mutex<BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>>>;
 
 pub struct Notary {
     node: Arc<Node>,
     keys: Keys,
     pub audience: Audience,
     links: BTreeMap<LedgerId, Gathering>,
+    finals: Finals,
     handovers: Tally<()>,
     handovers_signed_at: Stamp,
     lead: UnboundedSender<lead::News>,
@@ -53,7 +55,7 @@ type Made = (Arc<[Link]>, u64);
 #[derive(Default)]
 struct Gathering {
     tally: Tally<Made>,
-    /// That of the last checkpoint.
+    /// That of the last certificate.
     round: Option<Round>,
     newest: watch::Sender<Option<Arc<Final>>>,
 }
@@ -61,19 +63,30 @@ struct Gathering {
 impl Notary {
     pub fn new(node: Arc<Node>, lead: UnboundedSender<lead::News>) -> Self {
         let peers = node.config.deployment.peers_of(node.config.ledger);
-        Self {
+        let mut notary = Self {
             keys: Keys::new(&node),
             audience: Audience::new(node.protocol().pace),
-            links: peers.map(|peer| (peer, Gathering::default())).collect(),
+            links: BTreeMap::new(),
+            finals: Finals::default(),
             handovers: Tally::default(),
             handovers_signed_at: Stamp::default(),
             node,
             lead,
-        }
+        };
+        peers.for_each(|peer| _ = notary.gathering(peer));
+        notary
+    }
+
+    fn gathering(&mut self, peer: LedgerId) -> &mut Gathering {
+        self.links.entry(peer).or_insert_with(|| {
+            let gathering = Gathering::default();
+            self.finals.lock().insert(peer, gathering.newest.subscribe());
+            gathering
+        })
     }
 
     pub fn finals(&self) -> Finals {
-        self.links.iter().map(|(peer, link)| (*peer, link.newest.subscribe())).collect()
+        self.finals.clone()
     }
 
     /// Forgets everything that came from the state so far.
@@ -94,12 +107,11 @@ impl Notary {
         let (mut signings, mut for_all) = (vec![], false);
         for unsigned in &block.checkpoints {
             let (checkpoint, name) = (&unsigned.checkpoint, name_of(&unsigned.checkpoint));
-            let Some(link) = self.links.get_mut(&checkpoint.destination) else { continue };
-            let round = round_of(checkpoint, self.node.protocol().pace);
-            for_all |= link.round.replace(round) != Some(round);
+            let node = self.node.clone();
+            let link = self.gathering(checkpoint.destination);
             let made = (head.links.clone(), head.executed_at);
             match link.tally.made(name, checkpoint.clone(), made) {
-                Some(certified) => link.publish(&self.node, certified),
+                Some(certified) => link.publish(&node, certified),
                 None if link.tally.is_outdated(checkpoint.block) => {}
                 None => signings.extend(self.signing(unsigned, name).await),
             }
@@ -163,13 +175,18 @@ impl Notary {
     async fn signing(&mut self, unsigned: &Unsigned, name: Name) -> Option<Signing> {
         let (checkpoint, own) = (&unsigned.checkpoint, self.node.config.replica);
         let key = self.keys.find(&self.node, unsigned.keys.0[own.index()]).await?;
-        Some(Signing {
-            destination: checkpoint.destination,
-            hands_over: checkpoint.next_keys.is_some(),
-            name,
-            signature: link::attest(checkpoint, own, key).signature,
-        })
+        Some(Signing::new(checkpoint, name, link::attest(checkpoint, own, key).signature))
     }
+}
+
+fn signings_of(
+    Certificate { checkpoint, attestations }: &Certificate,
+) -> Vec<(ReplicaId, Signing)> {
+    let name = name_of(checkpoint);
+    attestations
+        .iter()
+        .map(|it| (it.replica, Signing::new(checkpoint, name, it.signature)))
+        .collect()
 }
 
 impl Gathering {
@@ -177,6 +194,10 @@ impl Gathering {
         node.metrics.time(Stage::Signing, executed_at, node.now());
         node.metrics.certificates.inc();
         self.tally.close(certificate.checkpoint.block);
+        let round = round_of(&certificate.checkpoint, node.protocol().pace);
+        if self.round.replace(round) != Some(round) && node.leader() == Some(node.config.replica) {
+            Note::Certified(signings_of(&certificate)).broadcast(node);
+        }
         self.newest.send_replace(Some(Arc::new(Final { certificate, links })));
     }
 }
