@@ -103,7 +103,7 @@ impl Upstream {
     ) {
         if let Some(after) = &mut after {
             // One client that names a place far ahead must not silence the topic for the rest.
-            let newest = self.status().await.executed;
+            let newest = Box::pin(self.status()).await.executed;
             (after.sequence, after.block) = (0, after.block.min(newest.number));
             after.stamp = after.stamp.min(Some(newest.stamp));
             log.send_modify(|log| log.start_after(*after));
@@ -165,10 +165,11 @@ impl Subscriber {
         try_unfold(self, async |mut this| Ok(Some((this.next().await?, this))))
     }
 
+    /// Its rare queries are boxed, or they would make up most of every subscriber's memory.
     async fn step(&mut self) -> Result<Arc<Step>, Refusal> {
         let mut after = self.position;
         if let Some(claimed) = after.filter(|_| self.is_unchecked) {
-            self.is_unchecked = !self.upstream.has_reached(claimed.block).await;
+            self.is_unchecked = !Box::pin(self.upstream.has_reached(claimed.block)).await;
             after.take_if(|_| self.is_unchecked);
         }
         if after.is_some_and(|after| self.shared.log.borrow().covers(after)) {
@@ -180,7 +181,7 @@ impl Subscriber {
             match next {
                 Next::Step(step) => return Ok(step),
                 Next::Wait => _ = log.changed().await,
-                Next::Snapshot => match self.upstream.snapshot(self.topic).await {
+                Next::Snapshot => match Box::pin(self.upstream.snapshot(self.topic)).await {
                     Ok(step) if log.borrow().covers(step.place(0)) => return Ok(step),
                     Err(refusal) if !refusal.is_retryable() => return Err(refusal),
                     _ => sleep(SNAPSHOT_KEPT).await,
