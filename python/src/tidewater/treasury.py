@@ -24,7 +24,7 @@ class DebtPaid(Model):
     """What the account still owes."""
 
 
-class Step(Model):
+class Calculation(Model):
     what: str
     working: str
     result: Decimal
@@ -39,7 +39,7 @@ class Explanation(Model):
     executed: bool | None
     figures: Json | None
     summary: list[str]
-    steps: list[Step]
+    steps: list[Calculation]
 
 
 @dataclass

@@ -56,7 +56,7 @@ export async function history(path, view) {
   const [page, expiry] = await Promise.all([turnTo(`${path}/history`, { limit: 50, kind }, view), expiries(path)]);
   const filters = Object.entries(KINDS).map(([text, it]) =>
     button(text, () => view.set({ kind: it, trail: [] }), { "aria-pressed": it === kind }));
-  const statements = [["statement", "Statement"], ["collateral-statement", "Collateral statement"]].map(([file, text]) =>
+  const statements = [["statement", "Statement"], ["collateral-statement", "Collateral movements"]].map(([file, text]) =>
     element("a", { href: `v1/${path}/${file}`, download: `${file}.csv` }, `${text} (CSV)`));
   return page.framed(
     element("p", { class: "buttons" }, ...filters, ...statements),

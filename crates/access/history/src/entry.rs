@@ -20,7 +20,7 @@ pub enum Kind {
     Funding,
     Seizure,
     Payout,
-    /// A change to a lien, or to the venue's claim on it.
+    /// A change to a lien or to the venue's claim on it, or a transfer of free funds.
     Lien,
     Breach,
     /// Any other movement of cash, such as a write-down, and what a repair found.
@@ -110,6 +110,7 @@ pub(crate) fn filing(event: &Event) -> Option<(Key, Kind)> {
         Event::Payout { .. } | Event::PayoutResent { .. } | Event::Paid { .. } => Kind::Payout,
         Event::Lien { .. }
         | Event::ReleaseRefused { .. }
+        | Event::Transfer { .. }
         | Event::Claim { .. }
         | Event::LockReturned { .. } => Kind::Lien,
         _ => Kind::Cash,

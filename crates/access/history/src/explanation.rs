@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
 
-use crate::working::{Step, working};
+use crate::working::{Calculation, working};
 use crate::{Entry, Error, Filter, History, Kind, Names, Paging};
 
 /// What to explain.
@@ -30,7 +30,7 @@ pub struct Explanation {
     pub figures: Option<Box<Figures>>,
     /// What happened and why, a sentence at a time.
     pub summary: Vec<String>,
-    pub steps: Vec<Step>,
+    pub steps: Vec<Calculation>,
 }
 
 impl History {

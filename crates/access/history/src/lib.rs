@@ -43,5 +43,5 @@ pub use progress::{Blocks, Coverage};
 pub use proof_file::ProofFile;
 pub use reader::History;
 pub use statement::Statement;
-pub use working::Step;
+pub use working::Calculation;
 pub use writer::Writer;

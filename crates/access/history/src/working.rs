@@ -11,7 +11,7 @@ use crate::Names;
 
 /// One line of arithmetic. `result` is in dollars, unless `what` names units.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Step {
+pub struct Calculation {
     pub what: String,
     pub working: String,
     pub result: String,
@@ -20,10 +20,10 @@ pub struct Step {
 struct Working<'a> {
     figures: &'a Figures,
     names: &'a Names,
-    steps: Vec<Step>,
+    steps: Vec<Calculation>,
 }
 
-pub(crate) fn working(figures: &Figures, seizure: Option<&Seizure>, names: &Names) -> Vec<Step> {
+pub(crate) fn working(figures: &Figures, seizure: Option<&Seizure>, names: &Names) -> Vec<Calculation> {
     let mut working = Working { figures, names, steps: vec![] };
     working.balance();
     working.equity();
@@ -49,7 +49,7 @@ fn divide_up(dividend: i128, divisor: i128) -> i128 {
 impl Working<'_> {
     fn step(&mut self, what: impl Display, working: impl Display, result: impl Display) {
         let [what, working, result] = [what.to_string(), working.to_string(), result.to_string()];
-        self.steps.push(Step { what, working, result });
+        self.steps.push(Calculation { what, working, result });
     }
 
     /// A step for each part of `total`, and one for whatever the figures do not list.

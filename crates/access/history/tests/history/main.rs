@@ -1,5 +1,6 @@
 //! The history, fed with made-up records.
 
+mod collateral;
 mod damage;
 mod fixture;
 mod lists;

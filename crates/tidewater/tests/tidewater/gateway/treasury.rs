@@ -28,7 +28,7 @@ fn cells(csv: &str, from: usize, to: usize) -> Vec<String> {
 
 #[tokio::test]
 async fn a_chosen_payment_and_a_breach_are_explained_and_stated() {
-    let (rig, web) = open().await;
+    let (rig, _web) = open().await;
     let ((shell, alice), (maker, _)) =
         (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
     let (first, chosen) = (lock(&alice, 100, 2).await, lock(&alice, 50, 48).await);
@@ -96,8 +96,12 @@ async fn a_chosen_payment_and_a_breach_are_explained_and_stated() {
     assert_eq!(kinds("--from 2020-01-01 --to 2020-02-01".into()).await, ["opening 0", "cash 0"]);
     shell.fails("statement --from 2020-02-01 --to 2020-01-01", 1, "invalid").await;
 
+    let mut web = Web::open(&rig.cluster.gateway(0).unwrap().http).await;
     assert_eq!(web.peek("/v1/markets/btc/trades").await["value"][0]["price"], "100");
-    assert_eq!(web.peek("/v1/markets/DOGE/book").await["error"]["code"], "unknown_market");
+    assert_eq!(
+        web.json("GET", "/v1/markets/DOGE/book", "").await.1["error"]["code"],
+        "unknown_market"
+    );
     rig.finish().await;
 }
 
@@ -128,7 +132,9 @@ async fn many_liens_are_added_up_extended_released_and_stated() {
     trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
     shell.fails("release --all --seize-max 0.44", 1, "seizure_too_large").await;
     assert_eq!(claimed(&alice).await, Amount::whole(250));
-    shell.text("release --all --asset salt").await;
+    persist(|| alice.pay_debt(LienId { ledger: SALTMARSH, serial: 2 }, None)).await.unwrap();
+    becomes(vec![], async || alice.account().await.unwrap().seizures).await;
+    shell.text("release --all --asset salt --seize-max 0").await;
     shell.text(&format!("transfer SALT 7 --to {}", maker.key())).await;
     becomes(Amount(102_040_817), || claimed(&alice)).await;
     becomes(Amount(890_509_183), || free(&alice)).await;
@@ -169,7 +175,7 @@ async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
     rig.move_price(Price::whole(88)).await;
     becomes(Amount::whole(200), locked).await;
     keeper.kill().await.unwrap();
-    rig.move_price(Price::whole(84)).await;
+    rig.move_price(Price::whole(83)).await;
     shell.fails(&format!("{run} --once"), 1, "margin_short").await;
 
     assert_eq!(shell.text("keeper revoke").await, "Revoked the keeper for 1 of your assets.");

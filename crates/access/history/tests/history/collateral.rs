@@ -1,0 +1,128 @@
+//! The collateral statement, and explanations of what the venue's own tests cannot easily stage.
+
+use tidewater_history::{Error, Incident, Period, Writer};
+use wire::*;
+
+use crate::fixture::*;
+use crate::open;
+
+const FERRO: AssetId = AssetId(0);
+const LIEN: LienId = LienId { ledger: FERROW, serial: 7 };
+
+fn lien(remaining: u64) -> Lien {
+    let ([locked, remaining], none) = ([remaining; 2].map(Amount::whole), Amount::ZERO);
+    let expiry = Height(99);
+    Lien {
+        id: LIEN,
+        owner: ADA,
+        asset: FERRO,
+        expiry,
+        locked,
+        remaining,
+        seized: none,
+        dropped: none,
+    }
+}
+
+fn changed(change: LienChange, amount: u64) -> Event {
+    Event::Lien { lien: lien(0), change, amount: Amount::whole(amount) }
+}
+
+fn received(amount: u64, free: u64) -> Event {
+    let ([amount, free], kind) =
+        ([amount, free].map(Amount::whole), TransferKind::Received { from: BOB });
+    Event::Transfer { owner: ADA, asset: FERRO, kind, amount, free }
+}
+
+fn store(writer: &mut Writer, number: u64, events: Vec<Event>) {
+    writer.store(&[(FERROW, block(number, events).1)]).unwrap();
+}
+
+/// Each line's block, kind, changes and totals, for an owner who ends with `free` and `locked`.
+fn stated(writer: &Writer, period: Period, free: u64, locked: u64) -> Result<String, Error> {
+    let (history, free) = (writer.history(), Amount::whole(free));
+    let coverage = history.coverage(FERROW);
+    let at = BlockInfo { number: coverage.through, stamp: coverage.stamp, ..BlockInfo::default() };
+    let balances = vec![Balance { asset: FERRO, free }];
+    let holdings = Holdings { balances, liens: vec![lien(locked)], keepers: vec![] };
+    let pieces = history.collateral_statement(ADA, period, vec![Some((at, holdings))])?;
+    let csv = String::from_utf8(pieces.collect::<Result<Vec<_>, _>>()?.concat()).unwrap();
+    let cells = |line: &str| Vec::from_iter(line.split(','))[1..8].join(",").replace(",FERRO", "");
+    Ok(Vec::from_iter(csv.lines().skip(1).map(cells)).join(" "))
+}
+
+#[test]
+fn funds_from_before_transfers_were_recorded_are_shown_and_a_later_difference_is_an_error() {
+    let (_folder, mut writer) = open();
+    store(&mut writer, 1, vec![changed(LienChange::Locked, 60)]);
+    store(&mut writer, 2, vec![received(5, 45), changed(LienChange::Seized, 10)]);
+    store(&mut writer, 3, vec![changed(LienChange::Released, 20)]);
+    assert_eq!(
+        stated(&writer, Period::default(), 65, 30).unwrap(),
+        "1,not_recorded,60,0,60,0 1,lock,-60,60,0,60 2,not_recorded,40,0,40,60 \
+         2,transfer_in,5,0,45,60 2,seizure,0,-10,45,50 3,release,20,-20,65,30 3,closing,,,65,30"
+    );
+    let period = |from, to: Option<u64>| Period { from: Some(Stamp(from)), to: to.map(Stamp) };
+    assert_eq!(
+        stated(&writer, period(3_000_000, None), 65, 30).unwrap(),
+        "2,opening,45,50,45,50 3,release,20,-20,65,30 3,closing,,,65,30"
+    );
+    assert_eq!(
+        stated(&writer, period(2_000_001, Some(3_000_000)), 65, 30).unwrap(),
+        "2,opening,45,50,45,50 2,closing,,,45,50"
+    );
+    assert!(matches!(stated(&writer, Period::default(), 66, 30), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn what_moved_in_a_gap_is_one_line() {
+    let (_folder, mut writer) = open();
+    store(&mut writer, 1, vec![received(100, 100)]);
+    store(&mut writer, 9, vec![]);
+    assert_eq!(
+        stated(&writer, Period::default(), 70, 25).unwrap(),
+        "1,transfer_in,100,0,100,0 9,not_recorded,-30,25,70,25 9,closing,,,70,25"
+    );
+}
+
+#[test]
+fn an_explanation_has_the_fee_the_positions_that_were_not_listed_and_a_late_result() {
+    let (_folder, mut writer) = open();
+    let (price, haircut, conversion_fee) = (Price::whole(100), Rate(200_000), Rate(25_000));
+    let (size, maintenance_margin) = (Size::whole(-10), Rate(50_000));
+    let [equity, requirement, debt, credit, cash, cost, unrealised, funding] =
+        ["1400", "80", "1000", "2400", "-899", "-400", "-100", "-1"].map(usd);
+    let markets = vec![MarketFigures { market: MarketId(0), price, size, maintenance_margin }];
+    let claimed = Amount::whole(30);
+    let assets = vec![AssetFigures { asset: FERRO, price, claimed, haircut, conversion_fee }];
+    let figures = Figures {
+        equity,
+        requirement,
+        debt,
+        credit,
+        cash,
+        cost,
+        unrealised,
+        funding,
+        markets,
+        assets,
+    };
+    let (amount, value, reason) = (Amount::whole(4), usd("390"), SeizureReason::Release);
+    let seizure = Seizure { id: SeizureId(4), lien: LIEN, asset: FERRO, amount, value, reason };
+    let issued = Event::Seizure { account: ADA, seizure, figures: Some(Box::new(figures)) };
+    let late = Event::SeizureSettled { account: ADA, seizure, executed: false };
+    writer.store(&[block(1, vec![issued, late])]).unwrap();
+
+    let explain = |incident| writer.history().explain(ADA, incident).unwrap();
+    let told = explain(Incident::Seizure(seizure.id)).unwrap();
+    assert_eq!(
+        Vec::from_iter(told.steps.iter().map(|it| format!("{} {}", it.what, it.result))).join(", "),
+        "Value of BTC -1000, Value of the rest 500, Unrealised result -100, Balance -1000, \
+         Credit for FERRO 2400, Equity 1400, Margin for BTC 50, Margin for the rest 30, \
+         Maintenance margin 80, Debt 1000, FERRO to pay it all 10.256411, FERRO seized 4, \
+         Debt paid 390, Conversion fee 10"
+    );
+    assert_eq!((told.executed, explain(Incident::Latest)), (Some(false), Some(told)));
+    assert_eq!(explain(Incident::Seizure(SeizureId(5))), None);
+    assert_eq!(explain(Incident::Breach { block: 1 }), None);
+}
