@@ -152,6 +152,10 @@ def test_a_liquidation_and_its_seizures_show_as_in_the_statement(cluster, page):
         for it in stated
     ]
     assert (stated[0]["units"], stated[0]["fee"]) == ("20", "0.5")
+    panel(page, "Seizures").get_by_role("button", name="Show").last.click()
+    why = page.get_by_role("group", name="Why")
+    expect(why).to_contain_text("The account was in breach")
+    expect(why).to_contain_text("120.45 ÷ (1 × (1 - conversion fee 0.025))123.538462")  # noqa: RUF001
     cluster.wait_for_mark("ETH", 100)
 
 
