@@ -40,10 +40,14 @@ async def fill_history(url: str, folder: Path, liens: int, fills: int) -> None:
         await owner.wait_for_credit(await owner.lock("SALT", 2, "2h"))
         market = (await owner.listings()).markets[0]
         for turn in range(fills // BATCH):
-            size, price = market.market.lot * 20, market.mark
+            size, price = market.market.lot, market.mark
             await other.order(orders.place(0, "buy" if turn % 2 else "sell", size * BATCH, price))
             take = orders.place(0, "sell" if turn % 2 else "buy", size, price)
-            assert all(it.filled for it in await owner.trade(*[take] * BATCH))
+            left = BATCH
+            while left:
+                refusals = [it.refusal for it in await owner.trade(*[take] * left) if it.refusal]
+                assert all(it.retryable for it in refusals), refusals[0]
+                left = len(refusals)
 
 
 def measure(program: str, folder: Path, url: str, liens: int, fills: int) -> None:
