@@ -137,7 +137,7 @@ class AsyncClient:
         return await treasury.release_each(
             treasury.select(await self.collateral(), wanted, [VENUE]),
             None if seize_max is None else Decimal(decimal_text(seize_max)),
-            lambda lien, limit: self.release(lien, seize_max=limit),
+            self.release,
         )
 
     async def pay_debt(self, lien: str, dollars: Number | None = None) -> treasury.DebtPaid:

@@ -1,10 +1,12 @@
 """A treasurer's results, and commands for many liens at once."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
 from decimal import Decimal
+from functools import partial
 from typing import Generic, TypeVar
 
 from .errors import Refused, TidewaterError, Unreachable
@@ -74,16 +76,20 @@ def select(collateral: Collateral, asset: int | None, ledgers: Sequence[int]) ->
 async def release_each(
     liens: Sequence[str],
     seize_max: Decimal | None,
-    release: Callable[[str, Decimal | None], Awaitable[Released]],
+    release: Callable[..., Awaitable[Released]],
 ) -> Outcomes[Released]:
-    """The first release pays the debt. The others share what it leaves of `seize_max`."""
-    outcomes = Outcomes[Released]()
-    await outcomes.add(liens[:1], lambda lien: release(lien, seize_max))
-    share = seize_max
-    if seize_max is not None:
-        seized = sum(it.value for done in outcomes.done.values() for it in done.seizures)
-        is_known = all(isinstance(it, Refused) for it in outcomes.failed.values())
-        left = max(millionths(seize_max - seized), 0) if is_known else 0
-        share = Decimal(left // max(len(liens) - 1, 1)).scaleb(-6)
-    await outcomes.add(liens[1:], lambda lien: release(lien, share))
+    """With `seize_max`, one at a time until the debt is paid. The rest then share what is left."""
+    outcomes, rest = Outcomes[Released](), deque(liens)
+    left, owes = seize_max, True
+    while left is not None and owes and rest:
+        await outcomes.add([lien := rest.popleft()], partial(release, seize_max=left))
+        if (done := outcomes.done.get(lien)) is not None:
+            left = max(left - sum(it.value for it in done.seizures), Decimal(0))
+            owes = bool(done.seizures)
+        elif isinstance(error := outcomes.failed.get(lien), Refused):
+            owes = error.code != "seizure_too_large"
+        elif error:
+            left, owes = Decimal(0), False
+    share = left and Decimal(millionths(left) // max(len(rest), 1)).scaleb(-6)
+    await outcomes.add(rest, partial(release, seize_max=share))
     return outcomes

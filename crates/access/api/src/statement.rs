@@ -1,6 +1,7 @@
 //! A trader's statements, written only as fast as they are read. A slow reader holds one piece.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -25,6 +26,9 @@ use crate::problem::{Problem, unexpected_view};
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
 /// Whether one of them was silent, so that the statement ends at the last block stored.
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
+
+/// A statement may pass over many entries between its lines, and clients wait only so long.
+const START_WITHIN: Duration = Duration::from_secs(2);
 
 pub fn routes() -> OpenApiRouter<Archive> {
     OpenApiRouter::new().routes(routes!(statement)).routes(routes!(collateral_statement))
@@ -97,7 +101,8 @@ async fn headers(
 async fn body(archive: Archive, statement: Statement) -> Result<Body, Problem> {
     // Most statements are short, and so are checked whole before their status is chosen.
     let (mut rest, mut start) = (pieces(archive, statement).boxed(), vec![]);
-    while start.len() < UNSENT_BYTES_PAUSE {
+    let began = Instant::now();
+    while start.len() < UNSENT_BYTES_PAUSE && began.elapsed() < START_WITHIN {
         let Some(piece) = rest.try_next().await? else { return Ok(start.into()) };
         start.extend(piece);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use wire::{Lien, LienId, Span, Usd};
+use wire::{Lien, LienId, Refusal, Span, Usd};
 
 use crate::{Error, Released, Result, Trader};
 
@@ -25,16 +25,19 @@ impl Trader {
         let Some(limit) = seize_max else {
             return each(liens, |lien| self.release_with_limit(lien, None, None)).await;
         };
-        // The first pays the debt. The others share what it leaves of the limit.
-        let (mut results, mut left) = (vec![], limit);
-        if let [first, rest @ ..] = liens {
-            let result = self.release_with_limit(*first, None, Some(limit)).await;
-            left -= match &result {
-                Ok(released) => released.seizures.iter().map(|it| it.value).sum::<Usd>().min(limit),
-                Err(Error::Refused(_)) => Usd::ZERO,
-                Err(_) => limit,
-            };
-            results.push((*first, result));
+        // One at a time until the debt is paid. The others then share what is left of the limit.
+        let (mut results, mut left, mut owes) = (vec![], limit, true);
+        while owes && let [lien, rest @ ..] = liens {
+            let result = self.release_with_limit(*lien, None, Some(left)).await;
+            match &result {
+                Ok(Released { seizures, .. }) => {
+                    left -= seizures.iter().map(|it| it.value).sum::<Usd>().min(left);
+                    owes = !seizures.is_empty();
+                }
+                Err(Error::Refused(why)) => owes = !matches!(why, Refusal::SeizureTooLarge { .. }),
+                Err(_) => (left, owes) = (Usd::ZERO, false),
+            }
+            results.push((*lien, result));
             liens = rest;
         }
         let share = Some(Usd(left.0 / liens.len().max(1) as i128));

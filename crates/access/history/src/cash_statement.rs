@@ -3,6 +3,7 @@
 //! Every event names the cash that it left, so each line is checked against the venue's own figure.
 //! A difference across a gap in the history gets a `not_recorded` line. Any other is an error.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use wire::*;
@@ -11,7 +12,7 @@ use crate::line::{Describer, Line, Movement};
 use crate::progress::Progress;
 use crate::row::{Label, Row};
 use crate::statement::{Book, Sheet, time};
-use crate::{Error, History, Names, Period, Statement};
+use crate::{Entry, Error, Filter, History, Kind, Names, Period, Statement};
 
 /// The account as the venue saw it at the block that ends the statement.
 #[derive(Clone, Debug)]
@@ -55,7 +56,7 @@ impl History {
             Some(it) => (it.names, Some((it.margin, it.positions))),
             None => (self.names()?, None),
         };
-        let book = Cash {
+        let mut book = Cash {
             account,
             venue,
             period,
@@ -68,7 +69,8 @@ impl History {
             total: Usd::ZERO,
             checked_at: 0,
         };
-        Statement::new(self, account, book)
+        let after = book.skip_to_period(self)?;
+        Statement::new(self, account, after, book)
     }
 }
 
@@ -137,6 +139,36 @@ impl Book for Cash {
 }
 
 impl Cash {
+    /// Takes the cash from the last entry that moved it before the period, and returns its id.
+    fn skip_to_period(&mut self, history: &History) -> Result<u64, Error> {
+        let Some(from) = self.period.from else { return Ok(0) };
+        let earlier = Filter { period: Period { from: None, to: Some(from) }, ..Filter::default() };
+        let cash_after = |entry: &Entry| match entry.event {
+            Event::Fill { fill: Fill { cash, .. }, .. } | Event::Cash { cash, .. } => Some(cash),
+            _ => None,
+        };
+        let is_start = |entry: &Entry| entry.block <= self.end.0 && cash_after(entry).is_some();
+        let Some(start) = history.newest(self.account, earlier, is_start)? else { return Ok(0) };
+        self.total = cash_after(&start).unwrap_or_default();
+        (self.now, self.checked_at) = ((start.block, start.stamp), start.block);
+
+        // A seizure that is reversed within the period still needs its price.
+        let mut late = BTreeSet::new();
+        history.newest(self.account, Filter::of_kind(Kind::Seizure), |entry| {
+            match entry.event {
+                Event::SeizureSettled { seizure, executed: false, .. } if entry.id > start.id => {
+                    late.insert(seizure.id);
+                }
+                Event::Seizure { seizure, .. } if late.remove(&seizure.id) => {
+                    self.describer.describe(entry.event.clone());
+                }
+                _ => {}
+            }
+            entry.id <= start.id && late.is_empty()
+        })?;
+        Ok(start.id)
+    }
+
     /// Writes what came before the period as one line.
     fn open(&mut self) {
         if let Some(from) = self.period.from.take() {

@@ -84,7 +84,7 @@ impl History {
         };
         let homes = (1..).map(LedgerId).zip(closings).map(home).collect::<Result<_, Error>>()?;
         let (names, (totals, sheet)) = (self.names()?, Default::default());
-        Statement::new(self, owner, Collateral { homes, period, names, totals, sheet })
+        Statement::new(self, owner, 0, Collateral { homes, period, names, totals, sheet })
     }
 }
 

@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 use wire::*;
 
 use crate::working::{Calculation, working};
-use crate::{Entry, Error, Filter, History, Kind, Names, Paging};
+use crate::{Entry, Error, Filter, History, Kind, Names};
 
 /// What to explain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +38,9 @@ impl History {
     pub fn explain(&self, account: Key, incident: Incident) -> Result<Option<Explanation>, Error> {
         let (mut seizure, mut breach, mut results) = (None, None, vec![]);
         if !matches!(incident, Incident::Breach { .. }) {
-            seizure = self.newest(account, Kind::Seizure, |entry| match entry.event {
+            seizure = self.newest(account, Filter::of_kind(Kind::Seizure), |entry| match entry
+                .event
+            {
                 Event::Seizure { seizure, .. } => {
                     !matches!(incident, Incident::Seizure(id) if id < seizure.id)
                 }
@@ -52,7 +54,7 @@ impl History {
             })?;
         }
         if !matches!(incident, Incident::Seizure(_)) {
-            breach = self.newest(account, Kind::Breach, |entry| {
+            breach = self.newest(account, Filter::of_kind(Kind::Breach), |entry| {
                 matches!(entry.event, Event::Breach { .. })
                     && !matches!(incident, Incident::Breach { block } if block < entry.block)
             })?;
@@ -85,24 +87,6 @@ impl History {
             summary,
             steps: steps.unwrap_or_default(),
         }))
-    }
-
-    /// The newest entry of a kind that is `wanted`, and that no restore has undone.
-    fn newest(
-        &self,
-        account: Key,
-        kind: Kind,
-        mut wanted: impl FnMut(&Entry) -> bool,
-    ) -> Result<Option<Entry>, Error> {
-        let mut paging = Paging::default();
-        loop {
-            let page = self.account(account, Filter::of_kind(kind), paging)?;
-            let found = page.items.into_iter().find(|entry| !entry.undone && wanted(entry));
-            if found.is_some() || page.next.is_none() {
-                return Ok(found);
-            }
-            paging.before = page.next;
-        }
     }
 }
 

@@ -46,6 +46,14 @@ pub(crate) struct Replay {
     read_through: u64,
 }
 
+impl Replay {
+    /// Leaves out the entries up to and including `id`.
+    pub fn after(mut self, id: u64) -> Self {
+        self.ends.retain(|end| *end > id);
+        Self { read_through: id, ..self }
+    }
+}
+
 impl History {
     pub(crate) fn new(path: PathBuf, deployment: &Deployment, index: Index) -> Self {
         let founding_names = Names::at_founding(deployment);
@@ -70,6 +78,24 @@ impl History {
         paging: Paging,
     ) -> Result<Page<Entry>, Error> {
         self.page(List { subject: Subject::Account(account), filter }, paging, entry)
+    }
+
+    /// The newest entry that passes `filter`, is `wanted`, and has not been undone by a restore.
+    pub(crate) fn newest(
+        &self,
+        account: Key,
+        filter: Filter,
+        mut wanted: impl FnMut(&Entry) -> bool,
+    ) -> Result<Option<Entry>, Error> {
+        let mut paging = Paging::default();
+        loop {
+            let page = self.account(account, filter, paging)?;
+            let found = page.items.into_iter().find(|entry| !entry.undone && wanted(entry));
+            if found.is_some() || page.next.is_none() {
+                return Ok(found);
+            }
+            paging.before = page.next;
+        }
     }
 
     /// Every account's breaches and forced fills.

@@ -39,12 +39,14 @@ pub(crate) struct Sheet<Line> {
 }
 
 impl Statement {
+    /// Starts with the entry that follows the one numbered `after`, or 0.
     pub(crate) fn new(
         history: &History,
         account: Key,
+        after: u64,
         book: impl Book + 'static,
     ) -> Result<Self, Error> {
-        let replay = Some(history.replay(Subject::Account(account))?);
+        let replay = Some(history.replay(Subject::Account(account))?.after(after));
         Ok(Self { history: history.clone(), replay, book: Box::new(book) })
     }
 

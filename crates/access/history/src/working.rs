@@ -23,7 +23,11 @@ struct Working<'a> {
     steps: Vec<Calculation>,
 }
 
-pub(crate) fn working(figures: &Figures, seizure: Option<&Seizure>, names: &Names) -> Vec<Calculation> {
+pub(crate) fn working(
+    figures: &Figures,
+    seizure: Option<&Seizure>,
+    names: &Names,
+) -> Vec<Calculation> {
     let mut working = Working { figures, names, steps: vec![] };
     working.balance();
     working.equity();

@@ -175,3 +175,36 @@ fn without_the_venue_a_statement_ends_with_the_cash_and_knows_later_listings() {
 ";
     assert_eq!(text(writer.history().statement(ADA, Period::default(), None)).unwrap(), expected);
 }
+
+#[test]
+fn a_range_has_the_same_lines_as_that_part_of_the_whole() {
+    let (_folder, mut writer) = open();
+    let (id, asset, lien) = (SeizureId(4), AssetId(0), LienId { ledger: FERROW, serial: 7 });
+    let (amount, value, reason) = (Amount::whole(1), usd("1"), SeizureReason::Breach);
+    let seizure = Seizure { id, lien, asset, amount, value, reason };
+    let (price, haircut, conversion_fee) = (Price::whole(2), Rate(500_000), Rate(500_000));
+    let assets = vec![AssetFigures { asset, price, claimed: amount, haircut, conversion_fee }];
+    let figures = Some(Box::new(Figures { assets, ..Figures::default() }));
+    for number in 1..=1_000 {
+        let total = number.to_string();
+        let events = match number {
+            10 => vec![
+                Event::Seizure { account: ADA, seizure, figures: figures.clone() },
+                cash(ADA, CashReason::Seizure { seizure: id }, "1", &total),
+            ],
+            700 => vec![
+                Event::SeizureSettled { account: ADA, seizure, executed: false },
+                cash(ADA, CashReason::LateSeizure { seizure: id }, "-1", "698"),
+                fill(ADA, "2", "0", &total),
+            ],
+            _ => vec![fill(ADA, "1", "0", &total)],
+        };
+        writer.store(&[block(number, events)]).unwrap();
+    }
+    let stated = |period| text(writer.history().statement(ADA, period, None)).unwrap();
+    let (from, to) = (Some(Stamp(600_000_000)), Some(Stamp(900_000_000)));
+    let lines = Vec::from_iter(stated(Period::default()).lines().map(|line| format!("{line}\n")));
+    let opening = "1970-01-01T00:10:00.000000Z,599,opening,,,,,,,599,599\n";
+    let closing = "1970-01-01T00:15:00.000000Z,899,cash,,,,,,,,899\n";
+    assert_eq!(stated(Period { from, to }), [opening, &lines[599..900].concat(), closing].concat());
+}

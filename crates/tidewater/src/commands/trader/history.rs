@@ -21,6 +21,9 @@ use crate::target::DeploymentFile;
 /// A proof file is a few kilobytes, and one more for each change of keys.
 const PROOF_BYTES_MAX: u64 = 8 << 20;
 
+/// How many liens' receipts are read at once. The HTTP client keeps this many connections open.
+const CONNECTIONS: usize = 3;
+
 /// Which gateway to ask.
 #[derive(clap::Args)]
 pub(super) struct Api {
@@ -213,13 +216,18 @@ fn liens_of(remote: &Remote, account: Key) -> Outcome<Vec<LienId>> {
 }
 
 fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
-    let (mut receipts, mut gaps) = (vec![], 0);
-    for lien in liens {
-        let (more, lacking) =
-            read_pages::<Proven>(remote, &format!("/v1/liens/{lien}/receipts"), &[], usize::MAX)?;
-        receipts.extend(more);
-        gaps = lacking;
-    }
+    let read = |lien: &LienId| {
+        read_pages::<Proven>(remote, &format!("/v1/liens/{lien}/receipts"), &[], usize::MAX)
+    };
+    let lists = std::thread::scope(|scope| {
+        let shares = liens.chunks(liens.len().div_ceil(CONNECTIONS).max(1));
+        let readers =
+            shares.map(|it| scope.spawn(|| it.iter().map(read).collect::<Outcome<Vec<_>>>()));
+        let readers = Vec::from_iter(readers).into_iter();
+        readers.map(|it| it.join().expect("reading never panics")).collect::<Outcome<Vec<_>>>()
+    })?;
+    let (lists, gaps): (Vec<_>, Vec<_>) = lists.into_iter().flatten().unzip();
+    let (mut receipts, gaps) = (lists.concat(), gaps.into_iter().max().unwrap_or(0));
     warn_of(gaps, "receipts may be missing");
     receipts.sort_by_key(|it| Reverse(it.id));
     Ok(receipts)

@@ -183,3 +183,34 @@ async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
     assert_eq!(free(&alice).await, Amount::whole(750));
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn the_keeper_notices_when_a_full_cap_sends_its_top_up_back() {
+    let rig = Rig::start().await;
+    let ((shell, alice), (maker, _)) =
+        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    lock(&alice, 110, 240).await;
+    trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
+    rig.operate(VENUE, Operation::SetSupplyCap { asset: SALT, cap: Amount(1) }).await.unwrap();
+    let key = shell.json("keys new --key keeper.key").await["key"].as_str().unwrap().to_owned();
+    shell.text(&format!("keeper approve {key} SALT=500")).await;
+    let run = format!("keeper run {} --key keeper.key --below 3 --once", alice.key());
+    shell.fails(&run, 1, "lock_returned").await;
+    assert_eq!(free(&alice).await, Amount::whole(890));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn release_all_pays_a_debt_of_more_liens_than_one_release_seizes_within_its_limit() {
+    let rig = Rig::start().await;
+    let ((shell, alice), (maker, _)) =
+        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    for _ in 0..200 {
+        lock(&alice, 1, 2).await;
+    }
+    trade(&alice, &maker, limit(Side::Buy, 10, 104)).await;
+    trade(&alice, &maker, limit(Side::Sell, 10, 96)).await;
+    shell.text("release --all --seize-max 80.9").await;
+    becomes(Amount(919_100_000), || free(&alice)).await;
+    rig.finish().await;
+}

@@ -94,9 +94,8 @@ impl Situation<'_> {
             return None;
         }
         let each = self.credit_each(asset)?;
-        let free = self.all.free.iter().find(|it| it.asset == asset)?.free;
         let needed = (short.max(TOP_UP_MIN).0 * MICRO + each - 1) / each;
-        let amount = Amount(needed.min(free.min(budget).wide()) as u64);
+        let amount = Amount(needed.min(self.free(asset).min(budget).wide()) as u64);
         let credit = Usd(amount.wide() * each / MICRO);
 
         let height = self.all.ledgers[listed.asset.ledger.index()].at?.height;
@@ -104,6 +103,10 @@ impl Situation<'_> {
         let allowed = self.live(asset).filter(|it| it.expiry <= latest);
         let lien = allowed.max_by_key(|it| it.expiry).map(|it| it.id);
         (credit >= TOP_UP_MIN).then_some(TopUp { asset, lien, amount, life, credit })
+    }
+
+    pub fn free(&self, asset: AssetId) -> Amount {
+        self.all.free.iter().filter(|it| it.asset == asset).map(|it| it.free).sum()
     }
 
     /// The credit that a whole unit gives, in micro-dollars, if it gives any.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use client::{Trader, Whereabouts};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Amount, AssetId, Keeper, Key, LienId, Span, Usd};
+use wire::{Amount, AssetId, Keeper, Key, Lien, LienId, Span, Usd};
 
 use super::plan::{Cover, Situation, TopUp, notice};
-use crate::commands::trader::liens::arrival;
+use crate::commands::trader::liens::{Arrival, arrival};
 use crate::commands::trader::{Labels, READ_WAIT, Signer, show};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
@@ -170,10 +170,9 @@ impl Keeping {
             sent.push(lien);
         }
         for &lien in &sent {
-            let arrival = arrival(&self.trader, lien).await;
-            if arrival.returned > Amount::ZERO || arrival.is_emptied {
+            if self.was_returned(lien, situation.free(lien.asset)).await {
                 self.returned.insert(lien.asset, Instant::now());
-                let why = format!("the venue sent back or seized what was added to {}", lien.id);
+                let why = format!("the venue sent back what was added to {}", lien.id);
                 self.troubles.push(Failure::new("lock_returned", why));
             }
         }
@@ -184,6 +183,13 @@ impl Keeping {
             self.troubles.push(Failure::new("margin_short", why));
         }
         Ok(sent.iter().map(|lien| lien.id).collect())
+    }
+
+    /// A lien that is gone was sent back if its owner has as much free as before, and else seized.
+    async fn was_returned(&self, lien: Lien, free_before: Amount) -> bool {
+        let Arrival { returned, is_emptied, .. } = arrival(&self.trader, lien).await;
+        returned > Amount::ZERO
+            || (is_emptied && self.trader.free(lien.asset).await.is_ok_and(|it| it >= free_before))
     }
 
     async fn renew(&mut self, keeper: &Keeper, due: &[LienId], labels: &Labels) -> Outcome {
