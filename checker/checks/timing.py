@@ -1,11 +1,14 @@
 """Proofs land within two seconds (P5): from a receipt on one ledger to a feed of the other."""
 
 from checker.checks.facts import Facts, Findings
+from checker.record import Fault
 from checker.units import SECOND, VENUE, millionths
 
 PROOFS_LAND_WITHIN = 2 * SECOND
-#: How long after a fault ends its ledger may still be short of a majority, or its link behind.
+#: How long after a fault ends its ledger may still be short of a majority, or a gateway away.
 RECOVERY = 4 * SECOND
+#: These get no such time. Loading, replaying and draining a backlog count toward the two seconds.
+WITHOUT_RECOVERY = ("kill all", "relay_stop", "kill relay", "pause relay", "blackout")
 NEVER = 999 * SECOND
 
 
@@ -45,7 +48,11 @@ def proof_delays(facts: Facts) -> dict[str, list[int]]:
 
 def _calm(facts: Facts, time: int) -> bool:
     faults = facts.record.faults
-    return not any(f.start - PROOFS_LAND_WITHIN < time < f.end + RECOVERY for f in faults)
+    return not any(f.start - PROOFS_LAND_WITHIN < time < _over(f) for f in faults)
+
+
+def _over(fault: Fault) -> int:
+    return fault.end + (0 if fault.what.startswith(WITHOUT_RECOVERY) else RECOVERY)
 
 
 def proofs_land_in_time(facts: Facts) -> Findings:
