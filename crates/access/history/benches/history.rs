@@ -19,6 +19,10 @@ mod fixture;
 
 use fixture::{Activity, TestOrder};
 
+/// As in the program.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const TRADERS: u32 = 180_000;
 const MARKETS: u16 = 64;
 const RESTING: usize = 300_000;

@@ -1,8 +1,7 @@
 //! Candles of the trades on the book. Minutes and hours are stored, and the rest are made from them.
 
-use std::collections::HashMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use rusqlite::{Connection, OptionalExtension, params};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -1,8 +1,8 @@
 //! Turns records into entries, each at the front of its subject's list.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
+use foldhash::HashMap;
 use rusqlite::{Connection, params};
 use wire::*;
 
@@ -27,7 +27,13 @@ pub(crate) struct Filer<'a> {
 
 impl<'a> Filer<'a> {
     pub fn new(batch: &'a Connection, heads: &'a Heads) -> Self {
-        Self { batch, heads, moved: HashMap::new(), last: heads.last, candles: Candles::default() }
+        Self {
+            batch,
+            heads,
+            moved: HashMap::default(),
+            last: heads.last,
+            candles: Candles::default(),
+        }
     }
 
     /// The heads that moved, and the id of the last entry.

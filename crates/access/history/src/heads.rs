@@ -5,9 +5,8 @@
 //! Heads that moved lately are kept in memory and saved in bulk; a restart finds them again by
 //! reading the entries since the last save.
 
-use std::collections::HashMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use rusqlite::{Connection, OptionalExtension, params};
 use wire::{decode, encode};
 
@@ -44,6 +43,8 @@ pub(crate) struct Saved {
 #[derive(Default)]
 pub(crate) struct Heads {
     moved: HashMap<Subject, Head>,
+    /// The traders' heads that were last saved. Most will move again, and need not be read back.
+    cached: HashMap<Subject, Head>,
     saved: Saved,
     /// The id of the last entry.
     pub last: u64,
@@ -81,7 +82,7 @@ impl Heads {
         if count_sound_heads(database)? != saved.counted {
             return Err(Error::Damaged("a list's head is missing".into()));
         }
-        let mut heads = Self { moved: HashMap::new(), saved, last: saved.through };
+        let mut heads = Self { saved, last: saved.through, ..Self::default() };
         let mut unsaved = database.prepare("SELECT * FROM entries WHERE id > ? ORDER BY id")?;
         for row in unsaved.query_and_then([saved.through], Row::read)? {
             let row @ Row { id, label, .. } = row?;
@@ -94,7 +95,7 @@ impl Heads {
     }
 
     pub fn get(&self, database: &Connection, subject: Subject) -> Result<Head, Error> {
-        if let Some(head) = self.moved.get(&subject) {
+        if let Some(head) = self.moved.get(&subject).or_else(|| self.cached.get(&subject)) {
             return Ok(*head);
         }
         let mut select =
@@ -114,22 +115,30 @@ impl Heads {
         self.last - self.saved.through >= UNSAVED_ENTRIES_MAX
     }
 
-    /// Saves the heads that moved, and returns what should take their place in memory.
-    pub fn save(&self, batch: &Connection) -> Result<Self, Error> {
+    /// Saves the heads that moved. Give the result to [`mark_saved`](Self::mark_saved) once that has committed.
+    pub fn save(&self, batch: &Connection) -> Result<Saved, Error> {
         let mut rows: Vec<_> =
             self.moved.iter().map(|(subject, head)| (encode(subject), subject, head)).collect();
         rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
         let mut saved = Saved { through: self.last, ..self.saved };
+        let mut update = batch.prepare("UPDATE heads SET sealed_head = ?2 WHERE subject = ?1")?;
+        let mut insert = batch.prepare("INSERT INTO heads VALUES (?, ?)")?;
         for (key, subject, head) in rows {
             let row = params![key, seal(subject, head)];
-            let update = "UPDATE heads SET sealed_head = ?2 WHERE subject = ?1";
-            if batch.prepare_cached(update)?.execute(row)? == 0 {
-                batch.prepare_cached("INSERT INTO heads VALUES (?, ?)")?.execute(row)?;
+            if update.execute(row)? == 0 {
+                insert.execute(row)?;
                 saved.counted += u64::from(!matches!(subject, Subject::Lien(_)));
             }
         }
         batch.execute("UPDATE about SET sealed_saved = ?", [seal(&(), &saved)])?;
-        Ok(Self { moved: HashMap::new(), saved, last: self.last })
+        Ok(saved)
+    }
+
+    pub fn mark_saved(&mut self, saved: Saved) {
+        self.saved = saved;
+        std::mem::swap(&mut self.cached, &mut self.moved);
+        self.cached.retain(|subject, _| !matches!(subject, Subject::Lien(_)));
+        self.moved.clear();
     }
 }
 

@@ -33,13 +33,14 @@ CREATE TABLE proofs (id INTEGER PRIMARY KEY, sealed_proof BLOB NOT NULL);
 -- Changes to the orders that are kept in memory. Rows are numbered from 0.
 CREATE TABLE order_log (id INTEGER PRIMARY KEY, sealed_orders BLOB NOT NULL);
 
--- The entry of each order that traded, by a digest of its account and either of its ids.
+-- The entry of each order that traded, by a digest of its account and either of its ids. A row
+-- holds those of one generation whose digests leave the same remainder.
 CREATE TABLE order_names (
     generation INTEGER,
-    digest INTEGER,
-    entry INTEGER NOT NULL,
-    PRIMARY KEY (generation, digest)
-) WITHOUT ROWID;
+    bucket INTEGER,
+    sealed_names BLOB NOT NULL,
+    PRIMARY KEY (generation, bucket)
+);
 
 -- Each market's trades in each minute and each hour. Times are in microseconds.
 CREATE TABLE candles (

@@ -71,20 +71,27 @@ impl Writer {
     pub fn store(&mut self, records: &[(LedgerId, Record)]) -> Result<(), Error> {
         let batch = self.database.transaction()?;
         let index = self.history.index().read();
-        let (mut filer, mut advanced) = (Filer::new(&batch, &index.heads), BTreeMap::new());
-        let mut tracker = Tracker::new(&index.orders);
+        let (mut advanced, mut fresh) = (BTreeMap::new(), vec![]);
         for (ledger, record) in records {
             let progress =
                 advanced.entry(*ledger).or_insert_with(|| index.ledgers[ledger.index()].clone());
             if progress.advance(record) {
-                filer.record(*ledger, record)?;
-                if *ledger == LedgerId::VENUE {
-                    tracker.record(record, progress.orders_missed);
-                }
+                fresh.push((*ledger, record, progress.orders_missed));
             }
         }
         advanced.iter().try_for_each(|(ledger, progress)| progress.save(&batch, *ledger))?;
-        let changes = Some(tracker.finish()).filter(|changes| !changes.orders.is_empty());
+        let mut filer = Filer::new(&batch, &index.heads);
+        // Following orders mostly waits for memory, and takes about as long as filing events.
+        let (changes, filed) = alongside(
+            || {
+                let mut tracker = Tracker::new(&index.orders);
+                let venues = fresh.iter().filter(|(ledger, ..)| *ledger == LedgerId::VENUE);
+                venues.for_each(|(_, record, missed)| tracker.record(record, *missed));
+                Some(tracker.finish()).filter(|changes| !changes.orders.is_empty())
+            },
+            || fresh.iter().try_for_each(|(ledger, record, _)| filer.record(*ledger, record)),
+        );
+        filed?;
         let mut order_names = OrderNames::default();
         if let Some(changes) = &changes {
             order_names = filer.orders(changes)?;
@@ -96,10 +103,15 @@ impl Writer {
 
         // Readers find entries only through the index, so they see the whole batch at once.
         let mut index = self.history.index().write();
-        index.heads.advance(moved, last);
+        let Index { heads, orders, order_names: names, .. } = &mut *index;
+        alongside(
+            || changes.map(|changes| orders.apply(changes)),
+            || {
+                heads.advance(moved, last);
+                names.extend(order_names);
+            },
+        );
         advanced.into_iter().for_each(|(ledger, it)| index.ledgers[ledger.index()] = it);
-        changes.into_iter().for_each(|changes| index.orders.apply(changes));
-        index.order_names.extend(order_names);
         let (due, is_log_stale) = (index.heads.are_due(), index.orders.is_log_stale());
         drop(index);
         if is_log_stale {
@@ -141,9 +153,18 @@ impl Writer {
         drop(index);
         batch.commit()?;
         let mut index = self.history.index().write();
-        (index.heads, index.order_names) = (saved, OrderNames::default());
+        index.heads.mark_saved(saved);
+        index.order_names = OrderNames::default();
         Ok(())
     }
+}
+
+/// Runs `aside` on a thread of its own while this one runs `work`.
+fn alongside<A: Send, W>(aside: impl FnOnce() -> A + Send, work: impl FnOnce() -> W) -> (A, W) {
+    std::thread::scope(|scope| {
+        let (aside, worked) = (scope.spawn(aside), work());
+        (aside.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), worked)
+    })
 }
 
 /// Rebuilds what is kept in memory.

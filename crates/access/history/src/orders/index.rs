@@ -1,11 +1,10 @@
 //! Finds the entry of an order that traded, by either of its ids.
 //!
 //! Client ids are random, so one index of them would dirty a page for each order. Instead the names
-//! of recent entries wait in memory, and are appended as a sorted generation when the heads are
+//! of recent entries wait in memory, and are appended as a generation of buckets when the heads are
 //! saved. A search asks each generation, newest first.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use rusqlite::{Connection, OptionalExtension, params};
 use wire::{Hash, Key, OrderRef, decode, encode};
 
@@ -14,14 +13,18 @@ use crate::Error;
 use crate::entry::Subject;
 use crate::list::List;
 use crate::progress::Progress;
+use crate::seal::{seal, unseal};
+
+/// A full generation has about a million names, so a bucket takes about a page.
+const BUCKETS: u64 = 4_096;
 
 /// The entries that no saved generation names yet, by the digests of their orders' ids.
 #[derive(Default)]
-pub(crate) struct OrderNames(HashMap<i64, u64>);
+pub(crate) struct OrderNames(HashMap<u64, u64>);
 
-fn digest(account: Key, name: OrderRef) -> i64 {
+fn digest(account: Key, name: OrderRef) -> u64 {
     let Hash(bytes) = Hash::of(&[&account.0, &encode(&name)]);
-    i64::from_le_bytes(*bytes.first_chunk().expect("a hash has 32 bytes"))
+    u64::from_le_bytes(*bytes.first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl OrderNames {
@@ -38,11 +41,11 @@ impl OrderNames {
     }
 
     pub fn save(&self, batch: &Connection, generation: u64) -> Result<(), Error> {
-        let mut rows: Vec<_> = self.0.iter().collect();
-        rows.sort_unstable();
+        let mut buckets = vec![vec![]; BUCKETS as usize];
+        self.0.iter().for_each(|name| buckets[(name.0 % BUCKETS) as usize].push(name));
         let mut insert = batch.prepare_cached("INSERT INTO order_names VALUES (?, ?, ?)")?;
-        for (digest, entry) in rows {
-            insert.execute(params![generation, digest, entry])?;
+        for (bucket, names) in (0..BUCKETS).zip(buckets).filter(|(_, names)| !names.is_empty()) {
+            insert.execute(params![generation, bucket, seal(&(generation, bucket), &names)])?;
         }
         Ok(())
     }
@@ -57,21 +60,26 @@ pub(super) fn find(
     venue: &Progress,
 ) -> Result<Option<OrderReport>, Error> {
     let snapshot = database.unchecked_transaction()?;
+    let order_at = |entry| -> Result<Option<OrderReport>, Error> {
+        let row = List::whole(Subject::Orders(account)).row(&snapshot, entry)?;
+        let order: OrderReport = decode(&row.body)?;
+        Ok(Some(order).filter(|order| order.terms().is_named(name) && !venue.is_undone(&row)))
+    };
     let mut older = snapshot.prepare_cached(
         "SELECT generation,
-            (SELECT entry FROM order_names WHERE generation = older.generation AND digest = ?)
+            (SELECT sealed_names FROM order_names WHERE generation = older.generation AND bucket = ?)
          FROM order_names AS older WHERE generation < ? ORDER BY generation DESC LIMIT 1",
     )?;
-    let (digest, mut candidate) = (digest(account, name), Some((i64::MAX, unsaved)));
-    while let Some((generation, entry)) = candidate {
-        if let Some(entry) = entry {
-            let row = List::whole(Subject::Orders(account)).row(&snapshot, entry)?;
-            let order: OrderReport = decode(&row.body)?;
-            if order.terms().is_named(name) && !venue.is_undone(&row) {
-                return Ok(Some(order));
-            }
+    let digest = digest(account, name);
+    let (bucket, mut generation, mut entry) = (digest % BUCKETS, i64::MAX.cast_unsigned(), unsaved);
+    loop {
+        if let Some(order) = entry.map(order_at).transpose()?.flatten() {
+            return Ok(Some(order));
         }
-        candidate = older.query_row([digest, generation], |row| row.try_into()).optional()?;
+        let row = older.query_row([bucket, generation], |row| row.try_into()).optional()?;
+        let Some::<(u64, Option<Vec<u8>>)>((next, sealed)) = row else { return Ok(None) };
+        let names = sealed.map(|it| unseal("the index of orders", &(next, bucket), &it));
+        let names: Vec<(u64, u64)> = names.transpose()?.unwrap_or_default();
+        (generation, entry) = (next, names.iter().find(|name| name.0 == digest).map(|name| name.1));
     }
-    Ok(None)
 }

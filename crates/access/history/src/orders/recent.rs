@@ -4,11 +4,12 @@
 //! log is out of date it is rewritten, so it stays in proportion to what is kept.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use rusqlite::{Connection, params};
-use wire::{Key, OrderId, OrderRef, Span, Stamp};
+use wire::{ClientOrderId, Key, OrderId, OrderRef, Span, Stamp};
 
 use super::{OrderReport, OrderStatus};
 use crate::Error;
@@ -43,7 +44,8 @@ pub(crate) struct Recent {
 /// Orders are boxed because most traders have few, and these collections allocate room for several.
 #[derive(Default)]
 struct Trader {
-    open: BTreeMap<OrderId, Box<OrderReport>>,
+    /// Each has its [`tag`], so that a search by client id need not open every box.
+    open: BTreeMap<OrderId, (u32, Box<OrderReport>)>,
     /// Oldest first.
     unfilled: VecDeque<Box<OrderReport>>,
 }
@@ -53,6 +55,10 @@ struct Trader {
 pub(crate) struct Changes {
     pub orders: Vec<(Key, OrderReport)>,
     pub last_end: Stamp,
+}
+
+fn tag(id: ClientOrderId) -> u32 {
+    crc32fast::hash(&id.0)
 }
 
 impl Changes {
@@ -74,7 +80,7 @@ impl Recent {
     }
 
     pub fn open(&self, account: Key, id: OrderId) -> Option<OrderReport> {
-        self.traders.get(&account)?.open.get(&id).map(|order| **order)
+        self.traders.get(&account)?.open.get(&id).map(|(_, order)| **order)
     }
 
     pub fn unfilled(&self, account: Key) -> impl Iterator<Item = OrderReport> {
@@ -84,11 +90,15 @@ impl Recent {
     /// The newest order of that name.
     pub fn find(&self, account: Key, name: OrderRef) -> Option<OrderReport> {
         let Trader { open, unfilled } = self.traders.get(&account)?;
-        if let OrderRef::Id(id) = name {
-            let ended = || unfilled.iter().find(|order| order.id == id);
-            return open.get(&id).or_else(ended).map(|order| **order);
-        }
-        let named = open.values().chain(unfilled).filter(|order| order.terms().is_named(name));
+        let own = match name {
+            OrderRef::Id(id) => {
+                let ended = || unfilled.iter().find(|order| order.id == id).map(|order| **order);
+                return self.open(account, id).or_else(ended);
+            }
+            OrderRef::ClientId(own) => tag(own),
+        };
+        let likely = open.values().filter(|(tag, _)| *tag == own).map(|(_, order)| order);
+        let named = likely.chain(unfilled).filter(|order| order.terms().is_named(name));
         named.max_by_key(|order| order.id).map(|order| **order)
     }
 
@@ -103,7 +113,8 @@ impl Recent {
         for (account, order) in orders {
             let trader = self.traders.entry(account).or_default();
             if order.status == OrderStatus::Open {
-                self.open += usize::from(trader.open.insert(order.id, order.into()).is_none());
+                let kept = (order.order.client_id.map_or(0, tag), order.into());
+                self.open += usize::from(trader.open.insert(order.id, kept).is_none());
                 continue;
             }
             self.open -= usize::from(trader.open.remove(&order.id).is_some());
@@ -147,7 +158,11 @@ impl Recent {
     ) -> Result<u64, Error> {
         let mut orders: Vec<_> = (self.traders.iter())
             .flat_map(|(account, it)| {
-                it.open.values().chain(&it.unfilled).map(move |it| (account, it))
+                it.open
+                    .values()
+                    .map(|(_, order)| order)
+                    .chain(&it.unfilled)
+                    .map(move |it| (account, it))
             })
             .filter(|(_, order)| kept(order))
             .collect();
@@ -166,7 +181,7 @@ impl Recent {
     /// Takes in a committed [`rewrite_log`](Self::rewrite_log).
     pub fn rewritten(&mut self, rows: u64, kept: impl Fn(&OrderReport) -> bool) {
         self.traders.retain(|_, Trader { open, unfilled }| {
-            open.retain(|_, order| kept(order));
+            open.retain(|_, (_, order)| kept(order));
             unfilled.retain(|order| kept(order) || self.unfilled.remove(&order.updated).is_none());
             !(open.is_empty() && unfilled.is_empty())
         });

@@ -3,9 +3,9 @@
 //! An order that never waits has no event but its fills, so orders are found in the commands, and
 //! their ids in the receipts.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
+use foldhash::HashMap;
 use wire::*;
 
 use super::recent::{Changes, Recent};
