@@ -12,6 +12,7 @@ use wire::*;
 
 use crate::archive::Archive;
 use crate::extract::{Params, Path};
+use crate::market_path::{InMarket, MarketQuery};
 use crate::problem::{Answer, Fault, unexpected_view};
 
 #[derive(Deserialize, IntoParams)]
@@ -20,13 +21,6 @@ struct OfKind {
     /// Only entries of this kind.
     #[param(inline)]
     kind: Option<Kind>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct InMarket {
-    /// Only those in the market with this id.
-    pub market: Option<MarketId>,
 }
 
 pub fn routes() -> OpenApiRouter<Archive> {
@@ -68,7 +62,7 @@ async fn account_history(
     State(archive): State<Archive>,
     Path(account): Path<Key>,
     Params(OfKind { kind }): Params<OfKind>,
-    Params(InMarket { market }): Params<InMarket>,
+    MarketQuery(market): MarketQuery,
     Params(period): Params<Period>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Entry>> {

@@ -13,7 +13,7 @@ use wire::*;
 
 use crate::archive::Archive;
 use crate::extract::{Params, Path};
-use crate::lists::InMarket;
+use crate::market_path::{InMarket, MarketQuery};
 use crate::pages::page;
 use crate::problem::{Answer, Fault, Problem, unexpected_view};
 
@@ -86,7 +86,7 @@ async fn order(
 async fn open_orders(
     State(archive): State<Archive>,
     Path(account): Path<Key>,
-    Params(InMarket { market }): Params<InMarket>,
+    MarketQuery(market): MarketQuery,
     Params(Paging { before, limit }): Params<Paging>,
 ) -> Answer<Page<OrderReport>> {
     let choose = |all: &[OpenOrder]| {
@@ -105,7 +105,7 @@ async fn open_orders(
 async fn finished_orders(
     State(archive): State<Archive>,
     Path(account): Path<Key>,
-    Params(InMarket { market }): Params<InMarket>,
+    MarketQuery(market): MarketQuery,
     Params(period): Params<Period>,
     Params(Traded { traded }): Params<Traded>,
     Params(paging): Params<Paging>,
@@ -124,7 +124,7 @@ async fn finished_orders(
 async fn fills(
     State(archive): State<Archive>,
     Path(account): Path<Key>,
-    Params(InMarket { market }): Params<InMarket>,
+    MarketQuery(market): MarketQuery,
     Params(period): Params<Period>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Entry>> {

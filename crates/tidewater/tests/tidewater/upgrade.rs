@@ -86,6 +86,12 @@ async fn a_folder_of_the_first_release_opens_whole_and_trades_on() {
         assert_eq!(entries(&statement), entries(&said(&format!("{name}.statement"))));
     }
 
+    // The release kept no candles and no orders. Its fills give the first, and the venue the second.
+    let candles = shell.json("candles BTC --interval 1d").await;
+    let (dans, said_dans) = (ask("dan", "orders --open").await, said_json("dan.account"));
+    assert_eq!(json!([candles[0]["trades"], candles[0]["volume"]]), json!([2, "0.7"]));
+    assert_eq!(dans[1]["order"], said_dans["account"]["orders"][0]["order"]);
+
     let receipts = shell.json("proof list 1-3").await;
     let mut listed = said_json("receipts");
     listed.as_array_mut().unwrap().iter_mut().for_each(|it| it["undone"] = json!(false));

@@ -1,5 +1,6 @@
 """The calls that read or change an account."""
 
+import sys
 from collections.abc import Iterable
 from decimal import Decimal
 from typing import Any
@@ -136,8 +137,8 @@ class Tidewater(MarketData):
     ) -> list[Json]:
         given.refuse(params)
         reports = self.client.open_orders(self._optional_id(symbol))
-        wanted = [it for it in reports if it.placed >= (since or 0) * 1_000]
-        return [self._reported(it) for it in select(wanted, since, limit or len(wanted))]
+        wanted = (it for it in reports if it.placed >= (since or 0) * 1_000)
+        return [self._reported(it) for it in select(wanted, since, limit or sys.maxsize)]
 
     def fetch_closed_orders(
         self,

@@ -45,7 +45,7 @@ pub(crate) struct Recent {
 #[derive(Default)]
 struct Trader {
     /// Each has its [`tag`], so that a search by client id need not open every box.
-    open: BTreeMap<OrderId, (u32, Box<OrderReport>)>,
+    open: HashMap<OrderId, (u32, Box<OrderReport>)>,
     /// Oldest first.
     unfilled: VecDeque<Box<OrderReport>>,
 }
@@ -140,7 +140,8 @@ impl Recent {
         }
         if open.is_empty() && unfilled.is_empty() {
             entry.remove();
-        } else if unfilled.capacity() > 4 * unfilled.len().max(4) {
+        } else if open.capacity() + unfilled.capacity() > 4 * (open.len() + unfilled.len()).max(4) {
+            open.shrink_to_fit();
             unfilled.shrink_to_fit();
         }
     }

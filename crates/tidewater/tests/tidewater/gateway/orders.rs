@@ -58,7 +58,13 @@ async fn orders_fills_and_candles_are_listed_across_a_crash_of_the_gateway() {
     );
     assert_eq!(web.get(&format!("{route}/history?market=1")).await["items"], json!([]));
 
+    assert_eq!(
+        each(&web.get(&format!("{route}/fills?market=btc")).await["items"], "/kind"),
+        json!(["fill"])
+    );
+
     for (route, status, code) in [
+        (format!("{route}/fills?market=NONE"), 404, "unknown_market"),
         (format!("{route}/orders/999999"), 404, "no_such_order"),
         (format!("{route}/orders/mine"), 400, "malformed"),
         (format!("{route}/fills?from=yesterday"), 400, "malformed"),
