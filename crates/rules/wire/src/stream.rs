@@ -91,6 +91,8 @@ pub enum Request {
     /// To a replica. Answered by `Export`s whose pages, joined, are its whole state after the next
     /// block. Only the same release can read them.
     State,
+    /// `Deliver`, from a relay that sends on without waiting. Answers may then come a few together.
+    DeliverPipelined(Proof),
 }
 
 /// What a connection's first call asked for.
@@ -147,11 +149,16 @@ impl Request {
 impl Dialect {
     /// Refuses a call for proofs or records in version 1, which cannot hold today's.
     pub fn check(self, request: &Request) -> Result<(), Refusal> {
-        use Request::{Cursor, Deliver, Proofs, Records, Summaries};
+        use Request::{Cursor, Deliver, DeliverPipelined, Proofs, Records, Summaries};
         match (self, request) {
             (
                 Self::V1,
-                Records { .. } | Summaries { .. } | Proofs { .. } | Cursor { .. } | Deliver(_),
+                Records { .. }
+                | Summaries { .. }
+                | Proofs { .. }
+                | Cursor { .. }
+                | Deliver(_)
+                | DeliverPipelined(_),
             ) => Err(needs_upgrade()),
             _ => Ok(()),
         }

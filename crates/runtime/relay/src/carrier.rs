@@ -147,7 +147,7 @@ impl Carrier {
                     }
                     expected = implied(expected, &proof);
                     let Some(proof) = without_applied(proof, known) else { continue };
-                    (weight(&proof), Request::Deliver(proof))
+                    (weight(&proof), Request::DeliverPipelined(proof))
                 }
                 _ = polls.tick(), if has_room => (0, self.cursor_request()),
                 Some((answer, expected)) = in_flight.next() => {

@@ -193,7 +193,7 @@ impl Session {
                 let cursor = self.courier()?.cursor(source, lane);
                 self.call(id, Share::Courier, async { cursor.await.map(Response::Cursor) });
             }
-            Request::Deliver(proof) => {
+            Request::Deliver(proof) | Request::DeliverPipelined(proof) => {
                 let answer = self.courier()?.deliver(proof);
                 self.call(id, Share::Courier, async { answer.await.map(Response::Delivered) });
             }

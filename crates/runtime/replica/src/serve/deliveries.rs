@@ -4,10 +4,15 @@
 //! together and continue one another are joined, so only the newest certificate is checked and
 //! logged. Nothing waits to be joined, and no connection's proofs are ever joined to another's, so
 //! a relay can spoil only its own.
+//!
+//! A relay that sends on without waiting gets its answers a few at a time, since each write costs the
+//! leader as much as checking a signature or two, and wakes the relay.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 use wire::ProofFault::{NoQuorum, WrongRoot};
 use wire::stream::Response;
 use wire::{Delivered, LedgerId, Proof, Refusal};
@@ -16,6 +21,11 @@ use super::{Reply, Services};
 use crate::connection::Connection;
 use crate::lead::{RelayCall, Verdict};
 use crate::limits::JUNK_COST;
+
+/// Answers that may wait leave this far apart, which is too short to be taken for a failure...
+const ANSWER_GAP: Duration = Duration::from_millis(15);
+/// ...or once there are this many, which is a quarter of a relay's narrowest window.
+const UNSENT_MAX: usize = 8;
 
 pub struct Deliveries {
     services: Arc<Services>,
@@ -26,15 +36,20 @@ pub struct Deliveries {
     joined: Option<Proof>,
     /// The microseconds that they took to decode.
     decoding: u64,
+    unsent: Vec<(Reply, Result<Response, Refusal>)>,
+    /// Whether the relay has only ever pipelined its proofs.
+    may_wait: bool,
+    sent_at: Option<Instant>,
 }
 
 impl Deliveries {
     pub fn new(services: Arc<Services>, connection: Arc<Connection>) -> Self {
-        Self { services, connection, parts: vec![], joined: None, decoding: 0 }
+        let (parts, joined, unsent, sent_at) = Default::default();
+        Self { services, connection, parts, joined, decoding: 0, unsent, may_wait: true, sent_at }
     }
 
-    /// Takes a proof, which is answered by the next [`settle`](Self::settle) at the latest.
-    pub async fn add(&mut self, reply: Reply, proof: Proof, decoding: u64) {
+    /// Takes a proof, which is judged by the next [`settle`](Self::settle) at the latest.
+    pub async fn add(&mut self, reply: Reply, proof: Proof, decoding: u64, may_wait: bool) {
         match self.parts.first() {
             Some((_, first)) if self.joined.as_ref().unwrap_or(first).is_continued_by(&proof) => {
                 self.joined.get_or_insert_with(|| first.clone()).join(proof.clone());
@@ -43,24 +58,56 @@ impl Deliveries {
         }
         self.parts.push((reply, proof));
         self.decoding += decoding;
+        self.may_wait &= may_wait;
     }
 
-    /// Answers every proof so far. If they are refused as one, each is judged alone.
+    /// Judges every proof so far. If they are refused as one, each is judged alone.
     pub async fn settle(&mut self) {
         let parts = std::mem::take(&mut self.parts);
         if let Some(joined) = self.joined.take()
             && let Ok(delivered) = self.deliver(joined).await
         {
-            return parts.iter().for_each(|(reply, _)| reply.send(Response::Delivered(delivered)));
+            let answer = |(reply, _)| (reply, Ok(Response::Delivered(delivered)));
+            self.unsent.extend(parts.into_iter().map(answer));
+        } else {
+            for (reply, proof) in parts {
+                let answer = self.deliver(proof).await.map(Response::Delivered);
+                let is_refusal = answer.is_err();
+                self.unsent.push((reply, answer));
+                if is_refusal {
+                    self.send_answers();
+                }
+            }
         }
-        for (reply, proof) in parts {
-            reply.answer(self.deliver(proof).await.map(Response::Delivered));
+        if !self.unsent.is_empty() && self.due().is_none_or(|due| due <= Instant::now()) {
+            self.send_answers();
         }
+    }
+
+    /// Sends the answers that were held back, and never completes if there are none. Cancel-safe.
+    pub async fn answer_when_due(&mut self) {
+        match self.due().filter(|_| !self.unsent.is_empty()) {
+            Some(due) => sleep_until(due).await,
+            None => std::future::pending().await,
+        }
+        self.send_answers();
+    }
+
+    /// Until when the unsent answers may be held back, if at all.
+    fn due(&self) -> Option<Instant> {
+        let may_wait = self.may_wait && self.unsent.len() < UNSENT_MAX;
+        self.sent_at.filter(|_| may_wait).map(|at| at + ANSWER_GAP)
+    }
+
+    fn send_answers(&mut self) {
+        self.unsent.drain(..).for_each(|(reply, answer)| reply.answer(answer));
+        self.sent_at = Some(Instant::now());
     }
 
     /// Tells where a lane stands, counting every proof so far.
     pub async fn cursor(&mut self, reply: Reply, source: LedgerId, lane: u8) {
         self.settle().await;
+        self.send_answers();
         reply.answer(self.call(source, lane, None).await.map(|it| Response::Cursor(it.cursor)));
     }
 

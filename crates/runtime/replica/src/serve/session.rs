@@ -102,7 +102,12 @@ impl Session {
 
     async fn read_calls(&mut self, mut frames: FrameReader) -> io::Result<()> {
         loop {
-            let mut next = match timeout(IDLE_TIME_MAX, frames.next()).await {
+            let read = tokio::select! {
+                biased;
+                read = timeout(IDLE_TIME_MAX, frames.next()) => read,
+                () = self.deliveries.answer_when_due() => continue,
+            };
+            let mut next = match read {
                 Ok(Ok(None)) => return Ok(()),
                 Ok(frame) => frame?,
                 Err(_) if self.connection.has_subscriptions() => continue,
@@ -160,7 +165,12 @@ impl Session {
                     .await;
             }
             Request::Cursor { source, lane } => self.deliveries.cursor(reply, source, lane).await,
-            Request::Deliver(proof) => self.deliveries.add(reply, proof, node.now() - began).await,
+            Request::Deliver(proof) => {
+                self.deliveries.add(reply, proof, node.now() - began, false).await;
+            }
+            Request::DeliverPipelined(proof) => {
+                self.deliveries.add(reply, proof, node.now() - began, true).await;
+            }
             Request::Query { query, consistency } => {
                 services.reads.query(reply, query, consistency, self.question(bytes).await);
             }

@@ -1,8 +1,12 @@
 //! Two ledgers: certificates, proof streams, deliveries and key rotations.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use host::simulated::World;
 use ledger::testing::{deployment, key, key_set};
 use tidewater_replica::Options;
+use tokio::time::Instant;
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
@@ -65,7 +69,7 @@ async fn every_certificate_is_gathered_by_the_leader_and_by_followers_that_have_
     pass(200).await;
     let count = async |seat| home.metric(seat, "certificates_total").await as u128;
     let before = [count(leader).await, count(read).await, count(unread).await];
-    let began = tokio::time::Instant::now();
+    let began = Instant::now();
     for _ in 0..100 {
         home.run(&alice(), send_urgent(1)).await;
         pass(10).await;
@@ -126,7 +130,28 @@ fn delivered(applied: u64, is_news: bool) -> Response {
 async fn deliver_at_once(venue: &Group, proofs: &[Proof]) -> Vec<Response> {
     let connection = venue.connect(venue.leader().await).await;
     let calls = proofs.iter().map(|proof| connection.call(&Request::Deliver(proof.clone())));
-    futures::future::join_all(calls).await.into_iter().flatten().collect()
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_to_pipelined_proofs_come_together_but_a_refusal_comes_at_once() {
+    let (venue, home) = pair().await;
+    let proofs = lagged_proofs(&home, 8).await;
+    venue.world.set_delay(Duration::ZERO..Duration::from_micros(1));
+    let (connection, began) = (venue.connect(venue.leader().await).await, Instant::now());
+    let deliver = async |(place, at_ms): (usize, u64)| {
+        pass(at_ms).await;
+        let answer = connection.call(&Request::DeliverPipelined(proofs[place].clone())).await;
+        (answer.unwrap(), began.elapsed().as_millis())
+    };
+    let calls = [(0, 0), (1, 4), (2, 8), (3, 20), (7, 24)];
+    let (answers, times): (Vec<_>, Vec<_>) = join_all(calls.map(deliver)).await.into_iter().unzip();
+    assert_eq!(answers[..4], [1, 2, 3, 4].map(|applied| delivered(applied, true)));
+    assert_eq!(answers[4], Response::Refused(ProofFault::Gap.into()));
+    let [first, held, refused] = [times[0], times[1], times[4]];
+    assert_eq!(times, [first, held, held, refused, refused]);
+    // Simulated timers and wires round to a millisecond.
+    assert!((14..=16).contains(&(held - first)) && refused - first <= 25, "{times:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -170,7 +195,7 @@ async fn a_seizure_and_an_order_overtake_a_backlog_of_releases() {
     let connection = home.connect(leader).await;
     home.seats[leader].machine.set_step_time(Span(20).into());
     let calls = backlog.into_iter().chain(seizure).map(|it| connection.call(&Request::Deliver(it)));
-    futures::future::join_all(calls).await;
+    join_all(calls).await;
     let order = home.run(&alice(), add(alice().public(), 1)).await.block;
     has_received(&home, 100_001).await;
 
@@ -224,7 +249,7 @@ async fn no_order_waits_long_while_a_backlog_drains_at_nearly_full_speed() {
     let trading = async {
         for _ in 0..1_500 {
             let order = Request::Submit(venue.sign(&alice(), add(alice().public(), 1)).await);
-            let (call, sent) = (connection.call(&order), tokio::time::Instant::now());
+            let (call, sent) = (connection.call(&order), Instant::now());
             calls.push(tokio::spawn(async move { (call.await, sent.elapsed()) }));
             pass(2).await;
         }
