@@ -14,6 +14,9 @@ use crate::prefetch;
 /// Rows are allocated this many at a time and never move, so growing never pauses a block.
 pub(crate) const CHUNK: usize = 512;
 
+/// How many rows' lists are fetched at once, for copying.
+const WARM_BATCH: usize = 16;
+
 /// What a table holds. A row is cloned between two writes, so that must be quick however large it is.
 pub trait Row: Clone + Default + Send + 'static {}
 
@@ -23,12 +26,17 @@ impl<T: Clone + Default + Send + 'static> Row for T {}
 pub struct Table<T> {
     chunks: Vec<Box<[T; CHUNK]>>,
     len: u32,
+    /// False until it is first read or loaded, which an index never is. Meanwhile every row counts as
+    /// dirty, and writes skip the bits.
+    is_tracked: bool,
     /// The rows that may be written with no more ado: they are dirty, and nobody is owed them.
     settled: Bits,
     /// The rows written since the changes were last captured.
     dirty: Bits,
     readers: Vec<Reader<T>>,
     undo: Option<Box<Undo<T>>>,
+    /// Starts fetching what a row points to.
+    pub(crate) warm_lists: fn(&T),
 }
 
 /// Names a reader. Once it is dropped, tables keep nothing more for that reader.
@@ -65,21 +73,31 @@ struct Undo<T> {
 impl<T> Default for Table<T> {
     fn default() -> Self {
         let (chunks, settled, dirty, readers) = Default::default();
-        Self { chunks, len: 0, settled, dirty, readers, undo: None }
+        Self {
+            chunks,
+            len: 0,
+            is_tracked: false,
+            settled,
+            dirty,
+            readers,
+            undo: None,
+            warm_lists: |_| (),
+        }
     }
 }
 
 /// A clone copies every row, and owes the original's readers nothing.
 impl<T: Row> Clone for Table<T> {
     fn clone(&self) -> Self {
-        Self { dirty: self.dirty.clone(), ..Self::of(self.chunks.clone(), self.len) }
+        let (is_tracked, dirty) = (self.is_tracked, self.dirty.clone());
+        Self { is_tracked, dirty, ..Self::of(self.chunks.clone(), self.len) }
     }
 }
 
 impl<T: Row> Table<T> {
     /// A table with no dirty row.
     pub(crate) fn of(chunks: Vec<Box<[T; CHUNK]>>, len: u32) -> Self {
-        let mut table = Self { chunks, len, ..Self::default() };
+        let mut table = Self { chunks, len, is_tracked: true, ..Self::default() };
         table.grow_bits();
         table
     }
@@ -154,15 +172,24 @@ impl<T: Row> Table<T> {
 
     /// Owes `ticket` every row as it is now.
     pub(crate) fn owe_all(&mut self, ticket: &Ticket) {
+        self.track();
         self.owe(ticket, Bits::all(self.len), None);
     }
 
     /// Owes `ticket` the dirty rows, which are then clean, and `part` of the others. Returns those.
     pub(crate) fn owe_changes(&mut self, ticket: &Ticket, encoder: Encoder<T>, part: Part) -> Bits {
+        self.track();
         let owed = std::mem::take(&mut self.dirty).with(part).below(self.len);
         self.grow_bits();
         self.owe(ticket, owed.clone(), Some(encoder));
         owed
+    }
+
+    fn track(&mut self) {
+        if !std::mem::replace(&mut self.is_tracked, true) {
+            self.dirty = Bits::all(self.len);
+            self.grow_bits();
+        }
     }
 
     fn owe(&mut self, ticket: &Ticket, owed: Bits, encoder: Option<Encoder<T>>) {
@@ -179,7 +206,10 @@ impl<T: Row> Table<T> {
         let rows = Vec::from_iter(std::iter::from_fn(|| reader.owed.pop()).take(*more));
         *more -= rows.len();
         rows.iter().for_each(|row| prefetch(at(&self.chunks, *row)));
-        rows.into_iter().for_each(|row| reader.copy(row, at(&self.chunks, row)));
+        for batch in rows.chunks(WARM_BATCH) {
+            batch.iter().for_each(|row| (self.warm_lists)(at(&self.chunks, *row)));
+            batch.iter().for_each(|row| reader.copy(*row, at(&self.chunks, *row)));
+        }
         Some(std::mem::take(&mut reader.copied))
     }
 
@@ -211,7 +241,7 @@ impl<T> Index<u32> for Table<T> {
 impl<T: Row> IndexMut<u32> for Table<T> {
     #[inline]
     fn index_mut(&mut self, row: u32) -> &mut T {
-        if self.undo.is_some() || !self.settled.contains(row) {
+        if self.undo.is_some() || (self.is_tracked && !self.settled.contains(row)) {
             self.before_write(row);
         }
         &mut self.chunks[row as usize / CHUNK][row as usize % CHUNK]

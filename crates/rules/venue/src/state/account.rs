@@ -5,13 +5,12 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Listed, Table};
+use table::{Listed, Lookup, Table};
 use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
 
 use super::collections::{ByMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
-use super::lookup::Lookup;
 use super::stake::{Exposure, Position, Quote, Stake};
 use super::volume::Volume;
 
@@ -251,7 +250,7 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn tables(&mut self) -> [Listed<'_>; 2] {
-        [Listed::stored(&mut self.list), self.ids.listed()]
+        [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
     }
 
     pub fn reindex(&mut self) -> io::Result<()> {
