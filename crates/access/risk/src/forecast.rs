@@ -37,7 +37,7 @@ pub struct Forecast {
     pub fund_before: Usd,
     pub fund_lowest: Usd,
     pub fund_after: Usd,
-    /// The largest deficit, by which payouts would be cut meanwhile.
+    /// The largest deficit just before a dark ledger is back, or at the end. Payouts are cut by it.
     pub deficit_highest: Usd,
     /// What write-downs took from traders' gains.
     pub written_down: Usd,
@@ -103,15 +103,14 @@ impl Tally {
         Self { forecast, ..Self::default() }
     }
 
-    /// Takes a block's events, and the totals after it. While the venue `is_busy`, its deficit may be
-    /// only a worst case.
-    pub fn add(&mut self, events: &[Event], risk: &Risk, is_busy: bool) {
+    /// Takes a block's events, and the fund's value after it.
+    pub fn add(&mut self, events: &[Event], fund_value: Usd) {
         events.iter().for_each(|event| self.count(event));
-        let Forecast { fund_lowest, deficit_highest, .. } = &mut self.forecast;
-        *fund_lowest = risk.fund_value.min(*fund_lowest);
-        if !is_busy {
-            *deficit_highest = risk.deficit.max(*deficit_highest);
-        }
+        self.forecast.fund_lowest = fund_value.min(self.forecast.fund_lowest);
+    }
+
+    pub fn add_deficit(&mut self, deficit: Usd) {
+        self.forecast.deficit_highest = deficit.max(self.forecast.deficit_highest);
     }
 
     fn count(&mut self, event: &Event) {

@@ -19,15 +19,24 @@ const AFTERMATH: Span = Span::seconds(130);
 const OVERTIME_MAX: Span = Span::seconds(600);
 /// The most steps in which prices move.
 const PRICE_STEPS_MAX: u64 = 100;
-/// A block may do a step of background work for each this many microseconds, as an idle venue can.
+/// A busy block may do a step of background work for each this many microseconds, as a leader allows.
 const MICROS_PER_STEP: u64 = 2;
+/// A block with fewer events only looked at accounts that wait. Those that follow it are far apart
+/// and get the usual allowance, or hours of waiting would take minutes to run.
+const BUSY_EVENTS_MIN: usize = 64;
+/// In a block of this length, the venue's round for the deficit visits this many accounts.
+const ROUND_BLOCK: (Span, u64) = (Span::millis(8), 2_000);
 
 struct Rehearsal<'a> {
     copy: &'a VenueCopy,
+    scenario: &'a Scenario,
+    paths: Vec<Path>,
     venue: Versioned,
-    protocol: Protocol,
+    terms: VenueTerms,
     block: BlockInfo,
     homes: Vec<Home>,
+    /// Whether the last block did much, and left more to do.
+    is_behind: bool,
     tally: Tally,
 }
 
@@ -35,36 +44,24 @@ struct Rehearsal<'a> {
 struct Home {
     /// Its link at the start.
     link: Peer,
-    /// When it is back, counted from the start.
-    dark_until: Span,
+    /// While it is dark: when it is due back, counted from the start.
+    dark_until: Option<Span>,
     /// The seizures that it has yet to answer, with their liens' expiries.
     seizures: Vec<(SeizureId, Height)>,
 }
 
+const FOR_GOOD: Option<Span> = Some(Span(u64::MAX));
+
 pub(crate) fn run(copy: &VenueCopy, scenario: &Scenario) -> Result<Forecast, Refusal> {
     scenario.check()?;
-    let paths = scenario.paths(&listings(&copy.venue)?)?;
-    let mut rehearsal = Rehearsal::new(copy, &scenario.darkness(&copy.deployment)?)?;
-    rehearsal.prepare(scenario)?;
-
-    let (terms, Protocol { pace, stale_after, .. }) =
-        (listings(&rehearsal.venue)?.terms, rehearsal.protocol);
-    // The venue would take any longer gap between two blocks for an outage.
-    let idle = stale_after.min(terms.price_age_max).max(pace);
-    let end = Span(scenario.duration().0 + AFTERMATH.0);
-    let is_over =
-        |it: &Rehearsal| it.passed().0 >= end.0 + OVERTIME_MAX.0 * u64::from(it.is_busy());
-    while !is_over(&rehearsal) {
-        let step = match rehearsal.passed() {
-            passed if passed <= scenario.over => {
-                Span(scenario.over.0 / PRICE_STEPS_MAX).clamp(pace, idle)
-            }
-            _ if rehearsal.is_busy() => pace,
-            _ => idle,
-        };
-        let report = report(&paths, Span(rehearsal.passed().0 + step.0), scenario.over);
-        rehearsal.execute(step, terms.reporters.iter().map(|key| (*key, report.clone())))?;
+    let mut rehearsal = Rehearsal::new(copy, scenario)?;
+    rehearsal.prepare()?;
+    let end = scenario.duration().0 + AFTERMATH.0;
+    while rehearsal.passed().0 < end + OVERTIME_MAX.0 * u64::from(rehearsal.is_busy()) {
+        rehearsal.bring_ledgers_back()?;
+        rehearsal.next_block()?;
     }
+    rehearsal.measure_deficit()?;
     let lasted = rehearsal.passed();
     rehearsal.tally.finish(copy, &rehearsal.venue, lasted, scenario.limit)
 }
@@ -82,33 +79,33 @@ fn report(paths: &[Path], passed: Span, over: Span) -> Action {
 }
 
 impl<'a> Rehearsal<'a> {
-    fn new(copy: &'a VenueCopy, darkness: &[Span]) -> Result<Self, Refusal> {
+    fn new(copy: &'a VenueCopy, scenario: &'a Scenario) -> Result<Self, Refusal> {
+        let (listings, darkness) = (listings(&copy.venue)?, scenario.darkness(&copy.deployment)?);
         let home = |link: &Peer| {
             let seizing = copy.seizing.iter().filter(|(ledger, _)| *ledger == link.ledger);
             Home {
                 link: *link,
-                dark_until: if link.bound.fresh {
-                    darkness[link.ledger.index()]
-                } else {
-                    Span(u64::MAX)
-                },
+                dark_until: if link.bound.fresh { darkness[link.ledger.index()] } else { FOR_GOOD },
                 seizures: seizing.map(|(_, seizure)| (*seizure, Height::NEVER)).collect(),
             }
         };
         Ok(Self {
             copy,
+            scenario,
+            paths: scenario.paths(&listings)?,
+            terms: listings.terms,
             tally: Tally::new(&*totals(&copy.venue)?),
             venue: copy.venue.clone(),
-            protocol: copy.deployment.protocol,
             block: copy.context.block,
             homes: copy.context.peers.iter().map(home).collect(),
+            is_behind: false,
         })
     }
 
     /// Runs the operations and cancels, in a block before any price moves.
-    fn prepare(&mut self, scenario: &Scenario) -> Result<(), Refusal> {
+    fn prepare(&mut self) -> Result<(), Refusal> {
         let mut actions = vec![];
-        for operation in &scenario.operations {
+        for operation in &self.scenario.operations {
             match *operation {
                 Operation::RetireLedger { ledger } => {
                     let bound = &mut self.home(ledger)?.link.bound;
@@ -116,18 +113,20 @@ impl<'a> Rehearsal<'a> {
                 }
                 Operation::SuspendLink { peer } => {
                     let home = self.home(peer)?;
-                    (home.link.state, home.dark_until) = (LinkState::Frozen, Span(u64::MAX));
+                    (home.link.state, home.dark_until) = (LinkState::Frozen, FOR_GOOD);
                 }
                 _ => actions
                     .push((Key::FUND, Action::Operate { operation: operation.clone().into() })),
             }
         }
-        if scenario.cancel_orders {
+        if self.scenario.cancel_orders {
             let instructions = vec![Instruction::CancelAll { market: None }];
             let cancel = Action::Trade { account: None, instructions };
             actions.extend(self.copy.traders().map(|key| (key, cancel.clone())));
         }
-        self.execute(Span(0), actions.into_iter())
+        self.execute(Span(0), 0, actions)?;
+        self.terms = listings(&self.venue)?.terms;
+        Ok(())
     }
 
     fn home(&mut self, ledger: LedgerId) -> Result<&mut Home, Refusal> {
@@ -140,31 +139,65 @@ impl<'a> Rehearsal<'a> {
     }
 
     fn is_busy(&self) -> bool {
-        let answers = |home: &Home| !home.seizures.is_empty() && home.dark_until <= self.passed();
-        self.venue.has_work() || self.homes.iter().any(answers)
+        let answers = |home: &Home| home.dark_until.is_none() && !home.seizures.is_empty();
+        self.is_behind || self.homes.iter().any(answers)
+    }
+
+    fn next_block(&mut self) -> Result<(), Refusal> {
+        let Protocol { pace, stale_after, .. } = self.copy.deployment.protocol;
+        // The venue would take any longer gap between two blocks for an outage.
+        let idle = stale_after.min(self.terms.price_age_max).max(pace);
+        let step = match self.scenario.over {
+            over if self.passed() <= over => Span(over.0 / PRICE_STEPS_MAX).clamp(pace, idle),
+            _ if self.is_busy() => pace,
+            _ => return self.report(idle, Block::ALLOWANCE_USUAL),
+        };
+        self.report(step, (step.0 / MICROS_PER_STEP) as u32)
+    }
+
+    /// Ends the darkness of the ledgers that are due back, once the deficit has been measured.
+    fn bring_ledgers_back(&mut self) -> Result<(), Refusal> {
+        let passed = self.passed();
+        let is_due = |home: &Home| home.dark_until.is_some_and(|until| until <= passed);
+        if self.homes.iter().any(is_due) {
+            self.measure_deficit()?;
+            self.homes.iter_mut().filter(|it| is_due(it)).for_each(|it| it.dark_until = None);
+        }
+        Ok(())
+    }
+
+    /// The venue overstates a deficit until it has been round all accounts since prices last moved.
+    /// Two rounds' worth of blocks hold a whole one.
+    fn measure_deficit(&mut self) -> Result<(), Refusal> {
+        let (step, visits) = ROUND_BLOCK;
+        for _ in 0..2 * (totals(&self.venue)?.accounts / visits + 1) {
+            self.report(step, Block::ALLOWANCE_USUAL)?;
+        }
+        self.tally.add_deficit(totals(&self.venue)?.deficit);
+        Ok(())
+    }
+
+    /// Executes a block in which every reporter gives the prices of that moment.
+    fn report(&mut self, step: Span, allowance: u32) -> Result<(), Refusal> {
+        let report = report(&self.paths, Span(self.passed().0 + step.0), self.scenario.over);
+        let reports = self.terms.reporters.iter().map(|key| (*key, report.clone())).collect();
+        self.execute(step, allowance, reports)
     }
 
     /// Executes a block `step` after the last. It fails if an operation is refused.
     fn execute(
         &mut self,
         step: Span,
-        actions: impl Iterator<Item = (Key, Action)>,
+        allowance: u32,
+        actions: Vec<(Key, Action)>,
     ) -> Result<(), Refusal> {
         self.block.number += 1;
         self.block.stamp = self.block.stamp.after(step);
-        let (passed, mut inbox) = (self.passed(), vec![]);
-        let heights = passed.0 / self.protocol.pace.0;
-        let mut context = Context {
-            block: self.block,
-            allowance: (step.0 / MICROS_PER_STEP) as u32,
-            peers: self
-                .homes
-                .iter_mut()
-                .map(|it| it.advance(passed, heights, &mut inbox))
-                .collect(),
-            ..self.copy.context.clone()
-        };
-        let commands = Vec::from_iter(actions.map(|(signer, action)| Command {
+        let (heights, mut inbox) = (self.passed().0 / self.copy.deployment.protocol.pace.0, vec![]);
+        let peers = self.homes.iter_mut().map(|it| it.advance(heights, &mut inbox)).collect();
+        let mut context =
+            Context { block: self.block, allowance, peers, ..self.copy.context.clone() };
+        let commands = Vec::from_iter(actions.into_iter().map(|(signer, action)| Command {
             deployment: self.copy.deployment.id,
             ledger: LedgerId::VENUE,
             signer,
@@ -177,8 +210,15 @@ impl<'a> Rehearsal<'a> {
             commands.iter().zip(outcomes).filter(|it| it.0.action.operation().is_some());
         operations.try_for_each(|(_, outcome)| outcome.map(drop))?;
 
+        self.is_behind = self.venue.has_work() && context.events.len() >= BUSY_EVENTS_MIN;
+        self.tally.add(&context.events, totals(&self.venue)?.fund_value);
+        self.send_seizures(&context.events)
+    }
+
+    /// Each seizure's event is followed by its claim's, which has the lien's expiry.
+    fn send_seizures(&mut self, events: &[Event]) -> Result<(), Refusal> {
         let mut issued = None;
-        for event in &context.events {
+        for event in events {
             match *event {
                 Event::Seizure { seizure, .. } => issued = Some(seizure.id),
                 Event::Claim { claim, change: ClaimChange::Seized, .. } => {
@@ -188,22 +228,16 @@ impl<'a> Rehearsal<'a> {
                 _ => {}
             }
         }
-        self.tally.add(&context.events, &*totals(&self.venue)?, self.venue.has_work());
         Ok(())
     }
 }
 
 impl Home {
-    /// Its link after `passed`, in which it has risen by `heights`. Its answers go in `inbox`.
-    fn advance(
-        &mut self,
-        passed: Span,
-        heights: u64,
-        inbox: &mut Vec<(LedgerId, Message)>,
-    ) -> Peer {
+    /// Its link once it has risen by `heights` since the start. Its answers go in `inbox`.
+    fn advance(&mut self, heights: u64, inbox: &mut Vec<(LedgerId, Message)>) -> Peer {
         let Peer { ledger, bound, seen, .. } = self.link;
         let upper = bound.upper.map(|it| it.plus(heights));
-        if passed < self.dark_until {
+        if self.dark_until.is_some() {
             return Peer { bound: Bound { upper, fresh: false, ..bound }, ..self.link };
         }
         let height = seen.plus(heights);

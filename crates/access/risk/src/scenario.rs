@@ -10,7 +10,7 @@ use wire::*;
 
 use crate::{ACCOUNTS_MAX, ACCOUNTS_USUAL};
 
-/// Each hour of a scenario can take a second or two at full size.
+/// At full size, each hour of a scenario takes seconds.
 const DURATION_MAX: Span = Span::hours(6);
 const OPERATIONS_MAX: usize = 16;
 
@@ -102,12 +102,13 @@ impl Scenario {
     }
 
     /// For how long each ledger of `deployment` is dark, by its id.
-    pub(crate) fn darkness(&self, deployment: &Deployment) -> Result<Vec<Span>, Refusal> {
-        let mut spans = vec![Span(0); deployment.ledgers.len()];
+    pub(crate) fn darkness(&self, deployment: &Deployment) -> Result<Vec<Option<Span>>, Refusal> {
+        let mut spans = vec![None; deployment.ledgers.len()];
         for (name, span) in &self.dark {
             let homes = deployment.ledgers[1..].iter().map(|it| it.name.as_str());
             let id = deployment.ledger_named(name).filter(|id| *id != LedgerId::VENUE);
-            spans[id.ok_or_else(|| unknown("collateral ledger", name, homes))?.index()] = *span;
+            spans[id.ok_or_else(|| unknown("collateral ledger", name, homes))?.index()] =
+                Some(*span);
         }
         Ok(spans)
     }

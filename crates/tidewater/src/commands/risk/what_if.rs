@@ -13,6 +13,8 @@ use crate::failure::Outcome;
 use crate::output::{Output, or_dash, table};
 use crate::target::DeploymentFile;
 
+const PRICES_SHOWN: usize = 8;
+
 /// Find out who would be liquidated, what would be seized, and what the fund would lose
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -84,7 +86,13 @@ pub fn describe(forecast: &Forecast) -> String {
     let lasted = Span::seconds(lasted.0 / Span::seconds(1).0);
     let mut sections = vec![format!("From block {}, over the next {lasted}:", at.number)];
     if !prices.is_empty() {
-        sections.push(table(["PRICE", "BEFORE", "AFTER"], prices.iter().map(price_cells)));
+        // A price in doubt is a surprise, and so is never among those left out.
+        let is_shown = |(row, it): &(usize, &PriceMove)| *row < PRICES_SHOWN || it.doubt.is_some();
+        let rows =
+            Vec::from_iter(prices.iter().enumerate().filter(is_shown).map(|it| price_cells(it.1)));
+        let more = (rows.len() < prices.len())
+            .then(|| format!("\nand {} more", prices.len() - rows.len()));
+        sections.push(table(["PRICE", "BEFORE", "AFTER"], rows) + &more.unwrap_or_default());
     }
     sections.push(summary(forecast));
     if !seized.is_empty() {
