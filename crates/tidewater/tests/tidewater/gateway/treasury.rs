@@ -5,13 +5,13 @@ use client::Trader;
 use super::*;
 use crate::shell::Shell;
 
-/// A shell whose key has `salt`, and a client with the same key.
-async fn owner(rig: &Rig, salt: u64) -> (Shell, Trader) {
+/// A shell whose key has 1,000 SALT, a client with the same key, and someone to trade with.
+async fn traders(rig: &Rig) -> (Shell, Trader, Trader) {
     let shell = Shell::for_site(rig.site()).patient();
     shell.text("keys new").await;
-    shell.text(&format!("faucet SALT {salt}")).await;
+    shell.text("faucet SALT 1000").await;
     let key = cluster::keys::read(&shell.path().join("trader.key")).unwrap();
-    (shell, rig.client.trader(key))
+    (shell, rig.client.trader(key), rig.margined("maker", 9_000).await.0)
 }
 
 async fn lock(owner: &Trader, salt: u64, hours: u64) -> LienId {
@@ -29,8 +29,7 @@ fn cells(csv: &str, from: usize, to: usize) -> Vec<String> {
 #[tokio::test]
 async fn a_chosen_payment_and_a_breach_are_explained_and_stated() {
     let (rig, _web) = open().await;
-    let ((shell, alice), (maker, _)) =
-        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    let (shell, alice, maker) = traders(&rig).await;
     let (first, chosen) = (lock(&alice, 100, 2).await, lock(&alice, 50, 48).await);
     shell.fails("explain", 1, "nothing_to_explain").await;
     shell.fails(&format!("pay-debt {chosen}"), 1, "nothing_owed").await;
@@ -108,8 +107,7 @@ async fn a_chosen_payment_and_a_breach_are_explained_and_stated() {
 #[tokio::test]
 async fn many_liens_are_added_up_extended_released_and_stated() {
     let (rig, _web) = open().await;
-    let ((shell, alice), (maker, _)) =
-        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    let (shell, alice, maker) = traders(&rig).await;
     for hours in (2..26).chain([72]) {
         lock(&alice, 10, hours).await;
     }
@@ -156,8 +154,7 @@ async fn many_liens_are_added_up_extended_released_and_stated() {
 #[tokio::test]
 async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
     let rig = Rig::start().await;
-    let ((shell, alice), (maker, _)) =
-        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    let (shell, alice, maker) = traders(&rig).await;
     let (soon, _) = (lock(&alice, 100, 2).await, lock(&alice, 50, 72).await);
     trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
     let key = shell.json("keys new --key keeper.key").await["key"].as_str().unwrap().to_owned();
@@ -187,8 +184,7 @@ async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
 #[tokio::test]
 async fn the_keeper_notices_when_a_full_cap_sends_its_top_up_back() {
     let rig = Rig::start().await;
-    let ((shell, alice), (maker, _)) =
-        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    let (shell, alice, maker) = traders(&rig).await;
     lock(&alice, 110, 240).await;
     trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
     rig.operate(VENUE, Operation::SetSupplyCap { asset: SALT, cap: Amount(1) }).await.unwrap();
@@ -203,8 +199,7 @@ async fn the_keeper_notices_when_a_full_cap_sends_its_top_up_back() {
 #[tokio::test]
 async fn release_all_pays_a_debt_of_more_liens_than_one_release_seizes_within_its_limit() {
     let rig = Rig::start().await;
-    let ((shell, alice), (maker, _)) =
-        (owner(&rig, 1_000).await, rig.margined("maker", 9_000).await);
+    let (shell, alice, maker) = traders(&rig).await;
     for _ in 0..200 {
         lock(&alice, 1, 2).await;
     }
