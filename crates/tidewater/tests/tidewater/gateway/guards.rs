@@ -13,7 +13,7 @@ use super::*;
 async fn a_query_parameter_that_a_route_lacks_is_refused() {
     let (rig, mut web) = open().await;
     let account = format!("/v1/accounts/{}", Key::FUND);
-    for route in ["/statement?from=2099-01-01", "/history?kind=fill&market=0", "?depth=1"] {
+    for route in ["/statement?since=2099-01-01", "/history?kind=fill&side=buy", "?depth=1"] {
         let (status, body) = web.json("GET", &format!("{account}{route}"), "").await;
         assert_eq!((status, &body["error"]["code"]), (400, &json!("malformed")), "{route}");
     }
