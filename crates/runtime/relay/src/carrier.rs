@@ -91,7 +91,11 @@ impl Carrier {
                     Setback::Useless => {}
                     Setback::Frozen(proof) => {
                         drop(supply);
-                        freeze::carry(&self.source, &self.destination, *proof).await;
+                        match freeze::carry(&self.source, &self.destination, *proof).await {
+                            Ok(delivered) => self.counts.delivered(delivered),
+                            Err(client::Error::Refused(refusal)) => self.counts.refused(&refusal),
+                            Err(error) => tracing::warn!(route = ?self.route, "{error}"),
+                        }
                         sleep(CURSOR_POLL).await;
                     }
                 }

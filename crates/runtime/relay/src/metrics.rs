@@ -68,9 +68,9 @@ impl Counts {
     /// Counts the destination's answer, and turns that to a delivery into its cursor.
     pub fn count(&self, answer: Response) -> Response {
         match &answer {
-            Response::Delivered(Delivered { cursor, is_news }) => {
-                (if *is_news { &self.first } else { &self.duplicates }).inc();
-                return Response::Cursor(*cursor);
+            Response::Delivered(delivered) => {
+                self.delivered(*delivered);
+                return Response::Cursor(delivered.cursor);
             }
             Response::Refused(refusal) => self.refused(refusal),
             _ => {}
@@ -78,7 +78,11 @@ impl Counts {
         answer
     }
 
-    fn refused(&self, refusal: &Refusal) {
+    pub fn delivered(&self, Delivered { is_news, .. }: Delivered) {
+        (if is_news { &self.first } else { &self.duplicates }).inc();
+    }
+
+    pub fn refused(&self, refusal: &Refusal) {
         let code = match refusal {
             Refusal::BadProof { fault } => fault.into(),
             other => other.code(),

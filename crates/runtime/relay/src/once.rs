@@ -63,7 +63,7 @@ async fn catch_up(client: &Client, carried: &mut Carried) -> Result<()> {
             let next = timeout(SILENCE_MAX, proofs.next()).await;
             let proof = next.map_err(|_| silent(source.name(), "sends no proofs"))??;
             if proof.certificate.checkpoint.frozen {
-                freeze::carry(source, destination, proof).await;
+                _ = freeze::carry(source, destination, proof).await;
                 return Err(Refusal::from(ProofFault::Frozen).into());
             }
             let is_last = proof.is_caught_up() && proof.certificate.checkpoint.block >= present;
