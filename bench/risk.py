@@ -24,7 +24,7 @@ SCENARIOS = [
     "--markets -22% --dark ferrow=10m",
     "--markets -22% --dark ferrow=10m --over 40s --cancel-orders",
     "--markets -45% --price FERRO=-45%",
-    "--markets -22% --dark ferrow=6h",
+    "--markets -22% --dark ferrow=2h",
 ]
 
 

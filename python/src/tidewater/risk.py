@@ -66,6 +66,7 @@ class Forecast(Model):
     at: BlockInfo
     lasted: Span
     prices: list[PriceMove]
+    stale_links: list[str]
     breached: int
     liquidated: int
     bankrupt: int

@@ -50,7 +50,7 @@ impl VenueCopy {
         Ok(Self::of(deployment, ledger))
     }
 
-    pub fn of(mut deployment: Arc<Deployment>, ledger: Ledger<Versioned>) -> Self {
+    fn of(mut deployment: Arc<Deployment>, ledger: Ledger<Versioned>) -> Self {
         Arc::make_mut(&mut deployment).add_ledgers(ledger.added());
         let lanes = ledger.links().iter().flat_map(|link| link.outbox().lane(URGENT_LANE));
         let sent = lanes.flat_map(|lane| lane.messages()).flat_map(Payload::message);
@@ -72,6 +72,12 @@ impl VenueCopy {
     /// Runs `scenario` on a clone. This is slow, and is for a thread that may block.
     pub fn what_if(&self, scenario: &Scenario) -> Result<Forecast, Refusal> {
         rehearsal::run(self, scenario)
+    }
+
+    pub(crate) fn stale_links(&self) -> Vec<String> {
+        let stale =
+            self.context.peers.iter().filter(|it| !it.bound.fresh && !it.bound.is_retired());
+        stale.map(|it| self.deployment.ledgers[it.ledger.index()].name.clone()).collect()
     }
 
     pub(crate) fn traders(&self) -> impl Iterator<Item = Key> {

@@ -20,6 +20,8 @@ pub struct Forecast {
     pub lasted: Span,
     /// The prices that moved, or ended in doubt.
     pub prices: Vec<PriceMove>,
+    /// The ledgers whose links were not fresh at the start, and so stayed dark.
+    pub stale_links: Vec<String>,
     /// How many accounts fell into breach.
     pub breached: u64,
     /// How many had positions closed by force, and how many of those were bankrupt.
@@ -185,6 +187,7 @@ impl Tally {
             at: before.context.block,
             lasted,
             prices: price_moves(&listings(&before.venue)?, &listed),
+            stale_links: before.stale_links(),
             breached: count(|it| it.breached),
             liquidated: count(|it| it.closed > Usd::ZERO),
             bankrupt: count(|it| it.bankrupt),

@@ -10,8 +10,8 @@ use wire::*;
 
 use crate::{ACCOUNTS_MAX, ACCOUNTS_USUAL};
 
-/// At full size, each hour of a scenario takes seconds.
-const DURATION_MAX: Span = Span::hours(6);
+/// Lapsed accounts pile up behind a dark ledger, so at full size six hours take minutes to run.
+const DURATION_MAX: Span = Span::hours(2);
 const OPERATIONS_MAX: usize = 16;
 
 /// Everything begins at once. Traders do nothing, and the prices that are not named stand still.

@@ -87,6 +87,10 @@ async fn what_if_foretells_exactly_what_a_fall_and_a_dark_ledger_then_do() {
     assert_eq!(over_http, forecast);
 
     relay(&rig, &["--ledger", "saltmarsh"], [true, false]).await;
+    assert_eq!(
+        rig.shell.json("what-if").await["stale_links"].as_array().unwrap().last().unwrap(),
+        "ferrow"
+    );
     rig.move_price(Price::whole(88)).await;
     becomes(forecast["deficit_highest"].clone(), async || json!(risk(&rig).await.deficit)).await;
     relay(&rig, &[], [true, true]).await;
@@ -146,7 +150,7 @@ async fn the_desk_sees_who_is_near_a_breach_and_whom_a_proposal_would_put_in_one
     assert_eq!(shell.json("what-if --proposal cut.json --price BTC=92").await["breached"], 2);
 
     for line in
-        ["--price BTX=1", "--dark tidewater=1m", "--markets 90", "--over 7h", "--limit 100001"]
+        ["--price BTX=1", "--dark tidewater=1m", "--markets 90", "--over 3h", "--limit 100001"]
     {
         assert_eq!(shell.run(&format!("what-if {line}")).await.status.code(), Some(2), "{line}");
     }

@@ -85,6 +85,10 @@ pub fn describe(forecast: &Forecast) -> String {
     let Forecast { at, lasted, prices, seized, accounts, affected, .. } = forecast;
     let lasted = Span::seconds(lasted.0 / Span::seconds(1).0);
     let mut sections = vec![format!("From block {}, over the next {lasted}:", at.number)];
+    for ledger in &forecast.stale_links {
+        sections
+            .push(format!("The link with {ledger} is not fresh now, and is taken to stay dark."));
+    }
     if !prices.is_empty() {
         // A price in doubt is a surprise, and so is never among those left out.
         let is_shown = |(row, it): &(usize, &PriceMove)| *row < PRICES_SHOWN || it.doubt.is_some();
