@@ -6,10 +6,9 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
-use table::{Listed, Table, prefetch};
+use table::{Listed, Table, Value, prefetch};
 
 use super::collections::Sorted;
-use super::lookup::Value;
 
 const STRIPES_MAX: u32 = 1 << 16;
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
@@ -37,6 +36,14 @@ enum Stripe<K, V> {
 impl<K: Grouped, V: Value> Default for Stripes<K, V> {
     fn default() -> Self {
         Self(Table::default())
+    }
+}
+
+impl<K, V> Stripe<K, V> {
+    fn warm(&self) {
+        if let Self::List(list) = self {
+            prefetch(list.as_slice());
+        }
     }
 }
 
@@ -88,7 +95,7 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
         K: BorshSerialize + BorshDeserialize,
         V: BorshSerialize + BorshDeserialize,
     {
-        Listed::stored(&mut self.0)
+        Listed::stored_with_lists(&mut self.0, Stripe::warm)
     }
 
     /// It takes little time, however large the `groups` are.
@@ -134,11 +141,7 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
     pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
         let indexes = groups.map(|group| group % STRIPES_MAX).filter(|index| *index < self.0.len());
         indexes.clone().for_each(|index| self.0.warm(index));
-        for index in indexes {
-            if let Stripe::List(list) = &self.0[index] {
-                prefetch(list.as_slice());
-            }
-        }
+        indexes.for_each(|index| self.0[index].warm());
     }
 
     fn of(&self, group: u32) -> Option<&Stripe<K, V>> {
