@@ -91,7 +91,11 @@ impl Carrier {
                     Setback::Useless => {}
                     Setback::Frozen(proof) => {
                         drop(supply);
-                        freeze::carry(&self.source, &self.destination, *proof).await;
+                        match freeze::carry(&self.source, &self.destination, *proof).await {
+                            Ok(delivered) => self.counts.delivered(delivered),
+                            Err(client::Error::Refused(refusal)) => self.counts.refused(&refusal),
+                            Err(error) => tracing::warn!(route = ?self.route, "{error}"),
+                        }
                         sleep(CURSOR_POLL).await;
                     }
                 }
@@ -147,7 +151,7 @@ impl Carrier {
                     }
                     expected = implied(expected, &proof);
                     let Some(proof) = without_applied(proof, known) else { continue };
-                    (weight(&proof), Request::Deliver(proof))
+                    (weight(&proof), Request::DeliverPipelined(proof))
                 }
                 _ = polls.tick(), if has_room => (0, self.cursor_request()),
                 Some((answer, expected)) = in_flight.next() => {
