@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use futures::future::try_join_all;
 use host::Host;
 use openraft::EntryPayload;
 use store::{Header, Snapshot, Store};
@@ -88,7 +87,7 @@ pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, S
         let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?.into_iter();
         let entries = stored.map(|it| Entry::try_from(Record::from(it)).map(crate::Entry::from));
         let entries = entries.collect::<io::Result<_>>()?;
-        contents = Some(Contents { state: read_snapshot(host, &snapshot).await?, entries, damage });
+        contents = Some(Contents { state: Saved::from(&snapshot), entries, damage });
     }
     store.close().await?;
     Ok(contents)
@@ -167,13 +166,6 @@ pub(crate) async fn drop_superseded_log(store: &Store) -> Result<(), store::Erro
         store.purge(last).await?;
     }
     Ok(())
-}
-
-/// Reads the parts side by side.
-pub(crate) async fn read_snapshot(host: &Host, snapshot: &Snapshot) -> Result<Saved, store::Error> {
-    let parts = snapshot.parts().iter().cloned();
-    let cuts = try_join_all(parts.map(|part| host.compute(move || part.read_packed()))).await?;
-    Ok(Saved { position: snapshot.last().into(), hash: snapshot.header().hash, cuts })
 }
 
 pub(crate) fn ballot(store: &Store) -> io::Result<Option<Ballot>> {

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use store::Packed;
+use store::{Packed, PartReader, Snapshot};
 use tokio::sync::mpsc;
 
 /// A place in the log. Ordered by term, then index. The founding state is at term 0, index 0.
@@ -82,8 +82,15 @@ pub struct Saved {
     /// What a peer's state also hashed to. A founding state has none, nor has a snapshot from
     /// before there were cuts. Either is one whole cut.
     pub hash: Option<StateHash>,
-    /// Oldest first.
-    pub cuts: Vec<Packed>,
+    /// Oldest first. Reading them blocks.
+    pub cuts: Vec<PartReader>,
+}
+
+impl From<&Snapshot> for Saved {
+    fn from(snapshot: &Snapshot) -> Self {
+        let cuts = snapshot.parts().iter().map(store::Part::reader).collect();
+        Self { position: snapshot.last().into(), hash: snapshot.header().hash, cuts }
+    }
 }
 
 /// Receives the log. Calls come one at a time, on the async runtime, so none may block.
@@ -98,7 +105,8 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Replaces the whole state with `saved`, which may be an earlier one. Later cuts go to `cuts`.
     ///
     /// It must fail with [`io::ErrorKind::InvalidData`] if the cuts do not make a state of that hash.
-    /// The snapshot is then set aside, and another is fetched. Any other error stops the replica.
+    /// The snapshot is then set aside, and another is fetched. An error from reading the cuts must be
+    /// passed on as it is. Any other stops the replica.
     fn restore(&mut self, saved: Saved, cuts: Cuts) -> BoxFuture<'_, io::Result<()>>;
 
     /// The state that the group was founded with, if it is known. A peer's snapshot with no hash is

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use host::Worker;
 
 use crate::janitor::Janitor;
-use crate::part::{PartWriter, is_intact};
+use crate::part::{PartWriter, UNSYNCED_COPY_BYTES_MAX, is_intact};
 use crate::shared::Shared;
 use crate::{Manifest, Part, Result, Snapshot};
 
@@ -38,7 +38,7 @@ impl SnapshotCopy {
             return Ok(None);
         }
         let size = self.manifest.parts[self.complete.len()].chunk_size(chunk);
-        self.shared.guard(|| part.push(size, piece))?;
+        self.shared.guard(|| part.push(size, piece, UNSYNCED_COPY_BYTES_MAX))?;
         self.shared.clone().guard(|| self.advance())?;
         Ok(Some(self))
     }

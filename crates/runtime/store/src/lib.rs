@@ -34,7 +34,7 @@ pub use copy::SnapshotCopy;
 pub use error::{Error, Result};
 pub use handle::{Store, Synced};
 pub use packed::{Packed, Packer};
-pub use part::Part;
+pub use part::{Part, PartReader};
 pub use snapshot::{Header, Manifest, Snapshot};
 
 /// An entry's place in the log, ordered by term and then by index.

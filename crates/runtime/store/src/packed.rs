@@ -1,60 +1,22 @@
-//! A part's contents in memory, compressed as they are on disk.
+//! A part's contents on their way to the disk.
 //!
-//! They are compressed as they are made and decompressed as they are used, a chunk at a time. So the
-//! plain bytes stay in the cache, and are never all in memory.
+//! They are compressed as they are made, a chunk at a time. So the plain bytes stay in the cache, and
+//! are never all in memory.
 
-use std::collections::VecDeque;
-use std::io::{self, BufRead, Cursor, Read, Write};
-
-use bytes::Bytes;
+use std::io::{self, Write};
 
 use crate::part::{CHECKSUM_BYTES, CHUNK_BYTES, LENGTH_BYTES, checksum};
 use crate::sealed::put;
 
-/// It is read as the plain bytes.
+/// Each chunk's size before compression, and its stored form.
 #[derive(Default)]
-pub struct Packed {
-    /// Each chunk's size before compression, and its stored form.
-    pub(crate) chunks: VecDeque<(usize, Bytes)>,
-    /// The chunk that is being read.
-    plain: Cursor<Vec<u8>>,
-}
+pub struct Packed(pub(crate) Vec<(usize, Vec<u8>)>);
 
 impl<T: AsRef<[u8]> + ?Sized> From<&T> for Packed {
     fn from(bytes: &T) -> Self {
         let mut packer = Packer::default();
         packer.write_all(bytes.as_ref()).expect("writing to memory cannot fail");
         packer.finish()
-    }
-}
-
-impl BufRead for Packed {
-    #[inline]
-    fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        if self.plain.position() == self.plain.get_ref().len() as u64
-            && let Some((size, stored)) = self.chunks.pop_front()
-        {
-            self.plain.set_position(0);
-            let plain = self.plain.get_mut();
-            plain.resize(size, 0);
-            let block = stored.get(LENGTH_BYTES..stored.len() - CHECKSUM_BYTES).unwrap_or_default();
-            if lz4_flex::block::decompress_into(block, plain).ok() != Some(size) {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk is not LZ4"));
-            }
-        }
-        self.plain.fill_buf()
-    }
-
-    #[inline]
-    fn consume(&mut self, amount: usize) {
-        self.plain.consume(amount);
-    }
-}
-
-impl Read for Packed {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.fill_buf()?;
-        self.plain.read(bytes)
     }
 }
 
@@ -81,8 +43,8 @@ impl Packer {
         let block = &self.compressed[..length.expect("there is room for any block")];
         let mut stored = Vec::with_capacity(LENGTH_BYTES + block.len() + CHECKSUM_BYTES);
         put(&mut stored, &block);
-        stored.extend(checksum(self.packed.chunks.len() as u64, &stored));
-        self.packed.chunks.push_back((self.plain.len(), stored.into()));
+        stored.extend(checksum(self.packed.0.len() as u64, &stored));
+        self.packed.0.push((self.plain.len(), stored));
         self.plain.clear();
     }
 }

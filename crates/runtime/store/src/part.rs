@@ -3,7 +3,7 @@
 //! It is synced as it is written, so it never leaves the disk a backlog for the log to wait behind.
 //! It never changes afterwards, and is removed once nothing holds it. Reads and writes block.
 
-use std::io::{ErrorKind, Read};
+use std::io::{self, BufRead, Cursor, ErrorKind, Read};
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +20,8 @@ pub(crate) const LENGTH_BYTES: usize = 4;
 pub(crate) const CHECKSUM_BYTES: usize = 4;
 /// A sync of the log may have to wait for this many.
 const UNSYNCED_BYTES_MAX: u64 = 512 << 10;
+/// A replica that needs a copy has no log to keep up, and syncs would take most of the copy's time.
+pub(crate) const UNSYNCED_COPY_BYTES_MAX: u64 = 4 << 20;
 
 pub(crate) fn name(number: u64) -> String {
     format!("{PREFIX}{number:012}")
@@ -121,18 +123,19 @@ impl Chunks {
         is_intact(chunk, &stored).then_some(stored).ok_or_else(|| damaged(&self.name, chunk))
     }
 
-    fn packed(&self) -> Result<Packed> {
-        let mut packed = Packed::default();
-        for chunk in 0..self.summary.chunks() {
-            packed.chunks.push_back((self.summary.chunk_size(chunk), self.stored(chunk)?));
-        }
-        Ok(packed)
+    /// Decompresses a chunk into `plain`, which must be of its size.
+    fn unpack(&self, chunk: u64, plain: &mut [u8]) -> Result<()> {
+        let stored = self.stored(chunk)?;
+        let block = stored.get(LENGTH_BYTES..stored.len() - CHECKSUM_BYTES).unwrap_or_default();
+        let is_whole = lz4_flex::block::decompress_into(block, plain).ok() == Some(plain.len());
+        is_whole.then_some(()).ok_or_else(|| damaged(&self.name, chunk))
     }
 
     pub(crate) fn plain(&self) -> Result<Vec<u8>> {
-        let mut plain = vec![];
-        let read = self.packed()?.read_to_end(&mut plain);
-        read.map_err(|_| damaged(&self.name, (plain.len() / CHUNK_BYTES) as u64))?;
+        let mut plain = vec![0; self.summary.size as usize];
+        (0..)
+            .zip(plain.chunks_mut(CHUNK_BYTES))
+            .try_for_each(|(chunk, it)| self.unpack(chunk, it))?;
         Ok(plain)
     }
 
@@ -165,9 +168,8 @@ impl Part {
         self.chunks().plain()
     }
 
-    /// The same bytes, checked and still compressed. Blocks.
-    pub fn read_packed(&self) -> Result<Packed> {
-        self.chunks().packed()
+    pub fn reader(&self) -> PartReader {
+        PartReader { part: self.clone(), next: 0, plain: Cursor::default() }
     }
 
     pub(crate) fn chunks(&self) -> &Chunks {
@@ -176,6 +178,48 @@ impl Part {
 
     pub(crate) fn claim(&self) -> &Claim {
         &self.0.1
+    }
+}
+
+/// Reads a part with one chunk in memory at a time. It blocks, and its errors hold an [`Error`].
+pub struct PartReader {
+    part: Part,
+    next: u64,
+    plain: Cursor<Vec<u8>>,
+}
+
+impl PartReader {
+    fn read_chunk(&mut self) -> Result<()> {
+        let (chunks, mut plain) =
+            (self.part.chunks(), std::mem::take(&mut self.plain).into_inner());
+        if self.next < chunks.summary.chunks() {
+            plain.resize(chunks.summary.chunk_size(self.next), 0);
+            chunks.unpack(self.next, &mut plain)?;
+            (self.next, self.plain) = (self.next + 1, Cursor::new(plain));
+        }
+        Ok(())
+    }
+}
+
+impl BufRead for PartReader {
+    #[inline]
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.plain.position() == self.plain.get_ref().len() as u64 {
+            self.read_chunk()?;
+        }
+        self.plain.fill_buf()
+    }
+
+    #[inline]
+    fn consume(&mut self, amount: usize) {
+        self.plain.consume(amount);
+    }
+}
+
+impl Read for PartReader {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.fill_buf()?;
+        self.plain.read(bytes)
     }
 }
 
@@ -219,17 +263,19 @@ impl PartWriter {
 
     /// Makes `contents` the whole part.
     pub(crate) fn fill(mut self, contents: Packed) -> Result<Part> {
-        contents.chunks.into_iter().try_for_each(|(size, stored)| self.push(size, &stored))?;
+        for (size, stored) in contents.0 {
+            self.push(size, &stored, UNSYNCED_BYTES_MAX)?;
+        }
         self.finish()
     }
 
     /// Adds a chunk in its stored form, which holds `size` bytes.
-    pub(crate) fn push(&mut self, size: usize, stored: &[u8]) -> Result<()> {
+    pub(crate) fn push(&mut self, size: usize, stored: &[u8], unsynced_max: u64) -> Result<()> {
         let (start, end) = (self.chunks.end(), self.chunks.end() + stored.len() as u64);
         self.chunks.file.write_at(start, stored)?;
         self.chunks.offsets.push(end);
         self.chunks.summary.add(size, stored);
-        if end - self.synced >= UNSYNCED_BYTES_MAX {
+        if end - self.synced >= unsynced_max {
             self.chunks.file.sync()?;
             self.synced = end;
         }

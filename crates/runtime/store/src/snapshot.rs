@@ -5,6 +5,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::thread;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -138,7 +139,13 @@ impl Checked {
         let is_all = end == file.size()?;
         let (header, parts) = listed.filter(|_| is_all).ok_or_else(damaged)?;
         let open = |(number, summary)| Ok((number, Chunks::open(folder, number, summary)?));
-        let parts = parts.into_iter().map(open).collect::<Result<_>>()?;
+        let parts = thread::scope(|scope| {
+            let checks = Vec::from_iter(parts.into_iter().map(|it| scope.spawn(move || open(it))));
+            checks
+                .into_iter()
+                .map(|it| it.join().expect("checking never panics"))
+                .collect::<Result<_>>()
+        })?;
         Ok(Some(Self { header, contents: Contents::Parts(parts) }))
     }
 

@@ -17,7 +17,7 @@ use crate::cuts::Chain;
 use crate::endorsement::read_meta;
 use crate::rejoin::has_skipped;
 use crate::role::Role;
-use crate::{Entry, Position, StateMachine, folder};
+use crate::{Entry, Position, Saved, StateMachine};
 
 /// The state machine outlives each run of Raft, and passes from one to the next.
 pub(crate) type SharedMachine = Arc<Mutex<dyn StateMachine>>;
@@ -92,20 +92,23 @@ impl State {
 
     async fn load(&mut self, file: store::Snapshot) -> io::Result<()> {
         let (began, meta) = (Instant::now(), labelled(&file)?);
-        let saved = folder::read_snapshot(&self.host, &file).await;
-        let saved = saved.inspect_err(|damage| self.store.fail(damage.clone()))?;
-        let (read, has_hash) = (began.elapsed(), saved.hash.is_some());
+        let (saved, has_hash) = (Saved::from(&file), file.header().hash.is_some());
         self.memberships = watch::Sender::new(vec![meta.last_membership.clone()]);
         let (chain, cuts) = Chain::new(&file, self.memberships.subscribe());
-        self.machine.restore(saved, cuts).await.map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidData if has_hash => {
+        let restored = self.machine.restore(saved, cuts).await;
+        restored.map_err(|error| match error.downcast::<store::Error>() {
+            Ok(damage) => {
+                self.store.fail(damage.clone());
+                damage.into()
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && has_hash => {
                 tracing::error!(%error, "the snapshot is wrong, and must be fetched again");
                 io::Error::other(WrongState(error))
             }
-            _ => error,
+            Err(error) => error,
         })?;
         let (index, bytes, took) = (file.last().index, file.size(), began.elapsed());
-        tracing::info!(index, bytes, ?read, ?took, "loaded a snapshot");
+        tracing::info!(index, bytes, ?took, "loaded a snapshot");
         drop(self.chains.send(chain));
         self.applied = meta;
         Ok(())
