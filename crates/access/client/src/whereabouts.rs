@@ -65,10 +65,22 @@ pub struct InFlight {
     pub extension: bool,
 }
 
-/// Reads the collateral ledgers and then the venue, and waits at most `within` each time.
+/// Reads the collateral ledgers and then the venue, and waits at most `within` each time. A retired
+/// ledger that is silent has no `error`, since it may be switched off for good.
 pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whereabouts {
     let (venue, homes) = (client.venue(), &client.ledgers()[1..]);
-    let at_homes = join_all(homes.iter().map(|home| ask_home(venue, home, account, within))).await;
+    let ask = async |home| {
+        tokio::select! {
+            biased;
+            answer = ask_home(venue, home, account, within) => answer,
+            at = found_retired(venue, home) => {
+                let reading = |of: &Ledger, at| Reading { ledger: of.id(), name: of.name().into(), at, error: None };
+                let (holdings, locks, payouts) = Default::default();
+                Home { reading: reading(home, None), holdings, locks, payouts, venue: reading(venue, Some(at)) }
+            }
+        }
+    };
+    let at_homes = join_all(homes.iter().map(ask)).await;
     // The venue comes second, so that a lock which its ledger no longer lists is in the claim.
     // If it has just been silent, it is not waited for again.
     let silence = at_homes.iter().map(|it| &it.venue).max_by_key(|it| it.at.is_some());
@@ -112,6 +124,16 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
     }
     all.totals = all.add_up();
     all
+}
+
+/// Gives the block at which the venue says that `home` is retired, and otherwise never ends.
+async fn found_retired(venue: &Ledger, home: &Ledger) -> BlockInfo {
+    // Several round trips between continents, and less than any caller waits.
+    tokio::time::sleep(Duration::from_millis(750)).await;
+    match venue.overview().await {
+        Ok(overview) if overview.value.has_retired(home.id()) => overview.at,
+        _ => std::future::pending().await,
+    }
 }
 
 /// What one collateral ledger holds of a trader's, and what is on its link.

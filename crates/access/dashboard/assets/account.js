@@ -42,7 +42,7 @@ async function identity(key, path) {
   const [collateral, past] = await Promise.all([get(`${path}/collateral`), get(`${path}/history?limit=1`).catch(() => null)]);
   const { ledgers, liens, free, margin } = collateral;
   const isUnused =
-    ledgers.every((it) => it.at) && Object.values(margin).every((it) => it === "0") &&
+    ledgers.every((it) => !it.error) && Object.values(margin).every((it) => it === "0") &&
     liens.length + free.length + (past?.items.length ?? 0) === 0;
   return isUnused ? noAccount("No ledger holds anything for it. Check every digit.") : element("code", {}, key);
 }
@@ -103,7 +103,7 @@ function free(collateral, name) {
 }
 
 function withSilentLedgers(collateral, content) {
-  const silent = collateral.ledgers.filter((it) => !it.at);
+  const silent = collateral.ledgers.filter((it) => it.error);
   return stack(stack(...silent.map((it) => warning(`${it.name} did not answer, so this is incomplete.`))), content);
 }
 

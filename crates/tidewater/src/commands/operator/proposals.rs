@@ -93,7 +93,7 @@ impl Propose {
             return Err(Refusal::ProposalOutdated.into());
         }
         files::create(&self.out, &files::to_json(proposal.signed()))?;
-        let review = Review::of(&client, &ledger, proposal.operation()).await?;
+        let review = Review::of(&client, &ledger, proposal.operation()).await;
         show(&proposal, &self.out, client.deployment(), Some(review), output)
     }
 }
@@ -116,7 +116,7 @@ impl ReviewFile {
         let (path, client) = (&self.file.proposal, self.file.deployment.connect()?);
         let proposal = Proposal::read(path, client.deployment())?;
         let ledger = client.ledger(proposal.signed().command.ledger)?;
-        let review = Review::of(&client, ledger, proposal.operation()).await?;
+        let review = Review::of(&client, ledger, proposal.operation()).await;
         show(&proposal, path, client.deployment(), Some(review), output)
     }
 }

@@ -8,7 +8,6 @@ use wire::stream::Consistency;
 use wire::{LedgerId, Operation, Query, View};
 
 use crate::commands::risk::what_if::describe;
-use crate::failure::Outcome;
 use crate::output::table;
 
 #[derive(Serialize)]
@@ -16,7 +15,7 @@ pub struct Review {
     changes: Vec<Changed>,
     /// What would follow at the venue, if it ran now.
     effect: Option<Forecast>,
-    /// Why there is no `effect`, though there should be.
+    /// Why either is missing.
     trouble: Option<String>,
 }
 
@@ -28,16 +27,22 @@ struct Changed {
 }
 
 impl Review {
-    /// A failure to work out the effect is only reported, since it must not hold up an emergency.
-    pub async fn of(client: &Client, ledger: &Ledger, operation: &Operation) -> Outcome<Self> {
+    /// A failure is only reported, since it must not hold up an emergency.
+    pub async fn of(client: &Client, ledger: &Ledger, operation: &Operation) -> Self {
         let query = match operation {
             Operation::Delist { .. } => Some(Query::Listings),
             _ => operation.basis_query(ledger.id()),
         };
         let mut review = Self { changes: vec![], effect: None, trouble: None };
         if let Some(query) = query {
-            let view = ledger.query(query, Consistency::Linearizable).await?.value;
-            review.changes = values(operation, &view).map(differences).unwrap_or_default();
+            match ledger.query(query, Consistency::Linearizable).await {
+                Ok(view) => review
+                    .changes
+                    .extend(values(operation, &view.value).into_iter().flat_map(differences)),
+                Err(error) => {
+                    review.trouble = Some(format!("The old values are not known: {error}."))
+                }
+            }
         }
         if ledger.id() == LedgerId::VENUE && bears_on_margin(operation) {
             let scenario = Scenario { operations: vec![operation.clone()], ..Scenario::default() };
@@ -49,7 +54,7 @@ impl Review {
                 Err(error) => review.trouble = Some(format!("Its effect is not known: {error}.")),
             }
         }
-        Ok(review)
+        review
     }
 
     /// Paragraphs, each with a blank line after it.

@@ -129,6 +129,8 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     .await;
     becomes(true, async || shell.run("status").await.status.success()).await;
     becomes(vec![], || findings(shell, "")).await;
+    let collateral = format!("collateral {}", bob.key());
+    becomes(true, async || shell.run(&collateral).await.status.success()).await;
     assert_eq!(web.send("GET", "/ready", "").await.0, 200);
     assert_eq!(shell.json("audit").await["gone"], serde_json::json!(["mossgate"]));
 }

@@ -98,7 +98,7 @@ impl Situation<'_> {
         let amount = Amount(needed.min(self.free(asset).min(budget).wide()) as u64);
         let credit = Usd(amount.wide() * each / MICRO);
 
-        let height = self.all.ledgers[listed.asset.ledger.index()].at?.height;
+        let height = self.all.ledgers.get(listed.asset.ledger.index())?.at?.height;
         let latest = height.plus(self.protocol.heights_ceil(life));
         let allowed = self.live(asset).filter(|it| it.expiry <= latest);
         let lien = allowed.max_by_key(|it| it.expiry).map(|it| it.id);

@@ -126,7 +126,7 @@ impl Keeping {
     }
 
     fn check_approvals(&mut self, all: &Whereabouts, labels: &Labels) {
-        for home in all.ledgers[1..].iter().filter(|it| it.at.is_none()) {
+        for home in all.ledgers[1..].iter().filter(|it| it.error.is_some()) {
             let why = format!("{} does not answer, so its liens are left alone", home.name);
             self.troubles.push(Failure::new("unreachable", why));
         }
