@@ -39,7 +39,7 @@ impl Venue {
             let first = listed.holders.closing_from(side, Default::default()).next();
             first.expect("sizes sum to zero in each market").account
         });
-        let held = |id| magnitude(self.accounts[id].position(market).size);
+        let held = |id| magnitude(self.accounts[id].net(market).size);
         let (size, price) = (held(long).min(held(short)), listed.mark());
         let deal = Deal {
             market,

@@ -36,6 +36,7 @@ impl Venue {
             self.watch.charge_all(largest);
             self.sweep.note_funding();
             self.listings.epoch += 1;
+            self.listings.funded_at = self.listings.epoch;
         }
     }
 

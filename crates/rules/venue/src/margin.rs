@@ -150,7 +150,7 @@ impl Venue {
 
     /// What an event says of how `account` stands.
     pub(crate) fn figures(&self, account: &Account, standing: &Standing) -> Box<Figures> {
-        let markets = account.positions().iter().map(|it| it.market);
+        let markets = account.positions().nets().map(|it| it.market);
         let assets = account.holdings.iter().map(|it| it.asset);
         Box::new(Figures {
             equity: standing.equity(),
@@ -236,7 +236,7 @@ impl Venue {
 
     /// The refusal that names the first of an account's prices that is in doubt.
     pub(crate) fn doubt_in(&self, account: &Account) -> Option<Refusal> {
-        let markets = account.positions().iter().map(|it| Priced::Market { market: it.market });
+        let markets = account.positions().nets().map(|it| Priced::Market { market: it.market });
         let assets = account.holdings.iter().map(|it| Priced::Asset { asset: it.asset });
         markets.chain(assets).find_map(|of| self.listings.doubt_about(of))
     }

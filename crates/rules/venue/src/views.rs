@@ -87,7 +87,7 @@ impl Venue {
         wire::Account {
             margin,
             positions: (account.positions().iter())
-                .map(|position| position_view(position, &self.listings[position.market], slack))
+                .map(|position| position_view(&position, &self.listings[position.market], slack))
                 .collect(),
             agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,

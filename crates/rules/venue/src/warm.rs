@@ -30,6 +30,7 @@ impl Venue {
             prefetch(instructions.as_slice());
         }
         let (mut judged, mut named, mut makers) = (Batch::new(), Batch::new(), Batch::new());
+        let (mut takers, mut filled) = (Batch::new(), Batch::new());
         for (key, instructions) in trades {
             let Some(id) = self.accounts.guess(key) else { continue };
             self.accounts.warm_row(id);
@@ -38,7 +39,10 @@ impl Venue {
             }
             for instruction in instructions {
                 named.extend(instruction.order().map(|order| (id, order)));
-                makers.extend(self.first_maker(instruction));
+                if let Some(slot) = self.first_maker(instruction) {
+                    makers.push(slot);
+                    takers.push(id);
+                }
             }
         }
         named.iter().for_each(|(id, order)| self.orders.warm_name(*id, *order));
@@ -46,15 +50,20 @@ impl Venue {
         let named: Batch<_> =
             named.iter().filter_map(|(id, it)| self.orders.guess(*id, *it)).collect();
         named.iter().for_each(|slot| self.orders.warm(*slot));
-        for owner in makers.iter().map(|slot| self.orders[*slot].account) {
+        for (slot, taker) in makers.iter().zip(takers) {
+            let (owner, market) = (self.orders[*slot].account, self.orders[*slot].terms.market);
+            filled.extend([(taker, market), (owner, market)]);
             self.accounts.warm_row(owner);
             judged.push(owner);
         }
-        self.accounts.warm_lists(&judged);
+        self.accounts.warm_lists(&judged, &self.listings);
         for slot in makers.iter().chain(&named) {
             let order = &self.orders[*slot];
             self.orders.warm_removal(order);
             self.accounts[order.account].warm_quote(order.terms.market);
+        }
+        for (id, market) in filled {
+            self.accounts[id].warm_position(market);
         }
     }
 
@@ -62,7 +71,8 @@ impl Venue {
     /// next order, and returns that.
     pub(crate) fn warm_maker(&self, slot: Slot, price: Price, wanted: Size) -> Option<Slot> {
         let order = &self.orders[slot];
-        self.accounts.warm_standings(&[order.account], &self.listings);
+        self.accounts.warm(&[order.account], &self.listings);
+        self.accounts[order.account].warm_position(order.terms.market);
         if wanted < order.terms.size {
             return None;
         }
@@ -114,7 +124,7 @@ impl Venue {
             }
         }
         self.claims.warm_expiries(&expiries);
-        self.accounts.warm_standings(&owners, &self.listings);
+        self.accounts.warm(&owners, &self.listings);
         self.claims.warm(&owners);
     }
 }

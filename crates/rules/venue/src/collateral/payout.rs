@@ -52,7 +52,7 @@ impl Venue {
             return Err(Refusal::CutTooLarge { cut });
         }
         let payout = self.plan_payout(*owner, asset, fund.share_floor(value))?;
-        for position in self.accounts[id].positions().to_vec() {
+        for position in Vec::from_iter(self.accounts[id].positions().nets()) {
             self.pay_funding(context, id, position.market);
         }
         Ok(self.issue_payout(context, id, Payout { cut: value - payout.value, ..payout }))

@@ -15,7 +15,7 @@ use crate::math::{
 use crate::state::account::{Account, AccountId, FUND};
 use crate::state::holders::Place;
 use crate::state::listings::MarketState;
-use crate::state::stake::Position;
+use crate::state::stake::NetPosition;
 use crate::trading::fills::{Deal, Party};
 use crate::trading::matching::Taker;
 
@@ -36,7 +36,7 @@ pub(super) struct Closing {
 }
 
 impl Closing {
-    pub fn new(id: AccountId, position: &Position, lapsed: bool) -> Self {
+    pub fn new(id: AccountId, position: &NetPosition, lapsed: bool) -> Self {
         Self { id, market: position.market, side: position.closing_side(), lapsed }
     }
 }
@@ -116,7 +116,7 @@ impl Venue {
 
         let mut closed = Size::ZERO;
         for holder in self.rank(closing.market, &holders) {
-            let position = self.accounts[holder].position(closing.market);
+            let position = self.accounts[holder].net(closing.market);
             let most = match last_unasked {
                 Some(_) if holder != FUND => self.unhedged(&self.accounts[holder], &position),
                 _ => magnitude(position.size),
@@ -153,7 +153,7 @@ impl Venue {
     }
 
     /// How much of `position` can go while the rest of the account loses nothing in this move.
-    fn unhedged(&self, account: &Account, position: &Position) -> Size {
+    fn unhedged(&self, account: &Account, position: &NetPosition) -> Size {
         let (market, whole) = (&self.listings[position.market], magnitude(position.size));
         let rise = market.mark().wide() - market.feed.before.wide();
         let each = position.size.wide().signum() * rise;
@@ -167,7 +167,7 @@ impl Venue {
 
     /// What the move that is being swept adds to an account's solvency.
     fn gain_in_move(&self, account: &Account) -> Usd {
-        let positions = account.positions().iter().map(|it| {
+        let positions = account.positions().nets().map(|it| {
             let feed = &self.listings[it.market].feed;
             value_floor(it.size, feed.price) - value_floor(it.size, feed.before)
         });
@@ -207,7 +207,7 @@ impl Venue {
 
     /// Offers the fund's positions to the book.
     pub(crate) fn unwind_fund(&mut self, context: &mut Context, budget: &mut Budget) {
-        for position in self.accounts[FUND].positions().to_vec() {
+        for position in Vec::from_iter(self.accounts[FUND].positions().nets()) {
             let market = &self.listings[position.market];
             if !market.is_open() || budget.is_spent() {
                 continue;

@@ -13,7 +13,7 @@ use crate::margin::Standing;
 use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, value_floor};
 use crate::state::account::AccountId;
 use crate::state::listings::{MarketState, is_within};
-use crate::state::stake::Position;
+use crate::state::stake::NetPosition;
 use crate::trading::matching::Taker;
 
 /// A position worth more than this is closed a fifth at a time.
@@ -39,7 +39,7 @@ impl Venue {
         self.clear_orders(context, id, budget);
         let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
         let (mut largest, mut offered) = (None, SmallVec::<[_; 16]>::new());
-        for position in self.accounts[id].positions() {
+        for position in self.accounts[id].positions().nets() {
             let market = &self.listings[position.market];
             if market.is_open() {
                 let rank = (position.maintenance(market), Reverse(position.market));
@@ -54,7 +54,7 @@ impl Venue {
             offered.into_iter().rev().skip(1)
         });
         for (_, Reverse(market)) in first.into_iter().chain(rest.flatten()) {
-            let position = self.accounts[id].position(market);
+            let position = self.accounts[id].net(market);
             let size = step_size(&position, &self.listings[market]);
             let Some(taker) = self.forced_order(id, standing, &position, size, kind) else {
                 continue;
@@ -66,7 +66,7 @@ impl Venue {
         let deep = 3 * self.liquidation_equity(standing).0 < 2 * standing.exposure.maintenance.0;
         let crowded = self.trouble.in_breach > WAITING_MAX;
         if let Some((_, Reverse(market))) = largest.filter(|_| lapsed || deep || crowded) {
-            let largest = &self.accounts[id].position(market);
+            let largest = &self.accounts[id].net(market);
             let size = match deep {
                 true => magnitude(largest.size),
                 false => step_size(largest, &self.listings[market]),
@@ -84,7 +84,7 @@ impl Venue {
         size: Size,
         budget: &mut Budget,
     ) {
-        let (standing, position) = (self.current_standing(id), self.accounts[id].position(market));
+        let (standing, position) = (self.current_standing(id), self.accounts[id].net(market));
         if let Some(taker) = self.forced_order(id, &standing, &position, size, FillKind::Lapse)
             && (self.take(context, &taker, budget).filled > Size::ZERO || budget.is_spent())
         {
@@ -99,7 +99,7 @@ impl Venue {
         &self,
         id: AccountId,
         standing: &Standing,
-        position: &Position,
+        position: &NetPosition,
         size: Size,
         kind: FillKind,
     ) -> Option<Taker> {
@@ -148,7 +148,7 @@ fn band_edge(market: &MarketState, side: Side) -> Option<Price> {
     Some(market.worst_price(side, Rate::ONE)).filter(|edge| is_within(side, best, *edge))
 }
 
-fn step_size(position: &Position, market: &MarketState) -> Size {
+fn step_size(position: &NetPosition, market: &MarketState) -> Size {
     let (whole, lot) = (magnitude(position.size), market.terms.lot);
     match position.notional(market) > WHOLE_STEP_MAX {
         true => lots_floor(Size(whole.0 / STEPS), lot).max(lot),

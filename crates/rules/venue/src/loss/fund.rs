@@ -209,7 +209,7 @@ impl Venue {
         let first = survey.next.0.max(1);
         let end = self.accounts.len().min(first + round_pace(elapsed) as u32);
         for batch in Vec::from_iter((first..end).map(AccountId)).chunks(WARM_BATCH) {
-            self.accounts.warm(batch);
+            self.accounts.warm(batch, &self.listings);
             batch.iter().for_each(|id| self.survey_account(*id));
         }
         let survey = &mut self.fund.survey;

@@ -102,7 +102,7 @@ impl Venue {
             let gain = mul_div_floor(exposure.unrealised.0, MICRO * MICRO, exposure.initial.0);
             (gain, exposure.notional)
         })?;
-        let size = self.size_to_close(best, gap, to_free);
+        let size = self.size_to_close(&best, gap, to_free);
         (size > Size::ZERO).then_some((best.market, size))
     }
 
@@ -122,9 +122,9 @@ impl Venue {
     /// Whether an account that needs nothing closed can do without its lapsed claims.
     pub(super) fn can_drop_lapsed(&self, id: AccountId, standing: &Standing) -> bool {
         let account = &self.accounts[id];
-        let sound = match account.positions() {
-            [] => standing.equity() >= Usd::ZERO,
-            _ => standing.is_priced(),
+        let sound = match account.positions().is_empty() {
+            true => standing.equity() >= Usd::ZERO,
+            false => standing.is_priced(),
         };
         // If such a seizure turns out to be late, the debt comes back.
         let has_doubtful_seizure = |holding: &Holding| match self.backs_new_risk(holding) {

@@ -80,7 +80,7 @@ impl Venue {
             let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
             let Some(id) = queue.pop() else { return };
             if let Some(ahead) = ahead {
-                self.accounts.warm(&ahead);
+                self.accounts.warm(&ahead, &self.listings);
                 if seizing {
                     self.claims.warm(&ahead);
                 }

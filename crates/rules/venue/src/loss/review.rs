@@ -109,7 +109,7 @@ impl Venue {
     pub(super) fn find_past(&mut self, line: Line, among: Range<u32>, most: usize) -> u32 {
         let (end, mut found) = (among.end, 0);
         for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
-            self.accounts.warm(batch);
+            self.accounts.warm(batch, &self.listings);
             for id in batch {
                 found += usize::from(self.touch_if_past(*id, line));
                 if found == most {
@@ -149,7 +149,7 @@ impl Venue {
     pub(crate) fn revisit_watched(&mut self, budget: &mut Budget) {
         while self.trouble.due > 0 && budget.step() {
             if budget.spent() as usize % WARM_BATCH == 1 {
-                self.accounts.warm(&self.trouble.watched.ahead(budget.left() + 1));
+                self.accounts.warm(&self.trouble.watched.ahead(budget.left() + 1), &self.listings);
             }
             self.trouble.due -= 1;
             match self.trouble.watched.pop() {
@@ -177,7 +177,7 @@ impl Venue {
             for place in 0..count {
                 if count > WARM_BATCH && place % WARM_BATCH == 0 {
                     let batch = &self.touched[place..count.min(place + WARM_BATCH)];
-                    self.accounts.warm_standings(batch, &self.listings);
+                    self.accounts.warm(batch, &self.listings);
                 }
                 self.review(context, self.touched[place]);
             }

@@ -19,7 +19,7 @@ use crate::state::collections::Sorted;
 use crate::state::feed::Feed;
 use crate::state::holders::Place;
 use crate::state::listings::MarketState;
-use crate::state::stake::Position;
+use crate::state::stake::NetPosition;
 
 /// The whole way from the anchors to the marks. It is fine enough to order accounts by micro-dollars.
 const WHOLE_WAY: i128 = 10_i128.pow(30);
@@ -130,8 +130,8 @@ impl Venue {
     }
 
     /// A price in doubt holds a position open, but never in the middle of a move.
-    fn closable(&self, account: &Account) -> impl Iterator<Item = Position> {
-        account.positions().iter().copied().filter(|position| {
+    fn closable(&self, account: &Account) -> impl Iterator<Item = NetPosition> {
+        account.positions().nets().filter(|position| {
             let market = &self.listings[position.market];
             !market.feed.in_doubt() || market.is_moving()
         })
@@ -142,12 +142,12 @@ impl Venue {
         if !self.sweep.moved {
             return Usd::ZERO;
         }
-        let gain = |position: &Position| {
+        let gain = |position: NetPosition| {
             let market = &self.listings[position.market];
             value_floor(position.size, market.mark())
                 - fine_value_floor(position.size, market.anchor)
         };
-        account.positions().iter().map(gain).sum()
+        account.positions().nets().map(gain).sum()
     }
 
     /// Starts or continues a sweep.
@@ -211,9 +211,10 @@ impl Venue {
 
     /// A short has cost the fund all that it was charged for once the price doubles.
     fn first_doubled_short(&self) -> Option<(i128, Fraction, MarketId)> {
-        let doubled = |position: Position| {
+        let doubled = |position: NetPosition| {
+            let cost = self.accounts[FUND].position(position.market).cost;
             let market: &MarketState = &self.listings[position.market];
-            let limit = mul_div_floor(-2 * position.cost.0, FINE_UNIT, -position.size.wide());
+            let limit = mul_div_floor(-2 * cost.0, FINE_UNIT, -position.size.wide());
             let (start, end) = (limit - market.anchor.0, limit - fine(market.mark()).0);
             let fraction = Fraction::to_zero(start.max(0), end);
             let reach = || fraction.between(self.sweep.progress, WHOLE_WAY);
@@ -266,7 +267,7 @@ impl Venue {
         budget: &mut Budget,
     ) -> Option<(AccountId, Vec<MarketId>)> {
         while let Some(&market) = markets.last() {
-            let position = self.accounts[id].position(market);
+            let position = self.accounts[id].net(market);
             if position.size == Size::ZERO {
                 markets.pop();
             } else if budget.is_spent() {

@@ -6,13 +6,14 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Table};
-use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
+use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
 
 use super::collections::{ByMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
 use super::lookup::Lookup;
-use super::stake::{Exposure, Position, Quote, Stake};
+use super::positions::Positions;
+use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,7 +28,7 @@ pub(crate) const FUND: AccountId = AccountId(0);
 pub(crate) struct Account {
     pub key: Key,
     pub cash: Usd,
-    positions: ByMarket<Position, 0>,
+    positions: Positions,
     quotes: ByMarket<Quote, 1>,
     pub holdings: Holdings,
     /// Void orders are not among them, though they stay in `quotes` until they are removed.
@@ -44,7 +45,8 @@ pub(crate) struct Account {
     pub bad_debt: BadDebt,
     /// Its margin to free, less the credit of the lapsed claims that it still holds.
     pub lapse_carry: Usd,
-    /// The exposure, and the epoch of the listings that it holds for.
+    /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
+    /// next is charged.
     #[borsh(skip)]
     memo: (u64, Exposure),
 }
@@ -80,7 +82,7 @@ impl Account {
         Self {
             key,
             cash: Usd::ZERO,
-            positions: ByMarket::default(),
+            positions: Positions::default(),
             quotes: ByMarket::default(),
             holdings: Holdings::default(),
             open_orders: 0,
@@ -97,13 +99,11 @@ impl Account {
     }
 
     fn upgraded(old: &venue_v1::account::Account, listings: &venue_v1::listings::Listings) -> Self {
-        let mut positions = ByMarket::default();
-        for position in &old.positions.items {
-            positions.set(Position::upgraded(position, listings[position.market].terms.lot));
-        }
+        let positions = old.positions.items.iter();
+        let positions = positions.map(|it| Position::upgraded(it, listings[it.market].terms.lot));
         Self {
             cash: old.cash,
-            positions,
+            positions: positions.collect(),
             holdings: Vec::from_iter(old.holdings.iter().map(Holding::upgraded)).into(),
             claims: old.claims,
             agents: old.agents.clone(),
@@ -115,7 +115,7 @@ impl Account {
         }
     }
 
-    pub fn positions(&self) -> &[Position] {
+    pub fn positions(&self) -> &Positions {
         &self.positions
     }
 
@@ -124,14 +124,25 @@ impl Account {
     }
 
     #[inline]
-    fn warm_lists(&self) {
+    fn warm_lists(&self, listings: &Listings) {
         self.holdings.warm();
-        self.positions.warm();
-        self.quotes.warm();
+        if self.memo.0 != listings.epoch {
+            self.positions.warm_sizes();
+            self.quotes.warm();
+        }
+        if !self.remembers_funding(listings) {
+            self.positions.warm_bases();
+        }
     }
 
+    #[inline]
     pub fn warm_quote(&self, market: MarketId) {
         self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
+    }
+
+    #[inline]
+    pub fn warm_position(&self, market: MarketId) {
+        self.positions.warm_in(market);
     }
 
     /// Whether it has positions or orders.
@@ -159,13 +170,12 @@ impl Account {
 
     #[inline]
     pub fn position(&self, market: MarketId) -> Position {
-        self.positions.get(market).copied().unwrap_or(Position { market, ..Position::default() })
+        self.positions.get(market)
     }
 
-    /// The size of its position.
     #[inline]
-    pub fn size(&self, market: MarketId) -> Size {
-        self.positions.get(market).map_or(Size::ZERO, |it| it.size)
+    pub fn net(&self, market: MarketId) -> NetPosition {
+        self.positions.net(market)
     }
 
     #[inline]
@@ -179,10 +189,14 @@ impl Account {
     }
 
     pub fn set_position(&mut self, position: Position, listings: &Listings) {
+        let market = &listings[position.market];
         if self.memo.0 == listings.epoch {
-            let (market, before) = (&listings[position.market], self.stake(position.market));
+            let before = self.stake(position.market);
             let after = Stake { position, ..before };
             self.memo.1 = self.memo.1 - before.exposure(market) + after.exposure(market);
+        } else if self.remembers_funding(listings) {
+            let before = self.position(position.market).accrued_funding(market);
+            self.memo.1.funding += position.accrued_funding(market) - before;
         }
         self.positions.set(position);
     }
@@ -191,12 +205,12 @@ impl Account {
         if self.memo.0 == listings.epoch {
             self.memo.1.reserved += self.extra_reserve(&quote, listings);
         }
-        self.quotes.set(quote);
+        _ = self.quotes.set(quote);
     }
 
     /// How much more margin its orders would reserve with `quote` in place of its own.
     pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
-        let (market, position) = (&listings[quote.market], self.size(quote.market));
+        let (market, position) = (&listings[quote.market], self.net(quote.market).size);
         let own = self.quotes.get(quote.market);
         quote.reserved(position, market) - own.map_or(Usd::ZERO, |it| it.reserved(position, market))
     }
@@ -211,9 +225,16 @@ impl Account {
     }
 
     fn add_up_positions(&self, listings: &Listings) -> Exposure {
-        let mut sum = Exposure::default();
-        self.positions.iter().for_each(|it| it.add_to(&mut sum, &listings[it.market]));
-        sum
+        let funding = match self.remembers_funding(listings) {
+            true => self.memo.1.funding,
+            false => self.positions.accrued_funding(listings),
+        };
+        self.positions.exposure(listings, funding)
+    }
+
+    #[inline]
+    fn remembers_funding(&self, listings: &Listings) -> bool {
+        self.memo.0 >= listings.funded_at
     }
 
     /// The whole exposure, which is then remembered until prices move.
@@ -226,7 +247,7 @@ impl Account {
     }
 
     fn revalue(&mut self, listings: &Listings) {
-        let reserved = |it: &Quote| it.reserved(self.size(it.market), &listings[it.market]);
+        let reserved = |it: &Quote| it.reserved(self.net(it.market).size, &listings[it.market]);
         let reserved = self.quotes.iter().map(reserved).sum();
         self.memo = (listings.epoch, Exposure { reserved, ..self.add_up_positions(listings) });
     }
@@ -309,21 +330,15 @@ impl Accounts {
         self.list.warm(id.0);
     }
 
-    /// The step after [`warm_row`](Self::warm_row).
-    pub fn warm_lists(&self, ids: &[AccountId]) {
-        ids.iter().for_each(|id| self[*id].warm_lists());
+    /// Warms what judging some accounts will read, after [`warm_row`](Self::warm_row).
+    pub fn warm_lists(&self, ids: &[AccountId], listings: &Listings) {
+        ids.iter().for_each(|id| self[*id].warm_lists(listings));
     }
 
-    pub fn warm(&self, ids: &[AccountId]) {
+    /// Both steps.
+    pub fn warm(&self, ids: &[AccountId], listings: &Listings) {
         ids.iter().for_each(|id| self.warm_row(*id));
-        self.warm_lists(ids);
-    }
-
-    /// Warms what judging some accounts will read, which is less for those judged at these prices.
-    pub fn warm_standings(&self, ids: &[AccountId], listings: &Listings) {
-        ids.iter().for_each(|id| self.warm_row(*id));
-        let accounts = ids.iter().map(|id| &self[*id]);
-        accounts.filter(|account| account.memo.0 != listings.epoch).for_each(Account::warm_lists);
+        self.warm_lists(ids, listings);
     }
 
     pub fn open(&mut self, key: Key) -> AccountId {

@@ -69,6 +69,10 @@ where
 pub(crate) struct Inline<T, const N: usize>(SmallVec<[T; N]>);
 
 impl<T, const N: usize> Inline<T, N> {
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self(SmallVec::with_capacity(capacity))
+    }
+
     /// Doubling would waste a third of the venue's memory, so it grows by a quarter.
     pub fn insert(&mut self, index: usize, item: T) {
         if self.0.len() == self.0.capacity() {
@@ -79,6 +83,17 @@ impl<T, const N: usize> Inline<T, N> {
 
     pub fn remove(&mut self, index: usize) {
         self.0.remove(index);
+    }
+
+    /// Puts `item`, or none, at the `place` that a search gave.
+    #[inline]
+    pub fn put(&mut self, place: Result<usize, usize>, item: Option<T>) {
+        match (place, item) {
+            (Ok(index), Some(item)) => self[index] = item,
+            (Ok(index), None) => self.remove(index),
+            (Err(index), Some(item)) => self.insert(index, item),
+            (Err(_), None) => {}
+        }
     }
 
     /// Starts fetching the items, if they are not in the row.
@@ -140,14 +155,14 @@ pub(crate) trait PerMarket: Copy {
     fn is_empty(&self) -> bool;
 }
 
-/// A short list in order of market. A bitmap finds the first 128 markets without a search, each
+/// A short list in order of market. A bitmap finds the first 64 markets without a search, each
 /// step of which would miss the cache.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_markets)]
 pub(crate) struct ByMarket<T: PerMarket, const N: usize> {
     items: Inline<T, N>,
     #[borsh(skip)]
-    present: u128,
+    present: u64,
 }
 
 impl<T: PerMarket, const N: usize> ByMarket<T, N> {
@@ -156,7 +171,7 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
     }
 
     #[inline]
-    fn find(&self, market: MarketId) -> Result<usize, usize> {
+    pub fn find(&self, market: MarketId) -> Result<usize, usize> {
         if bit(market) == 0 {
             return self.items.binary_search_by_key(&market, T::market);
         }
@@ -174,25 +189,20 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
         self.items.warm();
     }
 
-    pub fn set(&mut self, item: T) {
-        match (self.find(item.market()), item.is_empty()) {
-            (Ok(index), false) => self.items[index] = item,
-            (Ok(index), true) => {
-                self.items.remove(index);
-                self.present &= !bit(item.market());
-            }
-            (Err(index), false) => {
-                self.items.insert(index, item);
-                self.present |= bit(item.market());
-            }
-            (Err(_), true) => {}
-        }
+    /// Returns what a search for its market gave before.
+    #[inline]
+    pub fn set(&mut self, item: T) -> Result<usize, usize> {
+        let (market, item) = (item.market(), Some(item).filter(|it| !it.is_empty()));
+        let place = self.find(market);
+        self.present = self.present & !bit(market) | item.map_or(0, |_| bit(market));
+        self.items.put(place, item);
+        place
     }
 }
 
 #[inline]
-fn bit(market: MarketId) -> u128 {
-    1_u128.checked_shl(market.0.into()).unwrap_or(0)
+fn bit(market: MarketId) -> u64 {
+    1_u64.checked_shl(market.0.into()).unwrap_or(0)
 }
 
 impl<T: PerMarket, const N: usize> Deref for ByMarket<T, N> {

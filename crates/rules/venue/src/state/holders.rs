@@ -98,13 +98,11 @@ impl Holders {
     }
 
     /// The holders of each of so many markets, given every position, ranked already.
-    pub fn of<'a>(
-        markets: usize,
-        all: impl Iterator<Item = (AccountId, &'a Position)>,
-    ) -> Vec<Self> {
+    pub fn of(markets: usize, all: impl Iterator<Item = (AccountId, Position)>) -> Vec<Self> {
         let mut markets = vec![Self::default(); markets];
         for (account, position) in all {
-            let ranking = &mut markets[position.market.index()].0[position.closing_side() as usize];
+            let ranking =
+                &mut markets[position.market.index()].0[position.net().closing_side() as usize];
             ranking.moves.push(Place { rank: position.rank, account });
         }
         for ranking in markets.iter_mut().flat_map(|holders| &mut holders.0) {
@@ -116,13 +114,13 @@ impl Holders {
     }
 
     fn add(&mut self, account: AccountId, position: &Position) {
-        let ranking = &mut self.0[position.closing_side() as usize];
+        let ranking = &mut self.0[position.net().closing_side() as usize];
         ranking.count += 1;
         ranking.note(Place { rank: position.rank, account });
     }
 
     fn remove(&mut self, account: AccountId, position: &Position) {
-        let ranking = &mut self.0[position.closing_side() as usize];
+        let ranking = &mut self.0[position.net().closing_side() as usize];
         ranking.count -= 1;
         ranking.note(Place { rank: position.rank, account });
     }
@@ -176,7 +174,7 @@ mod tests {
             }
             let mut open =
                 Vec::from_iter((0..).zip(positions).filter(|it| it.1.size != Size::ZERO));
-            open.sort_by_key(|(_, it)| (it.closing_side() as usize, it.cost));
+            open.sort_by_key(|(_, it)| (it.net().closing_side() as usize, it.cost));
             assert_eq!(holders.count(), open.len() as u64);
             assert!(holders.all().eq(open.iter().map(|(id, _)| AccountId(*id))));
         }

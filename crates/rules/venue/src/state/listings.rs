@@ -27,6 +27,8 @@ pub(crate) struct Listings {
     pub assets: Vec<AssetState>,
     /// Rises whenever a price, a doubt about it, funding or a term changes. It starts at one.
     pub epoch: u64,
+    /// The epoch at which funding was last charged, or the first.
+    pub funded_at: u64,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -69,6 +71,7 @@ impl Listings {
             markets: markets.iter().map(MarketState::new).collect(),
             assets: assets.iter().map(AssetState::new).collect(),
             epoch: 1,
+            funded_at: 1,
         }
     }
 
@@ -78,6 +81,7 @@ impl Listings {
             markets: old.markets.iter().map(|it| MarketState::upgraded(it, venue)).collect(),
             assets: old.assets.iter().map(AssetState::upgraded).collect(),
             epoch: old.epoch,
+            funded_at: old.epoch,
         }
     }
 

@@ -22,6 +22,7 @@ pub(crate) mod listings;
 mod lookup;
 pub(crate) mod orders;
 pub(crate) mod outflow;
+mod positions;
 pub(crate) mod queue;
 pub(crate) mod stake;
 pub(crate) mod stops;

@@ -24,6 +24,13 @@ pub(crate) struct Position {
     pub funded_to: FinePrice,
 }
 
+/// A position's size, which is quicker to read than the rest of it.
+#[derive(Clone, Copy)]
+pub(crate) struct NetPosition {
+    pub market: MarketId,
+    pub size: Size,
+}
+
 /// An account's open orders in one market.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Quote {
@@ -63,16 +70,6 @@ pub(crate) struct Exposure {
     pub at_risk: Usd,
 }
 
-impl PerMarket for Position {
-    fn market(&self) -> MarketId {
-        self.market
-    }
-
-    fn is_empty(&self) -> bool {
-        self.size == Size::ZERO
-    }
-}
-
 impl PerMarket for Quote {
     fn market(&self) -> MarketId {
         self.market
@@ -89,14 +86,9 @@ impl Position {
         Self { market, rank, size, cost, funded_to: upgraded_index(funded_to, lot) }
     }
 
-    /// The side that would close it.
-    pub fn closing_side(&self) -> Side {
-        if self.size > Size::ZERO { Side::Sell } else { Side::Buy }
-    }
-
-    /// How much of it an order on `side` could close.
-    pub fn reducible(&self, side: Side) -> Size {
-        (-side.signed(self.size)).max(Size::ZERO)
+    #[inline]
+    pub fn net(&self) -> NetPosition {
+        NetPosition { market: self.market, size: self.size }
     }
 
     #[inline]
@@ -135,6 +127,26 @@ impl Position {
         realised
     }
 
+    #[inline(always)]
+    pub fn exposure(&self, market: &MarketState) -> Exposure {
+        let funding = self.accrued_funding(market);
+        let mut exposure = Exposure { unrealised: -self.cost, funding, ..Exposure::default() };
+        self.net().add_to(&mut exposure, market);
+        exposure
+    }
+}
+
+impl NetPosition {
+    /// The side that would close it.
+    pub fn closing_side(&self) -> Side {
+        if self.size > Size::ZERO { Side::Sell } else { Side::Buy }
+    }
+
+    /// How much of it an order on `side` could close.
+    pub fn reducible(&self, side: Side) -> Size {
+        (-side.signed(self.size)).max(Size::ZERO)
+    }
+
     #[inline]
     pub fn notional(&self, market: &MarketState) -> Usd {
         value_ceil(magnitude(self.size), market.mark())
@@ -145,23 +157,14 @@ impl Position {
         share_ceil(self.notional(market), market.terms.maintenance_margin)
     }
 
-    #[inline(always)]
-    pub fn exposure(&self, market: &MarketState) -> Exposure {
-        let mut exposure = Exposure::default();
-        self.add_to(&mut exposure, market);
-        exposure
-    }
-
+    /// Adds all that follows its price. Its cost and its funding are left out.
     #[inline(always)]
     pub fn add_to(&self, sum: &mut Exposure, market: &MarketState) {
         let (notional, value) = (self.notional(market), value_floor(self.size, market.mark()));
-        sum.unrealised += value - self.cost;
+        sum.unrealised += value;
         sum.notional += notional;
         sum.maintenance += share_ceil(notional, market.terms.maintenance_margin);
         sum.initial += share_ceil(notional, market.terms.initial_margin);
-        if self.funded_to != market.funding.index {
-            sum.funding += self.accrued_funding(market);
-        }
         if market.feed.in_doubt() {
             sum.unpriced += notional;
             sum.at_risk += value - self.worse_value(market);

@@ -108,7 +108,7 @@ impl Venue {
             };
             // One position stands behind all of an account's reduce-only orders.
             if reduce_only {
-                let position = self.accounts[owner].position(market).reducible(side);
+                let position = self.accounts[owner].net(market).reducible(side);
                 let unused = reduced.entry(owner).or_insert(position);
                 firm = firm.min(*unused);
                 *unused -= firm;

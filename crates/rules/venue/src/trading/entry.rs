@@ -130,8 +130,7 @@ impl Venue {
         let order = &mut ticket.order;
         let limit = self.limit_for(order)?;
         if order.reduce_only {
-            order.size =
-                order.size.min(self.accounts[id].position(order.market).reducible(order.side));
+            order.size = order.size.min(self.accounts[id].net(order.market).reducible(order.side));
             if order.size == Size::ZERO {
                 return Err(Refusal::NothingToReduce);
             }
@@ -176,8 +175,7 @@ impl Venue {
         let price = limit_of(order.kind).or(order.trigger.map(trigger_mark));
         let price = price.unwrap_or(self.listings[order.market].mark());
         let minimum = self.terms.order_value_min;
-        let closes =
-            || order.size == self.accounts[id].position(order.market).reducible(order.side);
+        let closes = || order.size == self.accounts[id].net(order.market).reducible(order.side);
         if !fired && value_floor(order.size + *filled, price) < minimum && !closes() {
             return Err(Refusal::OrderTooSmall { minimum });
         }
@@ -207,7 +205,7 @@ impl Venue {
             return Err(Refusal::out_of_range("size of the account's orders"));
         }
         let reducing = if can_rest(order) { quote.size(side) } else { order.size };
-        if reducing <= account.position(order.market).reducible(side) {
+        if reducing <= account.net(order.market).reducible(side) {
             return Ok(());
         }
         if market.status == wire::MarketStatus::ReduceOnly {

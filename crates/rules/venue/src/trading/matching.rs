@@ -110,7 +110,7 @@ impl Venue {
         }
         let mut size = wanted.min(maker.terms.size);
         if maker.terms.reduce_only {
-            let position = self.accounts[maker.account].position(taker.market);
+            let position = self.accounts[maker.account].net(taker.market);
             size = size.min(position.reducible(maker.terms.side));
             if size == Size::ZERO {
                 return Err(OrderChange::NothingToReduce);
@@ -159,7 +159,7 @@ impl Venue {
         let market = &self.listings[deal.market];
         let growth: Size = (deal.legs().iter())
             .map(|(party, side)| {
-                let held = self.accounts[party.id].position(deal.market).size;
+                let held = self.accounts[party.id].net(deal.market).size;
                 (held + side.signed(deal.size)).max(Size::ZERO) - held.max(Size::ZERO)
             })
             .sum();
@@ -181,7 +181,7 @@ impl Venue {
         let staged @ Staged { exposure, .. } = self.staged(party.id);
         let (account, market) = (&self.accounts[party.id], &self.listings[deal.market]);
         let before = account.stake(deal.market);
-        let reduces = magnitude(deal.size) <= before.position.reducible(side);
+        let reduces = magnitude(deal.size) <= before.position.net().reducible(side);
         if !reduces && market.status == MarketStatus::ReduceOnly {
             return Err(Refusal::MarketReduceOnly);
         }

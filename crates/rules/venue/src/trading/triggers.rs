@@ -61,7 +61,7 @@ impl Venue {
         let (id, held) = (self.orders[slot].account, self.orders[slot].ticket());
         let NewOrder { market, side, reduce_only, trigger, .. } = held.order;
         self.close_order(context, slot);
-        let position = self.accounts[id].position(market).reducible(side);
+        let position = self.accounts[id].net(market).reducible(side);
         let size = if reduce_only { held.order.size.min(position) } else { held.order.size };
         let mut rest = Ticket { fired: true, ..held.with_size(size) };
         if size == Size::ZERO {
