@@ -46,8 +46,10 @@ fn healthy() -> Facts {
         |asset: &Asset| ListedAsset { asset: asset.clone(), price: None, fresh: true, doubt: None };
     let assets = deployment.assets.iter().map(listed).collect();
     Facts {
+        only: None,
         ledgers: deployment.ledger_ids().map(ledger).collect(),
         listings: Some(Listings {
+            next_settlement: Stamp(0),
             markets: vec![],
             assets,
             terms: deployment.venue.clone(),

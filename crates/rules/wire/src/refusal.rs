@@ -131,13 +131,20 @@ pub enum Refusal {
     MarketReduceOnly,
     #[error("this market has been delisted")]
     MarketDelisted,
+    #[error("the account owes nothing")]
+    NothingOwed,
+    #[error(
+        "this keeper may lock {budget} more, and leave a lien at most {lien_life_max} to live; only the owner can allow more"
+    )]
+    KeeperLimit { budget: Amount, lien_life_max: Span },
 }
 
 /// Why a light client would not take a proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[derive(thiserror::Error)]
+#[derive(thiserror::Error, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum ProofFault {
     #[error("it names another deployment, source or destination")]
     Misaddressed,

@@ -54,8 +54,12 @@ impl Auditor {
 
     /// `deployment` may list ledgers that were added since the model was saved.
     pub(crate) fn resume(deployment: &Deployment, Model(mut ledgers, mut money): Model) -> Self {
+        let is_alone = !ledgers.iter().all(Followed::is_watched);
         for id in deployment.ledger_ids().skip(ledgers.len()) {
             ledgers.push(Followed::new(deployment, id));
+            if is_alone {
+                ledgers[id.index()].unwatch();
+            }
             money.add(deployment, id);
         }
         let waiting = ledgers.iter_mut().flat_map(|ledger| &mut ledger.queue);
@@ -99,6 +103,7 @@ impl Auditor {
 
     fn import_overview(&mut self, id: LedgerId, at: BlockInfo, overview: &LedgerView) {
         self.ledgers[id.index()].signers.import(overview);
+        overview.links.iter().for_each(|link| self.learn_keys(link.peer, link.peer_keys));
         for peer in self.ledgers[1..].iter_mut().filter(|_| id == LedgerId::VENUE) {
             let link = overview.links.iter().find(|link| link.peer == peer.chain.ledger());
             peer.membership = Membership::of(link);
