@@ -8,7 +8,7 @@ use crate::Venue;
 use crate::margin::Standing;
 use crate::state::account::Account;
 use crate::state::holding::Holding;
-use crate::state::stake::Position;
+use crate::state::stake::NetPosition;
 
 impl Venue {
     /// The asset that is being `seized` is listed however many the account has.
@@ -27,17 +27,17 @@ impl Venue {
             debt: standing.owes(),
             credit: standing.credit,
             cash: account.cash,
-            cost: positions.iter().map(|position| position.cost).sum(),
+            cost: positions.cost(),
             unrealised: exposure.unrealised,
             funding: exposure.funding,
-            markets: (positions.iter().take(FIGURES_MARKETS_MAX))
+            markets: (positions.nets().take(FIGURES_MARKETS_MAX))
                 .map(|position| self.market_figures(position))
                 .collect(),
             assets: listed.map(|(_, holding)| self.asset_figures(holding)).collect(),
         })
     }
 
-    fn market_figures(&self, &Position { market, size, .. }: &Position) -> MarketFigures {
+    fn market_figures(&self, NetPosition { market, size }: NetPosition) -> MarketFigures {
         let listed = &self.listings[market];
         let (price, maintenance_margin) = (listed.mark(), listed.terms.maintenance_margin);
         MarketFigures { market, price, size, maintenance_margin }

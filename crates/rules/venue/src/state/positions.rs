@@ -60,6 +60,10 @@ impl Positions {
         self.sizes.is_empty()
     }
 
+    pub fn cost(&self) -> Usd {
+        self.cost
+    }
+
     /// Quicker than [`iter`](Self::iter).
     #[inline]
     pub fn nets(&self) -> impl DoubleEndedIterator<Item = NetPosition> {
