@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 use table::prefetch;
-use wire::{Action, Command, Instruction, LedgerId, Message, OrderKind, Price, Size};
+use wire::{Action, Command, Instruction, LedgerId, Message, NewOrder, OrderKind, Price, Size};
 
 use crate::Venue;
 use crate::state::WARM_BATCH;
@@ -17,7 +17,8 @@ use crate::state::orders::{Slot, limit_of};
 type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;
 
 impl Venue {
-    /// Warms the senders of `commands`, the orders that they name, and the makers that they meet.
+    /// Warms the senders of `commands`, the orders that they name, the places where they would rest,
+    /// and the makers that they meet.
     pub(crate) fn warm_commands(&self, commands: &[&Command]) {
         let trades = commands.iter().filter_map(|command| match &command.action {
             Action::Trade { account, instructions } => {
@@ -29,8 +30,8 @@ impl Venue {
             self.accounts.warm_key(key);
             prefetch(instructions.as_slice());
         }
-        let (mut judged, mut named, mut makers) = (Batch::new(), Batch::new(), Batch::new());
-        let (mut takers, mut filled) = (Batch::new(), Batch::new());
+
+        let (mut judged, mut named, mut placed) = (Batch::new(), Batch::new(), Batch::new());
         for (key, instructions) in trades {
             let Some(id) = self.accounts.guess(key) else { continue };
             self.accounts.warm_row(id);
@@ -38,32 +39,55 @@ impl Venue {
                 judged.push(id);
             }
             for instruction in instructions {
-                named.extend(instruction.order().map(|order| (id, order)));
-                if let Some(slot) = self.first_maker(instruction) {
-                    makers.push(slot);
-                    takers.push(id);
+                if let Some(name) = instruction.order() {
+                    self.orders.warm_name(id, name);
+                    named.push((id, name));
+                }
+                if let Instruction::Place { order } = instruction
+                    && let Some(market) = self.listings.markets.get(order.market.index())
+                {
+                    market.book.warm_best(order.side.opposite());
+                    placed.push((id, order));
                 }
             }
         }
-        named.iter().for_each(|(id, order)| self.orders.warm_name(*id, *order));
-        makers.iter().for_each(|slot| self.orders.warm(*slot));
+
+        let (mut makers, mut resting) = (Batch::new(), Batch::new());
+        for (id, order) in placed {
+            self.accounts[id].warm_quote(order.market);
+            if let Some(slot) = self.first_maker(order) {
+                self.orders.warm(slot);
+                self.accounts[id].warm_position(order.market);
+                makers.push(slot);
+            } else if let Some(price) = limit_of(order.kind) {
+                self.listings[order.market].book.warm(order.side);
+                resting.push((id, order, price));
+            }
+        }
         let named: Batch<_> =
             named.iter().filter_map(|(id, it)| self.orders.guess(*id, *it)).collect();
         named.iter().for_each(|slot| self.orders.warm(*slot));
-        for (slot, taker) in makers.iter().zip(takers) {
-            let (owner, market) = (self.orders[*slot].account, self.orders[*slot].terms.market);
-            filled.extend([(taker, market), (owner, market)]);
-            self.accounts.warm_row(owner);
-            judged.push(owner);
-        }
         self.accounts.warm_lists(&judged, &self.listings);
-        for slot in makers.iter().chain(&named) {
-            let order = &self.orders[*slot];
-            self.orders.warm_removal(order);
-            self.accounts[order.account].warm_quote(order.terms.market);
+
+        let owners = Batch::from_iter(makers.iter().map(|slot| self.orders[*slot].account));
+        owners.iter().for_each(|id| self.accounts.warm_row(*id));
+        for order in named.iter().map(|slot| &self.orders[*slot]) {
+            self.listings[order.terms.market].book.warm(order.terms.side);
         }
-        for (id, market) in filled {
-            self.accounts[id].warm_position(market);
+        for (id, order, price) in resting {
+            self.orders.warm_last(self.accounts[id].quote(order.market).orders);
+            self.listings[order.market].book.warm_last(&self.orders, order.side, price);
+        }
+
+        self.accounts.warm_lists(&owners, &self.listings);
+        for order in makers.iter().map(|slot| &self.orders[*slot]) {
+            self.accounts[order.account].warm_position(order.terms.market);
+        }
+        for order in makers.iter().chain(&named).map(|slot| &self.orders[*slot]) {
+            let NewOrder { market, side, .. } = order.terms;
+            self.orders.warm_removal(order);
+            self.accounts[order.account].warm_quote(market);
+            order.resting_price().inspect(|it| self.listings[market].book.warm_level(side, *it));
         }
     }
 
@@ -73,6 +97,7 @@ impl Venue {
         let order = &self.orders[slot];
         self.accounts.warm(&[order.account], &self.listings);
         self.accounts[order.account].warm_position(order.terms.market);
+        self.accounts[order.account].warm_quote(order.terms.market);
         if wanted < order.terms.size {
             return None;
         }
@@ -82,13 +107,11 @@ impl Venue {
         Some(next)
     }
 
-    fn first_maker(&self, instruction: &Instruction) -> Option<Slot> {
-        let Instruction::Place { order } = instruction else { return None };
+    fn first_maker(&self, order: &NewOrder) -> Option<Slot> {
         if matches!(order.kind, OrderKind::PostOnly { .. }) {
             return None;
         }
-        let book = &self.listings.markets.get(order.market.index())?.book;
-        let (best, slot) = book.best(order.side.opposite())?;
+        let (best, slot) = self.listings[order.market].book.best(order.side.opposite())?;
         limit_of(order.kind).is_none_or(|limit| is_within(order.side, best, limit)).then_some(slot)
     }
 

@@ -4,6 +4,7 @@
 //! Outside a sweep the anchor is the mark.
 
 use ledger::Context;
+use smallvec::SmallVec;
 use wire::{FillKind, MICRO, MarketId, Price, Side, Size, Usd};
 
 use crate::Venue;
@@ -25,6 +26,8 @@ const CANDIDATES: usize = 16;
 const RANKING_STEPS: usize = 2;
 /// A holder that is not hedged at all must not seem to be because of rounding.
 const ROUNDING_ALLOWANCE: Usd = Usd(32);
+
+type Candidates<T> = SmallVec<[T; CANDIDATES]>;
 
 /// A position that is being closed off the book.
 pub(super) struct Closing {
@@ -106,16 +109,20 @@ impl Venue {
     ) -> Size {
         let (market, side) = (&mut self.listings[closing.market], closing.side.opposite());
         let is_moving = market.is_moving();
-        let mut candidates =
-            |from| Vec::from_iter(market.holders.closing_from(side, from).take(CANDIDATES));
+        let mut candidates = |from| {
+            // Collecting would ask a bitmap for its size, which it must count.
+            let mut places = Candidates::new();
+            market.holders.closing_from(side, from).take(CANDIDATES).for_each(|it| places.push(it));
+            places
+        };
         let from = self.sweep.payers.get(&(closing.market, side)).copied().unwrap_or_default();
-        let unasked = if is_moving { candidates(from) } else { vec![] };
+        let unasked = if is_moving { candidates(from) } else { Candidates::new() };
         let last_unasked = unasked.last().copied();
         let holders = if unasked.is_empty() { candidates(Place::default()) } else { unasked };
         assert!(!holders.is_empty(), "sizes sum to zero in each market");
 
         let mut closed = Size::ZERO;
-        for holder in self.rank(closing.market, &holders) {
+        for (_, holder) in self.rank(closing.market, &holders) {
             let position = self.accounts[holder].net(closing.market);
             let most = match last_unasked {
                 Some(_) if holder != FUND => self.unhedged(&self.accounts[holder], &position),
@@ -136,19 +143,22 @@ impl Venue {
     }
 
     /// Orders `holders` by profit ratio × leverage, highest first.
-    fn rank(&mut self, market: MarketId, holders: &[Place]) -> Vec<AccountId> {
-        let mut ranked = Vec::from_iter(holders.iter().map(|place| place.account));
-        for id in &ranked {
+    fn rank(&mut self, market: MarketId, holders: &[Place]) -> Candidates<(i128, AccountId)> {
+        let ids = Candidates::from_iter(holders.iter().map(|place| place.account));
+        self.accounts.warm(&ids, &self.listings);
+        ids.iter().for_each(|id| self.accounts[*id].warm_position(market));
+        let mut ranked = Candidates::new();
+        for id in ids {
             // The same few are ranked again and again, so have their sums remembered.
-            self.accounts[*id].exposure(&self.listings);
-        }
-        ranked.sort_by_cached_key(|id| {
-            let account = &self.accounts[*id];
-            let (position, standing) = (account.position(market), self.last_standing(account));
-            let gain = position.exposure(&self.listings[market]).unrealised;
+            let notional = self.accounts[id].exposure(&self.listings).notional;
+            let account = &self.accounts[id];
+            let (position, equity) =
+                (account.position(market), self.last_standing(account).equity());
+            let gain = value_floor(position.size, self.listings[market].mark()) - position.cost;
             let ratio = mul_div_floor(gain.0, MICRO * MICRO, position.cost.0.abs().max(1));
-            -mul_div_floor(ratio, standing.exposure.notional.0, standing.equity().0.max(1))
-        });
+            ranked.push((-mul_div_floor(ratio, notional.0, equity.0.max(1)), id));
+        }
+        ranked.sort_by_key(|(score, _)| *score);
         ranked
     }
 

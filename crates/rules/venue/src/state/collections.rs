@@ -81,8 +81,12 @@ impl<T, const N: usize> Inline<T, N> {
         self.0.insert(index, item);
     }
 
+    /// A list that is down to a quarter of its room gives the rest back, and may return to the row.
     pub fn remove(&mut self, index: usize) {
         self.0.remove(index);
+        if self.0.len() <= self.0.capacity() / 4 {
+            self.0.shrink_to_fit();
+        }
     }
 
     /// Puts `item`, or none, at the `place` that a search gave.

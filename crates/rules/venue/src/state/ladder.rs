@@ -16,39 +16,68 @@ const NEAR_MAX: usize = 256;
 #[derive(Clone)]
 pub(crate) struct Ladder<V> {
     /// The least key is last. It is empty only if `far` is.
-    near: Vec<(u64, V)>,
+    near: Vec<u64>,
+    /// One for each of those keys. A search reads none of them.
+    values: Vec<V>,
     /// Keys above all those in `near`.
     far: Sorted<u64, V>,
 }
 
 impl<V> Default for Ladder<V> {
     fn default() -> Self {
-        Self { near: vec![], far: Sorted::default() }
+        Self { near: vec![], values: vec![], far: Sorted::default() }
     }
 }
 
 impl<V: Copy + Default> Ladder<V> {
     #[inline]
     pub fn first(&self) -> Option<(u64, V)> {
-        self.near.last().copied()
+        self.near.last().copied().zip(self.values.last().copied())
     }
 
     /// The first entry whose key is `key` or above.
     pub fn first_from(&self, key: u64) -> Option<(u64, V)> {
-        match self.near.partition_point(|(held, _)| *held >= key) {
+        match self.near.partition_point(|held| *held >= key) {
             0 => self.far.get_next(&key).map(|(key, value)| (*key, *value)),
-            count => Some(self.near[count - 1]),
+            count => Some((self.near[count - 1], self.values[count - 1])),
         }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u64, V)> {
-        self.near.iter().rev().copied().chain(self.far.iter().map(|(key, value)| (*key, *value)))
+        let near = self.near.iter().zip(&self.values).rev();
+        near.chain(self.far.iter()).map(|(key, value)| (*key, *value))
+    }
+
+    /// Starts fetching what a search reads.
+    #[inline]
+    pub fn warm(&self) {
+        table::prefetch(self.near.as_slice());
+    }
+
+    #[inline]
+    pub fn warm_first(&self) {
+        self.near.last().inspect(|key| table::prefetch(*key));
+        self.values.last().inspect(|value| table::prefetch(*value));
+    }
+
+    /// The value at `key`, if that is among the least.
+    #[inline]
+    pub fn get_near(&self, key: u64) -> Option<&V> {
+        self.search(key).ok().map(|place| &self.values[place])
+    }
+
+    #[inline]
+    fn search(&self, key: u64) -> Result<usize, usize> {
+        match self.near.last() {
+            Some(least) if *least == key => Ok(self.near.len() - 1),
+            _ => self.near.binary_search_by(|held| key.cmp(held)),
+        }
     }
 
     /// Runs `change` on the value at `key`, or on a default. The entry is kept if that returns true.
     #[inline]
     pub fn update(&mut self, key: u64, change: impl FnOnce(&mut V) -> bool) {
-        if self.near.first().is_some_and(|(most, _)| key > *most)
+        if self.near.first().is_some_and(|most| key > *most)
             && self.far.get_min().is_some_and(|(least, _)| key >= *least)
         {
             if !change(self.far.entry(key).or_default()) {
@@ -56,16 +85,14 @@ impl<V: Copy + Default> Ladder<V> {
             }
             return;
         }
-        let found = match self.near.last() {
-            Some((least, _)) if *least == key => Ok(self.near.len() - 1),
-            _ => self.near.binary_search_by(|(held, _)| key.cmp(held)),
-        };
-        let place = found.unwrap_or_else(|place| {
-            self.near.insert(place, (key, V::default()));
+        let place = self.search(key).unwrap_or_else(|place| {
+            self.near.insert(place, key);
+            self.values.insert(place, V::default());
             place
         });
-        if !change(&mut self.near[place].1) {
+        if !change(&mut self.values[place]) {
             self.near.remove(place);
+            self.values.remove(place);
         }
         if self.near.len() > NEAR_MAX || self.near.is_empty() && !self.far.is_empty() {
             self.rebalance();
@@ -76,11 +103,12 @@ impl<V: Copy + Default> Ladder<V> {
     #[cold]
     fn rebalance(&mut self) {
         if self.near.is_empty() {
-            self.near = Vec::from_iter(self.iter().take(NEAR_MAX / 2));
-            self.near.reverse();
-            self.near.iter().for_each(|(key, _)| _ = self.far.remove(key));
+            let least = Vec::from_iter(self.iter().take(NEAR_MAX / 2));
+            (self.near, self.values) = least.into_iter().rev().unzip();
+            self.near.iter().for_each(|key| _ = self.far.remove(key));
         } else {
-            self.far.extend(self.near.drain(..NEAR_MAX / 8));
+            let most = ..NEAR_MAX / 8;
+            self.far.extend(self.near.drain(most).zip(self.values.drain(most)));
         }
     }
 }
@@ -93,7 +121,7 @@ impl<V: Copy + Default + BorshSerialize> BorshSerialize for Ladder<V> {
 
 impl<V: Copy + Default + BorshDeserialize> BorshDeserialize for Ladder<V> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut ladder = Self { near: vec![], far: Sorted::deserialize_reader(reader)? };
+        let mut ladder = Self { far: Sorted::deserialize_reader(reader)?, ..Self::default() };
         ladder.rebalance();
         Ok(ladder)
     }

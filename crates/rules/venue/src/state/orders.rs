@@ -228,6 +228,11 @@ impl Orders {
         self.cells.warm(slot.row());
     }
 
+    /// Warms the order that the next on a list will follow.
+    pub fn warm_last(&self, ends: Chain) {
+        ends.last.inspect(|slot| self.warm(*slot));
+    }
+
     /// Warms all else that removing an order changes.
     pub fn warm_removal(&self, Order { account, id, terms, neighbours, .. }: &Order) {
         self.by_id.warm(id);
@@ -243,7 +248,7 @@ impl Orders {
         else {
             unreachable!("the list of vacant cells holds no order")
         };
-        self.vacant = next;
+        self.vacant = next.inspect(|next| self.warm(*next));
         self.by_id.insert(&order.id, slot);
         self.index_client_id(&order, slot);
         slot
