@@ -24,6 +24,9 @@ const OUTLIER_RATIO: u64 = 4;
 /// ...at least this far.
 const OUTLIER_MIN: u64 = WHOLE / 400;
 
+/// A search passes over this many accounts at once if none of them is due.
+const GROUP: usize = 32;
+
 /// What an account must not be carried past unseen.
 #[derive(Clone, Copy)]
 pub(crate) enum Line {
@@ -34,8 +37,16 @@ pub(crate) enum Line {
 #[derive(Default)]
 pub(crate) struct Watch {
     odometer: u64,
-    /// For each line and account, the reading at which it must be looked at again.
-    alarms: [Vec<u64>; 2],
+    /// One for each line.
+    alarms: [Alarms; 2],
+}
+
+#[derive(Default)]
+struct Alarms {
+    /// For each account, the reading at which it must be looked at again.
+    each: Vec<u64>,
+    /// For each group of accounts, a reading that none of theirs is before.
+    soonest: Vec<u64>,
 }
 
 /// One block's relative moves.
@@ -66,6 +77,41 @@ fn relative_ceil(old: Price, new: Price) -> u64 {
     moved.div_ceil(old.0.max(1).into()).min(WHOLE.into()) as u64
 }
 
+impl Alarms {
+    /// Makes room for so many accounts. New ones are due.
+    #[inline]
+    fn cover(&mut self, accounts: usize) {
+        if accounts > self.each.len() {
+            self.soonest.resize(accounts.div_ceil(GROUP), 0);
+            self.each.resize(self.soonest.len() * GROUP, 0);
+        }
+    }
+
+    #[inline]
+    fn set(&mut self, id: AccountId, change: impl FnOnce(u64) -> u64) {
+        let place = id.0 as usize;
+        self.cover(place + 1);
+        self.each[place] = change(self.each[place]);
+        self.soonest[place / GROUP] = self.soonest[place / GROUP].min(self.each[place]);
+    }
+
+    fn due(&mut self, reading: u64, among: Range<u32>) -> Vec<AccountId> {
+        let (start, end) = (among.start as usize, among.end as usize);
+        self.cover(end);
+        let mut due = vec![];
+        for group in start / GROUP..end.div_ceil(GROUP) {
+            if self.soonest[group] <= reading {
+                let alarms = &self.each[group * GROUP..][..GROUP];
+                self.soonest[group] = alarms.iter().copied().fold(u64::MAX, u64::min);
+                let ids = alarms.iter().zip((group * GROUP) as u32..);
+                let ids = ids.filter(|(alarm, id)| **alarm <= reading && among.contains(id));
+                due.extend(ids.map(|(_, id)| AccountId(id)));
+            }
+        }
+        due
+    }
+}
+
 impl Watch {
     pub fn charge(&mut self, moves: &Moves, listings: &mut Listings) {
         let mut steps: Vec<_> = moves.markets.iter().map(|(_, step)| *step).collect();
@@ -82,9 +128,7 @@ impl Watch {
 
     fn charge_holders(&mut self, holders: &mut Holders, step: u64) {
         for id in holders.all() {
-            for alarm in self.alarms.iter_mut().filter_map(|it| it.get_mut(id.0 as usize)) {
-                *alarm = alarm.saturating_sub(step);
-            }
+            self.alarms.iter_mut().for_each(|it| it.set(id, |alarm| alarm.saturating_sub(step)));
         }
     }
 
@@ -103,10 +147,7 @@ impl Watch {
 
     /// Those `among` some accounts whose slack above `line` may be used up, in order.
     pub fn suspects(&mut self, line: Line, among: Range<u32>) -> Vec<AccountId> {
-        let (alarms, end) = (&mut self.alarms[line as usize], among.end as usize);
-        alarms.resize(alarms.len().max(end), 0);
-        let alarms = alarms[among.start as usize..end].iter().zip(among);
-        alarms.filter(|(alarm, _)| **alarm <= self.odometer).map(|(_, id)| AccountId(id)).collect()
+        self.alarms[line as usize].due(self.odometer, among)
     }
 
     /// Leaves an account alone until prices could have cost it `slack`, or with `None`, until it
@@ -116,8 +157,22 @@ impl Watch {
             true => clamp_unsigned(mul_div_floor(slack.0, WHOLE.into(), (gross + slack).0)),
             false => 0,
         };
-        let (alarms, place) = (&mut self.alarms[line as usize], id.0 as usize);
-        alarms.resize(alarms.len().max(place + 1), 0);
-        alarms[place] = slack.map_or(u64::MAX, |slack| self.odometer + tolerance(slack));
+        let alarm = slack.map_or(u64::MAX, |slack| self.odometer + tolerance(slack));
+        self.alarms[line as usize].set(id, |_| alarm);
     }
+}
+
+#[test]
+fn exactly_the_accounts_that_are_due_are_found_in_and_across_groups() {
+    let mut alarms = Alarms::default();
+    (0..100).for_each(|id| alarms.set(AccountId(id), |_| 10));
+    let mut due_after = |changes: &[(u32, u64)], reading, among| {
+        changes.iter().for_each(|(id, alarm)| alarms.set(AccountId(*id), |_| *alarm));
+        Vec::from_iter(alarms.due(reading, among).iter().map(|id| id.0))
+    };
+    assert_eq!(due_after(&[], 9, 0..102), [100, 101]);
+    assert_eq!(due_after(&[(0, 5), (31, 5), (32, 6), (70, 7)], 6, 1..100), [31, 32]);
+    assert_eq!(due_after(&[(31, 20)], 6, 0..32), [0]);
+    assert_eq!(due_after(&[(0, 20), (32, 20)], 7, 0..71), [70]);
+    assert_eq!(due_after(&[], 10, 30..34), [30, 33]);
 }
