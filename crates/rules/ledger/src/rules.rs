@@ -143,8 +143,6 @@ impl Context {
 
     #[inline]
     pub fn emit(&mut self, event: Event) {
-        // Each block's events go to memory that is not in the cache.
-        self.events.spare_capacity_mut().get(4).inspect(|later| table::prefetch(*later));
         self.events.push(event);
     }
 

@@ -38,6 +38,7 @@ impl Venue {
             allowance: Default::default(),
             watch: Default::default(),
             touched: vec![],
+            events: vec![],
         };
         venue.reindex().expect("version 1 repeats no key");
         venue.upgrade_orders(old);

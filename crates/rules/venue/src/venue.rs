@@ -5,8 +5,8 @@ use std::{io, thread};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules};
 use wire::{
-    Action, Command, Deployment, Done, Key, LedgerId, Message, Outcome, Pause, Query, Refusal,
-    Span, Stamp, VenueTerms, View,
+    Action, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause, Query,
+    Refusal, Span, Stamp, VenueTerms, View,
 };
 
 use crate::budget::{Allowance, Task};
@@ -29,10 +29,8 @@ use crate::state::listings::Listings;
 use crate::state::orders::Orders;
 use crate::trading::Timers;
 
-/// Room is made for this many events for each step of a block, so that they are seldom moved.
-const EVENTS_PER_STEP: usize = 4;
-/// An allowance may be far more than there is work for.
-const RESERVED_STEPS_MAX: usize = 512;
+/// The most room that is kept for the next block's events, which is about 10 MB.
+const EVENTS_KEPT_MAX: usize = 1 << 16;
 
 /// The venue's whole state. All but its tables is cheap to clone.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -63,6 +61,10 @@ pub struct Venue {
     /// Accounts to review before the block ends.
     #[borsh(skip)]
     pub(crate) touched: Vec<AccountId>,
+    /// Room for a block's events, which stays in the cache. They are then copied to a list of just
+    /// their size, since feeds keep it.
+    #[borsh(skip)]
+    pub(crate) events: Vec<Event>,
 }
 
 /// `positions` are those open now. The rest count from founding.
@@ -105,6 +107,7 @@ impl Rules for Venue {
             allowance: Allowance::default(),
             watch: Watch::default(),
             touched: vec![],
+            events: vec![],
         }
     }
 
@@ -114,9 +117,8 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
-        let steps = commands.iter().map(|it| it.action.steps()).sum::<usize>() + inbox.len();
-        let background = if self.has_trouble() { context.allowance as usize } else { 0 };
-        context.events.reserve(EVENTS_PER_STEP * (steps + background.min(RESERVED_STEPS_MAX)));
+        self.events.append(&mut context.events);
+        std::mem::swap(&mut self.events, &mut context.events);
 
         let before = (self.listings.epoch, self.links.in_grace(), self.pause);
         let elapsed = self.advance(context);
@@ -186,6 +188,9 @@ impl Rules for Venue {
         self.close_empty_accounts();
         self.reckon();
         self.allowance.end_block(&mut context.work);
+        let events = context.events.split_off(0);
+        self.events = std::mem::replace(&mut context.events, events);
+        self.events.shrink_to(EVENTS_KEPT_MAX);
         outcomes
     }
 
