@@ -20,11 +20,13 @@ pub(crate) type Date = (Height, u64);
 
 #[derive(Clone, Default)]
 pub(crate) struct Calendar {
-    liens: Stripes<(LedgerId, Date), ()>,
+    liens: Stripes<(LedgerId, Date), (), 0>,
     steps: Sorted<(LedgerId, u64)>,
 }
 
 impl Grouped for (LedgerId, Date) {
+    const STRIPES: u32 = 1 << 16;
+
     fn group(&self) -> u32 {
         (step_of(self.1) * LEDGERS_APART + u64::from(self.0.0)) as u32
     }

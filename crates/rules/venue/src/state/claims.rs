@@ -16,6 +16,9 @@ use super::listings::AssetState;
 use super::lookup::Lookup;
 use super::stripes::{Excerpt, Grouped, Stripes};
 
+/// Most accounts have no more claims than this.
+const CLAIMS_IN_ROW: usize = 3;
+
 /// Everything that is known of a lien, in the order that claims are kept in.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Place {
@@ -35,8 +38,8 @@ pub(crate) struct Claimed {
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Claims {
-    claimed: Stripes<Place, Claimed>,
-    seized: Stripes<(Place, SeizureId), Seizure>,
+    claimed: Stripes<Place, Claimed, CLAIMS_IN_ROW>,
+    seized: Stripes<(Place, SeizureId), Seizure, 1>,
     #[borsh(skip)]
     places: Lookup<LienId, Place>,
     #[borsh(skip)]
@@ -46,7 +49,10 @@ pub(crate) struct Claims {
 }
 
 /// Some accounts' claims and seizures, as they were at one moment.
-pub(crate) struct ClaimsExcerpt(Excerpt<Place, Claimed>, Excerpt<(Place, SeizureId), Seizure>);
+pub(crate) struct ClaimsExcerpt(
+    Excerpt<Place, Claimed, CLAIMS_IN_ROW>,
+    Excerpt<(Place, SeizureId), Seizure, 1>,
+);
 
 impl Place {
     pub fn lien(&self) -> LienId {
@@ -77,12 +83,17 @@ impl Place {
 }
 
 impl Grouped for Place {
+    const STRIPES: u32 = u32::MAX;
+
     fn group(&self) -> u32 {
         self.account.0
     }
 }
 
 impl Grouped for (Place, SeizureId) {
+    /// Few accounts have an unconfirmed seizure at once.
+    const STRIPES: u32 = 1 << 15;
+
     fn group(&self) -> u32 {
         self.0.group()
     }

@@ -82,11 +82,12 @@ impl<T, const N: usize> Inline<T, N> {
     }
 
     /// A list that is down to a quarter of its room gives the rest back, and may return to the row.
-    pub fn remove(&mut self, index: usize) {
-        self.0.remove(index);
+    pub fn remove(&mut self, index: usize) -> T {
+        let item = self.0.remove(index);
         if self.0.len() <= self.0.capacity() / 4 {
             self.0.shrink_to_fit();
         }
+        item
     }
 
     /// Puts `item`, or none, at the `place` that a search gave.
@@ -94,7 +95,7 @@ impl<T, const N: usize> Inline<T, N> {
     pub fn put(&mut self, place: Result<usize, usize>, item: Option<T>) {
         match (place, item) {
             (Ok(index), Some(item)) => self[index] = item,
-            (Ok(index), None) => self.remove(index),
+            (Ok(index), None) => _ = self.remove(index),
             (Err(index), Some(item)) => self.insert(index, item),
             (Err(_), None) => {}
         }

@@ -6,47 +6,49 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
-use table::{Listed, Table, prefetch};
+use table::{Listed, Table};
 
-use super::collections::Sorted;
+use super::collections::{Inline, Sorted};
 use super::lookup::Value;
 
-const STRIPES_MAX: u32 = 1 << 16;
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
 const LIST_MAX: usize = 64;
 
 /// A key that is searched for only among those of its group.
 pub(super) trait Grouped: Ord + Copy + Send + Sync + 'static {
+    /// Past this many groups, several share a stripe.
+    const STRIPES: u32;
+
     fn group(&self) -> u32;
 }
 
-/// It is encoded in order of group, and then of key.
+/// A list of up to `N` entries is in its stripe's row. It is encoded in order of group, and then of key.
 #[derive(Clone)]
-pub(super) struct Stripes<K: Grouped, V: Value>(Table<Stripe<K, V>>);
+pub(super) struct Stripes<K: Grouped, V: Value, const N: usize>(Table<Stripe<K, V, N>>);
 
 /// Copies of the stripes that hold some groups.
-pub(super) struct Excerpt<K, V>(Vec<(u32, Stripe<K, V>)>);
+pub(super) struct Excerpt<K, V, const N: usize>(Vec<(u32, Stripe<K, V, N>)>);
 
 /// It is encoded as a list in order of key.
 #[derive(Clone)]
-enum Stripe<K, V> {
-    List(Vec<(K, V)>),
+enum Stripe<K, V, const N: usize> {
+    List(Inline<(K, V), N>),
     Tree(Sorted<K, V>),
 }
 
-impl<K: Grouped, V: Value> Default for Stripes<K, V> {
+impl<K: Grouped, V: Value, const N: usize> Default for Stripes<K, V, N> {
     fn default() -> Self {
         Self(Table::default())
     }
 }
 
-impl<K, V> Default for Stripe<K, V> {
+impl<K, V, const N: usize> Default for Stripe<K, V, N> {
     fn default() -> Self {
-        Self::List(vec![])
+        Self::List(Inline::default())
     }
 }
 
-impl<K: Grouped, V: Value> Stripes<K, V> {
+impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
     pub fn get(&self, key: &K) -> Option<V> {
         match self.of(key.group())? {
             Stripe::List(list) => find(list, key).ok().map(|index| list[index].1),
@@ -59,7 +61,7 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
         let list = match self.of(keys.start().group()) {
             _ if keys.is_empty() => &[],
             Some(Stripe::Tree(tree)) => return Right(tree.range(keys).map(copied)),
-            Some(Stripe::List(list)) => list.as_slice(),
+            Some(Stripe::List(list)) => &**list,
             None => &[],
         };
         let list = &list[list.partition_point(|(key, _)| key < keys.start())..];
@@ -92,11 +94,11 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
     }
 
     /// It takes little time, however large the `groups` are.
-    pub fn excerpt(&self, groups: impl Iterator<Item = u32>) -> Excerpt<K, V> {
+    pub fn excerpt(&self, groups: impl Iterator<Item = u32>) -> Excerpt<K, V, N> {
         Excerpt(groups.filter_map(|group| Some((group, self.of(group)?.clone()))).collect())
     }
 
-    pub fn adopt(&mut self, excerpt: Excerpt<K, V>) {
+    pub fn adopt(&mut self, excerpt: Excerpt<K, V, N>) {
         excerpt.0.into_iter().for_each(|(group, stripe)| *self.of_mut(group) = stripe);
     }
 
@@ -105,7 +107,7 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
         if let Stripe::List(list) = stripe
             && list.len() == LIST_MAX
         {
-            *stripe = Stripe::Tree(list.drain(..).collect());
+            *stripe = Stripe::Tree(list.iter().copied().collect());
         }
         match stripe {
             Stripe::Tree(tree) => tree.insert(key, value),
@@ -132,22 +134,22 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
     }
 
     pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
-        let indexes = groups.map(|group| group % STRIPES_MAX).filter(|index| *index < self.0.len());
+        let indexes = groups.map(|group| group % K::STRIPES).filter(|index| *index < self.0.len());
         indexes.clone().for_each(|index| self.0.warm(index));
         for index in indexes {
             if let Stripe::List(list) = &self.0[index] {
-                prefetch(list.as_slice());
+                list.warm();
             }
         }
     }
 
-    fn of(&self, group: u32) -> Option<&Stripe<K, V>> {
-        let index = group % STRIPES_MAX;
+    fn of(&self, group: u32) -> Option<&Stripe<K, V, N>> {
+        let index = group % K::STRIPES;
         (index < self.0.len()).then(|| &self.0[index])
     }
 
-    fn of_mut(&mut self, group: u32) -> &mut Stripe<K, V> {
-        let index = group % STRIPES_MAX;
+    fn of_mut(&mut self, group: u32) -> &mut Stripe<K, V, N> {
+        let index = group % K::STRIPES;
         while index >= self.0.len() {
             self.0.push(Stripe::default());
         }
@@ -155,7 +157,7 @@ impl<K: Grouped, V: Value> Stripes<K, V> {
     }
 }
 
-impl<K: Grouped, V: Value> Stripe<K, V> {
+impl<K: Grouped, V: Value, const N: usize> Stripe<K, V, N> {
     fn iter(&self) -> impl Iterator<Item = (K, V)> {
         match self {
             Stripe::List(list) => Left(list.iter().copied()),
@@ -164,7 +166,9 @@ impl<K: Grouped, V: Value> Stripe<K, V> {
     }
 }
 
-impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize> BorshSerialize for Stripe<K, V> {
+impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize, const N: usize> BorshSerialize
+    for Stripe<K, V, N>
+{
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Stripe::List(list) => list.serialize(writer),
@@ -173,11 +177,13 @@ impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize> BorshSerialize for 
     }
 }
 
-impl<K: Grouped + BorshDeserialize, V: Value + BorshDeserialize> BorshDeserialize for Stripe<K, V> {
+impl<K: Grouped + BorshDeserialize, V: Value + BorshDeserialize, const N: usize> BorshDeserialize
+    for Stripe<K, V, N>
+{
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let list = Vec::deserialize_reader(reader)?;
         Ok(if list.len() <= LIST_MAX {
-            Self::List(list)
+            Self::List(list.into())
         } else {
             Self::Tree(list.into_iter().collect())
         })
@@ -192,7 +198,9 @@ fn copied<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
     (*key, *value)
 }
 
-impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize> BorshSerialize for Stripes<K, V> {
+impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize, const N: usize> BorshSerialize
+    for Stripes<K, V, N>
+{
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut entries = Vec::from_iter(self.iter());
         entries.sort_by_key(|(key, _)| key.group());
@@ -200,8 +208,8 @@ impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize> BorshSerialize for 
     }
 }
 
-impl<K: Grouped + BorshDeserialize, V: Value + BorshDeserialize> BorshDeserialize
-    for Stripes<K, V>
+impl<K: Grouped + BorshDeserialize, V: Value + BorshDeserialize, const N: usize> BorshDeserialize
+    for Stripes<K, V, N>
 {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut stripes = Self::default();
@@ -221,6 +229,8 @@ mod tests {
     use super::*;
 
     impl Grouped for (u32, u8) {
+        const STRIPES: u32 = 16;
+
         fn group(&self) -> u32 {
             self.0
         }
@@ -229,12 +239,12 @@ mod tests {
     #[test]
     fn it_acts_as_one_map_while_lists_become_trees_and_empty_again() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (mut stripes, mut map) = (Stripes::default(), BTreeMap::new());
+        let (mut stripes, mut map) = (Stripes::<_, _, 3>::default(), BTreeMap::new());
         let mut was_tree = vec![];
         for share_inserted in [0.1, 0.9, 0.0, 0.1] {
             let frozen = (stripes.clone(), map.clone());
             for value in 0..5_000_u32 {
-                let group = [1, 2, 1 + STRIPES_MAX][random.random_range(0..3)];
+                let group = [1, 2, 17][random.random_range(0..3)];
                 let key = (group, random.random_range(0..100_u8));
                 match random.random_bool(share_inserted) {
                     true => assert_eq!(stripes.insert(key, value), map.insert(key, value)),
