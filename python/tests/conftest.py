@@ -74,16 +74,26 @@ class Cluster:
     def key(self, name):
         return SecretKey.read(self.folder / "keys" / f"{name}.key")
 
+    def propose(self, *change):
+        """Has three of the venue's operators make a change."""
+        file = self.folder / "change.json"
+        first, *others = (self.folder / f"keys/operator-tidewater-{n}.key" for n in range(3))
+        steps = [["propose", "--ledger", "tidewater", "--key", first, "--out", file, *change]]
+        steps += [["sign", file, "--key", key] for key in others] + [["submit", file]]
+        environment = {"TIDEWATER_DEPLOYMENT": self.folder / "deployment.toml"}
+        for step in steps:
+            subprocess.run([PROGRAM, "operator", *step], env=environment, check=True)
+        file.unlink()
+
     def report(self):
         reporters = [self.client(self.key(f"reporter-{n}")) for n in range(3)]
         listings = reporters[0].listings()
-        assets = [{"asset": it.asset.id, "price": "1"} for it in listings.assets]
+        assets = {it.asset.name: "1" for it in listings.assets}
         while not self.stopping.wait(0.2):
-            marks = {it.market.id: self.marks.get(it.market.name, "100") for it in listings.markets}
-            markets = [{"market": id, "price": mark} for id, mark in marks.items() if mark]
+            marks = {it.market.name: "100" for it in listings.markets} | self.marks
             for reporter in reporters:
                 with suppress(TidewaterError):
-                    reporter.execute(0, {"type": "report", "markets": markets, "assets": assets})
+                    reporter.report({name: mark for name, mark in marks.items() if mark} | assets)
 
     def trader(self, free=0, locked=0, life="24h"):
         """A new key and its client, with that many dollars free and locked."""
@@ -134,8 +144,8 @@ class Cluster:
                 os.kill(pid, signal.SIGCONT)
 
 
-@pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
+@contextmanager
+def running_cluster(tmp_path_factory):
     cluster = Cluster(tmp_path_factory.mktemp("cluster") / "data")
     cluster.oracle.start()
     try:
@@ -148,3 +158,9 @@ def cluster(tmp_path_factory):
             client.close()
         cluster.up.terminate()
         cluster.up.communicate()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    with running_cluster(tmp_path_factory) as cluster:
+        yield cluster

@@ -13,6 +13,7 @@ mod operator;
 mod oracle;
 mod relay;
 mod replica;
+mod risk;
 mod sim;
 mod status;
 mod trader;
@@ -52,6 +53,8 @@ commands! {
     TopUp(trader::liens::TopUp),
     Extend(trader::liens::Extend),
     Release(trader::liens::Release),
+    PayDebt(trader::debts::PayDebt),
+    Keeper(trader::keeper::Keeper),
     Order(trader::orders::Order),
     Amend(trader::orders::Amend),
     Cancel(trader::orders::Cancel),
@@ -61,10 +64,15 @@ commands! {
     Markets(trader::markets::Markets),
     Book(trader::markets::Book),
     Trades(trader::markets::Trades),
+    Orders(trader::past::Orders),
+    Fills(trader::past::Fills),
+    Candles(trader::past::Candles),
+    Funding(trader::past::Funding),
     Payout(trader::funds::Payout),
     Transfer(trader::funds::Transfer),
     Agent(trader::keys::Agent),
     Statement(trader::history::Statement),
+    Explain(trader::explain::Explain),
     Proof(trader::history::Proof),
 
     // Serving
@@ -81,6 +89,10 @@ commands! {
     Operator(operator::Operator),
     Mint(trader::funds::Mint),
     FundPool(trader::funds::FundPool),
+
+    // Watching risk
+    Risk(risk::Risk),
+    WhatIf(risk::what_if::WhatIf),
 
     // Checking
     Sim(sim::Sim),

@@ -15,6 +15,7 @@ mod promises;
 mod proof_vectors;
 mod relay_operators;
 mod relays;
+mod risk;
 mod services;
 mod shell;
 mod up;

@@ -14,6 +14,7 @@ use super::listings::Listings;
 use super::lookup::Lookup;
 use super::positions::Positions;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
+use super::volume::Volume;
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,6 +46,7 @@ pub(crate) struct Account {
     pub bad_debt: BadDebt,
     /// Its margin to free, less the credit of the lapsed claims that it still holds.
     pub lapse_carry: Usd,
+    pub volume: Volume,
     /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
     /// next is charged.
     #[borsh(skip)]
@@ -94,6 +96,7 @@ impl Account {
             waiting: false,
             bad_debt: BadDebt::default(),
             lapse_carry: Usd::ZERO,
+            volume: Volume::default(),
             memo: Default::default(),
         }
     }
@@ -229,6 +232,7 @@ impl Account {
             true => self.memo.1.funding,
             false => self.positions.accrued_funding(listings),
         };
+        debug_assert_eq!(funding, self.positions.accrued_funding(listings));
         self.positions.exposure(listings, funding)
     }
 

@@ -8,7 +8,7 @@ use wire::*;
 
 use super::assets;
 use super::catalog::Catalog;
-use super::changes::require;
+use super::changes::{require, require_venue};
 use crate::failure::{Failure, Outcome};
 use crate::target::{ledger_named, unknown};
 
@@ -72,6 +72,15 @@ Example:
         /// The terms to set, as `show` names them. The rest stay
         #[arg(value_name = "TERM=VALUE", required = true)]
         terms: Vec<String>,
+    },
+    /// At the venue: replace the fee tiers of all markets
+    #[command(after_help = "\
+Example:
+  tidewater operator propose … fee-tiers 5000000:0.0004:0.0001 100000000:0.0003:-0.00002")]
+    FeeTiers {
+        /// Lowest volume first. A negative maker fee is a rebate. Give none to remove them all
+        #[arg(value_name = "VOLUME:TAKER_FEE:MAKER_FEE")]
+        tiers: Vec<FeeTier>,
     },
     /// At the venue: set how much of its value the insurance fund may risk in all markets together
     #[command(after_help = "Example:\n  tidewater operator propose … fund-cap 0.3")]
@@ -143,10 +152,8 @@ Example:
 
 impl VenueChange {
     pub async fn operation(self, client: &Client, ledger: &Ledger) -> Outcome<Operation> {
-        let venue = client.venue();
-        let elsewhere = format!("only {} can do that", venue.name());
-        require(Refusal::unless(ledger.id() == LedgerId::VENUE, elsewhere))?;
-        let listings = venue.listings().await?.value;
+        require_venue(client, ledger)?;
+        let listings = ledger.listings().await?.value;
         let catalog = Catalog::from(listings.clone());
         let set_market = |market: Market, terms: &[String]| {
             let market = amend(market, terms)?;
@@ -172,6 +179,10 @@ impl VenueChange {
                 let terms = amend(listings.terms, &terms)?;
                 require(terms.check())?;
                 Operation::SetTerms { terms }
+            }
+            Self::FeeTiers { tiers } => {
+                require(check_fee_tiers(&tiers))?;
+                Operation::SetFeeTiers { tiers }
             }
             Self::FundCap { total } => {
                 require(check_fund_cap(total))?;
