@@ -1,9 +1,6 @@
 //! Integer arithmetic, with the rounding in each name.
 
-use std::hint::select_unpredictable;
-
 use ethnum::I256;
-use num_modular::Normalized2by1Divisor;
 use wire::{Amount, FinePrice, MICRO, Price, Rate, Size, Usd};
 
 /// `a` × `b` ÷ `c` for a positive `c`. The product may be any size, and the result saturates.
@@ -32,26 +29,6 @@ pub(crate) fn mul_remainder(a: i128, b: i128, c: i128) -> i128 {
 #[inline]
 pub(crate) fn mul_div_ceil(a: i128, b: i128, c: i128) -> i128 {
     -mul_div_floor(-a, b, c)
-}
-
-/// [`mul_div_floor`] by a constant, which is two more multiplications and no division.
-#[inline]
-fn mul_div_floor_by<const DIVISOR: u64>(a: i128, b: i128) -> i128 {
-    #[cold]
-    fn any(a: i128, b: i128, c: u64) -> i128 {
-        mul_div_floor(a, b, c.into())
-    }
-    let shift = DIVISOR.leading_zeros();
-    let inverse = const { Normalized2by1Divisor::<u64>::new(DIVISOR << DIVISOR.leading_zeros()) };
-    let (Ok(narrow_a), Ok(narrow_b)) = (i64::try_from(a), i64::try_from(b)) else {
-        return any(a, b, DIVISOR);
-    };
-    let product = i128::from(narrow_a) * i128::from(narrow_b);
-    let sign = product >> 127;
-    match (sign ^ product).cast_unsigned() {
-        whole if whole >> 64 >= u128::from(DIVISOR) => any(a, b, DIVISOR),
-        whole => sign ^ i128::from(inverse.div_rem_2by1(whole << shift).0),
-    }
 }
 
 /// `a` × `b` ÷ a million. Most products fit 64 bits, where dividing is a multiplication.
@@ -93,26 +70,12 @@ pub(crate) fn value_ceil(size: Size, price: Price) -> Usd {
     scale_ceil(size.wide(), price.wide())
 }
 
-/// A position's [`value_floor`], and its notional, which is the [`value_ceil`] of its magnitude.
-/// Longs and shorts come in no order, so it does not branch on the sign.
-#[inline]
-pub(crate) fn value_and_notional(size: Size, price: Price) -> (Usd, Usd) {
-    #[cold]
-    fn any(size: Size, price: Price) -> (Usd, Usd) {
-        (value_floor(size, price), value_ceil(magnitude(size), price))
-    }
-    let Some(product) = size.0.unsigned_abs().checked_mul(price.0) else { return any(size, price) };
-    let floor = (product / MICRO as u64) as i64;
-    let ceil = floor + i64::from(!product.is_multiple_of(MICRO as u64));
-    (Usd(select_unpredictable(size.0 < 0, -ceil, floor).into()), Usd(ceil.into()))
-}
-
 /// A size times a [`FinePrice`] is in this fraction of a micro-dollar.
 pub(crate) const FINE_UNIT: i128 = MICRO * FinePrice::PER_MICRO;
 
 #[inline]
 pub(crate) fn fine_value_floor(size: Size, price: FinePrice) -> Usd {
-    Usd(mul_div_floor_by::<{ FINE_UNIT as u64 }>(size.wide(), price.0))
+    Usd(mul_div_floor(size.wide(), price.0, FINE_UNIT))
 }
 
 pub(crate) fn fine(price: Price) -> FinePrice {
@@ -139,8 +102,7 @@ pub(crate) fn worth_floor(amount: Amount, price: Price, discount: Rate) -> Usd {
     if amount == Amount::ZERO {
         return Usd::ZERO;
     }
-    let unit = price.wide() * (MICRO - discount.wide());
-    Usd(mul_div_floor_by::<{ (MICRO * MICRO) as u64 }>(amount.wide(), unit))
+    Usd(mul_div_floor(amount.wide(), price.wide() * (MICRO - discount.wide()), MICRO * MICRO))
 }
 
 /// The least amount that is worth `value` at a positive `price` less `discount`.
@@ -176,11 +138,6 @@ pub(crate) fn lots_floor(size: Size, lot: Size) -> Size {
 mod tests {
     use super::*;
 
-    fn pairs_near(edges: &[i128]) -> impl Iterator<Item = (i128, i128)> {
-        let near = edges.iter().flat_map(|it| [it - 1, *it, it + 1, -it - 1, -it, 1 - it]);
-        near.clone().flat_map(move |a| near.clone().map(move |b| (a, b)))
-    }
-
     #[test]
     fn products_past_128_bits_are_exact() {
         let big = 10_i128.pow(30);
@@ -194,7 +151,8 @@ mod tests {
     #[test]
     fn the_narrow_paths_agree_with_256_bits_at_every_edge() {
         let edges = [0, MICRO, 1 << 32, 1 << 63, 1 << 64, (1 << 64) / MICRO];
-        for (a, b) in pairs_near(&edges) {
+        let near = edges.into_iter().flat_map(|it| [it - 1, it, it + 1, -it - 1, -it, 1 - it]);
+        for (a, b) in near.clone().flat_map(|a| near.clone().map(move |b| (a, b))) {
             let floor = |a: i128| (I256::new(a) * b).div_euclid(I256::new(MICRO)).as_i128();
             assert_eq!(
                 (mul_div_floor(a, b, MICRO), mul_div_ceil(a, b, MICRO)),
@@ -203,27 +161,6 @@ mod tests {
             if a.checked_mul(b).is_some_and(|it| it > i128::MIN) {
                 assert_eq!((scale_floor(a, b).0, scale_ceil(a, b).0), (floor(a), -floor(-a)));
             }
-        }
-    }
-
-    #[test]
-    fn dividing_by_a_constant_agrees_with_dividing_at_every_edge() {
-        const TRILLION: u64 = 10_u64.pow(12);
-        const QUINTILLION: u64 = 10_u64.pow(18);
-        let edges = [0, 3, MICRO, TRILLION.into(), 2 * i128::from(TRILLION), FINE_UNIT, 1 << 63];
-        for (a, b) in pairs_near(&edges) {
-            let expected = [TRILLION, QUINTILLION].map(|it| mul_div_floor(a, b, it.into()));
-            let found = [mul_div_floor_by::<TRILLION>(a, b), mul_div_floor_by::<QUINTILLION>(a, b)];
-            assert_eq!(found, expected, "{a} × {b}");
-        }
-    }
-
-    #[test]
-    fn a_value_and_a_notional_together_are_what_each_is_alone() {
-        for (size, price) in pairs_near(&[0, 7, MICRO, 1 << 32, (1 << 64) / MICRO, 1 << 60]) {
-            let (size, price) = (Size(size as i64), Price(price.unsigned_abs() as u64));
-            let alone = (value_floor(size, price), value_ceil(magnitude(size), price));
-            assert_eq!(value_and_notional(size, price), alone);
         }
     }
 

@@ -10,10 +10,7 @@ use super::collections::PerMarket;
 use super::funding::upgraded_index;
 use super::listings::MarketState;
 use super::orders::Chain;
-use crate::math::{
-    fine_value_floor, magnitude, mul_div_ceil, share_ceil, value_and_notional, value_ceil,
-    value_floor,
-};
+use crate::math::{fine_value_floor, magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Position {
@@ -163,7 +160,7 @@ impl NetPosition {
     /// Adds all that follows its price. Its cost and its funding are left out.
     #[inline(always)]
     pub fn add_to(&self, sum: &mut Exposure, market: &MarketState) {
-        let (value, notional) = value_and_notional(self.size, market.mark());
+        let (notional, value) = (self.notional(market), value_floor(self.size, market.mark()));
         sum.unrealised += value;
         sum.notional += notional;
         sum.maintenance += share_ceil(notional, market.terms.maintenance_margin);
