@@ -12,8 +12,8 @@ use crate::budget::Budget;
 use crate::change::Changing;
 use crate::state::account::AccountId;
 use crate::state::calendar::Date;
-use crate::state::claims::Place;
-use crate::state::holding::{Holding, Tally};
+use crate::state::claims::{Place, SUMMED_FROM};
+use crate::state::holding::Holding;
 use crate::state::listings::AssetState;
 use crate::state::upgrade::same;
 
@@ -23,7 +23,7 @@ type Cursor = Date;
 /// What each ledger's liens are searched for, most urgent first.
 const LINES: usize = 5;
 const EXPIRED: usize = 2;
-/// Adding up this many of an account's claims takes about as long as one fill.
+/// Adding up an account's claims at this many expiries takes about as long as one fill.
 const SUMMED_PER_STEP: usize = 64;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -63,7 +63,8 @@ impl Ageing {
 }
 
 impl Venue {
-    /// Brings an account's tallies up to this block's bounds, and returns how many claims that took.
+    /// Brings an account's tallies up to this block's bounds, and returns how many expiries that
+    /// added up, if it has many claims.
     #[inline]
     pub(crate) fn restage(&mut self, id: AccountId) -> usize {
         match self.accounts[id].holdings.iter().all(|holding| self.is_staged(holding)) {
@@ -80,7 +81,8 @@ impl Venue {
         if moved {
             self.touch(id);
         }
-        summed
+        // With fewer claims, replicas may differ in what they read.
+        if self.accounts[id].claims >= SUMMED_FROM { summed } else { 0 }
     }
 
     #[inline]
@@ -93,7 +95,7 @@ impl Venue {
         holding.is_staged_for(self.upper_for(holding), &self.links)
     }
 
-    /// Returns whether anything changed its stage, and how many claims it added up.
+    /// Returns whether anything changed its stage, and how many entries it added up.
     pub(crate) fn restage_holdings(
         &self,
         id: AccountId,
@@ -115,9 +117,8 @@ impl Venue {
         let mut summed = 0;
         for line in if forwards { [0, 1, 2] } else { [2, 1, 0] } {
             let crossed = old[line].min(new[line])..old[line].max(new[line]);
-            let claims = self.claims.of(id, asset, crossed.clone()).inspect(|_| summed += 1);
-            let mut sum = Tally::claim(claims.map(|it| it.1).sum());
-            self.claims.seizures_of(id, asset, crossed).for_each(|it| sum += Tally::seizure(&it.1));
+            let (sum, read) = self.claims.tally(id, asset, crossed);
+            summed += read;
             let (from, to) = if forwards { (line, line + 1) } else { (line + 1, line) };
             tallies[from] -= sum;
             tallies[to] += sum;

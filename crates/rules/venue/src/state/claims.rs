@@ -3,7 +3,7 @@
 //! A claim is what was proven locked, less every `Seize` and `Drop` issued. A lien is remembered
 //! for as long as it has a claim or an unconfirmed seizure.
 
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,12 +12,17 @@ use wire::{Amount, AssetId, Height, LedgerId, LienId, Seizure, SeizureId, Stage}
 
 use super::account::AccountId;
 use super::calendar::Calendar;
+use super::holding::Tally;
 use super::listings::AssetState;
 use super::lookup::Lookup;
-use super::stripes::{Excerpt, Grouped, Stripes};
+use super::stripes::{Excerpt, Grouped, LIST_MAX, Stripes};
+use super::sums::Sums;
 
 /// Most accounts have no more claims than this.
 const CLAIMS_IN_ROW: usize = 3;
+
+/// An account with this many claims surely has them added up by expiry. One with fewer may too.
+pub(crate) const SUMMED_FROM: u32 = LIST_MAX as u32 + 1;
 
 /// Everything that is known of a lien, in the order that claims are kept in.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -46,6 +51,8 @@ pub(crate) struct Claims {
     seized_places: Lookup<SeizureId, (Place, SeizureId)>,
     #[borsh(skip)]
     pub calendar: Calendar,
+    #[borsh(skip)]
+    sums: Sums,
 }
 
 /// Some accounts' claims and seizures, as they were at one moment.
@@ -101,7 +108,7 @@ impl Grouped for (Place, SeizureId) {
 
 impl Claims {
     pub fn tables(&mut self) -> [Listed<'_>; 5] {
-        let Self { claimed, seized, places, seized_places, calendar } = self;
+        let Self { claimed, seized, places, seized_places, calendar, .. } = self;
         [
             claimed.as_stored(),
             seized.as_stored(),
@@ -116,6 +123,8 @@ impl Claims {
         let mut places = Vec::from_iter(seized.filter(|place| self.get(place).is_none()));
         places.dedup();
         places.extend(self.claimed.iter().map(|(place, _)| place));
+        self.sums = Sums::default();
+        places.iter().for_each(|place| self.sum_if_large(place.account));
         thread::scope(|scope| {
             let dates = places.iter().map(|it| (it.ledger, (it.expiry, it.serial)));
             scope.spawn(|| self.calendar = Calendar::of(dates.collect()));
@@ -197,6 +206,45 @@ impl Claims {
         self.seized.range(range).map(|((place, _), seizure)| (place, seizure))
     }
 
+    /// All of an account's claims and seizures in one asset that expire within `expiries`, and how
+    /// many entries were read for that.
+    pub fn tally(&self, id: AccountId, asset: AssetId, expiries: Range<Height>) -> (Tally, usize) {
+        let (mut sum, mut count) = (Tally::default(), 0);
+        let add = |tally| {
+            sum += tally;
+            count += 1;
+        };
+        if self.sums.covers(id) {
+            self.sums.of(id, asset, expiries).for_each(add);
+        } else {
+            self.tallies_between(Place::span(id, asset, expiries)).map(|it| it.1).for_each(add);
+        }
+        (sum, count)
+    }
+
+    fn tallies_between(&self, span: (Place, Place)) -> impl Iterator<Item = (Place, Tally)> {
+        let claims = self.claimed.range(span.0..=span.1);
+        let seizures = self.seizures_between(span).map(|(place, it)| (place, Tally::seizure(&it)));
+        claims.map(|(place, it)| (place, Tally::claim(it.amount))).chain(seizures)
+    }
+
+    /// Keeps the sums in step with a change that has been made at `place`.
+    fn resum(&mut self, place: Place, added: Tally, removed: Tally) {
+        match self.sums.covers(place.account) {
+            true => self.sums.change(place, added, removed),
+            false => self.sum_if_large(place.account),
+        }
+    }
+
+    fn sum_if_large(&mut self, id: AccountId) {
+        if (self.claimed.is_large(id.0) || self.seized.is_large(id.0)) && !self.sums.covers(id) {
+            let [first, last] = [0, u16::MAX].map(|asset| Place::span(id, AssetId(asset), ..));
+            for (place, tally) in Vec::from_iter(self.tallies_between((first.0, last.1))) {
+                self.sums.change(place, tally, Tally::default());
+            }
+        }
+    }
+
     /// The lien of an unconfirmed seizure.
     pub fn seized_place(&self, ledger: LedgerId, id: SeizureId) -> Option<Place> {
         let (place, _) = self.seized_places.get(&id, |(_, id)| id)?;
@@ -212,10 +260,15 @@ impl Claims {
 
     /// Makes the claim at `place` `claimed`, which is none if it has no amount.
     pub fn set(&mut self, place: Place, claimed: Claimed) {
+        let old = match claimed.amount {
+            Amount::ZERO => self.claimed.remove(&place),
+            _ => self.claimed.insert(place, claimed),
+        };
+        let removed = Tally::claim(old.map_or(Amount::ZERO, |it| it.amount));
+        self.resum(place, Tally::claim(claimed.amount), removed);
         if claimed.amount == Amount::ZERO {
-            self.claimed.remove(&place);
             self.forget_if_spent(place);
-        } else if self.claimed.insert(place, claimed).is_none() {
+        } else if old.is_none() {
             self.remember(place);
         }
     }
@@ -224,11 +277,13 @@ impl Claims {
     pub fn add_seizure(&mut self, place: Place, seizure: Seizure) {
         self.seized.insert((place, seizure.id), seizure);
         self.seized_places.insert(&seizure.id, (place, seizure.id));
+        self.resum(place, Tally::seizure(&seizure), Tally::default());
     }
 
     pub fn take_seizure(&mut self, place: Place, id: SeizureId) -> Seizure {
         let seizure = self.seized.remove(&(place, id)).expect("the seizure is at this place");
         self.seized_places.remove(&id, (place, id));
+        self.resum(place, Tally::default(), Tally::seizure(&seizure));
         self.forget_if_spent(place);
         seizure
     }
@@ -252,5 +307,46 @@ impl AssetState {
         self.claimed = self.claimed - before + new.amount;
         self.credited = self.credited - old.map_or(Amount::ZERO, credited) + credited(new);
         self.expiries.recount(expiry, before, new.amount);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use wire::{SeizureReason, Usd};
+
+    use super::*;
+
+    #[test]
+    fn sums_by_expiry_agree_with_the_claims_as_accounts_grow_shrink_and_are_loaded() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut claims, mut covered) = (Claims::default(), vec![]);
+        for share_kept in [0.05, 0.9, 0.5, 0.0] {
+            for number in 0..3_000 {
+                let serial = random.random_range(0..200);
+                let (account, asset) = (AccountId(serial as u32 % 2), AssetId(serial as u16 % 3));
+                let (expiry, ledger) = (Height(serial % 7), LedgerId(1));
+                let place = Place { account, asset, expiry, ledger, serial };
+                for seizure in Vec::from_iter(claims.seizures_on(place)) {
+                    claims.take_seizure(place, seizure.id);
+                }
+                let amount = Amount(if random.random_bool(share_kept) { 1 + number } else { 0 });
+                claims.set(place, Claimed { amount, told: Stage::Backing });
+                if amount > Amount::ZERO && number % 2 == 0 {
+                    let (id, lien) = (SeizureId(serial), place.lien());
+                    let (value, reason) = (Usd(3), SeizureReason::Breach);
+                    claims.add_seizure(place, Seizure { id, lien, asset, amount, value, reason });
+                }
+                let expiries = Height(number % 4)..Height(3 + number % 5);
+                let mut expected = Tally::default();
+                let span = Place::span(account, asset, expiries.clone());
+                claims.tallies_between(span).for_each(|(_, tally)| expected += tally);
+                assert!(claims.tally(account, asset, expiries).0 == expected);
+            }
+            covered.push(claims.sums.covers(AccountId(1)));
+            claims = borsh::from_slice(&borsh::to_vec(&claims).unwrap()).unwrap();
+            claims.reindex().unwrap();
+        }
+        assert_eq!(covered, [false, true, true, false]);
     }
 }

@@ -27,6 +27,7 @@ pub(crate) mod queue;
 pub(crate) mod stake;
 pub(crate) mod stops;
 mod stripes;
+mod sums;
 pub(crate) mod supply;
 mod trades;
 pub(crate) mod upgrade;

@@ -12,7 +12,7 @@ use super::collections::{Inline, Sorted};
 use super::lookup::Value;
 
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
-const LIST_MAX: usize = 64;
+pub(super) const LIST_MAX: usize = 64;
 
 /// A key that is searched for only among those of its group.
 pub(super) trait Grouped: Ord + Copy + Send + Sync + 'static {
@@ -74,6 +74,11 @@ impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
             Stripe::List(list) => list.first().map(|(key, _)| *key),
             Stripe::Tree(tree) => tree.get_min().map(|(key, _)| *key),
         }
+    }
+
+    /// Whether the stripe of `group` has outgrown a list.
+    pub fn is_large(&self, group: u32) -> bool {
+        matches!(self.of(group), Some(Stripe::Tree(_)))
     }
 
     /// In no useful order.

@@ -103,16 +103,23 @@ fn matching_is_bounded_for_an_order_an_account_and_a_block_and_every_order_meets
     assert_eq!(desk.place('H', market_order(Buy, "5000")).unwrap().1, n("1000"));
 }
 
-#[test]
-fn accounts_with_thousands_of_claims_that_change_stage_together_take_a_block_each() {
+/// The claims that were told of their stage, and the steps, in the block in which three accounts'
+/// 12,800 claims each begin to expire, at `expiries` heights in a row.
+fn restaging(expiries: u64) -> (usize, u32) {
     let mut desk = Desk::new();
     desk.shadow = None;
-    for name in "ABC".chars().cycle().take(3 * 12_800) {
-        desk.queue_lock(key(name), USD, n("1"), Span::seconds(45 * 60 + 1));
+    for (name, number) in "ABC".chars().cycle().zip(0..3 * 12_800) {
+        let later = Span(number / 3 % expiries * PACE.0);
+        desk.queue_lock(key(name), USD, n("1"), Span(Span::seconds(45 * 60 + 1).0 + later.0));
     }
     desk.tick();
     desk.allowance = 100;
-    desk.block_after(Span::seconds(1), vec![]);
+    desk.block_after(Span(Span::seconds(1).0 + expiries * PACE.0), vec![]);
     let told = desk.events.iter().filter(|it| matches!(it, Event::Claim { .. }));
-    assert_eq!((told.count(), desk.work.background), (1, 201));
+    (told.count(), desk.work.background)
+}
+
+#[test]
+fn restaging_an_account_is_charged_by_its_expiries_however_many_claims_share_them() {
+    assert_eq!([1, 6_400].map(restaging), [(60, 60), (1, 101)]);
 }
