@@ -104,6 +104,11 @@ impl Allowance {
         work.matching = std::mem::take(&mut self.matching).steps;
     }
 
+    /// Charges for work that could not wait, which leaves the tasks that much less.
+    pub fn take_first(&mut self, steps: usize) {
+        self.budget.spend(steps);
+    }
+
     /// Leaves orders and releases only `steps` beyond those assured.
     pub fn limit_matching(&mut self, steps: u32) {
         self.matching.extra = BLOCK_MAKERS_MAX - steps;

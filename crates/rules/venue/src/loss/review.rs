@@ -24,7 +24,7 @@ use crate::state::upgrade::same;
 const ROUNDING_ALLOWANCE: i128 = 8;
 /// A round passes over most accounts without reading them, so one step takes it past this many.
 const ROUND_STRIDE: u32 = 64;
-/// The steps that a round gets in a price's own block, before it draws on the allowance. They are
+/// The steps that a round gets in a price's own block, however small the allowance. They are
 /// enough for 4,096 accounts of which 512 are in breach.
 const ROUND_FIRST_STEPS: u32 = 4_096 / ROUND_STRIDE + 512;
 
@@ -79,13 +79,16 @@ impl Venue {
         }
         self.trouble.rechecked = self.now;
         self.trouble.due = self.trouble.watched.len();
+        let (before, round) = (self.touched.len(), &mut Budget::new(ROUND_FIRST_STEPS));
         if !self.sweep.is_searching() {
             self.find_past(Line::Bankruptcy, 0..self.accounts.len(), usize::MAX);
         }
+        let bankrupt = self.touched.len() - before;
         if changed {
             self.trouble.unseen = self.accounts.len();
-            self.continue_round(&mut Budget::new(ROUND_FIRST_STEPS));
+            self.continue_round(round);
         }
+        self.allowance.take_first(bankrupt + round.spent() as usize);
         true
     }
 
