@@ -13,7 +13,7 @@ use wire::*;
 
 /// The product's allocator. `ics23` allocates at every step, and takes much longer on the system's.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const MESSAGES: u64 = 500_000;
 const ROUNDS: usize = 5;

@@ -30,7 +30,7 @@ use crate::report::Stretch;
 
 /// As in the product.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// How many blocks may wait before execution, and after it.
 const QUEUED_MAX: usize = 16;

@@ -17,8 +17,9 @@ use crate::commands::Command;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
+/// Its settings are in `.cargo/config.toml`.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A derivatives venue whose collateral stays on its home ledgers.
 #[derive(Parser)]

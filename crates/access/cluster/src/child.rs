@@ -58,8 +58,8 @@ impl Child {
         command.args(arguments).stdin(Stdio::null()).stdout(stdout).stderr(stderr).process_group(0);
         command.env(SUPERVISOR, std::process::id().to_string()).env_remove("TIDEWATER_GATEWAY");
         if is_small {
-            // Huge pages serve a large state, but cost each idle replica about 60 MB.
-            command.env("MIMALLOC_ALLOW_THP", "0");
+            // Huge pages serve a large state, but waste memory in a replica that holds little.
+            command.env("_RJEM_MALLOC_CONF", "thp:default");
         }
         let (reply, started) = mpsc::channel();
         STARTER.send((command, reply)).expect("the starter never ends");

@@ -17,7 +17,7 @@ use wire::*;
 
 /// As in the product.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const MARKETS: usize = 64;
 /// Held only by the accounts that breach together, and by trader 0.

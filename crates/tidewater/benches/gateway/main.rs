@@ -21,7 +21,7 @@ use std::time::Duration;
 use harness::Rig;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[tokio::main(worker_threads = 8)]
 async fn main() {
