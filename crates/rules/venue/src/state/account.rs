@@ -5,13 +5,12 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Listed, Table};
+use table::{Listed, Lookup, Table};
 use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
 
 use super::collections::{ByMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
-use super::lookup::Lookup;
 use super::positions::Positions;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
 use super::volume::Volume;
@@ -126,8 +125,16 @@ impl Account {
         &self.quotes
     }
 
+    fn warm_lists(&self) {
+        self.holdings.warm();
+        self.positions.warm_sizes();
+        self.positions.warm_bases();
+        self.quotes.warm();
+    }
+
+    /// Warms the lists that judging it will read.
     #[inline]
-    fn warm_lists(&self, listings: &Listings) {
+    fn warm_standing(&self, listings: &Listings) {
         self.holdings.warm();
         if self.memo.0 != listings.epoch {
             self.positions.warm_sizes();
@@ -273,7 +280,7 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn tables(&mut self) -> [Listed<'_>; 2] {
-        [Listed::stored(&mut self.list), self.ids.listed()]
+        [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
     }
 
     pub fn reindex(&mut self) -> io::Result<()> {
@@ -336,7 +343,7 @@ impl Accounts {
 
     /// Warms what judging some accounts will read, after [`warm_row`](Self::warm_row).
     pub fn warm_lists(&self, ids: &[AccountId], listings: &Listings) {
-        ids.iter().for_each(|id| self[*id].warm_lists(listings));
+        ids.iter().for_each(|id| self[*id].warm_standing(listings));
     }
 
     /// Both steps.

@@ -7,14 +7,14 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::Listed;
+use table::{Listed, Lookup};
 use wire::{Amount, AssetId, Height, LedgerId, LienId, Seizure, SeizureId, Stage};
 
 use super::account::AccountId;
 use super::calendar::Calendar;
 use super::holding::Tally;
 use super::listings::AssetState;
-use super::lookup::Lookup;
+use super::lookup::InRuns;
 use super::stripes::{Excerpt, Grouped, LIST_MAX, Stripes};
 use super::sums::Sums;
 
@@ -46,9 +46,9 @@ pub(crate) struct Claims {
     claimed: Stripes<Place, Claimed, CLAIMS_IN_ROW>,
     seized: Stripes<(Place, SeizureId), Seizure, 1>,
     #[borsh(skip)]
-    places: Lookup<LienId, Place>,
+    places: Lookup<LienId, Place, InRuns>,
     #[borsh(skip)]
-    seized_places: Lookup<SeizureId, (Place, SeizureId)>,
+    seized_places: Lookup<SeizureId, (Place, SeizureId), InRuns>,
     #[borsh(skip)]
     pub calendar: Calendar,
     #[borsh(skip)]

@@ -6,10 +6,9 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use either::Either::{Left, Right};
-use table::{Listed, Table};
+use table::{Listed, Table, Value};
 
 use super::collections::{Inline, Sorted};
-use super::lookup::Value;
 
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
 pub(super) const LIST_MAX: usize = 64;
@@ -39,6 +38,14 @@ enum Stripe<K, V, const N: usize> {
 impl<K: Grouped, V: Value, const N: usize> Default for Stripes<K, V, N> {
     fn default() -> Self {
         Self(Table::default())
+    }
+}
+
+impl<K, V, const N: usize> Stripe<K, V, N> {
+    fn warm(&self) {
+        if let Self::List(list) = self {
+            list.warm();
+        }
     }
 }
 
@@ -95,7 +102,7 @@ impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
         K: BorshSerialize + BorshDeserialize,
         V: BorshSerialize + BorshDeserialize,
     {
-        Listed::stored(&mut self.0)
+        Listed::stored_with_lists(&mut self.0, Stripe::warm)
     }
 
     /// It takes little time, however large the `groups` are.
@@ -141,11 +148,7 @@ impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
     pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
         let indexes = groups.map(|group| group % K::STRIPES).filter(|index| *index < self.0.len());
         indexes.clone().for_each(|index| self.0.warm(index));
-        for index in indexes {
-            if let Stripe::List(list) = &self.0[index] {
-                list.warm();
-            }
-        }
+        indexes.for_each(|index| self.0[index].warm());
     }
 
     fn of(&self, group: u32) -> Option<&Stripe<K, V, N>> {
