@@ -21,7 +21,7 @@ use fixture::{Activity, TestOrder};
 
 /// As in the program.
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const TRADERS: u32 = 180_000;
 const MARKETS: u16 = 64;
