@@ -32,6 +32,8 @@ pub(crate) struct Listings {
     pub fee_tiers: Vec<FeeTier>,
     /// Rises whenever a price, a doubt about it, funding or a term changes. It starts at one.
     pub epoch: u64,
+    /// The epoch at which funding was last charged, or the first.
+    pub funded_at: u64,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -75,6 +77,7 @@ impl Listings {
             assets: assets.iter().map(AssetState::new).collect(),
             fee_tiers: vec![],
             epoch: 1,
+            funded_at: 1,
         }
     }
 
@@ -85,6 +88,7 @@ impl Listings {
             assets: old.assets.iter().map(AssetState::upgraded).collect(),
             fee_tiers: vec![],
             epoch: old.epoch,
+            funded_at: old.epoch,
         }
     }
 
