@@ -4,6 +4,7 @@
 //! Outside a sweep the anchor is the mark.
 
 use ledger::Context;
+use smallvec::SmallVec;
 use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Usd};
 
 use crate::Venue;
@@ -15,7 +16,7 @@ use crate::math::{
 use crate::state::account::{Account, AccountId, FUND};
 use crate::state::holders::Place;
 use crate::state::listings::MarketState;
-use crate::state::stake::Position;
+use crate::state::stake::NetPosition;
 use crate::trading::fees::Rates;
 use crate::trading::fills::{Deal, Party};
 use crate::trading::matching::Taker;
@@ -27,6 +28,8 @@ const RANKING_STEPS: usize = 2;
 /// A holder that is not hedged at all must not seem to be because of rounding.
 const ROUNDING_ALLOWANCE: Usd = Usd(32);
 
+type Candidates<T> = SmallVec<[T; CANDIDATES]>;
+
 /// A position that is being closed off the book.
 pub(super) struct Closing {
     id: AccountId,
@@ -37,7 +40,7 @@ pub(super) struct Closing {
 }
 
 impl Closing {
-    pub fn new(id: AccountId, position: &Position, lapsed: bool) -> Self {
+    pub fn new(id: AccountId, position: &NetPosition, lapsed: bool) -> Self {
         Self { id, market: position.market, side: position.closing_side(), lapsed }
     }
 }
@@ -107,17 +110,21 @@ impl Venue {
     ) -> Size {
         let (market, side) = (&mut self.listings[closing.market], closing.side.opposite());
         let is_moving = market.is_moving();
-        let mut candidates =
-            |from| Vec::from_iter(market.holders.closing_from(side, from).take(CANDIDATES));
+        let mut candidates = |from| {
+            // Collecting would ask a bitmap for its size, which it must count.
+            let mut places = Candidates::new();
+            market.holders.closing_from(side, from).take(CANDIDATES).for_each(|it| places.push(it));
+            places
+        };
         let from = self.sweep.payers.get(&(closing.market, side)).copied().unwrap_or_default();
-        let unasked = if is_moving { candidates(from) } else { vec![] };
+        let unasked = if is_moving { candidates(from) } else { Candidates::new() };
         let last_unasked = unasked.last().copied();
         let holders = if unasked.is_empty() { candidates(Place::default()) } else { unasked };
         assert!(!holders.is_empty(), "sizes sum to zero in each market");
 
         let mut closed = Size::ZERO;
-        for holder in self.rank(closing.market, &holders) {
-            let position = self.accounts[holder].position(closing.market);
+        for (_, holder) in self.rank(closing.market, &holders) {
+            let position = self.accounts[holder].net(closing.market);
             let most = match last_unasked {
                 Some(_) if holder != FUND => self.unhedged(&self.accounts[holder], &position),
                 _ => magnitude(position.size),
@@ -137,24 +144,27 @@ impl Venue {
     }
 
     /// Orders `holders` by profit ratio × leverage, highest first.
-    fn rank(&mut self, market: MarketId, holders: &[Place]) -> Vec<AccountId> {
-        let mut ranked = Vec::from_iter(holders.iter().map(|place| place.account));
-        for id in &ranked {
+    fn rank(&mut self, market: MarketId, holders: &[Place]) -> Candidates<(i128, AccountId)> {
+        let ids = Candidates::from_iter(holders.iter().map(|place| place.account));
+        self.accounts.warm(&ids, &self.listings);
+        ids.iter().for_each(|id| self.accounts[*id].warm_position(market));
+        let mut ranked = Candidates::new();
+        for id in ids {
             // The same few are ranked again and again, so have their sums remembered.
-            self.accounts[*id].exposure(&self.listings);
-        }
-        ranked.sort_by_cached_key(|id| {
-            let account = &self.accounts[*id];
-            let (position, standing) = (account.position(market), self.last_standing(account));
-            let gain = position.exposure(&self.listings[market]).unrealised;
+            let notional = self.accounts[id].exposure(&self.listings).notional;
+            let account = &self.accounts[id];
+            let (position, equity) =
+                (account.position(market), self.last_standing(account).equity());
+            let gain = value_floor(position.size, self.listings[market].mark()) - position.cost;
             let ratio = mul_div_floor(gain.0, MICRO * MICRO, position.cost.0.abs().max(1));
-            -mul_div_floor(ratio, standing.exposure.notional.0, standing.equity().0.max(1))
-        });
+            ranked.push((-mul_div_floor(ratio, notional.0, equity.0.max(1)), id));
+        }
+        ranked.sort_by_key(|(score, _)| *score);
         ranked
     }
 
     /// How much of `position` can go while the rest of the account loses nothing in this move.
-    fn unhedged(&self, account: &Account, position: &Position) -> Size {
+    fn unhedged(&self, account: &Account, position: &NetPosition) -> Size {
         let (market, whole) = (&self.listings[position.market], magnitude(position.size));
         let rise = market.mark().wide() - market.feed.before.wide();
         let each = position.size.wide().signum() * rise;
@@ -168,7 +178,7 @@ impl Venue {
 
     /// What the move that is being swept adds to an account's solvency.
     fn gain_in_move(&self, account: &Account) -> Usd {
-        let positions = account.positions().iter().map(|it| {
+        let positions = account.positions().nets().map(|it| {
             let feed = &self.listings[it.market].feed;
             value_floor(it.size, feed.price) - value_floor(it.size, feed.before)
         });
@@ -208,7 +218,7 @@ impl Venue {
 
     /// Offers the fund's positions to the book.
     pub(crate) fn unwind_fund(&mut self, context: &mut Context, budget: &mut Budget) {
-        for position in self.accounts[FUND].positions().to_vec() {
+        for position in Vec::from_iter(self.accounts[FUND].positions().nets()) {
             let market = &self.listings[position.market];
             if !market.is_open() || budget.is_spent() {
                 continue;
