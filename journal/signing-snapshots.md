@@ -1,0 +1,30 @@
+# Signing a snapshot's hash
+
+## The problem
+
+A leader cannot forge a command, but it could send every follower a made-up snapshot, and only the audit could tell.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Ask a second replica for its hash at the time | Rejected. A leader with two followers that need its snapshot, and two replicas down, is a majority and must recover. Nobody is there to ask |
+| Keep the sum of XXH3 hashes, and sign it | Rejected. Rows with a given sum are easy to find, and the sum ignored row numbers, so accounts could change places |
+| A lattice hash | Not built. It needs 2 KiB of output for each row |
+| Sign a SHA-256 of the rows' hashes, and store the signatures with the snapshot | Chosen. The signers need not be up |
+
+SHA-256 takes 29% of the thread that records cuts, where LZ4 takes 45%, and about an eighth of a load's processor time.
+Maps number their rows differently on each replica, so their hashes are sorted at each cut.
+
+## Whose signature counts
+
+The roster will not do: any one peer can add holders to it, and could then sign twice. So keys come from the deployment file and the
+replica's own state. Seed 47 of the simulator then failed. Two replicas had empty disks and old files, and knew too few of the signers.
+A replica that refuses a snapshot now asks a linked ledger for notices, which are signed by the ledger's own quorum.
+
+## What remains
+
+- A replica with an empty disk, whose file names fewer than two signers, waits while no linked ledger answers.
+- A snapshot of the earlier release has no signatures. A replica that needs one waits for the first new cut, which takes three others.
+- The snapshot's list of seats is not signed. A false one can fork the ledger, as a lying leader already can.
+- False contents under a true hash are found only on loading, when the receiver has already given up its own state. It rejoins.
