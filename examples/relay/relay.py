@@ -23,7 +23,7 @@ Json = dict[str, Any]
 SILENCE = 5.0  # Seconds without a proof or an answer, after which a lane starts again.
 PAUSE = 0.2
 PAUSE_WHILE_FROZEN = 3.0
-RUN_MAX = 4096  # The most messages in one proof.
+RUN_MAX = 2048  # Messages in a joined proof, which keeps it well within a body of 1 MiB.
 BROKEN = (OSError, HTTPException, WebSocketException, json.JSONDecodeError)
 
 log = logging.getLogger("relay")
