@@ -176,7 +176,15 @@ impl Verify {
         let (deployment, file) = (self.deployment.read()?, read_proof(&self.file)?);
         let keys = self.link_keys.map(|keys| KeySet(std::array::from_fn(|seat| keys[seat])));
         keys.iter().try_for_each(KeySet::check)?;
-        file.verify(&deployment, self.epoch.zip(keys))?;
+        file.verify(&deployment, self.epoch.zip(keys)).map_err(|refusal| {
+            let advice = match (file.checkpoint().lane_epoch, keys) {
+                (0, _) | (_, Some(_)) => String::new(),
+                (epoch, None) => format!(
+                    "; its link was repaired, so give the published keys with --epoch {epoch} --link-keys"
+                ),
+            };
+            Failure::new(refusal.code(), format!("{refusal}{advice}"))
+        })?;
         let (checkpoint, what) = (file.checkpoint(), describe(&file.message, &deployment.assets));
         let (source, block) = (&deployment.ledger(checkpoint.source)?.name, checkpoint.block);
         let (destination, lane, position) =
