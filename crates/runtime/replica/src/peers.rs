@@ -25,8 +25,8 @@ pub enum Note {
         wall: Stamp,
         asked_at: u64,
     },
-    /// To the leader: the microseconds that the sender's newest block waited for execution.
-    Waited(u64),
+    /// To the leader: the stamp of the newest block that the sender has executed.
+    Executed(Stamp),
 }
 
 /// One replica's signature on a checkpoint.

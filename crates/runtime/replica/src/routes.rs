@@ -62,7 +62,7 @@ impl Routes {
                 Ok(Note::Clock { term, wall, asked_at }) => {
                     _ = self.lead.send(lead::News::Clock { term, from, wall, asked_at });
                 }
-                Ok(Note::Waited(micros)) => _ = self.lead.send(lead::News::Waited { from, micros }),
+                Ok(Note::Executed(stamp)) => _ = self.lead.send(lead::News::Report { from, stamp }),
                 Err(error) => tracing::debug!(from, %error, "ignoring a note"),
             }
         }

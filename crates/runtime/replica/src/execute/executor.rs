@@ -102,7 +102,7 @@ impl<R: Rules> Executor<R> {
         let previous = state.ledger.last().stamp;
         let began = self.host.clock.boot_micros();
         let executed = state.apply(position, bytes, &block, &self.host);
-        let executed = Arc::new(Executed { _room: room, waited: began - committed_at, ..executed });
+        let executed = Arc::new(Executed { _room: room, ..executed });
 
         let outputs = &self.outputs;
         outputs.head.send_replace(Some(executed.head.clone()));
@@ -171,17 +171,7 @@ impl<R: Rules> State<R> {
         let head = self.head(position, host.clock.boot_micros());
         let took = head.executed_at - began + host.threads.simulate_work(work.steps());
         let effects = Arc::new(effects);
-        Executed {
-            head,
-            bytes,
-            effects,
-            checkpoints,
-            operations,
-            work,
-            took,
-            waited: 0,
-            _room: None,
-        }
+        Executed { head, bytes, effects, checkpoints, operations, work, took, _room: None }
     }
 
     fn head(&self, position: Position, executed_at: u64) -> Head {

@@ -81,8 +81,6 @@ pub struct Executed {
     pub work: ledger::Work,
     /// How many microseconds it took to execute here.
     pub took: u64,
-    /// How many it waited here between its commit and its execution.
-    pub waited: u64,
     /// Execution waits when too many blocks have not been dropped by everyone they were sent to.
     _room: Option<OwnedSemaphorePermit>,
 }

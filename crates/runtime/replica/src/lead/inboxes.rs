@@ -112,6 +112,11 @@ impl Inboxes {
         self.inboxes.iter().any(|inbox| inbox.steps() > 0 && !inbox.can_wait)
     }
 
+    /// Whether one of those is on a link that is keeping up.
+    pub fn has_hurried(&self) -> bool {
+        self.inboxes.iter().any(|inbox| inbox.class() == Some(Class::Proofs) && !inbox.can_wait)
+    }
+
     /// The next proof of `class`, for the term's block number `block`.
     pub fn take(&mut self, class: Class, block: u64) -> Option<Waiting> {
         let place = self.inboxes.iter().position(|inbox| inbox.class() == Some(class))?;

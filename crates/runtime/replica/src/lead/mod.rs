@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Stamp};
 
 use clock::LedgerClock;
-use governor::REPORT_EVERY;
+use governor::Reports;
 use pacing::Pacing;
 use term::Term;
 
@@ -53,10 +53,10 @@ pub enum News {
         wall: Stamp,
         asked_at: u64,
     },
-    /// A follower's newest block waited this many microseconds between its commit and its execution.
-    Waited {
+    /// A follower's newest executed block has this stamp.
+    Report {
         from: Seat,
-        micros: u64,
+        stamp: Stamp,
     },
 }
 
@@ -109,7 +109,7 @@ pub fn start<R: Rules>(
 }
 
 async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs: Inputs) {
-    let (mut status, mut ended, mut reported_at) = (node.status.clone(), None, 0);
+    let (mut status, mut ended, mut reports) = (node.status.clone(), None, Reports::default());
     loop {
         let leading = status.borrow_and_update().leading;
         if let Some(number) = leading.filter(|_| leading != ended) {
@@ -130,7 +130,7 @@ async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, m
             biased;
             changed = status.changed() => if changed.is_err() { return },
             Some(news) = inputs.news.recv() => if let News::Executed(block) = news {
-                report(&node, &block, &mut reported_at);
+                report(&node, &block, &mut reports);
             },
             Some(call) = inputs.relays.recv(), if !elected => {
                 _ = call.verdict.send(Verdict { cursor: Err(node.not_leader()), is_news: false });
@@ -140,12 +140,11 @@ async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, m
     }
 }
 
-/// Tells the leader how long `block` waited on this follower, unless it has just had a report.
-fn report(node: &Node, block: &Executed, reported_at: &mut u64) {
+/// Tells the leader that this follower has executed `block`, unless it has just had a report.
+fn report(node: &Node, block: &Executed, reports: &mut Reports) {
     let leader = node.leader().filter(|leader| *leader != node.config.replica);
-    if let Some(leader) = leader.filter(|_| block.head.executed_at - *reported_at >= REPORT_EVERY) {
-        *reported_at = block.head.executed_at;
-        Note::Waited(block.waited).send(node, leader.0);
+    if let Some(leader) = leader.filter(|_| reports.is_due(block.took, block.head.executed_at)) {
+        Note::Executed(block.head.block.stamp).send(node, leader.0);
     }
 }
 

@@ -79,7 +79,7 @@ impl Term {
     ) -> Self {
         let fresh = head.links.iter().filter(|link| awaits_proofs && link.bound(&head.block).fresh);
         Self {
-            governor: Governor::new(node.now()),
+            governor: Governor::new(node.config.replica.0),
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
             stay_until: node.now() + TENURE_MIN,
@@ -159,12 +159,12 @@ impl Term {
             self.intake.has_privileged() || (self.intake.has_traders() && !self.is_holding(now));
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
-            hurried: has_proofs && self.awaits_proofs,
+            hurried: self.awaits_proofs && self.inboxes.has_hurried(),
         }
     }
 
     /// When the next block is due, unless it must wait for a commit or an execution.
-    fn next_cut(&mut self, now: u64) -> Option<u64> {
+    fn next_cut(&self, now: u64) -> Option<u64> {
         let uncommitted = self.flights.range(self.committed..);
         if self.committed >= UNEXECUTED_BLOCKS_MAX
             || uncommitted.len() >= UNCOMMITTED_BLOCKS_MAX
@@ -172,15 +172,15 @@ impl Term {
         {
             return None;
         }
-        self.governor.due(self.demand(now), now).into_iter().chain(self.pacing.raise_due()).min()
+        self.governor.due(self.demand(now)).into_iter().chain(self.pacing.raise_due()).min()
     }
 
     fn cut(&mut self, now: u64) -> Result<(), consensus::Refusal> {
-        let (demand, is_holding) = (self.demand(now), self.is_holding(now));
+        let is_holding = self.is_holding(now);
         self.blocks_cut += 1;
         let (mut proofs, mut oldest) = (vec![], u64::MAX);
         let (mut commands, mut replies, mut tickets) = (vec![], vec![], vec![]);
-        let allowance = self.governor.cut(demand, now, |class| match class {
+        let allowance = self.governor.cut(now, |class| match class {
             Class::Cancels | Class::Orders if is_holding => None,
             Class::Proofs | Class::Backlog => {
                 let waiting = self.inboxes.take(class, self.blocks_cut)?;
@@ -254,9 +254,11 @@ impl Term {
                 self.hand_over(None, "this replica cannot keep up");
             }
             News::Clock { term, from, wall, asked_at } if term == self.number => {
-                self.pacing.clock.hear(from, wall, asked_at, self.node.now())
+                let now = self.node.now();
+                self.pacing.clock.hear(from, wall, asked_at, now);
+                self.governor.followers.answered(from, now.saturating_sub(asked_at));
             }
-            News::Waited { from, micros } => self.governor.heard(from, micros, self.node.now()),
+            News::Report { from, stamp } => self.governor.followers.executed(from, stamp),
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }
@@ -265,10 +267,17 @@ impl Term {
     fn finish(&mut self, block: &Executed) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
-        self.governor.executed(&block.work, block.took, block.head.has_work, self.node.now());
+        self.governor.executed(
+            block.head.block.stamp,
+            &block.work,
+            block.took,
+            block.head.has_work,
+        );
+        // Both lists are in the block's order.
+        let mut tickets = flight.tickets.iter();
         for (signer, request, steps) in &block.work.matching_by {
             let is_cause = |(id, it): &&(_, Ticket)| id == request && it.sender.1 == *signer;
-            if let Some((_, ticket)) = flight.tickets.iter().find(is_cause) {
+            if let Some((_, ticket)) = tickets.find(is_cause) {
                 self.intake.charge(*ticket, *steps as usize);
             }
         }

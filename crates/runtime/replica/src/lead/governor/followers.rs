@@ -1,60 +1,94 @@
-//! How long the leader's blocks wait for execution at its followers.
+//! How far each follower's execution is behind the leader's, in work.
 //!
-//! A commit needs only their disks, but a checkpoint needs two of them to have executed the block.
-//! So the leader slows down for the second quickest, and for no other. Each follower measures its
-//! own wait, so distance does not count as lag.
+//! Followers report the stamp of the newest block that they have executed. A follower that is far
+//! away seems behind by its round trip, which is measured apart and does not count.
+
+use std::collections::VecDeque;
 
 use consensus::Seat;
-use wire::{KEYS, QUORUM};
+use wire::{KEYS, Stamp};
 
-/// A follower reports at most this often, in microseconds: once for five to ten blocks.
-pub const REPORT_EVERY: u64 = 10_000;
+/// How many of the leader's executed blocks are remembered: a second's or more.
+const BLOCKS_KEPT: usize = 1_024;
+/// A block counts as at least this many microseconds, since a follower also has to check it.
+const BLOCK_WORK_MIN: u64 = 250;
+/// A follower reports once it has this much work to tell of, or is silent for this long.
+const REPORT_WORK: u64 = 1_000;
+const REPORT_GAP: u64 = 10_000;
+/// A round trip is believed at once if it is shorter, and by this part if it is longer. A busy
+/// follower answers late, and must not pass for a distant one.
+const DISTANCE_GAIN: f64 = 1.0 / 32.0;
 
 pub struct Followers {
-    /// By seat. The leader's own stays silent, and so counts as the slowest.
+    leader: Seat,
+    /// By seat.
     seats: [Follower; KEYS],
+    /// The stamp of each block that the leader has executed, and its work before that block.
+    blocks: VecDeque<(Stamp, u64)>,
+    work: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Follower {
-    waited: u64,
-    heard_at: u64,
-    /// The commit of the first block that calls for another report.
-    owes_since: Option<u64>,
+    executed: Stamp,
+    round_trip: Option<f64>,
 }
 
 impl Followers {
-    pub fn new(now: u64) -> Self {
-        Self { seats: [Follower::reported(0, now); KEYS] }
+    pub fn new(leader: Seat) -> Self {
+        Self { leader, seats: Default::default(), blocks: VecDeque::new(), work: 0 }
     }
 
-    pub fn heard(&mut self, from: Seat, waited: u64, now: u64) {
-        if let Some(follower) = self.seats.get_mut(usize::from(from)) {
-            *follower = Follower::reported(waited, now);
+    pub fn leader_executed(&mut self, stamp: Stamp, took: u64) {
+        if self.blocks.len() == BLOCKS_KEPT {
+            self.blocks.pop_front();
+        }
+        self.blocks.push_back((stamp, self.work));
+        self.work += took.max(BLOCK_WORK_MIN);
+    }
+
+    pub fn executed(&mut self, seat: Seat, stamp: Stamp) {
+        if let Some(follower) = self.seats.get_mut(usize::from(seat)) {
+            follower.executed = stamp;
         }
     }
 
-    /// A block has committed.
-    pub fn committed(&mut self, now: u64) {
-        for follower in self.seats.iter_mut().filter(|it| now - it.heard_at >= REPORT_EVERY) {
-            follower.owes_since.get_or_insert(now);
+    pub fn answered(&mut self, seat: Seat, round_trip: u64) {
+        if let Some(follower) = self.seats.get_mut(usize::from(seat)) {
+            let new = round_trip as f64;
+            let old = follower.round_trip.unwrap_or(new);
+            follower.round_trip = Some(new.min(old + (new - old) * DISTANCE_GAIN));
         }
     }
 
-    /// The wait at the second quickest follower, when commits take a `round_trip`.
-    pub fn quorum_wait(&self, round_trip: u64, now: u64) -> u64 {
-        let mut waits = self.seats.map(|follower| {
-            // One whose execution has stopped says nothing, so an overdue report counts as a wait.
-            let silence = follower.owes_since.map_or(0, |since| now - since);
-            follower.waited.max(silence.saturating_sub(round_trip))
+    /// The microseconds of work by which each replica is behind, least first. The leader's is zero.
+    pub fn lags(&self) -> [f64; KEYS] {
+        let mut lags = self.seats.map(|Follower { executed, round_trip }| {
+            let next = self.blocks.partition_point(|(stamp, _)| *stamp <= executed);
+            let behind = self.blocks.get(next).map_or(0, |(_, before)| self.work - before);
+            (behind.saturating_sub(REPORT_WORK) as f64 - round_trip.unwrap_or(0.0)).max(0.0)
         });
-        waits.sort_unstable();
-        waits[QUORUM - 2]
+        lags[usize::from(self.leader)] = 0.0;
+        lags.sort_unstable_by(f64::total_cmp);
+        lags
     }
 }
 
-impl Follower {
-    fn reported(waited: u64, now: u64) -> Self {
-        Self { waited, heard_at: now, owes_since: None }
+/// A follower's side: which of its blocks it tells the leader of.
+#[derive(Default)]
+pub struct Reports {
+    untold: u64,
+    told_at: u64,
+}
+
+impl Reports {
+    /// Whether to report a block that has just been executed, and `took` so long.
+    pub fn is_due(&mut self, took: u64, now: u64) -> bool {
+        self.untold += took.max(BLOCK_WORK_MIN);
+        let is_due = self.untold >= REPORT_WORK || now - self.told_at >= REPORT_GAP;
+        if is_due {
+            *self = Self { untold: 0, told_at: now };
+        }
+        is_due
     }
 }

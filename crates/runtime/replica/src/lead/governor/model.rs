@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use host::Random;
 use ledger::Work;
 use strum::VariantArray;
+use wire::Stamp;
 
-use super::{CLASSES, Class, Demand, Governor, REPORT_EVERY};
+use super::{CLASSES, Class, Demand, Governor, Reports};
 
 const TICK: u64 = 50;
 /// Until then each class comes and goes, as in any real traffic, which tells their costs apart.
@@ -46,21 +47,29 @@ struct Outcome {
     block_waits: [u64; 5],
 }
 
-/// A thread of execution. Each block has its commit time, its length and its work.
+#[derive(Clone)]
+struct Block {
+    stamp: Stamp,
+    work: Work,
+    committed_at: u64,
+    took: u64,
+}
+
+/// A thread of execution.
 #[derive(Default)]
 struct Thread {
-    blocks: VecDeque<(u64, u64, Work)>,
+    blocks: VecDeque<Block>,
     free_at: u64,
 }
 
 impl Thread {
-    /// The block that has finished by `now`, if any: its wait, its length and its work.
-    fn finished(&mut self, now: u64) -> Option<(u64, u64, Work)> {
-        let ends = |(at, took, _): &mut (u64, u64, Work)| self.free_at.max(*at) + *took <= now;
-        let (committed_at, took, work) = self.blocks.pop_front_if(ends)?;
-        let began = self.free_at.max(committed_at);
-        self.free_at = began + took;
-        Some((began - committed_at, took, work))
+    /// The block that has finished by `now`, if any, and how long it waited.
+    fn finished(&mut self, now: u64) -> Option<(Block, u64)> {
+        let ends = |it: &mut Block| self.free_at.max(it.committed_at) + it.took <= now;
+        let block = self.blocks.pop_front_if(ends)?;
+        let waited = self.free_at.saturating_sub(block.committed_at);
+        self.free_at = block.committed_at + waited + block.took;
+        Some((block, waited))
     }
 }
 
@@ -96,7 +105,10 @@ impl Setup {
         let mut waiting: [VecDeque<u64>; CLASSES] = Default::default();
         let mut threads: [Thread; 5] = Default::default();
         let mut commits = VecDeque::new();
-        let mut reports: [(u64, VecDeque<(u64, u64)>); 4] = Default::default();
+        let mut reports: [(Reports, VecDeque<(u64, Stamp)>); 4] = Default::default();
+        for (seat, (_, distance)) in (1..).zip(self.followers) {
+            governor.followers.answered(seat, 2 * distance);
+        }
         let (random, mut is_on) = (Random::from_seed(0), [true; CLASSES]);
         for now in (0..END).step_by(TICK as usize) {
             if now % 10_000 == 0 {
@@ -111,28 +123,27 @@ impl Setup {
                 governor.committed(now);
             }
             for (seat, thread) in threads.iter_mut().enumerate() {
-                while let Some((waited, took, work)) = thread.finished(now) {
+                while let Some((Block { stamp, work, took, .. }, waited)) = thread.finished(now) {
                     let longest = &mut outcome.block_waits[seat];
                     *longest = if now < SETTLED { 0 } else { waited.max(*longest) };
                     if seat == 0 {
-                        governor.executed(&work, took, has_background, now);
-                    } else if now - reports[seat - 1].0 >= REPORT_EVERY {
-                        reports[seat - 1].0 = now;
-                        reports[seat - 1].1.push_back((now + self.followers[seat - 1].1, waited));
+                        governor.executed(stamp, &work, took, has_background);
+                    } else if reports[seat - 1].0.is_due(took, now) {
+                        reports[seat - 1].1.push_back((now + self.followers[seat - 1].1, stamp));
                     }
                 }
             }
             for (seat, (_, travelling)) in (1..).zip(&mut reports) {
-                while let Some((_, waited)) = travelling.pop_front_if(|(at, _)| *at <= now) {
-                    governor.heard(seat, waited, now);
+                while let Some((_, stamp)) = travelling.pop_front_if(|(at, _)| *at <= now) {
+                    governor.followers.executed(seat, stamp);
                 }
             }
-            let demand = Demand { any: true, hurried: false };
-            if governor.due(demand, now) > Some(now) {
+            let demand = Demand { any: true, hurried: !waiting[Class::Proofs as usize].is_empty() };
+            if governor.due(demand) > Some(now) {
                 continue;
             }
             let mut steps = [0; CLASSES];
-            let allowance = governor.cut(demand, now, |class| {
+            let allowance = governor.cut(now, |class| {
                 is_on[class as usize].then_some(())?;
                 if self.loads[class as usize] != Load::Endless {
                     let waited = now - waiting[class as usize].pop_front()?;
@@ -157,7 +168,8 @@ impl Setup {
                 threads.iter_mut().zip([(100, 0)].into_iter().chain(self.followers))
             {
                 let committed_at = now + self.round_trip + distance;
-                thread.blocks.push_back((committed_at, took * percent / 100, work.clone()));
+                let (stamp, took) = (Stamp(now), took * percent / 100);
+                thread.blocks.push_back(Block { stamp, work: work.clone(), committed_at, took });
             }
         }
         outcome
@@ -257,19 +269,19 @@ fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a
     let (relaxed, hurried) =
         (Demand { any: true, hurried: false }, Demand { any: true, hurried: true });
     let mut governor = Governor::new(0);
-    assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it, 0)), [None, Some(0)]);
-    assert_eq!(governor.cut(relaxed, 0, |_| None), 234);
-    assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100)), [Some(2_000), Some(1_000)]);
+    assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it)), [None, Some(0)]);
+    assert_eq!(governor.cut(0, |_| None), 234);
+    assert_eq!([relaxed, hurried].map(|it| governor.due(it)), [Some(2_000), Some(1_000)]);
 }
 
 #[test]
 fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that_follow() {
-    let (mut governor, demand) = (Governor::new(0), Demand::default());
+    let mut governor = Governor::new(0);
     let allowances = (0..200).map(|block| {
-        let background = governor.cut(demand, block * 1_000, |_| None);
+        let background = governor.cut(block * 1_000, |_| None);
         governor.committed(block * 1_000);
         let work = Work { background, ..Work::default() };
-        governor.executed(&work, u64::from(background) / 4, true, block * 1_000);
+        governor.executed(Stamp(0), &work, u64::from(background) / 4, true);
         background
     });
     assert!((400..=504).contains(&allowances.max().unwrap()));

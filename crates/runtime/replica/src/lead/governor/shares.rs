@@ -1,0 +1,70 @@
+//! Whose turn it is in a block: start-time fair queueing (Goyal, Vin and Cheng, 1996).
+
+use strum::VariantArray;
+
+/// A kind of work. Each has its own share of the thread, and what one leaves goes to the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+pub enum Class {
+    /// Reporters' and operators' commands.
+    Prices,
+    /// Proofs on links that are keeping up.
+    Proofs,
+    /// Proofs on the other links, which thus never delay those.
+    Backlog,
+    /// What nobody sent a command for, such as liquidation.
+    Background,
+    /// Traders' commands that [reduce risk](wire::Action::reduces_risk).
+    Cancels,
+    /// Traders' other commands.
+    Orders,
+}
+
+pub const CLASSES: usize = Class::VARIANTS.len();
+
+impl Class {
+    /// Its share while every class has work. Margin depends on prices and proofs, which need little.
+    /// Traders keep three quarters of the thread beside liquidation, and two thirds beside a backlog.
+    pub(super) fn weight(self) -> f64 {
+        match self {
+            Self::Prices | Self::Proofs => 4.0,
+            Self::Backlog | Self::Cancels | Self::Orders => 3.0,
+            Self::Background => 2.0,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Shares {
+    /// The work that each class has had, divided by its weight.
+    served: [f64; CLASSES],
+    /// Where the newest turn began on that scale.
+    virtual_now: f64,
+}
+
+impl Shares {
+    /// Which of the classes that are `waiting` goes next.
+    pub fn next(&self, waiting: impl Fn(Class) -> bool) -> Option<Class> {
+        let waiting = Class::VARIANTS.iter().copied().filter(|class| waiting(*class));
+        waiting.min_by(|a, b| self.start_of(*a).total_cmp(&self.start_of(*b)))
+    }
+
+    /// The work that `class` has had ahead of its share.
+    pub fn lead(&self, class: Class) -> f64 {
+        (self.start_of(class) - self.virtual_now) * class.weight()
+    }
+
+    pub fn take_turn(&mut self, class: Class, work: f64) {
+        self.virtual_now = self.start_of(class);
+        self.borrow(class, work);
+    }
+
+    /// Counts work out of turn, for which the class will sit out later turns.
+    pub fn borrow(&mut self, class: Class, work: f64) {
+        self.served[class as usize] = self.start_of(class) + work / class.weight();
+    }
+
+    /// Where a class's next turn begins. One that was idle has saved nothing up.
+    fn start_of(&self, class: Class) -> f64 {
+        self.served[class as usize].max(self.virtual_now)
+    }
+}
