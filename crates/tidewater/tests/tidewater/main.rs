@@ -1,5 +1,6 @@
 //! The binary, tested on real processes, sockets and disks. Start from `harness`.
 
+mod architecture;
 mod audits;
 mod bad_input;
 mod cli;
@@ -14,6 +15,7 @@ mod promises;
 mod proof_vectors;
 mod relay_operators;
 mod relays;
+mod risk;
 mod services;
 mod shell;
 mod up;

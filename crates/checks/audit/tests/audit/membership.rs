@@ -2,7 +2,7 @@
 
 use ledger::testing::{Solo, deployment, key, key_set, saved};
 use ledger::{Ledger, Recorder};
-use tidewater_audit::{Auditor, Check, saved};
+use tidewater_audit::{Auditor, Check, Observation, saved};
 use venue::Versioned;
 use wire::*;
 
@@ -65,7 +65,7 @@ fn open_positions(world: &mut World) {
 #[test]
 fn an_added_ledger_backs_margin_and_is_in_the_next_cut() {
     let (mut world, mut recorder) = (before_adding(), Recorder::default());
-    let before = world.venue.ledger.cut(&mut recorder).bytes;
+    let before = world.venue.ledger.cut(&mut recorder);
     assert_eq!(world.operate(VENUE, addition(LedgerId(3))), Err(Refusal::ProposalOutdated));
     assert_eq!(world.operate(FIRST, addition(SECOND)), Err(Refusal::WrongLedger));
     add(&mut world);
@@ -78,8 +78,8 @@ fn an_added_ledger_backs_margin_and_is_in_the_next_cut() {
     assert_eq!(world.collateral[1].ledger.links()[0].outbox().backlog(), 0);
     assert_eq!(account(&world, "ann").claims[0].amount, "16.162393".parse().unwrap());
 
-    let after = world.venue.ledger.cut(&mut recorder).bytes;
-    let (loaded, _) = Ledger::<Versioned>::load_cuts(&[&before, &after]).unwrap();
+    let after = world.venue.ledger.cut(&mut recorder);
+    let (loaded, _) = Ledger::<Versioned>::load_parts(vec![&before[..], &after[..]]).unwrap();
     assert_eq!(saved(&loaded), saved(&world.venue.ledger));
     world.read_all(&["ann", "bob"].map(|name| trader(name).public()));
     assert_eq!(world.tape.audit().violations, []);
@@ -188,4 +188,18 @@ fn the_audit_catches_credit_on_a_ledger_that_is_retired_or_was_never_added() {
     for tape in [counted, unasked] {
         assert_eq!(tape.audit().violations[0].check, Check::Unauthorised);
     }
+}
+
+#[test]
+fn the_audit_goes_on_without_a_retired_ledger_that_is_gone() {
+    let mut world = World::found(Span::hours(1));
+    open_positions(&mut world);
+    world.marks[0] = Price::whole(90);
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+    world.pass(12);
+    world.tape.records.retain(|(ledger, ..)| *ledger != SECOND);
+    world.tape.told = vec![Observation::Gone { ledger: SECOND }];
+    let report = world.tape.audit();
+    assert_eq!((report.violations, report.awaited), (vec![], vec![]));
+    assert_eq!((report.gone, report.partial), (vec!["ledger2".to_owned()], vec![]));
 }
