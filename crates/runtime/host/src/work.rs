@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -47,6 +48,12 @@ pub trait Threads: Send + Sync + 'static {
     /// dedicated thread stays busy for that long. On a real machine the work has taken its time.
     fn simulate_work(&self, _steps: u64) -> u64 {
         0
+    }
+
+    /// A runtime with a thread of its own, for tasks that must not hold up the caller's. A socket
+    /// belongs to the runtime that opened it. A simulated machine has only the one runtime.
+    fn second_runtime(&self) -> Handle {
+        Handle::current()
     }
 
     /// A new executor that runs its jobs in order, and finishes them after it is dropped.

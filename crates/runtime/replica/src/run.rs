@@ -1,14 +1,16 @@
 //! Founding a replica, and running it until it is told to stop.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Consensus, Standing};
 use host::Host;
 use ledger::{Ledger, Rules};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use wire::ReplicaInfo;
+use wire::{LedgerId, ReplicaInfo};
 
 use crate::execute::{Machine, Outputs};
 use crate::metrics::Metrics;
@@ -74,7 +76,15 @@ async fn start<R: Rules>(
 ) -> Result<(Arc<Node>, Arc<Archive>), Error> {
     let replication = config.for_consensus()?;
     let own = config.own()?.clone();
-    let clients = host.net.listen(&config.binding(&own.client_address)).await?;
+    // The venue's orders and feeds would hold up replication, which takes many turns for a block.
+    // Elsewhere a second thread would only add wake-ups.
+    let serving = match config.ledger {
+        LedgerId::VENUE => host.threads.second_runtime(),
+        _ => Handle::current(),
+    };
+    let (net, address) = (host.net.clone(), config.binding(&own.client_address));
+    let clients = serving.spawn(async move { net.listen(&address).await });
+    let clients = clients.await.map_err(io::Error::from)??;
     let monitors = match config.options.monitoring {
         true => Some(host.net.listen(&config.binding(&own.metrics_address)).await?),
         false => None,
@@ -114,23 +124,19 @@ async fn start<R: Rules>(
     let node = Arc::new(Node { host, config, consensus, status, head, diverged, metrics });
 
     tasks.spawn(rechecks.clone().keep());
+    let reads = serve::start_reads(&node, reader.clone(), to_feeds.clone(), tasks);
     let services = Services {
         lead: lead::start::<R>(&node, rechecks, for_lead, tasks),
         finals: sign::start(&node, for_sign, to_lead, tasks),
-        reads: serve::start_reads(
-            &node,
-            reader.clone(),
-            archive.clone(),
-            (to_feeds.clone(), for_feeds),
-            tasks,
-        ),
+        reads: reads.clone(),
         feeds: to_feeds,
         archive: archive.clone(),
         exports,
         notices: Default::default(),
         node: node.clone(),
     };
-    tasks.spawn(serve::listen(clients, Arc::new(services)));
+    tasks.spawn_on(serve::listen(clients, Arc::new(services)), &serving);
+    tasks.spawn_on(serve::run_feeds(node.clone(), reads, archive.clone(), for_feeds), &serving);
     tasks.spawn(routes.deliver(node.clone(), notes));
     tasks.spawn(archive.clone().keep());
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));

@@ -9,17 +9,28 @@ use std::sync::{Arc, LazyLock};
 use std::thread::{self, Thread};
 
 use parking_lot::{Mutex, MutexGuard};
+use tokio::runtime::{Builder, Handle};
 
 use crate::{Executor, Job, Priority, Threads};
 
 /// This gets a tenth of a core that it shares with a normal thread.
 const LOW_NICENESS: i32 = 10;
+/// A busy runtime looks at its sockets after this many tasks. Tokio's 61 could take 15 ms.
+const TASKS_PER_POLL: u32 = 7;
 
 static CORES: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
 static POOL: LazyLock<Queue> = LazyLock::new(|| Queue::served_by(*CORES, "compute", 0));
 static LOW_POOL: LazyLock<Queue> =
     LazyLock::new(|| Queue::served_by(*CORES, "compute-low", LOW_NICENESS));
+
+static SECOND_RUNTIME: LazyLock<Handle> = LazyLock::new(|| {
+    let runtime = Builder::new_current_thread().enable_all().event_interval(TASKS_PER_POLL).build();
+    let runtime = runtime.expect("the system lets this process poll sockets");
+    let handle = runtime.handle().clone();
+    spawn("connections", move || runtime.block_on(std::future::pending()));
+    handle
+});
 
 pub(crate) struct SystemThreads;
 
@@ -33,6 +44,10 @@ impl Threads for SystemThreads {
 
     fn parallelism(&self) -> usize {
         *CORES
+    }
+
+    fn second_runtime(&self) -> Handle {
+        SECOND_RUNTIME.clone()
     }
 
     fn dedicated(&self, name: &str) -> Arc<dyn Executor> {
@@ -54,17 +69,19 @@ impl Queue {
         let backlog = Arc::<Mutex<Backlog>>::default();
         for _ in 0..threads {
             let backlog = backlog.clone();
-            thread::Builder::new()
-                .name(name.to_owned())
-                .spawn(move || {
-                    // On Linux this is the thread's own. Without it the thread is only less polite.
-                    _ = rustix::process::nice(niceness);
-                    serve(&backlog);
-                })
-                .expect("the system lets this process start a thread");
+            spawn(name, move || {
+                // On Linux this is the thread's own. Without it the thread is only less polite.
+                _ = rustix::process::nice(niceness);
+                serve(&backlog);
+            });
         }
         Self(backlog)
     }
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
+    thread.expect("the system lets this process start a thread");
 }
 
 fn serve(backlog: &Mutex<Backlog>) {

@@ -46,9 +46,13 @@ const BATCH_BYTES_MAX: usize = BATCH_STEPS_MAX * COMMAND_BYTES_PER_STEP;
 /// order is just under it.
 const COMMAND_BYTES_PER_STEP: usize = 256;
 
+/// Commands stay boxed on the leader's task, which would otherwise copy each many times.
+type Batch = Vec<Box<Signed>>;
+type Verdict = Result<Box<Verified>, Refusal>;
+
 /// A command that may go in a block.
 pub struct Ready {
-    pub command: Verified,
+    pub command: Box<Verified>,
     pub reply: Reply,
     pub checked_at: u64,
 }
@@ -67,7 +71,7 @@ struct Pipeline {
     /// Connections whose commands are not checked until they have waited for their junk.
     paused: Vec<Arc<Connection>>,
     /// In order, so that one signer's commands stay in order.
-    batches: FuturesOrdered<Pending<Vec<Result<Verified, Refusal>>>>,
+    batches: FuturesOrdered<Pending<Vec<Verdict>>>,
     checking: VecDeque<Checking>,
     ready: Senders<Ready>,
     /// Until then, nothing is checked in place.
@@ -179,8 +183,9 @@ impl Intake {
 }
 
 /// The checks that are too costly for the leader's own task.
-fn check_all(commands: Vec<Signed>) -> Vec<Result<Verified, Refusal>> {
-    let check_grants = |it: Verified| Gate::check_grants(it.command()).map(|()| it);
+fn check_all(commands: Batch) -> Vec<Verdict> {
+    let check_grants = |it: Verified| Gate::check_grants(it.command()).map(|()| Box::new(it));
+    let commands = commands.into_iter().map(|it| *it).collect();
     Verified::check_all(commands).into_iter().map(|it| it.and_then(check_grants)).collect()
 }
 
@@ -253,7 +258,7 @@ impl Pipeline {
     }
 
     /// Moves commands from `unchecked` to `checking`.
-    fn next_batch(&mut self, node: &Node) -> Option<Vec<Signed>> {
+    fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
         let (mut commands, mut oldest, mut steps) = (vec![], began, [0, 0]);
         while steps[0] + steps[1] < BATCH_STEPS_MAX {
@@ -284,7 +289,7 @@ impl Pipeline {
     }
 
     /// Takes the verdicts of the oldest batch.
-    fn judge(&mut self, verdicts: Vec<Result<Verified, Refusal>>, node: &Node) {
+    fn judge(&mut self, verdicts: Vec<Verdict>, node: &Node) {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         for verdict in verdicts {

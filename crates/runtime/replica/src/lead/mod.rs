@@ -31,8 +31,9 @@ use crate::execute::{Executed, Rechecks};
 use crate::node::Node;
 use crate::peers::Note;
 
-/// Calls on their way from connections to the leader's task.
+/// Relays' calls, and batches of commands, on their way from connections to the leader's task.
 const CHANNEL_CALLS_MAX: usize = 1_024;
+const CHANNEL_BATCHES_MAX: usize = 64;
 /// How long a new leader that has three clocks waits for the other two.
 const LAST_CLOCKS_WAIT: Duration = Duration::from_millis(5);
 const ASK_CLOCKS_AGAIN: Duration = Duration::from_millis(50);
@@ -61,7 +62,8 @@ pub enum News {
 }
 
 pub struct Submission {
-    pub signed: Signed,
+    /// Boxed, since it passes through several queues.
+    pub signed: Box<Signed>,
     /// The size of its frame.
     pub bytes: usize,
     pub arrived_at: u64,
@@ -85,12 +87,12 @@ pub struct Verdict {
 
 /// The way in for connections.
 pub struct Entrance {
-    pub commands: Sender<Submission>,
+    pub commands: Sender<Vec<Submission>>,
     pub relays: Sender<RelayCall>,
 }
 
 struct Inputs {
-    commands: Receiver<Submission>,
+    commands: Receiver<Vec<Submission>>,
     relays: Receiver<RelayCall>,
     news: UnboundedReceiver<News>,
 }
@@ -102,7 +104,7 @@ pub fn start<R: Rules>(
     news: UnboundedReceiver<News>,
     tasks: &mut JoinSet<()>,
 ) -> Entrance {
-    let (to_commands, commands) = mpsc::channel(CHANNEL_CALLS_MAX);
+    let (to_commands, commands) = mpsc::channel(CHANNEL_BATCHES_MAX);
     let (to_relays, relays) = mpsc::channel(CHANNEL_CALLS_MAX);
     tasks.spawn(lead_when_elected::<R>(node.clone(), rechecks, Inputs { commands, relays, news }));
     Entrance { commands: to_commands, relays: to_relays }
@@ -135,7 +137,9 @@ async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, m
             Some(call) = inputs.relays.recv(), if !elected => {
                 _ = call.verdict.send(Verdict { cursor: Err(node.not_leader()), is_news: false });
             }
-            Some(call) = inputs.commands.recv(), if !elected => call.reply.refuse(node.not_leader()),
+            Some(calls) = inputs.commands.recv(), if !elected => {
+                calls.iter().for_each(|call| call.reply.refuse(node.not_leader()));
+            }
         }
     }
 }

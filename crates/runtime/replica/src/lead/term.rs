@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use consensus::Seat;
 use ledger::CheckedBlock;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
 use wire::{Certificate, Height, LedgerId, Operation, Refusal, RequestId, Stamp, Version};
@@ -32,8 +33,10 @@ const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
 /// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
 const TENURE_MIN: u64 = 10_000_000;
-/// How many commands are admitted between two looks at everything else.
-const ADMIT_AT_ONCE: usize = 256;
+/// How many batches of commands are admitted between two turns of the runtime's other tasks.
+const ADMIT_AT_ONCE: usize = 8;
+/// Microseconds until the next look, while the last block has yet to enter the log.
+const APPEND_WAIT: u64 = 200;
 
 pub struct Term {
     node: Arc<Node>,
@@ -79,7 +82,7 @@ impl Term {
     ) -> Self {
         let fresh = head.links.iter().filter(|link| awaits_proofs && link.bound(&head.block).fresh);
         Self {
-            governor: Governor::new(node.config.replica.0),
+            governor: Governor::new(node.config.replica.0, awaits_proofs),
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
             stay_until: node.now() + TENURE_MIN,
@@ -119,9 +122,10 @@ impl Term {
                     continue;
                 }
                 match self.cut(now) {
-                    Ok(()) => continue,
+                    Ok(()) => yield_now().await,
                     Err(refusal) => return tracing::info!(%refusal, "no longer leading"),
                 }
+                continue;
             }
             if let Some(due) = due.filter(|due| alarm_at.is_none_or(|at| *due < at)) {
                 alarm.as_mut().reset(Instant::now() + Duration::from_micros(due - now));
@@ -136,7 +140,11 @@ impl Term {
                 () = self.intake.checked() => {}
                 1.. = inputs.commands.recv_many(&mut commands, ADMIT_AT_ONCE) => {
                     let stamp = self.pacing.stamp(self.node.now());
-                    commands.drain(..).for_each(|call| self.intake.admit(call, &self.head, stamp));
+                    for call in commands.drain(..).flatten() {
+                        self.intake.admit(call, &self.head, stamp);
+                    }
+                    self.intake.start_checks();
+                    yield_now().await;
                 }
                 () = &mut alarm, if alarm_at.is_some() => alarm_at = None,
             }
@@ -175,7 +183,10 @@ impl Term {
         {
             return None;
         }
-        self.governor.due(self.demand(now)).into_iter().chain(self.pacing.raise_due()).min()
+        let due = self.governor.due(self.demand(now)).into_iter().chain(self.pacing.raise_due());
+        // Blocks must not queue on their way to the log, where nothing could overtake them.
+        due.min()
+            .map(|due| if self.rechecks.expects_own() { due.max(now + APPEND_WAIT) } else { due })
     }
 
     fn cut(&mut self, now: u64) -> Result<(), consensus::Refusal> {
@@ -195,7 +206,7 @@ impl Term {
                 let (ticket, ready) = self.intake.take(class)?;
                 oldest = oldest.min(ready.checked_at);
                 tickets.push((ready.command.command().request, ticket));
-                commands.push(Ok(ready.command));
+                commands.push(ready.command);
                 replies.push(ready.reply);
                 Some(ticket.steps)
             }
@@ -218,7 +229,7 @@ impl Term {
             clock_offset,
             handovers,
             proofs,
-            commands,
+            commands: commands.into_iter().map(|it| Ok(*it)).collect(),
         };
         let bytes = self.rechecks.expect_own(block);
         let flight = Flight { replies, tickets, height, bytes: bytes.len(), proposed_at: now };

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use tokio::sync::mpsc::UnboundedSender;
 
 pub use exports::Exports;
-pub use feeds::FeedNews;
+pub use feeds::{FeedNews, run as run_feeds};
 pub use listener::listen;
 pub use reads::start_reads;
 

@@ -16,13 +16,12 @@ use wire::stream::{Consistency, Response};
 use wire::{BlockInfo, Query, Refusal, Topic};
 
 use super::Reply;
-use super::feeds::{self, FeedNews};
+use super::feeds::FeedNews;
 use super::subscribers::Subscriber;
 use crate::execute::{LiveState, Reader};
 use crate::fair::{Fifo, Line, Turns};
 use crate::metrics::Stage;
 use crate::node::Node;
-use crate::records::Archive;
 
 /// One visit to the state ends after this many reads or microseconds, and lets a block in.
 const VISIT_READS_MAX: usize = 256;
@@ -69,12 +68,11 @@ impl Reads {
     }
 }
 
-/// Starts the tasks behind queries and feeds.
+/// Starts the tasks behind queries and snapshots.
 pub fn start_reads(
     node: &Arc<Node>,
     reader: Reader,
-    archive: Arc<Archive>,
-    (to_feeds, for_feeds): (UnboundedSender<FeedNews>, UnboundedReceiver<FeedNews>),
+    to_feeds: UnboundedSender<FeedNews>,
     tasks: &mut JoinSet<()>,
 ) -> Reads {
     let (linearizable, for_barrier) = mpsc::unbounded_channel();
@@ -82,7 +80,6 @@ pub fn start_reads(
     let reads = Reads { linearizable, committed: committed.clone() };
     tasks.spawn(pass_barriers(node.clone(), for_barrier, committed, to_feeds.clone()));
     tasks.spawn(answer_in_turn(node.clone(), reader, for_desk, to_feeds));
-    tasks.spawn(feeds::run(node.clone(), reads.clone(), archive, for_feeds));
     reads
 }
 

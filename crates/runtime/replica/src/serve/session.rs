@@ -27,6 +27,8 @@ use crate::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX, QUESTIONS_MAX};
 
 /// A question counts once more for each this many bytes.
 const QUESTION_BYTES: usize = 1 << 10;
+/// The leader's task admits this many commands in about a tenth of a millisecond.
+const SUBMISSIONS_MAX: usize = 64;
 
 /// Serves a connection until it ends, over TLS if there is an `identity`.
 pub async fn run(
@@ -77,6 +79,8 @@ struct Session {
     streams: JoinSet<()>,
     by_call: BTreeMap<u64, AbortHandle>,
     deliveries: Deliveries,
+    /// Those that have been read, and go to the leader's task together.
+    commands: Vec<Submission>,
 }
 
 impl Session {
@@ -84,7 +88,7 @@ impl Session {
         let questions = Arc::new(Semaphore::new(QUESTIONS_MAX));
         let (streams, by_call) = Default::default();
         let deliveries = Deliveries::new(services.clone(), connection.clone());
-        Self { connection, services, questions, streams, by_call, deliveries }
+        Self { connection, services, questions, streams, by_call, deliveries, commands: vec![] }
     }
 
     fn reply(&self, call: u64) -> Reply {
@@ -115,7 +119,11 @@ impl Session {
                 self.connection.junk.restored().await;
                 self.handle(&frame, arrived_at).await;
                 tokio::task::coop::consume_budget().await;
-                next = frames.buffered()?;
+                let following = frames.buffered();
+                if self.commands.len() == SUBMISSIONS_MAX || !matches!(following, Ok(Some(_))) {
+                    self.submit().await;
+                }
+                next = following?;
             }
             self.deliveries.settle().await;
         }
@@ -146,6 +154,9 @@ impl Session {
         if let Err(refusal) = self.connection.outbox.dialect().check(&request) {
             return reply.refuse(refusal);
         }
+        if !matches!(request, Request::Submit(_) | Request::SubmitAuthenticated(..)) {
+            self.submit().await;
+        }
         match request {
             Request::Hello { .. } => reply.answer(self.greet(&request)),
             Request::Status => reply.send(Response::Status(node.describe())),
@@ -153,11 +164,12 @@ impl Session {
                 let signed = request.into_command().expect("it is a command");
                 // An authenticator saves work, so it does not count against its sender.
                 let bytes = bytes - signed.authenticator.as_ref().map_or(0, size_of_val);
-                _ = services
-                    .lead
-                    .commands
-                    .send(Submission { signed, bytes, arrived_at, reply })
-                    .await;
+                self.commands.push(Submission {
+                    signed: Box::new(signed),
+                    bytes,
+                    arrived_at,
+                    reply,
+                });
             }
             Request::Cursor { source, lane } => self.deliveries.cursor(reply, source, lane).await,
             Request::Deliver(proof) => self.deliveries.add(reply, proof, node.now() - began).await,
@@ -207,6 +219,12 @@ impl Session {
                     _ = services.feeds.send(FeedNews::Leave(reply, turn));
                 }
             },
+        }
+    }
+
+    async fn submit(&mut self) {
+        if !self.commands.is_empty() {
+            _ = self.services.lead.commands.send(std::mem::take(&mut self.commands)).await;
         }
     }
 

@@ -72,6 +72,11 @@ impl Rechecks {
         bytes
     }
 
+    /// Whether some block that this replica has proposed has yet to enter its log.
+    pub fn expects_own(&self) -> bool {
+        !self.early.lock().own.is_empty()
+    }
+
     /// Forgets the proposals of a term that has ended.
     pub fn forget_own(&self) {
         self.early.lock().own.clear();

@@ -33,25 +33,30 @@ const GAP: f64 = 2_000.0;
 /// The gap while a trader's margin is waiting.
 const HURRIED_GAP: f64 = 1_000.0;
 /// Slow commits mean that disks or processors are short, or that replicas are far apart. Fewer blocks
-/// then cost less and add little to the wait, so gaps last this part of a commit, up to `GAP_MAX`.
-const GAP_PER_COMMIT: f64 = 0.5;
-const GAP_MAX: f64 = 4_000.0;
+/// then cost less and add little to the wait, so gaps grow with commits, until those take this long.
+const SLOW_COMMIT: f64 = 4_000.0;
+/// How many commits a gap lasts at the venue, and elsewhere. A collateral ledger's block costs more,
+/// since each makes a proof to carry and check.
+const VENUE_GAP_COMMITS: f64 = 0.75;
+const OTHER_GAP_COMMITS: f64 = 1.5;
 /// The work that may wait for execution, so that a late commit does not leave the thread idle.
-const QUEUE: f64 = 3_000.0;
-/// How far prices and proofs may overdraw the window, and run ahead of their shares.
+const QUEUE: f64 = 4_000.0;
+/// How far prices and proofs may overdraw the window, and how far they may run ahead of their shares.
 const OVERDRAFT: f64 = 16_000.0;
+const LEAD_MAX: f64 = 4_000.0;
 /// No block is cut for less room than this, unless it may overdraw.
 const ROOM_MIN: f64 = 1_000.0;
 /// The work that is cut in a unit of time while the window is open. It is above one, since estimates
 /// may be too high.
 const PACE: f64 = 1.5;
-/// The same while a follower outside the quorum is past its window, so that its feeds catch up.
-const LAGGING_PACE: f64 = 0.5;
-/// A follower that is further behind than this is not waited for. Its feeds move to the others.
+/// The same while a follower outside the quorum lags, so that its feeds catch up.
+const LAGGING_PACE: f64 = 0.7;
+/// A smaller lag is ordinary. A follower with a larger one is not waited for, and its feeds move.
+const LAG_MIN: f64 = 10_000.0;
 const LAG_MAX: f64 = 100_000.0;
 /// The same while the window is closed, as when a quorum is replaying its log. It is still enough
 /// for prices, proofs and cancels.
-const CLOSED_PACE: f64 = 1.0 / 16.0;
+const CLOSED_PACE: f64 = 1.0 / 12.0;
 /// The weight of the newest commit in their average time, as for TCP's round trips (RFC 6298).
 const ROUND_TRIP_GAIN: f64 = 0.125;
 /// Background work is given out this many steps at a turn.
@@ -67,6 +72,7 @@ pub struct Demand {
 }
 
 pub struct Governor {
+    gap_commits: f64,
     costs: Costs,
     shares: Shares,
     pub followers: Followers,
@@ -96,8 +102,9 @@ struct Window {
 }
 
 impl Governor {
-    pub fn new(leader: Seat) -> Self {
+    pub fn new(leader: Seat, is_venue: bool) -> Self {
         Self {
+            gap_commits: if is_venue { VENUE_GAP_COMMITS } else { OTHER_GAP_COMMITS },
             costs: Costs::default(),
             shares: Shares::default(),
             followers: Followers::new(leader),
@@ -188,7 +195,7 @@ impl Governor {
     }
 
     fn gap(&self, least: f64) -> f64 {
-        (self.round_trip * GAP_PER_COMMIT).min(GAP_MAX).max(least)
+        least.max(self.round_trip.min(SLOW_COMMIT) * self.gap_commits)
     }
 
     /// A checkpoint needs the signatures of a quorum, so the window is that of its slowest replica.
@@ -196,7 +203,7 @@ impl Governor {
         let unexecuted: f64 = self.blocks.iter().map(|block| block.work).sum();
         let own = self.round_trip + self.gap(GAP) + QUEUE - unexecuted;
         let lags = self.followers.lags();
-        let is_lagging = lags[QUORUM..].iter().any(|lag| (own.max(QUEUE)..LAG_MAX).contains(lag));
+        let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
         Window { room: own - lags[QUORUM - 1], pace: if is_lagging { LAGGING_PACE } else { PACE } }
     }
 
@@ -210,6 +217,6 @@ impl Governor {
     fn may_overdraw(&self, class: Class, window: &Window) -> bool {
         matches!(class, Class::Prices | Class::Proofs)
             && window.room > -OVERDRAFT
-            && self.shares.lead(class) < OVERDRAFT
+            && self.shares.lead(class) < LEAD_MAX
     }
 }

@@ -101,7 +101,7 @@ impl Setup {
     }
 
     fn run(&self) -> Outcome {
-        let (mut governor, mut outcome) = (Governor::new(0), Outcome::default());
+        let (mut governor, mut outcome) = (Governor::new(0, true), Outcome::default());
         let mut waiting: [VecDeque<u64>; CLASSES] = Default::default();
         let mut threads: [Thread; 5] = Default::default();
         let mut commits = VecDeque::new();
@@ -268,7 +268,7 @@ fn a_quorum_that_has_stopped_executing_leaves_every_class_a_share() {
 fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a_hurry() {
     let (relaxed, hurried) =
         (Demand { any: true, hurried: false }, Demand { any: true, hurried: true });
-    let mut governor = Governor::new(0);
+    let mut governor = Governor::new(0, true);
     assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it)), [None, Some(0)]);
     assert_eq!(governor.cut(0, |_| None), 234);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it)), [Some(2_000), Some(1_000)]);
@@ -276,7 +276,7 @@ fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a
 
 #[test]
 fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that_follow() {
-    let mut governor = Governor::new(0);
+    let mut governor = Governor::new(0, true);
     let allowances = (0..200).map(|block| {
         let background = governor.cut(block * 1_000, |_| None);
         governor.committed(block * 1_000);
