@@ -37,7 +37,7 @@ async fn a_signers_commands_stay_in_order_around_a_forgery_on_their_connection()
     assert!(commands.map(|signed| signed.command.request).eq(sent), "one overtook another");
 }
 
-/// A venue whose steps each take 10 µs, so that a full block has 100.
+/// A venue whose steps each take 10 µs, so that a block of 2 ms has 200.
 async fn slow_venue() -> Group {
     let venue = Group::start(&World::new(4), VENUE, Options::default()).await;
     venue.seats.iter().for_each(|seat| seat.machine.set_step_time(Duration::from_micros(10)));
@@ -68,7 +68,7 @@ async fn send(venue: &Group, commands: impl Iterator<Item = (String, Action)>) -
 }
 
 #[tokio::test(start_paused = true)]
-async fn blocks_grow_to_their_bound_in_a_flood_and_one_signers_cancels_get_half_of_each() {
+async fn blocks_stay_short_in_a_flood_and_one_signers_cancels_get_half_of_each() {
     let venue = slow_venue().await;
     let instant = Duration::ZERO..Duration::from_micros(1);
     venue.world.set_delay(instant.clone());
@@ -81,8 +81,8 @@ async fn blocks_grow_to_their_bound_in_a_flood_and_one_signers_cancels_get_half_
     let records = venue.records().await;
     let blocks = records.iter().map(|record| &record.block).filter(|it| !it.commands.is_empty());
     let (mut cancelled, mut placed) = (0, 0);
-    for block in blocks.skip(40).take(15) {
-        assert!((220..=250).contains(&block.commands.len()), "{}", block.commands.len());
+    for block in blocks.skip(40).take(200) {
+        assert!(block.commands.len() <= 45, "{}", block.commands.len());
         let cancels = block.commands.iter().filter(|it| it.command.action.reduces_risk()).count();
         (cancelled, placed) = (cancelled + cancels, placed + block.commands.len() - cancels);
     }

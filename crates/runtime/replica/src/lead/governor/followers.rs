@@ -65,8 +65,9 @@ impl Followers {
     pub fn lags(&self) -> [f64; KEYS] {
         let mut lags = self.seats.map(|Follower { executed, round_trip }| {
             let next = self.blocks.partition_point(|(stamp, _)| *stamp <= executed);
-            let behind = self.blocks.get(next).map_or(0, |(_, before)| self.work - before);
-            (behind.saturating_sub(REPORT_WORK) as f64 - round_trip.unwrap_or(0.0)).max(0.0)
+            // It may be in the midst of that block.
+            let behind = self.blocks.get(next + 1).map_or(0, |(_, before)| self.work - before);
+            (behind as f64 - round_trip.unwrap_or(0.0)).max(0.0)
         });
         lags[usize::from(self.leader)] = 0.0;
         lags.sort_unstable_by(f64::total_cmp);

@@ -79,6 +79,8 @@ pub struct Governor {
     /// Blocks that are cut and not executed, of which the first `committed` have committed.
     blocks: VecDeque<Cut>,
     committed: usize,
+    /// When execution could begin on the oldest, if that has committed.
+    running_since: u64,
     /// How long commits have been taking.
     round_trip: f64,
     /// When the last block was cut, and the room that it left, which is negative if it overdrew.
@@ -110,6 +112,7 @@ impl Governor {
             followers: Followers::new(leader),
             blocks: VecDeque::new(),
             committed: 0,
+            running_since: 0,
             round_trip: 0.0,
             cut_at: None,
             left: 0.0,
@@ -119,14 +122,16 @@ impl Governor {
     }
 
     /// When the next block is due, if there is anything to cut one for. Ask again after any news.
-    pub fn due(&self, demand: Demand) -> Option<u64> {
+    pub fn due(&self, demand: Demand, now: u64) -> Option<u64> {
         (demand.any || self.has_background).then_some(())?;
         let Some(cut_at) = self.cut_at else { return Some(0) };
-        let window = self.window();
+        let window = self.window(now);
         let for_room = match window.room >= ROOM_MIN {
             _ if demand.hurried && self.may_overdraw(Class::Proofs, &window) => 0.0,
             true => (ROOM_MIN - self.left) / window.pace,
-            false => (ROOM_MIN - self.left.min(0.0)) / CLOSED_PACE,
+            // Execution opens the window as it goes, so look again when it may have.
+            false => ((ROOM_MIN - self.left.min(0.0)) / CLOSED_PACE)
+                .min((now - cut_at) as f64 + ROOM_MIN - window.room),
         };
         let gap = self.gap(if demand.hurried { HURRIED_GAP } else { GAP });
         Some(cut_at + gap.max(for_room).ceil() as u64)
@@ -135,7 +140,7 @@ impl Governor {
     /// Fills a block, and returns its allowance for background work. `take` moves the next command
     /// or proof of a class into the block and returns its steps, unless the class has none.
     pub fn cut(&mut self, now: u64, mut take: impl FnMut(Class) -> Option<usize>) -> u32 {
-        let window = self.window();
+        let window = self.window(now);
         let room = self.room(&window, now);
         // Some background work never calls for a block. It competes for twice what it last used.
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
@@ -182,13 +187,23 @@ impl Governor {
     pub fn committed(&mut self, now: u64) {
         let took = (now - self.blocks[self.committed].at) as f64;
         self.round_trip += (took - self.round_trip) * ROUND_TRIP_GAIN;
+        if self.committed == 0 {
+            self.running_since = now;
+        }
         self.committed += 1;
     }
 
     /// The oldest committed block, which has that `stamp`, has been executed here.
-    pub fn executed(&mut self, stamp: Stamp, work: &Work, took: u64, has_background: bool) {
+    pub fn executed(
+        &mut self,
+        stamp: Stamp,
+        work: &Work,
+        took: u64,
+        has_background: bool,
+        now: u64,
+    ) {
         self.blocks.pop_front();
-        self.committed -= 1;
+        (self.committed, self.running_since) = (self.committed - 1, now);
         self.costs.learn(work, took);
         self.followers.leader_executed(stamp, took);
         (self.has_background, self.background_steps) = (has_background, work.background as usize);
@@ -199,9 +214,11 @@ impl Governor {
     }
 
     /// A checkpoint needs the signatures of a quorum, so the window is that of its slowest replica.
-    fn window(&self) -> Window {
+    fn window(&self, now: u64) -> Window {
         let unexecuted: f64 = self.blocks.iter().map(|block| block.work).sum();
-        let own = self.round_trip + self.gap(GAP) + QUEUE - unexecuted;
+        let running = self.blocks.front().filter(|_| self.committed > 0);
+        let done = running.map_or(0.0, |it| it.work.min((now - self.running_since) as f64));
+        let own = self.round_trip + self.gap(GAP) + QUEUE - (unexecuted - done);
         let lags = self.followers.lags();
         let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
         Window { room: own - lags[QUORUM - 1], pace: if is_lagging { LAGGING_PACE } else { PACE } }

@@ -187,27 +187,33 @@ fn for_seeds(check: impl Fn(Setup)) {
     (0..60).map(Setup::draw).for_each(check);
 }
 
-/// Requires each block to hold at most about `time` of work and one item more, and to wait little.
-fn check_blocks(setup: &Setup, time: u64) {
-    let waiting = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] != Load::Idle);
-    let largest = waiting.map(|class| setup.item(*class)).map(|(steps, cost)| steps * cost);
-    let (bound, outcome) = (time * 5 / 4 + largest.max().unwrap(), setup.run());
-    assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
-    let longest_wait = *outcome.block_waits.iter().max().unwrap();
-    assert!(longest_wait <= 2 * bound + setup.round_trip, "{setup:?} {outcome:?}");
-}
-
 #[test]
-fn blocks_stay_short_under_any_other_load_while_traders_commands_fit() {
-    for_seeds(|mut setup| {
-        setup.loads[Class::Cancels as usize..].fill(Load::Light(500));
-        check_blocks(&setup, setup.round_trip.clamp(1_200, 4_000));
+fn blocks_stay_short_and_wait_little_under_any_load() {
+    for_seeds(|setup| {
+        let waiting = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] != Load::Idle);
+        let largest = waiting.map(|class| setup.item(*class)).map(|(steps, cost)| steps * cost);
+        let overdrawing = setup.loads[..=Class::Proofs as usize].iter();
+        let overdrawn = 4_000 * overdrawing.filter(|load| **load == Load::Endless).count() as u64;
+        let two_gaps = if setup.round_trip > 3_000 { 6_000 } else { 4_500 };
+        let (bound, outcome) =
+            ((two_gaps + overdrawn) * 5 / 4 + largest.max().unwrap(), setup.run());
+        assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
+        let longest_wait = *outcome.block_waits.iter().max().unwrap();
+        assert!(longest_wait <= 6_000 + bound, "{setup:?} {outcome:?}");
     });
 }
 
 #[test]
-fn blocks_grow_no_further_than_their_bound_under_a_flood_of_orders() {
-    for_seeds(|setup| check_blocks(&setup, 24_000));
+fn a_proof_is_cut_within_a_gap_and_waits_little_beside_floods_of_orders_and_liquidations() {
+    for_seeds(|mut setup| {
+        setup.loads = [Load::Endless; CLASSES];
+        setup.loads[..=Class::Proofs as usize].fill(Load::Light(3_700));
+        setup.loads[Class::Backlog as usize] = Load::Idle;
+        let outcome = setup.run();
+        assert!(outcome.item_wait <= 3_000, "{setup:?} {outcome:?}");
+        assert!(outcome.block_waits.iter().all(|it| *it <= 7_000), "{setup:?} {outcome:?}");
+        assert!(outcome.busy() >= 95, "{setup:?} {outcome:?}");
+    });
 }
 
 #[test]
@@ -245,10 +251,10 @@ fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_bounded() {
         let percent = 110 + 20 * setup.costs[0];
         setup.followers.iter_mut().for_each(|follower| follower.0 = percent);
         let outcome = setup.run();
-        // A report is as old as the wait in it, so the wait overshoots. Links go stale at two seconds.
-        let bound = 1_200_000;
+        // The window is counted in the leader's time, and includes two round trips.
+        let bound = (2 * setup.round_trip + 8_000 + 2 * outcome.longest_block) * percent / 100;
         assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
-        assert!(outcome.busy() * percent / 100 >= 65, "{setup:?} {outcome:?}");
+        assert!(outcome.busy() * percent / 100 >= 90, "{setup:?} {outcome:?}");
     });
 }
 
@@ -270,7 +276,7 @@ fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a
         (Demand { any: true, hurried: false }, Demand { any: true, hurried: true });
     let mut governor = Governor::new(0, true);
     assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it)), [None, Some(0)]);
-    assert_eq!(governor.cut(0, |_| None), 234);
+    assert_eq!(governor.cut(0, |_| None), 258);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it)), [Some(2_000), Some(1_000)]);
 }
 
