@@ -1,9 +1,11 @@
 """Instructions for `trade`, which takes up to 100 at once."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 from .models import Market, Side
 from .values import Json, Number, decimal_text
+
+Kind = Literal["limit", "immediate_or_cancel", "post_only"]
 
 
 def place(
@@ -12,7 +14,7 @@ def place(
     size: Number,
     price: Number | None = None,
     *,
-    kind: Literal["limit", "immediate_or_cancel", "post_only"] = "limit",
+    kind: Kind = "limit",
     slippage: Number = "0.01",
     reduce_only: bool = False,
     stop: Number | None = None,
@@ -20,6 +22,8 @@ def place(
     client_id: int | None = None,
 ) -> Json:
     """An order at `price`, or without one a market order at most `slippage` from the mark."""
+    if kind not in get_args(Kind):
+        raise ValueError(f"there is no kind {kind!r}; choose from {', '.join(get_args(Kind))}")
     if price is None and kind == "post_only":
         raise ValueError("a post-only order needs a price")
     marks = {"stop": stop, "take_profit": take_profit}
@@ -54,7 +58,7 @@ def amend(
     `total` counts what has filled, so it means the same whatever fills meanwhile. `size` is the
     most to leave instead, and needs a `price`. `trigger` moves a stop or a take-profit.
     """
-    named = _reference(order, client_id)
+    named = reference(order, client_id)
     if size is None:
         changes = {"price": price, "total": total, "trigger": trigger}
         texts = {k: None if v is None else decimal_text(v) for k, v in changes.items()}
@@ -66,7 +70,7 @@ def amend(
 
 
 def cancel(order: int | None = None, *, client_id: int | None = None) -> Json:
-    return {"type": "cancel", "order": _reference(order, client_id)}
+    return {"type": "cancel", "order": reference(order, client_id)}
 
 
 def cancel_all(market: Market | int | None = None) -> Json:
@@ -77,7 +81,7 @@ def _market_id(market: Market | int) -> int:
     return market.id if isinstance(market, Market) else market
 
 
-def _reference(order: int | None, client_id: int | None) -> Json:
+def reference(order: int | None, client_id: int | None) -> Json:
     if (order is None) == (client_id is None):
         raise ValueError("name the order by its id or by its client id")
     return {"id": order} if client_id is None else {"client_id": f"{client_id:032x}"}

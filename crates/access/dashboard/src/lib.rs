@@ -24,6 +24,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/dashboard/chart.js", SCRIPT, include_str!("../assets/chart.js")),
     ("/dashboard/account.js", SCRIPT, include_str!("../assets/account.js")),
     ("/dashboard/history.js", SCRIPT, include_str!("../assets/history.js")),
+    ("/dashboard/treasury.js", SCRIPT, include_str!("../assets/treasury.js")),
     ("/dashboard/events.js", SCRIPT, include_str!("../assets/events.js")),
 ];
 

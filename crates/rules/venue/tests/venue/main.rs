@@ -8,6 +8,7 @@ mod debts;
 mod desk;
 mod examples;
 mod faults;
+mod fees;
 mod funding;
 mod histories;
 mod lapses;

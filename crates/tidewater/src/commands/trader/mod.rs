@@ -1,13 +1,18 @@
 //! A trader's commands, and the key and the client that they share.
 
 pub mod account;
+mod bulk;
+pub mod debts;
+pub mod explain;
 pub mod funds;
 pub mod history;
+pub mod keeper;
 pub mod keys;
 pub mod liens;
 pub mod markets;
 mod names;
 pub mod orders;
+pub mod past;
 mod preview;
 mod show;
 mod stuck;

@@ -47,6 +47,13 @@ pub fn account(account: &Account, labels: &Labels) -> String {
     sections.extend(
         account.cancel_at.map(|at| format!("All orders will be cancelled at {}.", time(at))),
     );
+    if let Some(FeeTier { taker_fee, maker_fee, .. }) = account.fee_tier {
+        let volume = account.volume.this_period.max(account.volume.last_period);
+        let (taker, maker) = (percent(taker_fee), percent(maker_fee));
+        sections.push(format!(
+            "With ${volume} traded, you pay at most {taker} as taker and {maker} as maker."
+        ));
+    }
     if account.margin.equity < account.margin.maintenance {
         sections.push("The account is in breach. Add collateral, or it is liquidated.".to_owned());
     }
@@ -73,11 +80,15 @@ pub fn positions(positions: &[Position], labels: &Labels) -> Option<String> {
             or_dash(liquidation_price),
         ]
     };
-    let headings = ["POSITION", "SIZE", "COST", "UNREALISED", "FUNDING", "LIQUIDATED AT"];
-    (!positions.is_empty()).then(|| table(headings, positions.iter().map(row)))
+    let headings = ["POSITION", "SIZE", "COST", "UNREALISED", "FUNDING", "IN BREACH AT"];
+    table_of(headings, positions.iter().map(row))
 }
 
-fn order_cells(OpenOrder { id, order }: &OpenOrder, fired: bool, labels: &Labels) -> [String; 6] {
+pub fn order_cells(
+    OpenOrder { id, order }: &OpenOrder,
+    fired: bool,
+    labels: &Labels,
+) -> [String; 6] {
     let (price, kind) = match order.kind {
         OrderKind::Limit { price } => (Some(price), "limit".to_owned()),
         OrderKind::ImmediateOrCancel { price } => (Some(price), "ioc".to_owned()),
@@ -101,9 +112,20 @@ fn order_cells(OpenOrder { id, order }: &OpenOrder, fired: bool, labels: &Labels
     [id.to_string(), market, word(&order.side), order.size.to_string(), or_dash(price), terms]
 }
 
-pub fn whereabouts(all: &Whereabouts, labels: &Labels) -> String {
-    let free = all.free.iter().map(|it| [labels.asset_name(it.asset), it.free.to_string()]);
-    let free = (!all.free.is_empty()).then(|| table(["ASSET", "FREE"], free));
+/// With more than `liens_max` liens, it lists only those that expire first.
+pub fn whereabouts(all: &Whereabouts, labels: &Labels, liens_max: usize) -> String {
+    let totals = all.totals.iter().map(|it| {
+        let [free, locked, claimed] = [it.free, it.locked, it.claimed].map(or_dash);
+        [
+            labels.asset_name(it.asset),
+            free,
+            it.liens.to_string(),
+            locked,
+            claimed,
+            or_dash(it.credit),
+        ]
+    });
+    let totals = table_of(["ASSET", "FREE", "LIENS", "LOCKED", "CLAIM", "CREDIT"], totals);
     let headings = [
         "LIEN",
         "ASSET",
@@ -115,15 +137,31 @@ pub fn whereabouts(all: &Whereabouts, labels: &Labels) -> String {
         "EXPIRES IN",
         "IN FLIGHT",
     ];
-    let liens = all.liens.iter().map(|lien| lien_cells(lien, labels));
-    let liens = (!all.liens.is_empty()).then(|| table(headings, liens));
+    let (mut liens, count) = (Vec::from_iter(&all.liens), all.liens.len());
+    let cut = (count > liens_max).then(|| {
+        liens.sort_by_key(|it| it.time_left);
+        liens.truncate(liens_max);
+        format!(
+            "These are the {liens_max} of {count} liens that expire first. --all lists every one."
+        )
+    });
+    let liens = table_of(headings, liens.into_iter().map(|lien| lien_cells(lien, labels)));
     let payouts = all
         .payouts
         .iter()
         .map(|it| [it.id.to_string(), labels.asset_name(it.asset), it.amount.to_string()]);
-    let payouts =
-        (!all.payouts.is_empty()).then(|| table(["PAYOUT", "ASSET", "IN FLIGHT"], payouts));
-    let sections: Vec<_> = free.into_iter().chain(liens).chain(payouts).collect();
+    let payouts = table_of(["PAYOUT", "ASSET", "IN FLIGHT"], payouts);
+    let keepers = all.keepers.iter().map(|&Keeper { asset, key, until, lien_life_max, budget }| {
+        [
+            key.to_string(),
+            labels.asset_name(asset),
+            budget.to_string(),
+            lien_life_max.to_string(),
+            time(until),
+        ]
+    });
+    let keepers = table_of(["KEEPER", "ASSET", "MAY STILL LOCK", "RENEWS TO", "UNTIL"], keepers);
+    let sections = Vec::from_iter([totals, liens, cut, payouts, keepers].into_iter().flatten());
     if !sections.is_empty() {
         sections.join("\n\n")
     } else if all.ledgers.iter().all(|it| it.at.is_some()) {
@@ -131,6 +169,14 @@ pub fn whereabouts(all: &Whereabouts, labels: &Labels) -> String {
     } else {
         "The ledgers that answered have no funds or liens of this account's.".to_owned()
     }
+}
+
+/// A table, if it has any rows.
+fn table_of<const N: usize>(
+    headings: [&str; N],
+    rows: impl ExactSizeIterator<Item = [String; N]>,
+) -> Option<String> {
+    (rows.len() > 0).then(|| table(headings, rows))
 }
 
 fn lien_cells(lien: &LienWhereabouts, labels: &Labels) -> [String; 9] {
@@ -165,4 +211,12 @@ pub fn seizures(heading: &str, seizures: &[Seizure], labels: &Labels) -> Option<
     });
     let columns = ["LIEN", "ASSET", "SEIZED", "DOLLARS AFTER THE CONVERSION FEE"];
     (!seizures.is_empty()).then(|| format!("{heading}\n{}", table(columns, rows)))
+}
+
+pub fn seized_first(taken: &[Seizure], labels: &Labels) -> Option<String> {
+    seizures("This was seized first, for what you owed:", taken, labels)
+}
+
+pub fn liens(count: usize) -> String {
+    format!("{count} lien{}", if count == 1 { "" } else { "s" })
 }
