@@ -183,7 +183,8 @@ impl Term {
         {
             return None;
         }
-        let due = self.governor.due(self.demand(now)).into_iter().chain(self.pacing.raise_due());
+        let due =
+            self.governor.due(self.demand(now), now).into_iter().chain(self.pacing.raise_due());
         // Blocks must not queue on their way to the log, where nothing could overtake them.
         due.min()
             .map(|due| if self.rechecks.expects_own() { due.max(now + APPEND_WAIT) } else { due })
@@ -281,12 +282,8 @@ impl Term {
     fn finish(&mut self, block: &Executed) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
-        self.governor.executed(
-            block.head.block.stamp,
-            &block.work,
-            block.took,
-            block.head.has_work,
-        );
+        let Executed { head, work, took, .. } = block;
+        self.governor.executed(head.block.stamp, work, *took, head.has_work, self.node.now());
         // Both lists are in the block's order.
         let mut tickets = flight.tickets.iter();
         for (signer, request, steps) in &block.work.matching_by {

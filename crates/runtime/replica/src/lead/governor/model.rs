@@ -127,7 +127,7 @@ impl Setup {
                     let longest = &mut outcome.block_waits[seat];
                     *longest = if now < SETTLED { 0 } else { waited.max(*longest) };
                     if seat == 0 {
-                        governor.executed(stamp, &work, took, has_background);
+                        governor.executed(stamp, &work, took, has_background, now);
                     } else if reports[seat - 1].0.is_due(took, now) {
                         reports[seat - 1].1.push_back((now + self.followers[seat - 1].1, stamp));
                     }
@@ -139,7 +139,7 @@ impl Setup {
                 }
             }
             let demand = Demand { any: true, hurried: !waiting[Class::Proofs as usize].is_empty() };
-            if governor.due(demand) > Some(now) {
+            if governor.due(demand, now) > Some(now) {
                 continue;
             }
             let mut steps = [0; CLASSES];
@@ -275,9 +275,9 @@ fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a
     let (relaxed, hurried) =
         (Demand { any: true, hurried: false }, Demand { any: true, hurried: true });
     let mut governor = Governor::new(0, true);
-    assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it)), [None, Some(0)]);
-    assert_eq!(governor.cut(0, |_| None), 258);
-    assert_eq!([relaxed, hurried].map(|it| governor.due(it)), [Some(2_000), Some(1_000)]);
+    assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it, 0)), [None, Some(0)]);
+    assert_eq!(governor.cut(0, |_| None), 250);
+    assert_eq!([relaxed, hurried].map(|it| governor.due(it, 0)), [Some(2_000), Some(1_000)]);
 }
 
 #[test]
@@ -287,8 +287,8 @@ fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that
         let background = governor.cut(block * 1_000, |_| None);
         governor.committed(block * 1_000);
         let work = Work { background, ..Work::default() };
-        governor.executed(Stamp(0), &work, u64::from(background) / 4, true);
+        governor.executed(Stamp(0), &work, u64::from(background) / 4, true, block * 1_000);
         background
     });
-    assert!((400..=504).contains(&allowances.max().unwrap()));
+    assert!((700..=760).contains(&allowances.max().unwrap()));
 }
