@@ -148,6 +148,11 @@ impl Intake {
         .await;
     }
 
+    /// Whether [`checked`](Self::checked) will complete for traders' commands.
+    pub fn is_checking(&self) -> bool {
+        !self.traders.batches.is_empty()
+    }
+
     pub fn has_privileged(&self) -> bool {
         self.privileged.has_commands()
     }

@@ -33,7 +33,7 @@ use crate::peers::Note;
 
 /// Relays' calls, and batches of commands, on their way from connections to the leader's task.
 const CHANNEL_CALLS_MAX: usize = 1_024;
-const CHANNEL_BATCHES_MAX: usize = 64;
+const CHANNEL_BATCHES_MAX: usize = 256;
 /// How long a new leader that has three clocks waits for the other two.
 const LAST_CLOCKS_WAIT: Duration = Duration::from_millis(5);
 const ASK_CLOCKS_AGAIN: Duration = Duration::from_millis(50);

@@ -19,7 +19,7 @@ use super::intake::Intake;
 use super::pacing::Pacing;
 use super::proof_checks::ProofChecks;
 use super::senders::Ticket;
-use super::{Inputs, News, RelayCall};
+use super::{Inputs, News, RelayCall, Submission};
 use crate::connection::Reply;
 use crate::execute::{Executed, Head, Rechecks};
 use crate::metrics::Stage;
@@ -33,8 +33,8 @@ const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
 /// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
 const TENURE_MIN: u64 = 10_000_000;
-/// How many batches of commands are admitted between two turns of the runtime's other tasks.
-const ADMIT_AT_ONCE: usize = 8;
+/// How many commands are admitted between two turns of the runtime's other tasks.
+const ADMIT_AT_ONCE: usize = 256;
 /// Microseconds until the next look, while the last block has yet to enter the log.
 const APPEND_WAIT: u64 = 200;
 
@@ -105,7 +105,6 @@ impl Term {
     /// Leads until a block cannot be proposed. Cancel-safe.
     pub async fn run(&mut self, inputs: &mut Inputs) {
         let (mut alarm, mut alarm_at) = (pin!(sleep(Duration::ZERO)), None);
-        let mut commands = Vec::with_capacity(ADMIT_AT_ONCE);
         loop {
             // Whatever has already arrived shares a block.
             while let Ok(news) = inputs.news.try_recv() {
@@ -114,23 +113,35 @@ impl Term {
             for _ in 0..inputs.relays.len() {
                 inputs.relays.try_recv().into_iter().for_each(|call| self.answer_relay(call));
             }
+            let mut admitted = 0;
+            while admitted < ADMIT_AT_ONCE
+                && let Ok(calls) = inputs.commands.try_recv()
+            {
+                admitted += calls.len();
+                self.admit(calls);
+            }
             self.intake.start_checks();
             let now = self.node.now();
-            let due = self.next_cut(now);
-            if due.is_some_and(|due| due <= now) {
-                if self.intake.check_deferred() {
-                    continue;
-                }
-                match self.cut(now) {
-                    Ok(()) => yield_now().await,
-                    Err(refusal) => return tracing::info!(%refusal, "no longer leading"),
-                }
+            let is_due = self.next_cut(now).is_some_and(|due| due <= now);
+            if is_due && self.intake.check_deferred() {
                 continue;
             }
-            if let Some(due) = due.filter(|due| alarm_at.is_none_or(|at| *due < at)) {
-                alarm.as_mut().reset(Instant::now() + Duration::from_micros(due - now));
+            if is_due && let Err(refusal) = self.cut(now) {
+                return tracing::info!(%refusal, "no longer leading");
+            }
+            if is_due || admitted >= ADMIT_AT_ONCE {
+                yield_now().await;
+            }
+            let now = self.node.now();
+            if let Some(due) = self.next_cut(now).filter(|due| alarm_at.is_none_or(|at| *due < at))
+            {
+                alarm
+                    .as_mut()
+                    .reset(Instant::now() + Duration::from_micros(due.saturating_sub(now)));
                 alarm_at = Some(due);
             }
+            // Commands that arrive during a check wake nobody. The next news or its end admits them.
+            let takes_commands = !self.intake.is_checking() || !inputs.commands.is_empty();
             tokio::select! {
                 Some(news) = inputs.news.recv() => self.learn(news),
                 Some(call) = inputs.relays.recv() => self.answer_relay(call),
@@ -138,14 +149,7 @@ impl Term {
                     self.proof_checks.finish(checked, &self.node, &self.head, &mut self.inboxes);
                 }
                 () = self.intake.checked() => {}
-                1.. = inputs.commands.recv_many(&mut commands, ADMIT_AT_ONCE) => {
-                    let stamp = self.pacing.stamp(self.node.now());
-                    for call in commands.drain(..).flatten() {
-                        self.intake.admit(call, &self.head, stamp);
-                    }
-                    self.intake.start_checks();
-                    yield_now().await;
-                }
+                Some(calls) = inputs.commands.recv(), if takes_commands => self.admit(calls),
                 () = &mut alarm, if alarm_at.is_some() => alarm_at = None,
             }
         }
@@ -157,6 +161,11 @@ impl Term {
         let refusal = self.node.not_leader();
         self.proof_checks.refuse_all(&refusal);
         proposed.chain(self.intake.into_replies()).for_each(|it| it.refuse(refusal.clone()));
+    }
+
+    fn admit(&mut self, calls: Vec<Submission>) {
+        let stamp = self.pacing.stamp(self.node.now());
+        calls.into_iter().for_each(|call| self.intake.admit(call, &self.head, stamp));
     }
 
     /// Whether traders' commands must wait for the links that a new leader has yet to hear from.

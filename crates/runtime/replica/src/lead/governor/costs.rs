@@ -18,40 +18,53 @@ const FIRST_GUESS: f64 = 4.0;
 const GAIN: f64 = 0.25;
 /// A block counts as at most this many times slower than expected. The thread may have been preempted.
 const SURPRISE_MAX: f64 = 4.0;
+/// A kind of background work that is alone may use at least this part of an allowance.
+const ALLOWANCE_USED_MIN: f64 = 1.0 / 3.0;
 
 /// Microseconds for a command's step with the matching that it causes, a proven message, a step of
 /// background work, and a block itself.
-pub struct Costs([f64; 4]);
+pub struct Costs {
+    steps: [f64; 4],
+    /// The part of an allowance that is used while background work is left. The rules keep some
+    /// back for each kind of it.
+    allowance_used: f64,
+}
 
 impl Default for Costs {
     fn default() -> Self {
-        Self([FIRST_GUESS; 4])
+        Self { steps: [FIRST_GUESS; 4], allowance_used: 1.0 }
     }
 }
 
 impl Costs {
     pub fn of_step(&self, class: Class) -> f64 {
-        let [command, message, background, _] = self.0;
+        let [command, message, background, _] = self.steps;
         match class {
             Class::Prices | Class::Cancels | Class::Orders => command.max(COMMAND_COST_MIN),
             Class::Proofs | Class::Backlog => message,
             // A search for breaches has very quick steps, and turns without warning into seizures,
             // which each take about as long as a message.
-            Class::Background => background.max(message / 2.0),
+            Class::Background => background.max(message / 2.0) * self.allowance_used,
         }
     }
 
     /// What a block takes whatever it holds.
     pub fn of_block(&self) -> f64 {
-        self.0[3] * f64::from(STEPS_OF_BLOCK)
+        self.steps[3] * f64::from(STEPS_OF_BLOCK)
+    }
+
+    /// A block left background work undone, and `used` that much of its `allowance`.
+    pub fn learn_allowance(&mut self, used: u32, allowance: u32) {
+        let part = (f64::from(used) / f64::from(allowance.max(1))).clamp(ALLOWANCE_USED_MIN, 1.0);
+        self.allowance_used += (part - self.allowance_used) * GAIN;
     }
 
     /// Blames each kind of step for the error, in proportion to its part in the block.
     pub fn learn(&mut self, work: &Work, took: u64) {
         let steps = [work.commands, work.messages, work.background, STEPS_OF_BLOCK].map(f64::from);
-        let expected: f64 = steps.iter().zip(self.0).map(|(steps, cost)| steps * cost).sum();
+        let expected: f64 = steps.iter().zip(self.steps).map(|(steps, cost)| steps * cost).sum();
         let error = (took as f64 / expected).min(SURPRISE_MAX) - 1.0;
-        for (cost, steps) in self.0.iter_mut().zip(steps) {
+        for (cost, steps) in self.steps.iter_mut().zip(steps) {
             let learned = *cost * (1.0 + GAIN * error * steps * *cost / expected);
             *cost = learned.clamp(COST_MIN, COST_MAX);
         }

@@ -93,6 +93,7 @@ pub struct Governor {
 
 struct Cut {
     work: f64,
+    allowance: u32,
     at: u64,
 }
 
@@ -177,10 +178,11 @@ impl Governor {
             steps_left = steps_left.saturating_sub(steps);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
-        self.blocks.push_back(Cut { work: work + self.costs.of_block(), at: now });
         // A price in this block may make work that nobody knows of yet.
         let spare = self.left.clamp(0.0, ROOM_MIN) / self.costs.of_step(Class::Background);
-        (allowance + steps_left.min(spare as usize)) as u32
+        let allowance = (allowance + steps_left.min(spare as usize)) as u32;
+        self.blocks.push_back(Cut { work: work + self.costs.of_block(), allowance, at: now });
+        allowance
     }
 
     /// The oldest uncommitted block has committed.
@@ -202,7 +204,10 @@ impl Governor {
         has_background: bool,
         now: u64,
     ) {
-        self.blocks.pop_front();
+        let block = self.blocks.pop_front().expect("it was cut here");
+        if has_background {
+            self.costs.learn_allowance(work.background, block.allowance);
+        }
         (self.committed, self.running_since) = (self.committed - 1, now);
         self.costs.learn(work, took);
         self.followers.leader_executed(stamp, took);

@@ -290,5 +290,5 @@ fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that
         governor.executed(Stamp(0), &work, u64::from(background) / 4, true, block * 1_000);
         background
     });
-    assert!((700..=760).contains(&allowances.max().unwrap()));
+    assert_eq!(allowances.max(), Some(0));
 }
