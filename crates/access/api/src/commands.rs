@@ -79,7 +79,8 @@ async fn submit(
         seat.charge_for(refusal);
         seat.throttle.restored().await;
     }
-    let Receipt { block, stamp, outcome } = upstream.submit(verified?, bytes).await?;
+    let Receipt { block, stamp, outcome } =
+        upstream.submit(verified?, bytes, &upstream.quota()).await?;
     let (status, body) = match outcome.map_err(|refusal| Problem::decided(refusal, block, stamp)) {
         Ok(done) => (StatusCode::OK, serde_json::to_string(&Accepted { block, stamp, done })),
         Err(problem) => (problem.status(), serde_json::to_string(&problem)),

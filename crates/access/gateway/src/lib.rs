@@ -13,6 +13,7 @@ mod findings;
 pub mod limits;
 mod metrics;
 mod proofs;
+mod quota;
 mod sharing;
 pub mod stream;
 mod subscriptions;
@@ -33,6 +34,7 @@ pub use archive::{HistoryState, HistoryStatus};
 pub use feed::{Step, Subscriber};
 pub use metrics::Metrics;
 pub use proofs::{Courier, ProofReader};
+pub use quota::Quota;
 pub use subscriptions::Subscriptions;
 pub use upstream::Upstream;
 

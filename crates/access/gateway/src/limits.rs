@@ -19,8 +19,12 @@ pub const LARGE_ANSWER_GRACE: Duration = Duration::from_secs(5);
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// Unanswered commands on one connection. Further calls wait.
 pub const CONNECTION_COMMAND_BYTES_MAX: usize = 1 << 20;
-/// Unanswered commands for one ledger, and as much again of cancels. Further ones are `overloaded`.
-pub const COMMAND_BYTES_MAX: usize = 128 << 20;
+/// Unanswered orders and cancels for one ledger, over all connections. Both are well below what a
+/// leader takes from one connection. Further ones are `overloaded`.
+pub const ORDER_BYTES_MAX: usize = 8 << 20;
+pub const CANCEL_BYTES_MAX: usize = 4 << 20;
+/// What a connection may have of each even then: a full batch of cancels.
+pub const COMMAND_BYTES_ASSURED: usize = 4 << 10;
 /// Unanswered queries on one connection. Further calls wait.
 pub const CONNECTION_QUERIES_MAX: usize = 64;
 /// Queries that one ledger's follower has at once. Further ones wait their turn.

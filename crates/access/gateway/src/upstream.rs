@@ -18,6 +18,7 @@ use crate::feed::Topics;
 use crate::limits::*;
 use crate::metrics::{Metrics, of_ledger};
 use crate::proofs::Lanes;
+use crate::quota::Quota;
 use crate::sharing::Batched;
 
 /// How often the follower is asked for its status, which tells the ledger's clock.
@@ -32,8 +33,7 @@ pub struct Upstream {
     pub(crate) topics: Topics,
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
-    /// Room for orders, and room for cancels, which orders thus cannot shut out.
-    command_bytes: [Semaphore; 2],
+    quota: Quota,
     queries: Semaphore,
     /// By encoded request.
     long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
@@ -60,7 +60,7 @@ impl Upstream {
             survivor: follower.survivor(),
             topics: Topics::new(follower),
             lanes: Lanes::default(),
-            command_bytes: [COMMAND_BYTES_MAX; 2].map(Semaphore::new),
+            quota: Quota::new(),
             queries: Semaphore::new(QUERIES_MAX),
             long_lists: Batched::new(),
             relay_connections: Arc::new(Semaphore::new(RELAY_CONNECTIONS_MAX)),
@@ -75,11 +75,20 @@ impl Upstream {
         }
     }
 
+    /// A new connection's part of the room for commands.
+    pub fn quota(&self) -> Quota {
+        self.quota.sibling()
+    }
+
     /// Has the leader run a command that took `bytes` to send. `Unavailable` leaves the outcome
     /// open, and any other refusal means that this copy never entered the log.
-    pub async fn submit(&self, command: Verified, bytes: usize) -> Result<Receipt, Refusal> {
-        let room = &self.command_bytes[usize::from(command.command().action.reduces_risk())];
-        let _room = room.try_acquire_many(bytes as u32).map_err(|_| Refusal::Overloaded)?;
+    pub async fn submit(
+        &self,
+        command: Verified,
+        bytes: usize,
+        quota: &Quota,
+    ) -> Result<Receipt, Refusal> {
+        let _room = quota.take(command.command().action.reduces_risk(), bytes)?;
         let start = Instant::now();
         let response = self.leader.forward(&Request::submit(command.into_signed())).await;
         self.metrics.commands.observe(start.elapsed().as_secs_f64());

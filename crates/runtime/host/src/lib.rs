@@ -10,6 +10,7 @@ pub mod frame;
 mod net;
 mod random;
 mod real;
+pub mod share;
 pub mod simulated;
 mod throttle;
 pub mod tls;

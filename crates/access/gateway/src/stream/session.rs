@@ -20,6 +20,7 @@ use wire::{Refusal, Signed, Topic, Verified, decode};
 use super::streams::{Item, Streams};
 use crate::limits::*;
 use crate::proofs::Courier;
+use crate::quota::Quota;
 use crate::unsent::Room;
 use crate::{Seat, Upstream};
 
@@ -60,6 +61,7 @@ pub(super) struct Session {
     /// Held for the large answers in `writer`.
     rooms: Vec<Room>,
     load: Load,
+    quota: Arc<Quota>,
     /// A connection's signatures are checked apart from all others', so its bad ones cost only it.
     checking: FuturesOrdered<BoxFuture<'static, Checked>>,
     calls: FuturesUnordered<BoxFuture<'static, Answered>>,
@@ -81,6 +83,7 @@ impl Session {
         let stream_seats = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
         Self {
             host,
+            quota: Arc::new(upstream.quota()),
             upstream,
             dialect,
             reader,
@@ -231,9 +234,10 @@ impl Session {
 
     fn submit(&mut self, checked: Checked) {
         for ((id, bytes), verified) in checked {
-            let upstream = self.upstream.clone();
-            let receipt =
-                async move { upstream.submit(verified?, bytes).await.map(Response::Receipt) };
+            let (upstream, quota) = (self.upstream.clone(), self.quota.clone());
+            let receipt = async move {
+                upstream.submit(verified?, bytes, &quota).await.map(Response::Receipt)
+            };
             self.call(id, Share::Command { bytes }, receipt);
         }
     }

@@ -7,12 +7,12 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use host::Throttle;
+use host::share::Share;
 use wire::Refusal;
 use wire::stream::Response;
 
 pub use outbox::Outbox;
 
-use crate::fair::Share;
 use crate::limits::WASTE_FACTOR;
 use crate::metrics::Metrics;
 

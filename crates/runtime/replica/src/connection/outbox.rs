@@ -6,13 +6,13 @@
 use std::io;
 use std::sync::OnceLock;
 
+use host::share::Share;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use wire::stream::{Dialect, Response};
 
-use crate::fair::Share;
 use crate::limits::{UNREAD_TIME_MAX, UNSENT_BYTES_PAUSE};
 
 pub struct Outbox {

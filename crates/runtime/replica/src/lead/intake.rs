@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use host::{Pending, Priority};
+use host::{Pending, Priority, share};
 use ledger::Gate;
 use wire::{Action, Key, Refusal, Signed, Stamp, Verified};
 
@@ -22,7 +22,6 @@ use super::governor::Class;
 use super::senders::{Kind, Senders, Ticket};
 use crate::connection::{Connection, Reply};
 use crate::execute::Head;
-use crate::fair;
 use crate::limits::{
     CANCEL_BYTES_ASSURED, JUNK_COST, PRIVILEGED_WAITING_BYTES_MAX, WAITING_BYTES_MAX,
 };
@@ -226,7 +225,7 @@ impl Pipeline {
         let free = self.capacity.saturating_sub(early.in_all + late.in_all);
         let by_connection = early.by_connection + late.by_connection;
         let by_signer = early.by_signer + late.by_signer;
-        bytes + SIGNER_SHARE * by_signer <= fair::room(by_connection, free)
+        bytes + SIGNER_SHARE * by_signer <= share::room(by_connection, free)
             || (*kind == Kind::Cancel && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use host::share::Share;
 use host::{Listener, Throttle};
 use tokio::task::JoinSet;
 use wire::stream::is_loopback;
 
 use super::{Services, session};
 use crate::connection::{Connection, Outbox};
-use crate::fair::Share;
 use crate::limits::*;
 
 /// The rest after a failure to accept, as when file descriptors have run out.

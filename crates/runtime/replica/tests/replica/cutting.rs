@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use host::simulated::World;
 use tidewater_replica::Options;
+use tokio::time::timeout;
 use wire::stream::{Request, Response};
 use wire::*;
 
@@ -131,4 +132,24 @@ async fn a_flood_of_a_signers_expired_commands_does_not_hold_up_its_new_one() {
     tokio::join!(replays, connection.call(&new));
     let mut commands = venue.records().await.into_iter().flat_map(|record| record.block.commands);
     assert!(commands.position(|signed| signed.command.action == cancels(1)).unwrap() < 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_trader_is_answered_within_50_ms_beside_floods_of_orders_and_of_cancels() {
+    let venue = slow_venue().await;
+    let (leader, mut flood) = (venue.leader().await, vec![]);
+    let connections = [venue.connect(leader).await, venue.connect(leader).await];
+    for number in 0..3_000 {
+        let (signer, action) = (number % 8, [orders, cancels][number % 2](INSTRUCTIONS_MAX));
+        let signed = venue.sign(&SecretKey::from_phrase(&format!("busy {signer}")), action).await;
+        flood.push(connections[signer / 4].call(&Request::Submit(signed)));
+    }
+    let flood = tokio::spawn(join_all(flood));
+    pass(500).await;
+    for action in [orders(1), cancels(1)].into_iter().cycle().take(20) {
+        let request = Request::Submit(venue.sign(&alice(), action).await);
+        let answer = timeout(Duration::from_millis(50), connections[0].call(&request)).await;
+        assert!(matches!(answer, Ok(Some(Response::Receipt(_)))), "{answer:?}");
+    }
+    assert!(!flood.is_finished());
 }
