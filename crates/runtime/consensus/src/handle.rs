@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use host::Host;
+use host::tls::PublicKey;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -49,7 +50,7 @@ impl Consensus {
         let opened = folder::open_own(&host, &config).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);
         let recalled = memo::recall(&host, &config).await?;
-        let (node, channels) = Node::new(host, config, recalled, notes);
+        let (node, channels) = Node::new(host, config, recalled, machine.founding_state(), notes);
         let (orders, pending_orders) = mpsc::unbounded_channel();
         let (readers, pending_readers) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();
@@ -136,7 +137,18 @@ impl Consensus {
     /// every replica once the decision has committed; repeating it is harmless. The old holder
     /// stops, and the new one rejoins as any empty disk does.
     pub fn replace(&self, seat: Seat, member: Member) {
+        self.trust(seat, member.key);
         self.node.roster.learn(seat, &member);
+    }
+
+    /// Counts `key`'s signature on a snapshot as that of `seat`. It must not come from one peer's word.
+    pub fn trust(&self, seat: Seat, key: PublicKey) {
+        self.node.endorsements.trust(seat, key);
+    }
+
+    /// Waits until a snapshot is refused for its signatures, which may be those of unknown holders.
+    pub async fn refused_a_snapshot(&self) {
+        self.node.endorsements.refusals.notified().await;
     }
 
     /// Sets this replica's state and log aside, and fetches them from its peers. It counts as an

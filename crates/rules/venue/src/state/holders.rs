@@ -5,6 +5,8 @@
 //!
 //! It follows from the positions, and is rebuilt on loading.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use roaring::RoaringBitmap;
 use triomphe::Arc;
@@ -98,31 +100,37 @@ impl Holders {
     }
 
     /// The holders of each of so many markets, given every position, ranked already.
-    pub fn of<'a>(
-        markets: usize,
-        all: impl Iterator<Item = (AccountId, &'a Position)>,
-    ) -> Vec<Self> {
+    pub fn of(markets: usize, all: impl Iterator<Item = (AccountId, Position)>) -> Vec<Self> {
         let mut markets = vec![Self::default(); markets];
         for (account, position) in all {
-            let ranking = &mut markets[position.market.index()].0[position.closing_side() as usize];
+            let ranking =
+                &mut markets[position.market.index()].0[position.net().closing_side() as usize];
             ranking.moves.push(Place { rank: position.rank, account });
-        }
-        for ranking in markets.iter_mut().flat_map(|holders| &mut holders.0) {
-            ranking.count = ranking.moves.len() as u64;
-            ranking.make_moves();
-            ranking.moves.shrink_to_fit();
         }
         markets
     }
 
+    /// Joins what [`of`](Self::of) found in one market, for consecutive ranges of accounts.
+    pub fn join<'a>(shares: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        Self([0, 1].map(|side| {
+            let mut ranks = BTreeMap::<u32, RoaringBitmap>::new();
+            for place in shares.clone().flat_map(|share| &share.0[side].moves) {
+                ranks.entry(place.rank).or_default().insert(place.account.0);
+            }
+            let count = ranks.values().map(RoaringBitmap::len).sum();
+            let ranks = ranks.into_iter().map(|(rank, ids)| (rank, Arc::new(ids))).collect();
+            Ranking { ranks, moves: vec![], count }
+        }))
+    }
+
     fn add(&mut self, account: AccountId, position: &Position) {
-        let ranking = &mut self.0[position.closing_side() as usize];
+        let ranking = &mut self.0[position.net().closing_side() as usize];
         ranking.count += 1;
         ranking.note(Place { rank: position.rank, account });
     }
 
     fn remove(&mut self, account: AccountId, position: &Position) {
-        let ranking = &mut self.0[position.closing_side() as usize];
+        let ranking = &mut self.0[position.net().closing_side() as usize];
         ranking.count -= 1;
         ranking.note(Place { rank: position.rank, account });
     }
@@ -176,7 +184,7 @@ mod tests {
             }
             let mut open =
                 Vec::from_iter((0..).zip(positions).filter(|it| it.1.size != Size::ZERO));
-            open.sort_by_key(|(_, it)| (it.closing_side() as usize, it.cost));
+            open.sort_by_key(|(_, it)| (it.net().closing_side() as usize, it.cost));
             assert_eq!(holders.count(), open.len() as u64);
             assert!(holders.all().eq(open.iter().map(|(id, _)| AccountId(*id))));
         }

@@ -8,13 +8,13 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Reading;
-use table::{Listed, Table};
+use table::{Listed, Lookup, Table};
 use wire::{
     ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Size, Stamp, View,
 };
 
 use super::account::AccountId;
-use super::lookup::Lookup;
+use super::lookup::InRuns;
 
 /// Where an order is kept. It is reused once the order is gone.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,7 +85,7 @@ pub(crate) struct Orders {
     /// The last trade id given out.
     pub trades: u64,
     #[borsh(skip)]
-    by_id: Lookup<OrderId, Slot>,
+    by_id: Lookup<OrderId, Slot, InRuns>,
     #[borsh(skip)]
     by_client_id: Lookup<(AccountId, ClientOrderId), Slot>,
 }
@@ -228,6 +228,11 @@ impl Orders {
         self.cells.warm(slot.row());
     }
 
+    /// Warms the order that the next on a list will follow.
+    pub fn warm_last(&self, ends: Chain) {
+        ends.last.inspect(|slot| self.warm(*slot));
+    }
+
     /// Warms all else that removing an order changes.
     pub fn warm_removal(&self, Order { account, id, terms, neighbours, .. }: &Order) {
         self.by_id.warm(id);
@@ -243,7 +248,7 @@ impl Orders {
         else {
             unreachable!("the list of vacant cells holds no order")
         };
-        self.vacant = next;
+        self.vacant = next.inspect(|next| self.warm(*next));
         self.by_id.insert(&order.id, slot);
         self.index_client_id(&order, slot);
         slot

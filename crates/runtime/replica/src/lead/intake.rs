@@ -30,6 +30,8 @@ use crate::node::Node;
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;
+/// With half of the room taken, the busiest signers are about to be refused.
+const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
 /// Another batch starts only if this much waits for each that is running: 32 single orders. So the
 /// more processors the checks take, the larger and cheaper their batches are.
 const BATCH_BYTES_MIN: usize = 7 << 10;
@@ -150,6 +152,11 @@ impl Intake {
     /// Whether [`checked`](Self::checked) will complete for traders' commands.
     pub fn is_checking(&self) -> bool {
         !self.traders.batches.is_empty()
+    }
+
+    /// How near traders' commands are to being refused for want of room in blocks, from 0 to 1.
+    pub fn pressure(&self) -> f64 {
+        (self.traders.ready.bytes() as f64 / PRESSURE_BYTES).min(1.0)
     }
 
     pub fn has_privileged(&self) -> bool {

@@ -180,6 +180,7 @@ impl Term {
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
             hurried: self.awaits_proofs && self.inboxes.has_hurried(),
+            pressure: self.intake.pressure(),
         }
     }
 
@@ -200,11 +201,11 @@ impl Term {
     }
 
     fn cut(&mut self, now: u64) -> Result<(), consensus::Refusal> {
-        let is_holding = self.is_holding(now);
+        let (demand, is_holding) = (self.demand(now), self.is_holding(now));
         self.blocks_cut += 1;
         let (mut proofs, mut oldest) = (vec![], u64::MAX);
         let (mut commands, mut replies, mut tickets) = (vec![], vec![], vec![]);
-        let allowance = self.governor.cut(now, |class| match class {
+        let allowance = self.governor.cut(demand, now, |class| match class {
             Class::Cancels | Class::Orders if is_holding => None,
             Class::Proofs | Class::Backlog => {
                 let waiting = self.inboxes.take(class, self.blocks_cut)?;

@@ -39,8 +39,10 @@ const SLOW_COMMIT: f64 = 4_000.0;
 /// since each makes a proof to carry and check.
 const VENUE_GAP_COMMITS: f64 = 0.75;
 const OTHER_GAP_COMMITS: f64 = 1.5;
-/// The work that may wait for execution, so that a late commit does not leave the thread idle.
-const QUEUE: f64 = 4_000.0;
+/// A commit's time of work may wait for execution, within these bounds, so that one that takes twice
+/// as long does not leave the thread idle.
+const QUEUE_MIN: f64 = 3_000.0;
+const QUEUE_MAX: f64 = 10_000.0;
 /// How far prices and proofs may overdraw the window, and how far they may run ahead of their shares.
 const OVERDRAFT: f64 = 16_000.0;
 const LEAD_MAX: f64 = 4_000.0;
@@ -49,11 +51,12 @@ const ROOM_MIN: f64 = 1_000.0;
 /// The work that is cut in a unit of time while the window is open. It is above one, since estimates
 /// may be too high.
 const PACE: f64 = 1.5;
-/// The same while a follower outside the quorum lags, so that its feeds catch up.
-const LAGGING_PACE: f64 = 0.7;
+/// The same while a follower outside the quorum lags, so that its feeds catch up. It rises to
+/// `PACE` as the leader's queue fills, so no order is refused for such a follower's sake.
+const LAGGING_PACE: f64 = 0.5;
 /// A smaller lag is ordinary. A follower with a larger one is not waited for, and its feeds move.
 const LAG_MIN: f64 = 10_000.0;
-const LAG_MAX: f64 = 100_000.0;
+const LAG_MAX: f64 = 250_000.0;
 /// The same while the window is closed, as when a quorum is replaying its log. It is still enough
 /// for prices, proofs and cancels.
 const CLOSED_PACE: f64 = 1.0 / 12.0;
@@ -69,6 +72,8 @@ pub struct Demand {
     pub any: bool,
     /// A proof that a trader's margin is waiting for, on a link that is keeping up.
     pub hurried: bool,
+    /// How near traders' commands are to being refused, from 0 to 1.
+    pub pressure: f64,
 }
 
 pub struct Governor {
@@ -126,7 +131,7 @@ impl Governor {
     pub fn due(&self, demand: Demand, now: u64) -> Option<u64> {
         (demand.any || self.has_background).then_some(())?;
         let Some(cut_at) = self.cut_at else { return Some(0) };
-        let window = self.window(now);
+        let window = self.window(demand, now);
         let for_room = match window.room >= ROOM_MIN {
             _ if demand.hurried && self.may_overdraw(Class::Proofs, &window) => 0.0,
             true => (ROOM_MIN - self.left) / window.pace,
@@ -140,8 +145,13 @@ impl Governor {
 
     /// Fills a block, and returns its allowance for background work. `take` moves the next command
     /// or proof of a class into the block and returns its steps, unless the class has none.
-    pub fn cut(&mut self, now: u64, mut take: impl FnMut(Class) -> Option<usize>) -> u32 {
-        let window = self.window(now);
+    pub fn cut(
+        &mut self,
+        demand: Demand,
+        now: u64,
+        mut take: impl FnMut(Class) -> Option<usize>,
+    ) -> u32 {
+        let window = self.window(demand, now);
         let room = self.room(&window, now);
         // Some background work never calls for a block. It competes for twice what it last used.
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
@@ -219,14 +229,17 @@ impl Governor {
     }
 
     /// A checkpoint needs the signatures of a quorum, so the window is that of its slowest replica.
-    fn window(&self, now: u64) -> Window {
+    fn window(&self, demand: Demand, now: u64) -> Window {
         let unexecuted: f64 = self.blocks.iter().map(|block| block.work).sum();
         let running = self.blocks.front().filter(|_| self.committed > 0);
         let done = running.map_or(0.0, |it| it.work.min((now - self.running_since) as f64));
-        let own = self.round_trip + self.gap(GAP) + QUEUE - (unexecuted - done);
+        let queue = self.round_trip.clamp(QUEUE_MIN, QUEUE_MAX);
+        let own = self.round_trip + self.gap(GAP) + queue - (unexecuted - done);
         let lags = self.followers.lags();
         let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
-        Window { room: own - lags[QUORUM - 1], pace: if is_lagging { LAGGING_PACE } else { PACE } }
+        let pace =
+            if is_lagging { LAGGING_PACE + (PACE - LAGGING_PACE) * demand.pressure } else { PACE };
+        Window { room: own - lags[QUORUM - 1], pace }
     }
 
     /// The work that a block cut `now` has room for. A late one may make up for one more gap.

@@ -34,6 +34,7 @@ struct Setup {
     round_trip: u64,
     /// Each follower's time for a block as a percentage of the leader's, and its distance.
     followers: [(u64, u64); 4],
+    pressure: f64,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -87,7 +88,7 @@ impl Setup {
         let mut costs = [(); 3].map(|()| random.range(1..10));
         // Background work that is quicker than this is overcharged on purpose.
         costs[2] = costs[2].max(1 + costs[1].max(4) / 2);
-        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4] }
+        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4], pressure: 1.0 }
     }
 
     /// The steps in one item of `class`, and the microseconds that each takes.
@@ -138,12 +139,13 @@ impl Setup {
                     governor.followers.executed(seat, stamp);
                 }
             }
-            let demand = Demand { any: true, hurried: !waiting[Class::Proofs as usize].is_empty() };
+            let hurried = !waiting[Class::Proofs as usize].is_empty();
+            let demand = Demand { any: true, hurried, pressure: self.pressure };
             if governor.due(demand, now) > Some(now) {
                 continue;
             }
             let mut steps = [0; CLASSES];
-            let allowance = governor.cut(now, |class| {
+            let allowance = governor.cut(demand, now, |class| {
                 is_on[class as usize].then_some(())?;
                 if self.loads[class as usize] != Load::Endless {
                     let waited = now - waiting[class as usize].pop_front()?;
@@ -199,7 +201,10 @@ fn blocks_stay_short_and_wait_little_under_any_load() {
             ((two_gaps + overdrawn) * 5 / 4 + largest.max().unwrap(), setup.run());
         assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
         let longest_wait = *outcome.block_waits.iter().max().unwrap();
-        assert!(longest_wait <= 6_000 + bound, "{setup:?} {outcome:?}");
+        assert!(
+            longest_wait <= 6_000 + setup.round_trip.min(7_000) + bound,
+            "{setup:?} {outcome:?}"
+        );
     });
 }
 
@@ -211,7 +216,10 @@ fn a_proof_is_cut_within_a_gap_and_waits_little_beside_floods_of_orders_and_liqu
         setup.loads[Class::Backlog as usize] = Load::Idle;
         let outcome = setup.run();
         assert!(outcome.item_wait <= 3_000, "{setup:?} {outcome:?}");
-        assert!(outcome.block_waits.iter().all(|it| *it <= 7_000), "{setup:?} {outcome:?}");
+        assert!(
+            outcome.block_waits.iter().all(|it| *it <= 7_000 + setup.round_trip.min(7_000)),
+            "{setup:?} {outcome:?}"
+        );
         assert!(outcome.busy() >= 95, "{setup:?} {outcome:?}");
     });
 }
@@ -246,13 +254,24 @@ fn two_followers_that_are_slow_far_or_silent_change_nothing() {
 }
 
 #[test]
+fn a_slower_follower_is_waited_for_while_the_leader_has_room_for_orders() {
+    for_seeds(|mut setup| {
+        (setup.followers[0].0, setup.pressure) = (150, 0.0);
+        let outcome = setup.run();
+        let bound = 3 * setup.round_trip + 30_000 + 3 * outcome.longest_block;
+        assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
+        assert!((55..=70).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+    });
+}
+
+#[test]
 fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_bounded() {
     for_seeds(|mut setup| {
         let percent = 110 + 20 * setup.costs[0];
         setup.followers.iter_mut().for_each(|follower| follower.0 = percent);
         let outcome = setup.run();
         // The window is counted in the leader's time, and includes two round trips.
-        let bound = (2 * setup.round_trip + 8_000 + 2 * outcome.longest_block) * percent / 100;
+        let bound = (2 * setup.round_trip + 14_000 + 2 * outcome.longest_block) * percent / 100;
         assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
         assert!(outcome.busy() * percent / 100 >= 90, "{setup:?} {outcome:?}");
     });
@@ -272,11 +291,11 @@ fn a_quorum_that_has_stopped_executing_leaves_every_class_a_share() {
 
 #[test]
 fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a_hurry() {
-    let (relaxed, hurried) =
-        (Demand { any: true, hurried: false }, Demand { any: true, hurried: true });
+    let relaxed = Demand { any: true, ..Demand::default() };
+    let hurried = Demand { hurried: true, ..relaxed };
     let mut governor = Governor::new(0, true);
     assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it, 0)), [None, Some(0)]);
-    assert_eq!(governor.cut(0, |_| None), 250);
+    assert_eq!(governor.cut(relaxed, 0, |_| None), 250);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it, 0)), [Some(2_000), Some(1_000)]);
 }
 
@@ -284,11 +303,12 @@ fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a
 fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that_follow() {
     let mut governor = Governor::new(0, true);
     let allowances = (0..200).map(|block| {
-        let background = governor.cut(block * 1_000, |_| None);
+        let background = governor.cut(Demand::default(), block * 1_000, |_| None);
         governor.committed(block * 1_000);
         let work = Work { background, ..Work::default() };
         governor.executed(Stamp(0), &work, u64::from(background) / 4, true, block * 1_000);
         background
     });
-    assert_eq!(allowances.max(), Some(0));
+    // Priced at its own quarter of a microsecond, it would reach the bound on steps.
+    assert_eq!(allowances.max(), Some(800));
 }
