@@ -10,8 +10,8 @@ use wire::{KEYS, Stamp};
 
 /// How many of the leader's executed blocks are remembered: a second's or more.
 const BLOCKS_KEPT: usize = 1_024;
-/// A block counts as at least this many microseconds, since a follower also has to check it.
-const BLOCK_WORK_MIN: u64 = 250;
+/// A block counts as at least this many microseconds, which a follower spends on it whatever it holds.
+const BLOCK_WORK_MIN: u64 = 500;
 /// A follower reports once it has this much work to tell of, or is silent for this long.
 const REPORT_WORK: u64 = 1_000;
 const REPORT_GAP: u64 = 10_000;
