@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use host::{Pending, Priority};
+use host::{Pending, Priority, share};
 use ledger::Gate;
 use wire::{Action, Key, Refusal, Signed, Stamp, Verified};
 
@@ -22,7 +22,6 @@ use super::governor::Class;
 use super::senders::{Kind, Senders, Ticket};
 use crate::connection::{Connection, Reply};
 use crate::execute::Head;
-use crate::fair;
 use crate::limits::{
     CANCEL_BYTES_ASSURED, JUNK_COST, PRIVILEGED_WAITING_BYTES_MAX, WAITING_BYTES_MAX,
 };
@@ -31,6 +30,8 @@ use crate::node::Node;
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;
+/// With half of the room taken, the busiest signers are about to be refused.
+const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
 /// Another batch starts only if this much waits for each that is running: 32 single orders. So the
 /// more processors the checks take, the larger and cheaper their batches are.
 const BATCH_BYTES_MIN: usize = 7 << 10;
@@ -46,9 +47,13 @@ const BATCH_BYTES_MAX: usize = BATCH_STEPS_MAX * COMMAND_BYTES_PER_STEP;
 /// order is just under it.
 const COMMAND_BYTES_PER_STEP: usize = 256;
 
+/// Commands stay boxed on the leader's task, which would otherwise copy each many times.
+type Batch = Vec<Box<Signed>>;
+type Verdict = Result<Box<Verified>, Refusal>;
+
 /// A command that may go in a block.
 pub struct Ready {
-    pub command: Verified,
+    pub command: Box<Verified>,
     pub reply: Reply,
     pub checked_at: u64,
 }
@@ -67,7 +72,7 @@ struct Pipeline {
     /// Connections whose commands are not checked until they have waited for their junk.
     paused: Vec<Arc<Connection>>,
     /// In order, so that one signer's commands stay in order.
-    batches: FuturesOrdered<Pending<Vec<Result<Verified, Refusal>>>>,
+    batches: FuturesOrdered<Pending<Vec<Verdict>>>,
     checking: VecDeque<Checking>,
     ready: Senders<Ready>,
     /// Until then, nothing is checked in place.
@@ -144,6 +149,16 @@ impl Intake {
         .await;
     }
 
+    /// Whether [`checked`](Self::checked) will complete for traders' commands.
+    pub fn is_checking(&self) -> bool {
+        !self.traders.batches.is_empty()
+    }
+
+    /// How near traders' commands are to being refused for want of room in blocks, from 0 to 1.
+    pub fn pressure(&self) -> f64 {
+        (self.traders.ready.bytes() as f64 / PRESSURE_BYTES).min(1.0)
+    }
+
     pub fn has_privileged(&self) -> bool {
         self.privileged.has_commands()
     }
@@ -179,8 +194,9 @@ impl Intake {
 }
 
 /// The checks that are too costly for the leader's own task.
-fn check_all(commands: Vec<Signed>) -> Vec<Result<Verified, Refusal>> {
-    let check_grants = |it: Verified| Gate::check_grants(it.command()).map(|()| it);
+fn check_all(commands: Batch) -> Vec<Verdict> {
+    let check_grants = |it: Verified| Gate::check_grants(it.command()).map(|()| Box::new(it));
+    let commands = commands.into_iter().map(|it| *it).collect();
     Verified::check_all(commands).into_iter().map(|it| it.and_then(check_grants)).collect()
 }
 
@@ -216,7 +232,7 @@ impl Pipeline {
         let free = self.capacity.saturating_sub(early.in_all + late.in_all);
         let by_connection = early.by_connection + late.by_connection;
         let by_signer = early.by_signer + late.by_signer;
-        bytes + SIGNER_SHARE * by_signer <= fair::room(by_connection, free)
+        bytes + SIGNER_SHARE * by_signer <= share::room(by_connection, free)
             || (*kind == Kind::Cancel && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
@@ -253,7 +269,7 @@ impl Pipeline {
     }
 
     /// Moves commands from `unchecked` to `checking`.
-    fn next_batch(&mut self, node: &Node) -> Option<Vec<Signed>> {
+    fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
         let (mut commands, mut oldest, mut steps) = (vec![], began, [0, 0]);
         while steps[0] + steps[1] < BATCH_STEPS_MAX {
@@ -284,7 +300,7 @@ impl Pipeline {
     }
 
     /// Takes the verdicts of the oldest batch.
-    fn judge(&mut self, verdicts: Vec<Result<Verified, Refusal>>, node: &Node) {
+    fn judge(&mut self, verdicts: Vec<Verdict>, node: &Node) {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         for verdict in verdicts {

@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Stamp};
 
 use clock::LedgerClock;
-use governor::REPORT_EVERY;
+use governor::Reports;
 use pacing::Pacing;
 use term::Term;
 
@@ -31,8 +31,9 @@ use crate::execute::{Executed, Rechecks};
 use crate::node::Node;
 use crate::peers::Note;
 
-/// Calls on their way from connections to the leader's task.
+/// Relays' calls, and batches of commands, on their way from connections to the leader's task.
 const CHANNEL_CALLS_MAX: usize = 1_024;
+const CHANNEL_BATCHES_MAX: usize = 256;
 /// How long a new leader that has three clocks waits for the other two.
 const LAST_CLOCKS_WAIT: Duration = Duration::from_millis(5);
 const ASK_CLOCKS_AGAIN: Duration = Duration::from_millis(50);
@@ -53,15 +54,16 @@ pub enum News {
         wall: Stamp,
         asked_at: u64,
     },
-    /// A follower's newest block waited this many microseconds between its commit and its execution.
-    Waited {
+    /// A follower's newest executed block has this stamp.
+    Report {
         from: Seat,
-        micros: u64,
+        stamp: Stamp,
     },
 }
 
 pub struct Submission {
-    pub signed: Signed,
+    /// Boxed, since it passes through several queues.
+    pub signed: Box<Signed>,
     /// The size of its frame.
     pub bytes: usize,
     pub arrived_at: u64,
@@ -85,12 +87,12 @@ pub struct Verdict {
 
 /// The way in for connections.
 pub struct Entrance {
-    pub commands: Sender<Submission>,
+    pub commands: Sender<Vec<Submission>>,
     pub relays: Sender<RelayCall>,
 }
 
 struct Inputs {
-    commands: Receiver<Submission>,
+    commands: Receiver<Vec<Submission>>,
     relays: Receiver<RelayCall>,
     news: UnboundedReceiver<News>,
 }
@@ -102,14 +104,14 @@ pub fn start<R: Rules>(
     news: UnboundedReceiver<News>,
     tasks: &mut JoinSet<()>,
 ) -> Entrance {
-    let (to_commands, commands) = mpsc::channel(CHANNEL_CALLS_MAX);
+    let (to_commands, commands) = mpsc::channel(CHANNEL_BATCHES_MAX);
     let (to_relays, relays) = mpsc::channel(CHANNEL_CALLS_MAX);
     tasks.spawn(lead_when_elected::<R>(node.clone(), rechecks, Inputs { commands, relays, news }));
     Entrance { commands: to_commands, relays: to_relays }
 }
 
 async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs: Inputs) {
-    let (mut status, mut ended, mut reported_at) = (node.status.clone(), None, 0);
+    let (mut status, mut ended, mut reports) = (node.status.clone(), None, Reports::default());
     loop {
         let leading = status.borrow_and_update().leading;
         if let Some(number) = leading.filter(|_| leading != ended) {
@@ -130,22 +132,23 @@ async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, m
             biased;
             changed = status.changed() => if changed.is_err() { return },
             Some(news) = inputs.news.recv() => if let News::Executed(block) = news {
-                report(&node, &block, &mut reported_at);
+                report(&node, &block, &mut reports);
             },
             Some(call) = inputs.relays.recv(), if !elected => {
                 _ = call.verdict.send(Verdict { cursor: Err(node.not_leader()), is_news: false });
             }
-            Some(call) = inputs.commands.recv(), if !elected => call.reply.refuse(node.not_leader()),
+            Some(calls) = inputs.commands.recv(), if !elected => {
+                calls.iter().for_each(|call| call.reply.refuse(node.not_leader()));
+            }
         }
     }
 }
 
-/// Tells the leader how long `block` waited on this follower, unless it has just had a report.
-fn report(node: &Node, block: &Executed, reported_at: &mut u64) {
+/// Tells the leader that this follower has executed `block`, unless it has just had a report.
+fn report(node: &Node, block: &Executed, reports: &mut Reports) {
     let leader = node.leader().filter(|leader| *leader != node.config.replica);
-    if let Some(leader) = leader.filter(|_| block.head.executed_at - *reported_at >= REPORT_EVERY) {
-        *reported_at = block.head.executed_at;
-        Note::Waited(block.waited).send(node, leader.0);
+    if let Some(leader) = leader.filter(|_| reports.is_due(block.took, block.head.executed_at)) {
+        Note::Executed(block.head.block.stamp).send(node, leader.0);
     }
 }
 
