@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use host::Random;
 use ledger::Work;
 use strum::VariantArray;
+use wire::Stamp;
 
-use super::{CLASSES, Class, Demand, Governor, REPORT_EVERY};
+use super::{CLASSES, Class, Demand, Governor, Reports};
 
 const TICK: u64 = 50;
 /// Until then each class comes and goes, as in any real traffic, which tells their costs apart.
@@ -33,6 +34,7 @@ struct Setup {
     round_trip: u64,
     /// Each follower's time for a block as a percentage of the leader's, and its distance.
     followers: [(u64, u64); 4],
+    pressure: f64,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -46,21 +48,29 @@ struct Outcome {
     block_waits: [u64; 5],
 }
 
-/// A thread of execution. Each block has its commit time, its length and its work.
+#[derive(Clone)]
+struct Block {
+    stamp: Stamp,
+    work: Work,
+    committed_at: u64,
+    took: u64,
+}
+
+/// A thread of execution.
 #[derive(Default)]
 struct Thread {
-    blocks: VecDeque<(u64, u64, Work)>,
+    blocks: VecDeque<Block>,
     free_at: u64,
 }
 
 impl Thread {
-    /// The block that has finished by `now`, if any: its wait, its length and its work.
-    fn finished(&mut self, now: u64) -> Option<(u64, u64, Work)> {
-        let ends = |(at, took, _): &mut (u64, u64, Work)| self.free_at.max(*at) + *took <= now;
-        let (committed_at, took, work) = self.blocks.pop_front_if(ends)?;
-        let began = self.free_at.max(committed_at);
-        self.free_at = began + took;
-        Some((began - committed_at, took, work))
+    /// The block that has finished by `now`, if any, and how long it waited.
+    fn finished(&mut self, now: u64) -> Option<(Block, u64)> {
+        let ends = |it: &mut Block| self.free_at.max(it.committed_at) + it.took <= now;
+        let block = self.blocks.pop_front_if(ends)?;
+        let waited = self.free_at.saturating_sub(block.committed_at);
+        self.free_at = block.committed_at + waited + block.took;
+        Some((block, waited))
     }
 }
 
@@ -78,7 +88,7 @@ impl Setup {
         let mut costs = [(); 3].map(|()| random.range(1..10));
         // Background work that is quicker than this is overcharged on purpose.
         costs[2] = costs[2].max(1 + costs[1].max(4) / 2);
-        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4] }
+        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4], pressure: 1.0 }
     }
 
     /// The steps in one item of `class`, and the microseconds that each takes.
@@ -92,11 +102,14 @@ impl Setup {
     }
 
     fn run(&self) -> Outcome {
-        let (mut governor, mut outcome) = (Governor::new(0), Outcome::default());
+        let (mut governor, mut outcome) = (Governor::new(0, true), Outcome::default());
         let mut waiting: [VecDeque<u64>; CLASSES] = Default::default();
         let mut threads: [Thread; 5] = Default::default();
         let mut commits = VecDeque::new();
-        let mut reports: [(u64, VecDeque<(u64, u64)>); 4] = Default::default();
+        let mut reports: [(Reports, VecDeque<(u64, Stamp)>); 4] = Default::default();
+        for (seat, (_, distance)) in (1..).zip(self.followers) {
+            governor.followers.answered(seat, 2 * distance);
+        }
         let (random, mut is_on) = (Random::from_seed(0), [true; CLASSES]);
         for now in (0..END).step_by(TICK as usize) {
             if now % 10_000 == 0 {
@@ -111,23 +124,23 @@ impl Setup {
                 governor.committed(now);
             }
             for (seat, thread) in threads.iter_mut().enumerate() {
-                while let Some((waited, took, work)) = thread.finished(now) {
+                while let Some((Block { stamp, work, took, .. }, waited)) = thread.finished(now) {
                     let longest = &mut outcome.block_waits[seat];
                     *longest = if now < SETTLED { 0 } else { waited.max(*longest) };
                     if seat == 0 {
-                        governor.executed(&work, took, has_background, now);
-                    } else if now - reports[seat - 1].0 >= REPORT_EVERY {
-                        reports[seat - 1].0 = now;
-                        reports[seat - 1].1.push_back((now + self.followers[seat - 1].1, waited));
+                        governor.executed(stamp, &work, took, has_background, now);
+                    } else if reports[seat - 1].0.is_due(took, now) {
+                        reports[seat - 1].1.push_back((now + self.followers[seat - 1].1, stamp));
                     }
                 }
             }
             for (seat, (_, travelling)) in (1..).zip(&mut reports) {
-                while let Some((_, waited)) = travelling.pop_front_if(|(at, _)| *at <= now) {
-                    governor.heard(seat, waited, now);
+                while let Some((_, stamp)) = travelling.pop_front_if(|(at, _)| *at <= now) {
+                    governor.followers.executed(seat, stamp);
                 }
             }
-            let demand = Demand { any: true, hurried: false };
+            let hurried = !waiting[Class::Proofs as usize].is_empty();
+            let demand = Demand { any: true, hurried, pressure: self.pressure };
             if governor.due(demand, now) > Some(now) {
                 continue;
             }
@@ -157,7 +170,8 @@ impl Setup {
                 threads.iter_mut().zip([(100, 0)].into_iter().chain(self.followers))
             {
                 let committed_at = now + self.round_trip + distance;
-                thread.blocks.push_back((committed_at, took * percent / 100, work.clone()));
+                let (stamp, took) = (Stamp(now), took * percent / 100);
+                thread.blocks.push_back(Block { stamp, work: work.clone(), committed_at, took });
             }
         }
         outcome
@@ -175,27 +189,39 @@ fn for_seeds(check: impl Fn(Setup)) {
     (0..60).map(Setup::draw).for_each(check);
 }
 
-/// Requires each block to hold at most about `time` of work and one item more, and to wait little.
-fn check_blocks(setup: &Setup, time: u64) {
-    let waiting = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] != Load::Idle);
-    let largest = waiting.map(|class| setup.item(*class)).map(|(steps, cost)| steps * cost);
-    let (bound, outcome) = (time * 5 / 4 + largest.max().unwrap(), setup.run());
-    assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
-    let longest_wait = *outcome.block_waits.iter().max().unwrap();
-    assert!(longest_wait <= 2 * bound + setup.round_trip, "{setup:?} {outcome:?}");
-}
-
 #[test]
-fn blocks_stay_short_under_any_other_load_while_traders_commands_fit() {
-    for_seeds(|mut setup| {
-        setup.loads[Class::Cancels as usize..].fill(Load::Light(500));
-        check_blocks(&setup, setup.round_trip.clamp(1_200, 4_000));
+fn blocks_stay_short_and_wait_little_under_any_load() {
+    for_seeds(|setup| {
+        let waiting = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] != Load::Idle);
+        let largest = waiting.map(|class| setup.item(*class)).map(|(steps, cost)| steps * cost);
+        let overdrawing = setup.loads[..=Class::Proofs as usize].iter();
+        let overdrawn = 4_000 * overdrawing.filter(|load| **load == Load::Endless).count() as u64;
+        let two_gaps = if setup.round_trip > 3_000 { 6_000 } else { 4_500 };
+        let (bound, outcome) =
+            ((two_gaps + overdrawn) * 5 / 4 + largest.max().unwrap(), setup.run());
+        assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
+        let longest_wait = *outcome.block_waits.iter().max().unwrap();
+        assert!(
+            longest_wait <= 6_000 + setup.round_trip.min(7_000) + bound,
+            "{setup:?} {outcome:?}"
+        );
     });
 }
 
 #[test]
-fn blocks_grow_no_further_than_their_bound_under_a_flood_of_orders() {
-    for_seeds(|setup| check_blocks(&setup, 24_000));
+fn a_proof_is_cut_within_a_gap_and_waits_little_beside_floods_of_orders_and_liquidations() {
+    for_seeds(|mut setup| {
+        setup.loads = [Load::Endless; CLASSES];
+        setup.loads[..=Class::Proofs as usize].fill(Load::Light(3_700));
+        setup.loads[Class::Backlog as usize] = Load::Idle;
+        let outcome = setup.run();
+        assert!(outcome.item_wait <= 3_000, "{setup:?} {outcome:?}");
+        assert!(
+            outcome.block_waits.iter().all(|it| *it <= 7_000 + setup.round_trip.min(7_000)),
+            "{setup:?} {outcome:?}"
+        );
+        assert!(outcome.busy() >= 95, "{setup:?} {outcome:?}");
+    });
 }
 
 #[test]
@@ -228,15 +254,26 @@ fn two_followers_that_are_slow_far_or_silent_change_nothing() {
 }
 
 #[test]
+fn a_slower_follower_is_waited_for_while_the_leader_has_room_for_orders() {
+    for_seeds(|mut setup| {
+        (setup.followers[0].0, setup.pressure) = (150, 0.0);
+        let outcome = setup.run();
+        let bound = 3 * setup.round_trip + 30_000 + 3 * outcome.longest_block;
+        assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
+        assert!((55..=70).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+    });
+}
+
+#[test]
 fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_bounded() {
     for_seeds(|mut setup| {
         let percent = 110 + 20 * setup.costs[0];
         setup.followers.iter_mut().for_each(|follower| follower.0 = percent);
         let outcome = setup.run();
-        // A report is as old as the wait in it, so the wait overshoots. Links go stale at two seconds.
-        let bound = 1_200_000;
+        // The window is counted in the leader's time, and includes two round trips.
+        let bound = (2 * setup.round_trip + 14_000 + 2 * outcome.longest_block) * percent / 100;
         assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
-        assert!(outcome.busy() * percent / 100 >= 65, "{setup:?} {outcome:?}");
+        assert!(outcome.busy() * percent / 100 >= 90, "{setup:?} {outcome:?}");
     });
 }
 
@@ -254,23 +291,24 @@ fn a_quorum_that_has_stopped_executing_leaves_every_class_a_share() {
 
 #[test]
 fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a_hurry() {
-    let (relaxed, hurried) =
-        (Demand { any: true, hurried: false }, Demand { any: true, hurried: true });
-    let mut governor = Governor::new(0);
+    let relaxed = Demand { any: true, ..Demand::default() };
+    let hurried = Demand { hurried: true, ..relaxed };
+    let mut governor = Governor::new(0, true);
     assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it, 0)), [None, Some(0)]);
-    assert_eq!(governor.cut(relaxed, 0, |_| None), 234);
-    assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100)), [Some(2_000), Some(1_000)]);
+    assert_eq!(governor.cut(relaxed, 0, |_| None), 250);
+    assert_eq!([relaxed, hurried].map(|it| governor.due(it, 0)), [Some(2_000), Some(1_000)]);
 }
 
 #[test]
 fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that_follow() {
-    let (mut governor, demand) = (Governor::new(0), Demand::default());
+    let mut governor = Governor::new(0, true);
     let allowances = (0..200).map(|block| {
-        let background = governor.cut(demand, block * 1_000, |_| None);
+        let background = governor.cut(Demand::default(), block * 1_000, |_| None);
         governor.committed(block * 1_000);
         let work = Work { background, ..Work::default() };
-        governor.executed(&work, u64::from(background) / 4, true, block * 1_000);
+        governor.executed(Stamp(0), &work, u64::from(background) / 4, true, block * 1_000);
         background
     });
-    assert!((400..=504).contains(&allowances.max().unwrap()));
+    // Priced at its own quarter of a microsecond, it would reach the bound on steps.
+    assert_eq!(allowances.max(), Some(800));
 }
