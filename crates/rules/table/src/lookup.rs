@@ -76,13 +76,17 @@ impl<K: Eq, V: Value, S: Spread<K>> Lookup<K, V, S> {
 
     /// Indexes a stored state, which must not name a key twice.
     pub fn of(values: impl Iterator<Item = V>, key_of: impl Fn(V) -> K) -> io::Result<Self> {
-        let entries = Vec::from_iter(values.map(|value| (key_of(value), value)));
-        let mut lookup = Self::with_room(entries.len());
-        for batch in entries.chunks(WARM_BATCH) {
-            batch.iter().for_each(|(key, _)| lookup.warm(key));
-            for (key, value) in batch {
-                require(lookup.get(key, &key_of).is_none(), "the stored state has a repeated key")?;
-                lookup.insert(key, *value);
+        let values = Vec::from_iter(values);
+        let mut lookup = Self::with_room(values.len());
+        for batch in values.chunks(WARM_BATCH) {
+            batch.iter().for_each(|value| lookup.warm(&key_of(*value)));
+            for &value in batch {
+                let key = key_of(value);
+                require(
+                    lookup.get(&key, &key_of).is_none(),
+                    "the stored state has a repeated key",
+                )?;
+                lookup.insert(&key, value);
             }
         }
         Ok(lookup)

@@ -57,11 +57,11 @@ impl<K: Key, V: Entry> Map<K, V> {
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        match self.get_mut(&key) {
-            Some(old) => return Some(std::mem::replace(old, value)),
-            None => self.add(key, value),
-        };
-        None
+        let (row, old) = self.entries.put(key, value);
+        if old.is_none() {
+            self.index.0.insert(key, row);
+        }
+        old
     }
 
     pub fn get_or_default(&mut self, key: K) -> &mut V

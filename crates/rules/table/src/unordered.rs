@@ -44,11 +44,15 @@ impl<K: Key, V: Entry> Unordered<K, V> {
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        match self.get_mut(&key) {
-            Some(old) => return Some(std::mem::replace(old, value)),
-            None => self.add(key, value),
-        };
-        None
+        self.put(key, value).1
+    }
+
+    /// Like [`insert`](Self::insert), and also returns the row.
+    pub(crate) fn put(&mut self, key: K, value: V) -> (u32, Option<V>) {
+        match self.row_of(&key) {
+            Some(row) => (row, Some(std::mem::replace(self.value_in(row), value))),
+            None => (self.add(key, value), None),
+        }
     }
 
     pub fn get_or_default(&mut self, key: K) -> &mut V

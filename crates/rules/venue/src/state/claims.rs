@@ -128,8 +128,10 @@ impl Claims {
         thread::scope(|scope| {
             let dates = places.iter().map(|it| (it.ledger, (it.expiry, it.serial)));
             scope.spawn(|| self.calendar = Calendar::of(dates.collect()));
+            let seized =
+                scope.spawn(|| Lookup::of(self.seized.iter().map(|it| it.0), |(_, id)| id));
             self.places = Lookup::of(places.iter().copied(), |place| place.lien())?;
-            self.seized_places = Lookup::of(self.seized.iter().map(|(key, _)| key), |(_, id)| id)?;
+            self.seized_places = seized.join().expect("indexing never panics")?;
             Ok(())
         })
     }
