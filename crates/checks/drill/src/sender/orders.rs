@@ -72,7 +72,7 @@ impl Orders {
     ) -> Option<(usize, Vec<Instruction>)> {
         let eldest = self.eldest().filter(|_| self.mix.wanted().next() == Some(CANCEL));
         let mut batch = |crowd: &mut Crowd, trader: usize| {
-            let mut standing = crowd.standing(trader);
+            let mut standing = None;
             let next = std::iter::from_fn(|| self.next(crowd, trader, &mut standing));
             let instructions: Vec<_> = next.take(count).collect();
             (!instructions.is_empty()).then_some((trader, instructions))
@@ -87,18 +87,23 @@ impl Orders {
         })
     }
 
+    /// The trader's `standing` is worked out when an order first needs it. A cancel does not.
     fn next(
         &mut self,
         crowd: &mut Crowd,
         trader: usize,
-        standing: &mut Standing,
+        standing: &mut Option<Standing>,
     ) -> Option<Instruction> {
         self.mix.wanted().chain([LIMIT, CANCEL]).find_map(|kind| {
-            let instruction = match kind {
-                LIMIT => self.limit(crowd, trader, standing),
-                CANCEL => self.cancel(crowd, trader),
-                MARKET => self.market(crowd, trader, standing),
-                _ => self.reduce(crowd, trader, standing),
+            let instruction = if kind == CANCEL {
+                self.cancel(crowd, trader)
+            } else {
+                let standing = standing.get_or_insert_with(|| crowd.standing(trader));
+                match kind {
+                    LIMIT => self.limit(crowd, trader, standing),
+                    MARKET => self.market(crowd, trader, standing),
+                    _ => self.reduce(crowd, trader, standing),
+                }
             };
             instruction.inspect(|_| self.mix.sent(kind))
         })
