@@ -14,7 +14,7 @@ mod liens;
 mod messages;
 mod statement;
 
-use std::io;
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules, TotalsByOwner};
@@ -120,15 +120,18 @@ impl Rules for Collateral {
     }
 
     fn tables(&mut self) -> Vec<Listed<'_>> {
-        let others = [self.liens.listed(), self.totals.by_owner.listed(), self.keepers.listed()];
-        self.funds.tables().into_iter().chain(others).collect()
+        let others = [self.totals.by_owner.listed(), self.keepers.listed()];
+        self.funds.tables().into_iter().chain(self.liens.tables()).chain(others).collect()
     }
 
     fn reindex(&mut self) -> io::Result<()> {
-        self.funds.reindex()?;
-        self.liens.reindex()?;
-        self.keepers.reindex()?;
-        self.totals.by_owner.reindex()
+        thread::scope(|scope| {
+            let liens = scope.spawn(|| self.liens.reindex());
+            self.funds.reindex()?;
+            self.keepers.reindex()?;
+            self.totals.by_owner.reindex()?;
+            liens.join().expect("indexing never panics")
+        })
     }
 
     fn has_work(&self) -> bool {
