@@ -6,12 +6,13 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Lookup, Table};
-use wire::{Agent, AssetId, Key, MarketId, Size, Stamp, Usd};
+use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
 
 use super::collections::{ByMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
-use super::stake::{Exposure, Position, Quote, Stake};
+use super::positions::Positions;
+use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
 use super::volume::Volume;
 
 /// An account's place in the list. Once it is closed, the next new account takes that place.
@@ -27,7 +28,7 @@ pub(crate) const FUND: AccountId = AccountId(0);
 pub(crate) struct Account {
     pub key: Key,
     pub cash: Usd,
-    positions: ByMarket<Position, 0>,
+    positions: Positions,
     quotes: ByMarket<Quote, 1>,
     pub holdings: Holdings,
     /// Void orders are not among them, though they stay in `quotes` until they are removed.
@@ -45,7 +46,8 @@ pub(crate) struct Account {
     /// Its margin to free, less the credit of the lapsed claims that it still holds.
     pub lapse_carry: Usd,
     pub volume: Volume,
-    /// The exposure, and the epoch of the listings that it holds for.
+    /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
+    /// next is charged.
     #[borsh(skip)]
     memo: (u64, Exposure),
 }
@@ -81,7 +83,7 @@ impl Account {
         Self {
             key,
             cash: Usd::ZERO,
-            positions: ByMarket::default(),
+            positions: Positions::default(),
             quotes: ByMarket::default(),
             holdings: Holdings::default(),
             open_orders: 0,
@@ -99,13 +101,11 @@ impl Account {
     }
 
     fn upgraded(old: &venue_v1::account::Account, listings: &venue_v1::listings::Listings) -> Self {
-        let mut positions = ByMarket::default();
-        for position in &old.positions.items {
-            positions.set(Position::upgraded(position, listings[position.market].terms.lot));
-        }
+        let positions = old.positions.items.iter();
+        let positions = positions.map(|it| Position::upgraded(it, listings[it.market].terms.lot));
         Self {
             cash: old.cash,
-            positions,
+            positions: positions.collect(),
             holdings: Vec::from_iter(old.holdings.iter().map(Holding::upgraded)).into(),
             claims: old.claims,
             agents: old.agents.clone(),
@@ -117,7 +117,7 @@ impl Account {
         }
     }
 
-    pub fn positions(&self) -> &[Position] {
+    pub fn positions(&self) -> &Positions {
         &self.positions
     }
 
@@ -125,15 +125,34 @@ impl Account {
         &self.quotes
     }
 
-    #[inline]
     fn warm_lists(&self) {
         self.holdings.warm();
-        self.positions.warm();
+        self.positions.warm_sizes();
+        self.positions.warm_bases();
         self.quotes.warm();
     }
 
+    /// Warms the lists that judging it will read.
+    #[inline]
+    fn warm_standing(&self, listings: &Listings) {
+        self.holdings.warm();
+        if self.memo.0 != listings.epoch {
+            self.positions.warm_sizes();
+            self.quotes.warm();
+        }
+        if !self.remembers_funding(listings) {
+            self.positions.warm_bases();
+        }
+    }
+
+    #[inline]
     pub fn warm_quote(&self, market: MarketId) {
         self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
+    }
+
+    #[inline]
+    pub fn warm_position(&self, market: MarketId) {
+        self.positions.warm_in(market);
     }
 
     /// Whether it has positions or orders.
@@ -161,13 +180,12 @@ impl Account {
 
     #[inline]
     pub fn position(&self, market: MarketId) -> Position {
-        self.positions.get(market).copied().unwrap_or(Position { market, ..Position::default() })
+        self.positions.get(market)
     }
 
-    /// The size of its position.
     #[inline]
-    pub fn size(&self, market: MarketId) -> Size {
-        self.positions.get(market).map_or(Size::ZERO, |it| it.size)
+    pub fn net(&self, market: MarketId) -> NetPosition {
+        self.positions.net(market)
     }
 
     #[inline]
@@ -181,10 +199,14 @@ impl Account {
     }
 
     pub fn set_position(&mut self, position: Position, listings: &Listings) {
+        let market = &listings[position.market];
         if self.memo.0 == listings.epoch {
-            let (market, before) = (&listings[position.market], self.stake(position.market));
+            let before = self.stake(position.market);
             let after = Stake { position, ..before };
             self.memo.1 = self.memo.1 - before.exposure(market) + after.exposure(market);
+        } else if self.remembers_funding(listings) {
+            let before = self.position(position.market).accrued_funding(market);
+            self.memo.1.funding += position.accrued_funding(market) - before;
         }
         self.positions.set(position);
     }
@@ -193,12 +215,12 @@ impl Account {
         if self.memo.0 == listings.epoch {
             self.memo.1.reserved += self.extra_reserve(&quote, listings);
         }
-        self.quotes.set(quote);
+        _ = self.quotes.set(quote);
     }
 
     /// How much more margin its orders would reserve with `quote` in place of its own.
     pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
-        let (market, position) = (&listings[quote.market], self.size(quote.market));
+        let (market, position) = (&listings[quote.market], self.net(quote.market).size);
         let own = self.quotes.get(quote.market);
         quote.reserved(position, market) - own.map_or(Usd::ZERO, |it| it.reserved(position, market))
     }
@@ -213,9 +235,17 @@ impl Account {
     }
 
     fn add_up_positions(&self, listings: &Listings) -> Exposure {
-        let mut sum = Exposure::default();
-        self.positions.iter().for_each(|it| it.add_to(&mut sum, &listings[it.market]));
-        sum
+        let funding = match self.remembers_funding(listings) {
+            true => self.memo.1.funding,
+            false => self.positions.accrued_funding(listings),
+        };
+        debug_assert_eq!(funding, self.positions.accrued_funding(listings));
+        self.positions.exposure(listings, funding)
+    }
+
+    #[inline]
+    fn remembers_funding(&self, listings: &Listings) -> bool {
+        self.memo.0 >= listings.funded_at
     }
 
     /// The whole exposure, which is then remembered until prices move.
@@ -228,7 +258,7 @@ impl Account {
     }
 
     fn revalue(&mut self, listings: &Listings) {
-        let reserved = |it: &Quote| it.reserved(self.size(it.market), &listings[it.market]);
+        let reserved = |it: &Quote| it.reserved(self.net(it.market).size, &listings[it.market]);
         let reserved = self.quotes.iter().map(reserved).sum();
         self.memo = (listings.epoch, Exposure { reserved, ..self.add_up_positions(listings) });
     }
@@ -311,21 +341,15 @@ impl Accounts {
         self.list.warm(id.0);
     }
 
-    /// The step after [`warm_row`](Self::warm_row).
-    pub fn warm_lists(&self, ids: &[AccountId]) {
-        ids.iter().for_each(|id| self[*id].warm_lists());
+    /// Warms what judging some accounts will read, after [`warm_row`](Self::warm_row).
+    pub fn warm_lists(&self, ids: &[AccountId], listings: &Listings) {
+        ids.iter().for_each(|id| self[*id].warm_standing(listings));
     }
 
-    pub fn warm(&self, ids: &[AccountId]) {
+    /// Both steps.
+    pub fn warm(&self, ids: &[AccountId], listings: &Listings) {
         ids.iter().for_each(|id| self.warm_row(*id));
-        self.warm_lists(ids);
-    }
-
-    /// Warms what judging some accounts will read, which is less for those judged at these prices.
-    pub fn warm_standings(&self, ids: &[AccountId], listings: &Listings) {
-        ids.iter().for_each(|id| self.warm_row(*id));
-        let accounts = ids.iter().map(|id| &self[*id]);
-        accounts.filter(|account| account.memo.0 != listings.epoch).for_each(Account::warm_lists);
+        self.warm_lists(ids, listings);
     }
 
     pub fn open(&mut self, key: Key) -> AccountId {
