@@ -40,7 +40,7 @@ pub const WASTE_FACTOR: u64 = 10;
 /// How much of those costs a connection may run up without waiting.
 pub const JUNK_CREDIT: Duration = Duration::from_millis(100);
 
-/// Unanswered queries and unstarted feeds on a connection. Further calls wait.
+/// Unanswered queries, and feeds that wait for a snapshot, on a connection. Further calls wait.
 pub const QUESTIONS_MAX: usize = 4_096;
 /// Feeds over all connections.
 pub const FEEDS_MAX: usize = 1 << 22;

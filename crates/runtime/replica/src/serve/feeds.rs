@@ -36,9 +36,9 @@ const SILENT_TICKS_MAX: u32 = 4;
 /// Replaying for resumed feeds takes at most one part in this many of the task's time.
 const REPLAY_ONE_IN: u64 = 5;
 /// This many resumed feeds wait for no more to share their replay.
-const REPLAY_BATCH: usize = 4_096;
-/// A connection's feeds all resume from one block, batch by batch. For this many microseconds after
-/// a batch, more blocks are kept in memory, so that the last batch still finds that one.
+const REPLAY_BATCH: usize = 1 << 16;
+/// A connection's feeds all resume from one block, and may miss the first replay. For this many
+/// microseconds after one, more blocks are kept in memory, so that the next still finds that block.
 const REPLAY_HOLD: u64 = 250_000;
 
 pub enum FeedNews {
@@ -80,8 +80,12 @@ struct Feeds {
     /// Those that are not live yet, each with the last block of which it needs nothing.
     starting: BTreeMap<FeedId, u64>,
     live: Subscribers,
-    resuming: Vec<Opening>,
-    /// Those that resume from past this replica's last block, until it has caught up with the leader.
+    /// Those that wait for the next replay. They hold no turn, so a connection's feeds share one
+    /// replay however many they are. In batches, each would have more to catch up on than the last.
+    resuming: Vec<(Topic, Subscriber)>,
+    /// Those that resume from past this replica's last block.
+    ahead: Vec<Opening>,
+    /// The same, until it has caught up with the leader.
     confirming: JoinSet<(Vec<Opening>, Result<(), Refusal>)>,
     /// Those that wait for a replay from the records, and the one such replay that may run.
     behind: Vec<(Topic, Subscriber)>,
@@ -110,6 +114,7 @@ pub async fn run(
         starting: BTreeMap::new(),
         live: Subscribers::default(),
         resuming: vec![],
+        ahead: vec![],
         confirming: JoinSet::new(),
         behind: vec![],
         catching_up: JoinSet::new(),
@@ -127,7 +132,8 @@ pub async fn run(
             Some(Ok(caught_up)) = feeds.catching_up.join_next() => feeds.caught_up(caught_up),
             _ = ticks.tick() => feeds.tick(),
         }
-        if !feeds.resuming.is_empty() && (news.is_empty() || feeds.resuming.len() >= REPLAY_BATCH) {
+        let waiting = feeds.resuming.len() + feeds.ahead.len();
+        if waiting > 0 && (news.is_empty() || waiting >= REPLAY_BATCH) {
             feeds.resume();
         }
     }
@@ -142,8 +148,8 @@ impl Feeds {
                 self.recent = Recent::starting_after(block);
             }
             FeedNews::Open(opening) => match self.register(&opening) {
-                Ok(()) if opening.resume.is_some() => self.resuming.push(opening),
-                Ok(()) => self.ask_for_snapshot(opening),
+                Ok(()) if self.is_ahead(&opening) => self.ahead.push(opening),
+                Ok(()) => self.resume_or_restart(opening),
                 Err(refusal) => opening.reply.refuse(refusal),
             },
             FeedNews::Started(subscribers) => self.join(subscribers),
@@ -232,43 +238,41 @@ impl Feeds {
         if began < self.next_replay_at {
             return;
         }
-        let (last, _) = self.last_block_and_restore();
-        let (ahead, reached): (Vec<_>, _) = std::mem::take(&mut self.resuming)
-            .into_iter()
-            .partition(|opening| opening.resume.is_some_and(|resume| resume.block > last));
-        if !ahead.is_empty() {
-            let node = self.node.clone();
+        if !self.ahead.is_empty() {
+            let (node, ahead) = (self.node.clone(), std::mem::take(&mut self.ahead));
             self.confirming.spawn(async move { (ahead, node.barrier().await) });
         }
-        self.replay_or_restart(reached);
+        let resuming = std::mem::take(&mut self.resuming);
+        if !resuming.is_empty() {
+            self.join(resuming);
+            self.held_until = self.node.now() + REPLAY_HOLD;
+        }
         self.next_replay_at = began + (self.node.now() - began) * REPLAY_ONE_IN;
+    }
+
+    fn is_ahead(&self, opening: &Opening) -> bool {
+        opening.resume.is_some_and(|from| from.block > self.last_block_and_restore().0)
     }
 
     fn confirmed(&mut self, openings: Vec<Opening>, passed: Result<(), Refusal>) {
         match passed {
-            Ok(()) => self.replay_or_restart(openings),
+            Ok(()) => openings.into_iter().for_each(|opening| self.resume_or_restart(opening)),
             Err(why) => openings.iter().for_each(|it| self.end(id_of(&it.reply), Some(&why))),
         }
     }
 
     /// A position past this replica's last block is by now known to be past the ledger's.
-    fn replay_or_restart(&mut self, openings: Vec<Opening>) {
+    fn resume_or_restart(&mut self, opening: Opening) {
         let (last, restored) = self.last_block_and_restore();
-        let (replayable, mut subscribers) = (self.recent.replayable_after..=last, vec![]);
-        for opening in openings {
-            match opening.resume {
-                Some(from) if replayable.contains(&from.block) && !from.is_before(restored) => {
-                    let Resume { sequence, block: seen, .. } = from;
-                    subscribers
-                        .push((opening.topic, Subscriber { reply: opening.reply, sequence, seen }));
-                }
-                _ => self.ask_for_snapshot(opening),
+        let replayable = self.recent.replayable_after..=last;
+        match opening.resume {
+            Some(from) if replayable.contains(&from.block) && !from.is_before(restored) => {
+                let Resume { sequence, block: seen, .. } = from;
+                let subscriber = Subscriber { reply: opening.reply, sequence, seen };
+                self.resuming.push((opening.topic, subscriber));
             }
+            _ => self.ask_for_snapshot(opening),
         }
-        if !subscribers.is_empty() {
-            self.held_until = self.node.now() + REPLAY_HOLD;
-        }
-        self.join(subscribers);
     }
 
     fn last_block_and_restore(&self) -> (u64, Stamp) {
@@ -328,7 +332,8 @@ impl Feeds {
     }
 
     fn end_all(&mut self, refusal: &Refusal) {
-        (self.resuming, self.confirming, self.behind, self.catching_up) = Default::default();
+        (self.resuming, self.ahead, self.confirming) = Default::default();
+        (self.behind, self.catching_up) = Default::default();
         while let Some(id) = self.open.keys().next().copied() {
             self.end(id, Some(refusal));
         }
