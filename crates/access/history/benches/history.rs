@@ -4,10 +4,12 @@
 //! markets, and one of them sends a third of the orders. One order in five takes the oldest of the
 //! 300,000 that rest, and the others rest until they are taken or cancelled. A block is a batch: 25 ms
 //! at 80,000 orders a second. Its stamp moves by a second, so a million orders span 500 s.
+//! There is a lock and its receipt for every 20 orders.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use ledger::testing::{Puppet, Solo};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_history::{Filter, History, Interval, Kind, Paging, Period, Writer};
@@ -17,7 +19,7 @@ use wire::*;
 #[allow(dead_code)]
 mod fixture;
 
-use fixture::{Activity, TestOrder};
+use fixture::{Activity, FERROW, TestOrder};
 
 /// As in the program.
 #[global_allocator]
@@ -27,6 +29,7 @@ const TRADERS: u32 = 180_000;
 const MARKETS: u16 = 64;
 const RESTING: usize = 300_000;
 const ORDERS_PER_BLOCK: u64 = 2_000;
+const LOCKS_PER_BLOCK: u64 = 100;
 const BLOCKS_PER_MILLION: u64 = 1_000_000 / ORDERS_PER_BLOCK;
 
 struct Traffic {
@@ -34,27 +37,44 @@ struct Traffic {
     resting: VecDeque<TestOrder>,
     /// The busiest trader's first order that traded.
     oldest: Option<TestOrder>,
+    proof: Proof,
 }
 
 fn trader(number: u32) -> Key {
     Key(Hash::of(&[&number.to_le_bytes()]).0)
 }
 
+/// The history checks no signature, so this proof will do for any messages.
+fn any_proof() -> Proof {
+    let [mut home, venue] =
+        [FERROW, LedgerId::VENUE].map(|id| Solo::<Puppet>::found(&fixture::deployment(1), id));
+    let message = Message::PoolFunded { asset: AssetId(0), amount: Amount::whole(1) };
+    home.say(venue.id(), vec![message.clone()]);
+    home.proofs_for(&venue, message.lane()).remove(0)
+}
+
 fn main() {
     let millions = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10);
     let folder = tempfile::tempdir().unwrap();
     let open = || Writer::open(folder.path(), &fixture::deployment(1)).unwrap();
-    let mut traffic =
-        Traffic { random: ChaCha8Rng::seed_from_u64(1), resting: VecDeque::new(), oldest: None };
+    let (random, resting) = (ChaCha8Rng::seed_from_u64(1), VecDeque::new());
+    let mut traffic = Traffic { random, resting, oldest: None, proof: any_proof() };
     let mut writer = open();
     for million in 0..millions {
-        let (written, blocks) = (bytes_written(), 1..=BLOCKS_PER_MILLION);
-        let blocks = blocks.map(|it| [traffic.block(million * BLOCKS_PER_MILLION + it)]);
-        let times: Vec<_> = blocks.map(|batch| timed(|| writer.store(&batch).unwrap())).collect();
+        let (written, mut times, mut ticks) = (bytes_written(), vec![], 0);
+        let blocks =
+            Vec::from_iter((1..=BLOCKS_PER_MILLION).map(|it| million * BLOCKS_PER_MILLION + it));
+        for blocks in blocks.chunks(50) {
+            let batches = Vec::from_iter(blocks.iter().map(|it| traffic.batch(*it)));
+            let before = processor_ticks();
+            times.extend(batches.iter().map(|batch| timed(|| writer.store(batch).unwrap())));
+            ticks += processor_ticks() - before;
+        }
         println!(
-            "million {}: {:.0} orders/s, the slowest batch {:.0?}, {} bytes written an order, {} MB on disk",
+            "million {}: {:.0} orders/s, {:.1} µs of processor time an order, the slowest batch {:.0?}, {} bytes written an order, {} MB on disk",
             million + 1,
             1e6 / times.iter().sum::<Duration>().as_secs_f64(),
+            ticks as f64 / 100.0,
             times.iter().max().unwrap(),
             (bytes_written() - written) / 1_000_000,
             folder.path().join("history.sqlite").metadata().unwrap().len() / 1_000_000
@@ -66,9 +86,25 @@ fn main() {
 }
 
 impl Traffic {
-    fn block(&mut self, number: u64) -> (LedgerId, Record) {
+    /// A block of each ledger.
+    fn batch(&mut self, number: u64) -> [(LedgerId, Record); 2] {
         let ids = number * ORDERS_PER_BLOCK..(number + 1) * ORDERS_PER_BLOCK;
-        ids.map(|id| self.order(id)).fold(Activity::default(), Activity::and).in_block(number)
+        let orders = ids.map(|id| self.order(id)).fold(Activity::default(), Activity::and);
+        let (mut venue, mut home) = (orders.in_block(number).1, fixture::block(number, vec![]).1);
+        let mut proof = self.proof.clone();
+        proof.run.messages.clear();
+        for serial in number * LOCKS_PER_BLOCK..(number + 1) * LOCKS_PER_BLOCK {
+            let owner = trader(self.random.random_range(1..TRADERS));
+            let lien = Lien { id: LienId { ledger: FERROW, serial }, owner, ..fixture::lien(1) };
+            let Lien { id, asset, locked: added, expiry, .. } = lien;
+            let change = LienChange::Locked;
+            home.effects.events.push(Event::Lien { lien, change, amount: added });
+            let message = Message::Locked { lien: id, owner, asset, added, expiry };
+            proof.run.messages.push(Payload::of(&message));
+        }
+        venue.block.proofs.push(proof);
+        venue.effects.deliveries.push(Delivery { proof: 0, before: Frontier::default() });
+        [(LedgerId::VENUE, venue), (FERROW, home)]
     }
 
     fn order(&mut self, id: u64) -> Activity {
@@ -138,4 +174,10 @@ fn timed<T>(work: impl FnOnce() -> T) -> Duration {
 fn bytes_written() -> u64 {
     let counts = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
     counts.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok()).unwrap_or(0)
+}
+
+/// This process's user and system time, in hundredths of a second.
+fn processor_ticks() -> u64 {
+    let fields = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    fields.split(' ').skip(13).take(2).filter_map(|it| it.parse::<u64>().ok()).sum()
 }

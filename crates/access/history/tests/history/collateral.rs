@@ -6,24 +6,6 @@ use wire::*;
 use crate::fixture::*;
 use crate::open;
 
-const FERRO: AssetId = AssetId(0);
-const LIEN: LienId = LienId { ledger: FERROW, serial: 7 };
-
-fn lien(remaining: u64) -> Lien {
-    let ([locked, remaining], none) = ([remaining; 2].map(Amount::whole), Amount::ZERO);
-    let expiry = Height(99);
-    Lien {
-        id: LIEN,
-        owner: ADA,
-        asset: FERRO,
-        expiry,
-        locked,
-        remaining,
-        seized: none,
-        dropped: none,
-    }
-}
-
 fn changed(change: LienChange, amount: u64) -> Event {
     Event::Lien { lien: lien(0), change, amount: Amount::whole(amount) }
 }

@@ -6,6 +6,24 @@ use wire::*;
 pub const ADA: Key = Key([1; 32]);
 pub const BOB: Key = Key([7; 32]);
 pub const FERROW: LedgerId = LedgerId(1);
+pub const FERRO: AssetId = AssetId(0);
+pub const LIEN: LienId = LienId { ledger: FERROW, serial: 7 };
+
+/// Ada's lien, with nothing seized or dropped.
+pub fn lien(remaining: u64) -> Lien {
+    let ([locked, remaining], none) = ([remaining; 2].map(Amount::whole), Amount::ZERO);
+    let expiry = Height(99);
+    Lien {
+        id: LIEN,
+        owner: ADA,
+        asset: FERRO,
+        expiry,
+        locked,
+        remaining,
+        seized: none,
+        dropped: none,
+    }
+}
 
 /// A venue with one market, and one collateral ledger with one asset.
 pub fn deployment(id: u8) -> Deployment {
