@@ -90,28 +90,60 @@ impl Place {
     }
 }
 
+pub(crate) fn minute_of(stamp: Stamp) -> Stamp {
+    start_of(MINUTE, stamp)
+}
+
+fn start_of(Span(length): Span, stamp: Stamp) -> Stamp {
+    Stamp(stamp.0 - stamp.0 % length)
+}
+
 impl Candles {
+    /// Deletes the candles from `minute` on, and its hour's. Returns what that hour had before it.
+    pub fn cut_back(batch: &Connection, minute: Stamp) -> Result<Self, Error> {
+        let (hour, mut candles) = (start_of(HOUR, minute), Self::default());
+        for (Span(length), Stamp(start)) in [(MINUTE, minute), (HOUR, hour)] {
+            batch
+                .execute("DELETE FROM candles WHERE length = ? AND start >= ?", [length, start])?;
+        }
+        let mut earlier = batch.prepare(
+            "SELECT start, market, sealed_candle FROM candles
+             WHERE length = ? AND start >= ? ORDER BY start",
+        )?;
+        for row in earlier.query_map([MINUTE.0, hour.0], |row| row.try_into())? {
+            let (start, market, sealed): (_, _, Vec<u8>) = row?;
+            let place = Place { length: MINUTE.0, start: Stamp(start), market: MarketId(market) };
+            candles.extend(HOUR, place.market, unseal("a candle", &place, &sealed)?);
+        }
+        Ok(candles)
+    }
+
     /// Counts a trade on the book by its maker's fill. A maker off the book has no order.
     pub fn add(&mut self, stamp: Stamp, event: &Event) {
         let Event::Fill { fill: fill @ Fill { maker: true, order: Some(_), .. }, .. } = *event
         else {
             return;
         };
-        for Span(length) in [MINUTE, HOUR] {
-            let (start, price) = (Stamp(stamp.0 - stamp.0 % length), fill.price);
-            let trade = Candle {
-                start,
-                open: price,
-                high: price,
-                low: price,
-                close: price,
-                volume: Size(fill.size.0.abs()),
-                notional: Usd(fill.notional.0.abs()),
-                trades: 1,
-            };
-            let candle = self.0.entry(Place { length, start, market: fill.market });
-            candle.and_modify(|it| *it = it.followed_by(trade)).or_insert(trade);
-        }
+        let price = fill.price;
+        let trade = Candle {
+            start: stamp,
+            open: price,
+            high: price,
+            low: price,
+            close: price,
+            volume: Size(fill.size.0.abs()),
+            notional: Usd(fill.notional.0.abs()),
+            trades: 1,
+        };
+        self.extend(MINUTE, fill.market, trade);
+        self.extend(HOUR, fill.market, trade);
+    }
+
+    /// Adds `part` to the end of the candle of that `length` that it lies in.
+    fn extend(&mut self, length: Span, market: MarketId, part: Candle) {
+        let start = start_of(length, part.start);
+        let candle = self.0.entry(Place { length: length.0, start, market });
+        candle.and_modify(|it| *it = it.followed_by(part)).or_insert(Candle { start, ..part });
     }
 
     pub fn store(self, batch: &Connection) -> Result<(), Error> {

@@ -92,9 +92,10 @@ impl Book for Cash {
         if !self.period.starts_after(stamp) {
             self.open();
         }
-        self.now = (block, stamp);
+        let before = std::mem::replace(&mut self.now, (block, stamp));
         if undone {
             self.write(line.undone(), None);
+            self.now = before;
         } else {
             self.reconcile(cash - change)?;
             self.write(line, Some(change));

@@ -105,9 +105,10 @@ impl Book for Collateral {
             self.open(asset);
         }
         let totals = self.totals_of(asset);
-        totals.now = (block, stamp);
+        let before = std::mem::replace(&mut totals.now, (block, stamp));
         if undone {
             self.write(asset, Line { kind: format!("undone_{}", line.kind), ..line }, None);
+            self.totals_of(asset).now = before;
             return Ok(());
         }
         // Where the event does not say, the least that it shows to have been there will do.

@@ -10,8 +10,8 @@ use crate::OrderStatus;
 use crate::candles::Candles;
 use crate::entry::{Subject, filing, is_liquidation, lien_of, market_of};
 use crate::heads::{Head, Heads};
-use crate::orders::index::OrderNames;
-use crate::orders::recent::Changes;
+use crate::orders::index::{Name, names_of};
+use crate::orders::log::Changes;
 use crate::row::{Label, Row};
 use crate::seal::seal;
 use crate::{Error, Kind, Names};
@@ -76,8 +76,8 @@ impl<'a> Filer<'a> {
     }
 
     /// Files the orders that have ended after trading, and returns the names to find them by.
-    pub fn orders(&mut self, changes: &Changes) -> Result<OrderNames, Error> {
-        let mut names = OrderNames::default();
+    pub fn orders(&mut self, changes: &Changes) -> Result<Vec<Name>, Error> {
+        let mut names = vec![];
         for &(account, ref order) in &changes.orders {
             if order.status != OrderStatus::Open && order.has_traded() {
                 let label = Label {
@@ -88,7 +88,7 @@ impl<'a> Filer<'a> {
                     stamp: order.updated,
                     market: Some(order.order.market),
                 };
-                names.add(account, order, self.file(label, encode(order))?);
+                names.extend(names_of(account, order, self.file(label, encode(order))?));
             }
         }
         Ok(names)

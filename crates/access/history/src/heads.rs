@@ -2,13 +2,15 @@
 //!
 //! An index by trader would dirty a page for nearly every entry. So entries are only appended,
 //! each pointing at the one before it in its list, and all that changes is the list's [`Head`].
-//! Heads that moved lately are kept in memory and saved in bulk; a restart finds them again by
-//! reading the entries since the last save.
+//! Heads that moved lately are kept in memory and saved in order of their keys, some with each
+//! batch. A restart finds them again by reading the entries since the last whole save began.
+
+use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use rusqlite::{Connection, OptionalExtension, params};
-use wire::{decode, encode};
+use wire::{LienId, decode, encode};
 
 use crate::entry::Subject;
 use crate::filter::Run;
@@ -17,7 +19,9 @@ use crate::seal::{seal, unseal};
 use crate::{Error, Kind};
 
 /// Heads are saved after this many entries, which bounds their memory and the work of a restart.
-const UNSAVED_ENTRIES_MAX: u64 = 1 << 20;
+const UNSAVED_ENTRIES_MAX: u64 = 1 << 21;
+/// Saved heads stay in memory too while there are fewer than this in all, which is about 130 MB.
+const CACHED_MAX: usize = 900_000;
 /// One entry in this many of a list is a milestone. A statement holds that many at a time.
 pub(crate) const MILESTONE_EVERY: u32 = 256;
 
@@ -33,18 +37,23 @@ pub(crate) struct Head {
 /// What the `heads` table holds.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Saved {
-    /// The last entry that it takes in.
+    /// It takes in every entry up to this one. Some heads are newer.
     through: u64,
     /// How many heads it has that are not a lien's. A lost one would pass for an empty list.
     counted: u64,
 }
 
-/// The heads that have moved since they were saved.
+/// A save that is under way.
+pub(crate) struct Saving {
+    through: u64,
+    /// The lists that had moved by entry `through` and are not yet saved, with the highest key first.
+    left: Vec<Subject>,
+}
+
+/// The heads that have moved since they were saved, and others that are likely to.
 #[derive(Default)]
 pub(crate) struct Heads {
-    moved: HashMap<Subject, Head>,
-    /// The traders' heads that were last saved. Most will move again, and need not be read back.
-    cached: HashMap<Subject, Head>,
+    known: HashMap<Subject, Head>,
     saved: Saved,
     /// The id of the last entry.
     pub last: u64,
@@ -88,26 +97,28 @@ impl Heads {
             let row @ Row { id, label, .. } = row?;
             visit(&row)?;
             let mut head = heads.get(database, label.subject)?;
-            head.push(&label, id)?;
+            if head.newest(None) < id {
+                head.push(&label, id)?;
+            }
             heads.advance([(label.subject, head)], id);
         }
         Ok(heads)
     }
 
     pub fn get(&self, database: &Connection, subject: Subject) -> Result<Head, Error> {
-        if let Some(head) = self.moved.get(&subject).or_else(|| self.cached.get(&subject)) {
+        if let Some(head) = self.known.get(&subject) {
             return Ok(*head);
         }
         let mut select =
             database.prepare_cached("SELECT sealed_head FROM heads WHERE subject = ?")?;
         let saved: Option<Vec<u8>> =
-            select.query_row([encode(&subject)], |row| row.get(0)).optional()?;
+            select.query_row([key(subject)], |row| row.get(0)).optional()?;
         saved.map_or_else(|| Ok(Head::default()), |it| unseal("a list's head", &subject, &it))
     }
 
     /// Takes in committed entries up to `last`.
     pub fn advance(&mut self, moved: impl IntoIterator<Item = (Subject, Head)>, last: u64) {
-        self.moved.extend(moved);
+        self.known.extend(moved);
         self.last = last;
     }
 
@@ -115,31 +126,64 @@ impl Heads {
         self.last - self.saved.through >= UNSAVED_ENTRIES_MAX
     }
 
-    /// Saves the heads that moved. Give the result to [`mark_saved`](Self::mark_saved) once that has committed.
-    pub fn save(&self, batch: &Connection) -> Result<Saved, Error> {
-        let mut rows: Vec<_> =
-            self.moved.iter().map(|(subject, head)| (encode(subject), subject, head)).collect();
-        rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
-        let mut saved = Saved { through: self.last, ..self.saved };
-        let mut update = batch.prepare("UPDATE heads SET sealed_head = ?2 WHERE subject = ?1")?;
-        let mut insert = batch.prepare("INSERT INTO heads VALUES (?, ?)")?;
-        for (key, subject, head) in rows {
-            let row = params![key, seal(subject, head)];
+    pub fn start_saving(&self) -> Saving {
+        let moved = self.known.iter().filter(|(_, head)| head.newest(None) > self.saved.through);
+        let mut left: Vec<_> = moved.map(|(subject, _)| *subject).collect();
+        left.sort_by_cached_key(|subject| Reverse(key(*subject)));
+        Saving { through: self.last, left }
+    }
+
+    /// Saves up to `count` more heads. Give the result to [`mark_saved`](Self::mark_saved) once that
+    /// has committed.
+    pub fn save(
+        &self,
+        batch: &Connection,
+        saving: &mut Saving,
+        count: usize,
+    ) -> Result<Saved, Error> {
+        let mut saved = self.saved;
+        let mut update =
+            batch.prepare_cached("UPDATE heads SET sealed_head = ?2 WHERE subject = ?1")?;
+        let mut insert = batch.prepare_cached("INSERT INTO heads VALUES (?, ?)")?;
+        for subject in saving.left.drain(saving.left.len().saturating_sub(count)..).rev() {
+            let row = params![key(subject), seal(&subject, &self.known[&subject])];
             if update.execute(row)? == 0 {
                 insert.execute(row)?;
                 saved.counted += u64::from(!matches!(subject, Subject::Lien(_)));
             }
+        }
+        if saving.is_done() {
+            saved.through = saving.through;
         }
         batch.execute("UPDATE about SET sealed_saved = ?", [seal(&(), &saved)])?;
         Ok(saved)
     }
 
     pub fn mark_saved(&mut self, saved: Saved) {
-        self.saved = saved;
-        std::mem::swap(&mut self.cached, &mut self.moved);
-        self.cached.retain(|subject, _| !matches!(subject, Subject::Lien(_)));
-        self.moved.clear();
+        if std::mem::replace(&mut self.saved, saved).through < saved.through {
+            let has_room = self.known.len() < CACHED_MAX;
+            self.known.retain(|subject, head| {
+                head.newest(None) > saved.through
+                    || (has_room && !matches!(subject, Subject::Lien(_)))
+            });
+        }
     }
+}
+
+impl Saving {
+    pub fn is_done(&self) -> bool {
+        self.left.is_empty()
+    }
+}
+
+/// A head's key in the table. Liens sort by serial, so that new ones dirty only the last pages.
+fn key(subject: Subject) -> Vec<u8> {
+    let mut key = encode(&match subject {
+        Subject::Lien(id) => Subject::Lien(LienId { serial: id.serial.swap_bytes(), ..id }),
+        other => other,
+    });
+    key.shrink_to_fit();
+    key
 }
 
 /// Leaves out the heads of liens, whose subjects start with 1. They are too many to read at a start.

@@ -8,6 +8,7 @@
 
 mod candles;
 mod cash_statement;
+mod checkpoint;
 mod collateral_statement;
 mod entry;
 mod error;
@@ -26,6 +27,7 @@ mod reader;
 mod row;
 mod seal;
 mod statement;
+mod undo;
 mod upgrade;
 mod working;
 mod writer;

@@ -126,10 +126,11 @@ impl History {
 
     /// The markets and assets of the founding, and those whose listing has been stored since.
     pub fn names(&self) -> Result<Names, Error> {
+        let venue = self.progress(LedgerId::VENUE);
         let (mut names, mut replay) =
             (self.0.founding_names.clone(), self.replay(Subject::Listings)?);
         while let Some(rows) = self.next_run(&mut replay)? {
-            for row in rows {
+            for row in rows.iter().filter(|row| !venue.is_undone(row)) {
                 names.learn(&decode(&row.body)?);
             }
         }

@@ -103,7 +103,7 @@ fn copy_entries(old: &Connection, new: &mut Connection) -> Result<(), Error> {
             return Ok(());
         }
         heads.advance(moved, last);
-        heads.mark_saved(heads.save(&batch)?);
+        heads.mark_saved(heads.save(&batch, &mut heads.start_saving(), usize::MAX)?);
         batch.commit()?;
     }
 }

@@ -7,28 +7,34 @@ use std::path::Path;
 use rusqlite::{Connection, params};
 use wire::*;
 
+use crate::checkpoint::Checkpointer;
 use crate::entry::Subject;
 use crate::filer::Filer;
-use crate::heads::{Heads, Saved};
-use crate::orders::index::OrderNames;
-use crate::orders::recent::{self, Recent};
+use crate::heads::{Heads, Saved, Saving};
+use crate::orders::index::{OrderNames, names_of};
+use crate::orders::log::Log;
 use crate::orders::tracker::Tracker;
 use crate::progress::Progress;
 use crate::reader::Index;
 use crate::seal::seal;
+use crate::undo::undo;
 use crate::{Error, History, upgrade};
 
 const FORMAT: u32 = 2;
 
-/// The write-ahead log is synced only when it is folded into the database. Losing its tail to a
-/// power cut loses the matching positions too, so those blocks are simply read again.
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
-    PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 16384;";
+    PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 0;";
+
+/// While heads are being saved, each batch saves this many for each entry that it filed.
+const HEADS_PER_ENTRY: usize = 2;
 
 /// The only writer of one history. Its calls block.
 pub struct Writer {
+    checkpointer: Checkpointer,
     database: Connection,
     history: History,
+    log: Log,
+    saving: Option<Saving>,
     _lock: File,
 }
 
@@ -57,8 +63,10 @@ impl Writer {
             database.query_row("SELECT count(*) FROM ledgers", [], |row| row.get(0))?;
         let mut added = deployment.ledger_ids().skip(deployment.founders().max(known.into()));
         added.try_for_each(|ledger| Progress::default().save(&database, ledger))?;
-        let history = History::new(path, deployment, recover(&database, deployment)?);
-        Ok(Self { database, history, _lock: lock })
+        let (index, log) = recover(&database, deployment)?;
+        let checkpointer = Checkpointer::new(path.clone());
+        let history = History::new(path, deployment, index);
+        Ok(Self { checkpointer, database, history, log, saving: None, _lock: lock })
     }
 
     /// A handle for reading, from any number of threads.
@@ -92,69 +100,81 @@ impl Writer {
             || fresh.iter().try_for_each(|(ledger, record, _)| filer.record(*ledger, record)),
         );
         filed?;
-        let mut order_names = OrderNames::default();
-        if let Some(changes) = &changes {
-            order_names = filer.orders(changes)?;
-            index.orders.log(&batch, changes)?;
+        let (mut names, mut appended) = (vec![], None);
+        if let Some(changes) = changes {
+            names = filer.orders(&changes)?;
+            let venue = &advanced[&LedgerId::VENUE];
+            appended = Some(self.log.append(&batch, &index.orders, changes, venue)?);
         }
         let (moved, last) = filer.finish()?;
+        let filed = (last - index.heads.last) as usize;
         drop(index);
         batch.commit()?;
 
         // Readers find entries only through the index, so they see the whole batch at once.
         let mut index = self.history.index().write();
-        let Index { heads, orders, order_names: names, .. } = &mut *index;
+        let Index { heads, orders, order_names, .. } = &mut *index;
         alongside(
-            || changes.map(|changes| orders.apply(changes)),
+            || appended.map(|appended| self.log.apply(appended, orders)),
             || {
                 heads.advance(moved, last);
-                names.extend(order_names);
+                order_names.extend(names);
             },
         );
         advanced.into_iter().for_each(|(ledger, it)| index.ledgers[ledger.index()] = it);
-        let (due, is_log_stale) = (index.heads.are_due(), index.orders.is_log_stale());
+        let is_due = filed > 0 && index.heads.are_due();
         drop(index);
-        if is_log_stale {
-            self.settle(LedgerId::VENUE, self.history.progress(LedgerId::VENUE))?;
+        if is_due {
+            self.save_heads(HEADS_PER_ENTRY * filed)?;
         }
-        if due { self.save() } else { Ok(()) }
+        self.checkpointer.advance(&self.database)
     }
 
     /// Takes in a ledger's list of its restores. Entries of the blocks that they lost are marked
     /// as undone, and the ledger's position moves back to the last block that was kept.
     pub fn rewind(&mut self, ledger: LedgerId, restores: &[Restore]) -> Result<(), Error> {
-        let mut progress = self.history.progress(ledger);
-        progress.rewind(restores, self.history.index().read().heads.last);
-        self.settle(ledger, progress)
-    }
-
-    /// Saves a ledger's position, with a new log of only the orders that are still worth keeping.
-    fn settle(&mut self, ledger: LedgerId, progress: Progress) -> Result<(), Error> {
-        let venue = match ledger {
-            LedgerId::VENUE => progress.clone(),
-            _ => self.history.progress(LedgerId::VENUE),
-        };
-        let (batch, kept) =
-            (self.database.transaction()?, |order: &_| recent::is_kept(order, &venue));
-        progress.save(&batch, ledger)?;
-        let rows = self.history.index().read().orders.rewrite_log(&batch, kept)?;
+        let (batch, index) = (self.database.transaction()?, self.history.index().read());
+        let before = &index.ledgers[ledger.index()];
+        let mut after = before.clone();
+        after.rewind(restores, index.heads.last);
+        after.save(&batch, ledger)?;
+        let mut replaced = None;
+        if ledger == LedgerId::VENUE && after.through < before.through {
+            replaced = Some(Log::replace(&batch, undo(&batch, &index.orders, before, &after)?)?);
+        }
+        drop(index);
         batch.commit()?;
         let mut index = self.history.index().write();
-        index.orders.rewritten(rows, kept);
-        index.ledgers[ledger.index()] = progress;
+        index.ledgers[ledger.index()] = after;
+        if let Some(replaced) = replaced {
+            (self.log, index.orders) = replaced;
+        }
         Ok(())
     }
 
     /// Writes out what is otherwise found again at the next start, which makes that start quicker.
     pub fn save(&mut self) -> Result<(), Error> {
+        self.saving = None;
+        self.save_heads(usize::MAX)
+    }
+
+    /// Saves up to `count` heads, and with the last of them the orders' names. After a failure, the
+    /// save starts again.
+    fn save_heads(&mut self, count: usize) -> Result<(), Error> {
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
-        index.order_names.save(&batch, index.heads.last)?;
-        let saved = index.heads.save(&batch)?;
+        let mut saving = self.saving.take().unwrap_or_else(|| index.heads.start_saving());
+        let saved = index.heads.save(&batch, &mut saving, count)?;
+        if saving.is_done() {
+            index.order_names.save(&batch, index.heads.last)?;
+        }
         drop(index);
         batch.commit()?;
         let mut index = self.history.index().write();
         index.heads.mark_saved(saved);
-        index.order_names = OrderNames::default();
+        match saving.is_done() {
+            true => index.order_names = OrderNames::default(),
+            false => self.saving = Some(saving),
+        }
         Ok(())
     }
 }
@@ -168,16 +188,20 @@ fn alongside<A: Send, W>(aside: impl FnOnce() -> A + Send, work: impl FnOnce() -
 }
 
 /// Rebuilds what is kept in memory.
-fn recover(database: &Connection, deployment: &Deployment) -> Result<Index, Error> {
+fn recover(database: &Connection, deployment: &Deployment) -> Result<(Index, Log), Error> {
     let ledgers = deployment.ledger_ids().map(|ledger| Progress::load(database, ledger));
     let (ledgers, mut order_names) = (ledgers.collect::<Result<_, _>>()?, OrderNames::default());
+    let named_through = OrderNames::saved_through(database)?;
     let heads = Heads::recover(database, |row| {
-        if let Subject::Orders(account) = row.label.subject {
-            order_names.add(account, &decode(&row.body)?, row.id);
+        if let Subject::Orders(account) = row.label.subject
+            && row.id > named_through
+        {
+            order_names.extend(names_of(account, &decode(&row.body)?, row.id));
         }
         Ok(())
     })?;
-    Ok(Index { heads, ledgers, orders: Recent::recover(database)?, order_names })
+    let (log, orders) = Log::recover(database)?;
+    Ok((Index { heads, ledgers, orders, order_names }, log))
 }
 
 fn connect(path: &Path) -> Result<Connection, Error> {

@@ -1,11 +1,12 @@
 //! What became of each order.
 //!
 //! Most orders never trade and cost their sender nothing, so they must not be kept for good. Open
-//! orders and the newest that ended unfilled are `recent`: in memory, with a log to restart from.
+//! orders and the newest that ended unfilled are `recent`: in memory, with a `log` to restart from.
 //! An order that traded becomes an entry when it ends, and the `index` finds it by either id. The
 //! `tracker` works out all of them from records.
 
 pub(crate) mod index;
+pub(crate) mod log;
 pub(crate) mod recent;
 pub(crate) mod tracker;
 
@@ -18,6 +19,7 @@ use wire::*;
 
 use crate::entry::Subject;
 use crate::list::{List, Scanned};
+use crate::progress::Progress;
 use crate::{Error, Filter, History, Page, Paging, Period};
 
 /// An order, and what has become of it.
@@ -42,6 +44,9 @@ pub struct OrderReport {
     /// Whether the history missed some of its life. Then `placed` is when it was first seen, and
     /// the totals count only the fills that were.
     pub partial: bool,
+    /// The block that `placed` is the stamp of. Only a restore needs it.
+    #[serde(skip)]
+    placed_in: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +77,7 @@ impl OrderReport {
             updated: stamp,
             block,
             partial: false,
+            placed_in: block,
         }
     }
 
@@ -94,6 +100,23 @@ impl OrderReport {
             true => Self { status: OrderStatus::Unknown, partial: true, ..self },
             false => self,
         }
+    }
+
+    /// What is left of it once a restore has moved the history back to `venue`, but for its totals.
+    pub(crate) fn restored(self, venue: &Progress) -> Option<Self> {
+        if self.block <= venue.through {
+            return Some(self);
+        }
+        let (block, updated) = (venue.through, self.updated.min(venue.stamp));
+        let reopened = Self { status: OrderStatus::Open, change: None, block, updated, ..self };
+        (self.placed_in <= block).then_some(reopened)
+    }
+
+    /// Adds a fill to its totals if `sign` is 1, and takes it out again if that is -1.
+    pub(crate) fn count(&mut self, fill: &Fill, sign: i8) {
+        self.filled += Size(fill.size.0.abs() * i64::from(sign));
+        self.notional += Usd(fill.notional.0.abs() * i128::from(sign));
+        self.fee += Usd(fill.fee.0 * i128::from(sign));
     }
 
     pub(crate) fn has_traded(&self) -> bool {

@@ -1,201 +1,171 @@
 //! The orders that are kept in memory: every open one, and the newest that ended unfilled.
 //!
-//! Each batch appends its changes to a log, from which a restart rebuilds them. When most of the
-//! log is out of date it is rewritten, so it stays in proportion to what is kept.
+//! They lie in one array of slots, since the time to follow an order is mostly waits for memory.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use rusqlite::{Connection, params};
-use wire::{ClientOrderId, Key, OrderId, OrderRef, Span, Stamp};
+use wire::{ClientOrderId, Key, OrderId, OrderRef, Stamp};
 
 use super::{OrderReport, OrderStatus};
-use crate::Error;
-use crate::progress::Progress;
-use crate::seal::{seal, unseal};
 
 /// How many unfilled orders are kept for one account. So a flood of them pushes out only its own.
 const UNFILLED_PER_ACCOUNT: usize = 1_000;
 /// And for all accounts, which takes about 100 MB.
 const UNFILLED_MAX: usize = 500_000;
-/// How long an order of unknown status is kept after its last change.
-const UNKNOWN_KEPT: Span = Span::hours(7 * 24);
-/// The log may be this many times as long as what it holds, plus [`LOG_SLACK`].
-const LOG_GROWTH: usize = 3;
-const LOG_SLACK: usize = 20_000;
-/// How many orders go in one row of a rewritten log.
-const ORDERS_PER_ROW: usize = 4_096;
+
+type Slot = usize;
 
 #[derive(Default)]
 pub(crate) struct Recent {
-    traders: HashMap<Key, Trader>,
-    /// Whose each unfilled order is, by when it ended.
-    unfilled: BTreeMap<Stamp, Key>,
-    open: usize,
+    slots: Vec<Option<Kept>>,
+    free: Vec<Slot>,
+    open: HashMap<OrderId, Slot>,
+    /// The newest open order with each client id.
+    named: HashMap<(Key, ClientOrderId), Slot>,
+    /// The unfilled orders, by when they ended.
+    unfilled: BTreeMap<Stamp, Slot>,
+    /// The same for each account, oldest first.
+    unfilled_of: HashMap<Key, VecDeque<Slot>>,
     /// When the last order ended.
     pub last_end: Stamp,
-    /// How many rows the log has, and how many orders are in them.
-    rows: u64,
-    logged: usize,
 }
 
-/// Orders are boxed because most traders have few, and these collections allocate room for several.
-#[derive(Default)]
-struct Trader {
-    /// Each has its [`tag`], so that a search by client id need not open every box.
-    open: HashMap<OrderId, (u32, Box<OrderReport>)>,
-    /// Oldest first.
-    unfilled: VecDeque<Box<OrderReport>>,
+#[derive(Clone, Copy)]
+pub(crate) struct Kept {
+    pub account: Key,
+    pub order: OrderReport,
+    /// The newest row of the log that has it.
+    pub row: u64,
 }
 
-/// One row of the log. The orders that ended are in the order that they did.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Changes {
-    pub orders: Vec<(Key, OrderReport)>,
-    pub last_end: Stamp,
-}
-
-fn tag(id: ClientOrderId) -> u32 {
-    crc32fast::hash(&id.0)
-}
-
-impl Changes {
-    fn insert(&self, batch: &Connection, row: u64) -> Result<(), Error> {
-        let mut insert = batch.prepare_cached("INSERT INTO order_log VALUES (?, ?)")?;
-        insert.execute(params![row, seal(&row, self)])?;
-        Ok(())
+impl Kept {
+    fn name(&self) -> Option<(Key, ClientOrderId)> {
+        Some((self.account, self.order.order.client_id?))
     }
 }
 
 impl Recent {
-    pub fn recover(database: &Connection) -> Result<Self, Error> {
-        let (mut recent, mut select) =
-            (Self::default(), database.prepare("SELECT sealed_orders FROM order_log ORDER BY id")?);
-        for sealed in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-            recent.apply(unseal("the log of orders", &recent.rows, &sealed?)?);
-        }
-        Ok(recent)
+    pub fn count(&self) -> usize {
+        self.slots.len() - self.free.len()
+    }
+
+    pub fn slots(&self) -> &[Option<Kept>] {
+        &self.slots
     }
 
     pub fn open(&self, account: Key, id: OrderId) -> Option<OrderReport> {
-        self.traders.get(&account)?.open.get(&id).map(|(_, order)| **order)
+        let kept = self.at(*self.open.get(&id)?);
+        (kept.account == account).then_some(kept.order)
     }
 
     pub fn unfilled(&self, account: Key) -> impl Iterator<Item = OrderReport> {
-        self.traders.get(&account).into_iter().flat_map(|it| &it.unfilled).map(|order| **order)
+        self.unfilled_of.get(&account).into_iter().flatten().map(|slot| self.at(*slot).order)
     }
 
     /// The newest order of that name.
     pub fn find(&self, account: Key, name: OrderRef) -> Option<OrderReport> {
-        let Trader { open, unfilled } = self.traders.get(&account)?;
-        let own = match name {
-            OrderRef::Id(id) => {
-                let ended = || unfilled.iter().find(|order| order.id == id).map(|order| **order);
-                return self.open(account, id).or_else(ended);
-            }
-            OrderRef::ClientId(own) => tag(own),
+        let open = match name {
+            OrderRef::Id(id) => self.open(account, id),
+            OrderRef::ClientId(id) => self.named.get(&(account, id)).map(|it| self.at(*it).order),
         };
-        let likely = open.values().filter(|(tag, _)| *tag == own).map(|(_, order)| order);
-        let named = likely.chain(unfilled).filter(|order| order.terms().is_named(name));
-        named.max_by_key(|order| order.id).map(|order| **order)
+        let ended = self.unfilled(account).filter(|order| order.terms().is_named(name));
+        ended.chain(open).max_by_key(|order| order.id)
     }
 
-    /// Adds `changes` to the log. [`apply`](Self::apply) them once that has committed.
-    pub fn log(&self, batch: &Connection, changes: &Changes) -> Result<(), Error> {
-        changes.insert(batch, self.rows)
-    }
-
-    pub fn apply(&mut self, Changes { orders, last_end }: Changes) {
-        (self.rows, self.logged) = (self.rows + 1, self.logged + orders.len());
-        self.last_end = last_end;
-        for (account, order) in orders {
-            let trader = self.traders.entry(account).or_default();
-            if order.status == OrderStatus::Open {
-                let kept = (order.order.client_id.map_or(0, tag), order.into());
-                self.open += usize::from(trader.open.insert(order.id, kept).is_none());
-                continue;
+    /// Takes in an order as it now stands. It may have been taken in before.
+    pub fn apply(&mut self, kept: Kept) {
+        let is_open = kept.order.status == OrderStatus::Open;
+        if let Some(&slot) = self.open.get(&kept.order.id) {
+            if is_open && self.at(slot).name() == kept.name() {
+                self.slots[slot] = Some(kept);
+                return;
             }
-            self.open -= usize::from(trader.open.remove(&order.id).is_some());
-            if !order.has_traded() {
-                trader.unfilled.push_back(order.into());
-                self.unfilled.insert(order.updated, account);
-            }
-            self.trim(account, UNFILLED_PER_ACCOUNT);
-            if self.unfilled.len() > UNFILLED_MAX
-                && let Some((_, &oldest)) = self.unfilled.first_key_value()
-            {
-                self.trim(oldest, self.traders[&oldest].unfilled.len() - 1);
-            }
+            self.forget_open(slot);
+        }
+        if is_open {
+            self.add_open(kept);
+        } else if !kept.order.has_traded() {
+            self.add_unfilled(kept);
         }
     }
 
-    /// Leaves an account its newest `count` unfilled orders, and forgets it if it then has nothing.
-    fn trim(&mut self, account: Key, count: usize) {
-        let Entry::Occupied(mut entry) = self.traders.entry(account) else { return };
-        let Trader { open, unfilled } = entry.get_mut();
-        for order in unfilled.drain(..unfilled.len().saturating_sub(count)) {
-            self.unfilled.remove(&order.updated);
-        }
-        if open.is_empty() && unfilled.is_empty() {
+    /// Notes that `row` of the log has the order in `slot` too.
+    pub fn copied(&mut self, slot: Slot, row: u64) {
+        self.slots[slot].as_mut().expect("only an order is copied").row = row;
+    }
+
+    pub fn forget_open(&mut self, slot: Slot) {
+        let kept = self.vacate(slot);
+        self.open.remove(&kept.order.id);
+        if let Some(Entry::Occupied(entry)) = kept.name().map(|name| self.named.entry(name))
+            && *entry.get() == slot
+        {
             entry.remove();
-        } else if open.capacity() + unfilled.capacity() > 4 * (open.len() + unfilled.len()).max(4) {
-            open.shrink_to_fit();
-            unfilled.shrink_to_fit();
         }
     }
 
-    pub fn is_log_stale(&self) -> bool {
-        self.logged > LOG_GROWTH * (self.open + self.unfilled.len()) + LOG_SLACK
-    }
-
-    /// Replaces the log with the orders that are `kept`. Returns its new length, for
-    /// [`rewritten`](Self::rewritten).
-    pub fn rewrite_log(
-        &self,
-        batch: &Connection,
-        kept: impl Fn(&OrderReport) -> bool,
-    ) -> Result<u64, Error> {
-        let mut orders: Vec<_> = (self.traders.iter())
-            .flat_map(|(account, it)| {
-                it.open
-                    .values()
-                    .map(|(_, order)| order)
-                    .chain(&it.unfilled)
-                    .map(move |it| (account, it))
-            })
-            .filter(|(_, order)| kept(order))
-            .collect();
-        orders.sort_by_cached_key(|(_, order)| order.updated);
-        batch.execute("DELETE FROM order_log", [])?;
-        let mut rows = 0;
-        // An empty row comes last, so that `last_end` is kept even if no order is.
-        for chunk in orders.chunks(ORDERS_PER_ROW).chain([&[][..]]) {
-            let orders = chunk.iter().map(|(account, order)| (**account, ***order)).collect();
-            Changes { orders, last_end: self.last_end }.insert(batch, rows)?;
-            rows += 1;
+    fn add_open(&mut self, kept: Kept) {
+        let slot = self.occupy(kept);
+        self.open.insert(kept.order.id, slot);
+        // An order that ended unseen may share its client id with a newer one.
+        if let Some(name) = kept.name()
+            && let Some(other) = self.named.insert(name, slot)
+            && self.at(other).order.id > kept.order.id
+        {
+            self.named.insert(name, other);
         }
-        Ok(rows)
     }
 
-    /// Takes in a committed [`rewrite_log`](Self::rewrite_log).
-    pub fn rewritten(&mut self, rows: u64, kept: impl Fn(&OrderReport) -> bool) {
-        self.traders.retain(|_, Trader { open, unfilled }| {
-            open.retain(|_, (_, order)| kept(order));
-            unfilled.retain(|order| kept(order) || self.unfilled.remove(&order.updated).is_none());
-            !(open.is_empty() && unfilled.is_empty())
+    fn add_unfilled(&mut self, kept: Kept) {
+        let ended = kept.order.updated;
+        let is_newest = self.unfilled.last_key_value().is_none_or(|(last, _)| *last < ended);
+        if !is_newest && let Some(&slot) = self.unfilled.get(&ended) {
+            return self.copied(slot, kept.row);
+        }
+        let slot = self.occupy(kept);
+        self.unfilled.insert(ended, slot);
+        let own = self.unfilled_of.entry(kept.account).or_default();
+        let is_earlier = |it: &Slot| self.slots[*it].is_some_and(|it| it.order.updated < ended);
+        own.insert(if is_newest { own.len() } else { own.partition_point(is_earlier) }, slot);
+        if own.len() > UNFILLED_PER_ACCOUNT {
+            self.forget_oldest_of(kept.account);
+        } else if self.unfilled.len() > UNFILLED_MAX
+            && let Some((_, &oldest)) = self.unfilled.first_key_value()
+        {
+            self.forget_oldest_of(self.at(oldest).account);
+        }
+    }
+
+    fn forget_oldest_of(&mut self, account: Key) {
+        let Entry::Occupied(mut entry) = self.unfilled_of.entry(account) else { return };
+        let own = entry.get_mut();
+        let oldest = own.pop_front().expect("an account is forgotten with its last order");
+        if own.is_empty() {
+            entry.remove();
+        } else if own.capacity() > 4 * own.len().max(4) {
+            own.shrink_to_fit();
+        }
+        let ended = self.vacate(oldest).order.updated;
+        self.unfilled.remove(&ended);
+    }
+
+    fn at(&self, slot: Slot) -> &Kept {
+        self.slots[slot].as_ref().expect("only full slots are indexed")
+    }
+
+    fn occupy(&mut self, kept: Kept) -> Slot {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
         });
-        self.open = self.traders.values().map(|trader| trader.open.len()).sum();
-        (self.rows, self.logged) = (rows, self.open + self.unfilled.len());
+        self.slots[slot] = Some(kept);
+        slot
     }
-}
 
-/// Whether an order is still worth keeping, for a history that stands at `venue`.
-pub(crate) fn is_kept(order: &OrderReport, venue: &Progress) -> bool {
-    match order.given(venue.orders_missed).status {
-        OrderStatus::Open => true,
-        OrderStatus::Unknown => venue.stamp.since(order.updated) < UNKNOWN_KEPT,
-        OrderStatus::Filled | OrderStatus::Cancelled => order.block <= venue.through,
+    fn vacate(&mut self, slot: Slot) -> Kept {
+        self.free.push(slot);
+        self.slots[slot].take().expect("only full slots are indexed")
     }
 }

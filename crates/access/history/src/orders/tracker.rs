@@ -3,18 +3,20 @@
 //! An order that never waits has no event but its fills, so orders are found in the commands, and
 //! their ids in the receipts.
 
-use std::collections::hash_map::Entry;
-
 use foldhash::HashMap;
 use wire::*;
 
-use super::recent::{Changes, Recent};
+use super::log::Changes;
+use super::recent::Recent;
 use super::{OrderReport, OrderStatus};
 
 pub(crate) struct Tracker<'a> {
     recent: &'a Recent,
     /// The orders that this batch has changed. Nothing else sees them until it commits.
-    changed: HashMap<OrderId, (Key, OrderReport)>,
+    changed: Vec<(Key, OrderReport)>,
+    /// The place of each in `changed`, and of those that have ended, in order.
+    places: HashMap<OrderId, usize>,
+    ended: Vec<usize>,
     last_end: Stamp,
     /// The block being read, and the stamp up to which blocks were missed.
     now: (u64, Stamp),
@@ -23,13 +25,14 @@ pub(crate) struct Tracker<'a> {
 
 impl<'a> Tracker<'a> {
     pub fn new(recent: &'a Recent) -> Self {
-        let (changed, now, missed) = Default::default();
-        Self { recent, changed, last_end: recent.last_end, now, missed }
+        let (changed, places, ended, now, missed) = Default::default();
+        Self { recent, changed, places, ended, last_end: recent.last_end, now, missed }
     }
 
     pub fn finish(self) -> Changes {
-        let mut orders: Vec<_> = self.changed.into_values().collect();
-        orders.sort_by_cached_key(|(_, order)| order.updated);
+        let mut orders = Vec::with_capacity(self.changed.len());
+        orders.extend(self.changed.iter().filter(|(_, order)| order.status == OrderStatus::Open));
+        orders.extend(self.ended.iter().map(|place| &self.changed[*place]));
         Changes { orders, last_end: self.last_end }
     }
 
@@ -38,7 +41,7 @@ impl<'a> Tracker<'a> {
         let mut immediate = vec![];
         for (account, open, left) in placements(record) {
             let order = OrderReport::new(open, record.number, record.block.stamp);
-            self.changed.insert(open.id, (account, order));
+            self.follow(account, order);
             immediate.extend((left == Size::ZERO).then_some((account, open.id)));
         }
         // The fills of orders that were placed before the history began. An event with the terms follows.
@@ -47,7 +50,7 @@ impl<'a> Tracker<'a> {
             match *event {
                 Event::Fill { account, fill: ref fill @ Fill { order: Some(id), .. } } => {
                     match self.touch(account, id) {
-                        Some(order) => order.count(fill),
+                        Some(order) => order.count(fill, 1),
                         None => strays.push(fill),
                     }
                 }
@@ -68,12 +71,21 @@ impl<'a> Tracker<'a> {
         }
     }
 
+    /// Adds an order to those that have changed, and returns its place.
+    fn follow(&mut self, account: Key, order: OrderReport) -> usize {
+        let place = self.changed.len();
+        self.places.insert(order.id, place);
+        self.changed.push((account, order));
+        place
+    }
+
     /// An open order that is about to change.
     fn touch(&mut self, account: Key, id: OrderId) -> Option<&mut OrderReport> {
-        let (_, order) = match self.changed.entry(id) {
-            Entry::Occupied(changed) => changed.into_mut(),
-            Entry::Vacant(place) => place.insert((account, self.recent.open(account, id)?)),
+        let place = match self.places.get(&id) {
+            Some(place) => *place,
+            None => self.follow(account, self.recent.open(account, id)?),
         };
+        let (_, order) = &mut self.changed[place];
         if order.status != OrderStatus::Open {
             return None;
         }
@@ -88,8 +100,8 @@ impl<'a> Tracker<'a> {
             OrderReport { partial: true, ..OrderReport::new(open, self.now.0, self.now.1) };
         strays
             .extract_if(.., |fill| fill.order == Some(open.id))
-            .for_each(|fill| order.count(fill));
-        self.changed.insert(open.id, (account, order));
+            .for_each(|fill| order.count(fill, 1));
+        self.follow(account, order);
     }
 
     fn change(
@@ -116,18 +128,11 @@ impl<'a> Tracker<'a> {
     /// Gives each order an end of its own, so that a stamp marks a place in a list of them.
     fn end(&mut self, id: OrderId, is_filled: bool) {
         self.last_end = self.now.1.max(self.last_end.after(Span(1)));
-        self.changed.entry(id).and_modify(|(_, order)| {
-            order.status = if is_filled { OrderStatus::Filled } else { OrderStatus::Cancelled };
-            order.updated = self.last_end;
-        });
-    }
-}
-
-impl OrderReport {
-    fn count(&mut self, fill: &Fill) {
-        self.filled += Size(fill.size.0.abs());
-        self.notional += Usd(fill.notional.0.abs());
-        self.fee += fill.fee;
+        let place = self.places[&id];
+        let (_, order) = &mut self.changed[place];
+        order.status = if is_filled { OrderStatus::Filled } else { OrderStatus::Cancelled };
+        order.updated = self.last_end;
+        self.ended.push(place);
     }
 }
 

@@ -68,6 +68,55 @@ fn what_moved_in_a_gap_is_one_line() {
 }
 
 #[test]
+fn a_restore_leaves_its_lost_lines_out_of_the_totals() {
+    let (_folder, mut writer) = open();
+    store(&mut writer, 1, vec![received(100, 100)]);
+    store(&mut writer, 2, vec![changed(LienChange::Locked, 60)]);
+    store(&mut writer, 3, vec![received(5, 45)]);
+    writer.rewind(FERROW, &[Restore { kept: 1, stamp: Stamp(9_000_000) }]).unwrap();
+    let mut after = block(2, vec![changed(LienChange::Locked, 10)]).1;
+    after.block.stamp = Stamp(9_000_000);
+    writer.store(&[(FERROW, after)]).unwrap();
+    assert_eq!(
+        stated(&writer, Period::default(), 90, 10).unwrap(),
+        "1,transfer_in,100,0,100,0 2,undone_lock,,,100,0 3,undone_transfer_in,,,100,0 \
+         2,lock,-10,10,90,10 2,closing,,,90,10"
+    );
+    let later = Period { from: Some(Stamp(5_000_000)), to: None };
+    assert_eq!(
+        stated(&writer, later, 90, 10).unwrap(),
+        "1,opening,100,0,100,0 2,lock,-10,10,90,10 2,closing,,,90,10"
+    );
+}
+
+#[test]
+fn a_restore_takes_back_a_seizure_a_result_and_a_new_name() {
+    let (_folder, mut writer) = open();
+    let (amount, value, reason) = (Amount::whole(4), usd("390"), SeizureReason::Release);
+    let [kept, lost] = [1, 2].map(SeizureId).map(|id| Seizure {
+        id,
+        lien: LIEN,
+        asset: FERRO,
+        amount,
+        value,
+        reason,
+    });
+    let issued = |seizure| Event::Seizure { account: ADA, seizure, figures: None };
+    let asset = Asset { name: "LOST".into(), ..deployment(1).assets[0].clone() };
+    let renamed = Event::Operated { operation: Operation::SetAsset { asset }.into() };
+    let late = Event::SeizureSettled { account: ADA, seizure: kept, executed: false };
+    writer
+        .store(&[block(1, vec![issued(kept)]), block(2, vec![late, issued(lost), renamed])])
+        .unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(9_000_000) }]).unwrap();
+
+    let explain = |incident| writer.history().explain(ADA, incident).unwrap();
+    let told = explain(Incident::Latest).unwrap();
+    assert_eq!(told.summary[0], "Seizure 1 took 4 FERRO of lien 1-7, and paid $390 of debt.");
+    assert_eq!((told.executed, explain(Incident::Seizure(lost.id))), (None, None));
+}
+
+#[test]
 fn an_explanation_has_the_fee_the_positions_that_were_not_listed_and_a_late_result() {
     let (_folder, mut writer) = open();
     let (price, haircut, conversion_fee) = (Price::whole(100), Rate(200_000), Rate(25_000));

@@ -52,7 +52,47 @@ fn candles_join_the_trades_of_any_batches_and_leave_out_quiet_intervals() {
 }
 
 #[test]
-fn each_market_lists_its_own_funding() {
+fn after_each_restore_candles_are_those_of_the_blocks_that_stand() {
+    // A block with one trade in each market, at a price that shows in any candle that counts it.
+    let traded = |number, second: u64| {
+        let maker = TestOrder { price: 100 + second * 7 % 31, ..TestOrder::new(ADA, second, 1) };
+        let elsewhere = TestOrder { market: MarketId(1), ..maker };
+        let (ledger, mut record) =
+            maker.takes(1).and(maker.fills(1)).and(elsewhere.fills(2)).in_block(number);
+        record.block.stamp = Stamp(second * 1_000_000);
+        (ledger, record)
+    };
+    let candles = |writer: &Writer| {
+        let read = |(market, interval): (u16, &str)| {
+            let interval = Interval::new(interval.parse().unwrap()).unwrap();
+            let page =
+                |it| writer.history().candles(MarketId(market), interval, Period::default(), it);
+            pages_of(1_000, page).concat()
+        };
+        [(0, "1m"), (0, "1h"), (1, "1m"), (1, "1h")].map(read)
+    };
+    let first = [10, 3_500, 3_610, 3_670, 3_680, 3_690, 3_730, 7_300];
+    for kept in 0..first.len() {
+        let (_folder, mut writer) = open();
+        let (mut standing, mut restores) = (vec![], vec![]);
+        for (seconds, kept) in [(&first[..], kept), (&[7_310, 7_311, 7_312], kept + 2)] {
+            let start = standing.len();
+            standing.extend((start as u64 + 1..).zip(seconds).map(|(at, it)| traded(at, *it)));
+            writer.store(&standing[start..]).unwrap();
+            restores.push(Restore { kept: kept as u64, stamp: Stamp(start as u64) });
+            writer.rewind(LedgerId::VENUE, &restores).unwrap();
+            standing.truncate(kept);
+            let (_folder, mut unharmed) = open();
+            unharmed.store(&standing).unwrap();
+            assert_eq!(candles(&writer), candles(&unharmed), "{restores:?}");
+        }
+        let trades: u64 = candles(&writer)[1].iter().map(|it| it.trades).sum();
+        assert_eq!(trades, kept as u64 + 2);
+    }
+}
+
+#[test]
+fn each_market_lists_its_own_funding_and_marks_what_a_restore_undid() {
     let (_folder, mut writer) = open();
     let charge = |market, rate| Event::Funding {
         market: MarketId(market),
@@ -65,4 +105,10 @@ fn each_market_lists_its_own_funding() {
     writer.store(&blocks).unwrap();
     let page = writer.history().funding(MarketId(0), seconds(2, 9), Paging::default()).unwrap();
     assert_eq!(page.items.iter().map(|it| it.rate).collect::<Vec<_>>(), [Rate(3), Rate(2)]);
+
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 2, stamp: Stamp(4_000_000) }]).unwrap();
+    writer.store(&[block(3, vec![charge(0, 9)])]).unwrap();
+    let page = writer.history().funding(MarketId(0), seconds(2, 9), Paging::default()).unwrap();
+    let rates = Vec::from_iter(page.items.iter().map(|it| (it.rate.0, it.undone)));
+    assert_eq!(rates, [(9, false), (3, true), (2, false)]);
 }

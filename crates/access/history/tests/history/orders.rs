@@ -157,7 +157,82 @@ fn a_restore_takes_back_the_orders_that_ended_in_its_lost_blocks() {
     let writer = Writer::open(folder.path(), &deployment(1)).unwrap();
     assert_eq!(finished(&writer, false, 10), [[1, 2]]);
     let statuses = [3, 4, 5].map(|id| find(&writer, by_id(id)).map(|it| it.1));
-    assert_eq!(statuses, [None, None, Some(Unknown)]);
+    assert_eq!(statuses, [None; 3]);
+}
+
+#[test]
+fn a_restore_reopens_older_orders_without_their_lost_fills() {
+    let (folder, mut writer) = open();
+    let [partly, wholly, cancelled] = [1, 2, 3].map(|id| TestOrder::new(ADA, id, 10));
+    let fills = |order: TestOrder, size, left| {
+        let change = if left == 0 { OrderChange::Filled } else { OrderChange::PartlyFilled };
+        order.fills(size).and(order.left(left, change))
+    };
+    let placed = partly.rests().and(wholly.rests()).and(cancelled.rests());
+    let kept = placed.and(fills(partly, 1, 9)).and(fills(wholly, 2, 8));
+    let lost = fills(partly, 4, 5).and(fills(wholly, 8, 0));
+    let lost = lost.and(cancelled.left(0, OrderChange::Cancelled));
+    writer.store(&[kept.in_block(1), lost.in_block(2)]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }]).unwrap();
+    for _ in 0..2 {
+        let expected = [(1, 1), (2, 2), (3, 0)].map(|(id, it)| Some(whole(id, Unknown, 10, it)));
+        assert_eq!([partly, wholly, cancelled].map(|it| find(&writer, it.client_id())), expected);
+        assert_eq!(finished(&writer, false, 10), [[0; 0]]);
+        drop(writer);
+        writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    }
+    writer.store(&[fills(wholly, 8, 0).in_block(2)]).unwrap();
+    let report = writer.history().order(ADA, by_id(2)).unwrap().unwrap();
+    assert_eq!(outline(&report), whole(2, Filled, 10, 10));
+    assert_eq!((report.notional, report.fee), (usd("1000"), usd("2")));
+}
+
+#[test]
+fn a_restore_gives_a_client_id_back_to_the_order_that_had_it_before() {
+    let (_folder, mut writer) = open();
+    let named = |id| TestOrder { name: 77, ..TestOrder::new(ADA, id, 1) };
+    writer.store(&[1, 2].map(|id| named(id).takes(1).in_block(id))).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }]).unwrap();
+    for _ in 0..2 {
+        assert_eq!(find(&writer, named(0).client_id()), Some(whole(1, Filled, 1, 1)));
+        writer.save().unwrap();
+    }
+}
+
+#[test]
+fn a_restart_at_any_point_of_a_sweep_finds_the_same_orders() {
+    let (folder, mut writer) = open();
+    let bobs = |id| TestOrder::new(BOB, id, 1);
+    let all = |writer: &Writer| {
+        let (history, paging) = (writer.history(), Paging { before: None, limit: Some(1_000) });
+        let ended =
+            |account| history.finished_orders(account, None, Period::default(), false, paging);
+        let open = (1..=90).map(|id| history.order(BOB, bobs(id).client_id()).unwrap());
+        (ended(ADA).unwrap(), ended(BOB).unwrap(), Vec::from_iter(open))
+    };
+    for number in 1..=90 {
+        let flood = (0..400).map(|it| TestOrder::new(ADA, number * 1_000 + it, 1).is_cancelled());
+        let mut activity = flood.fold(bobs(number).rests(), Activity::and);
+        if number % 3 == 0 {
+            activity = activity.and(bobs(number / 3).left(0, OrderChange::Cancelled));
+        }
+        writer.store(&[activity.in_block(number)]).unwrap();
+        if number % 11 == 0 || number == 90 {
+            let before = all(&writer);
+            drop(writer);
+            writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+            assert!(all(&writer) == before, "after block {number}");
+        }
+    }
+    let statuses = Vec::from_iter(all(&writer).2.iter().map(|it| it.unwrap().status));
+    assert_eq!(statuses, [vec![Cancelled; 30], vec![Open; 60]].concat());
+
+    drop(writer);
+    let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
+    let count = |sql| database.query_row(sql, [], |row| row.get::<_, u32>(0)).unwrap();
+    assert!(count("SELECT count(*) FROM order_log") < 40, "most of the 90 rows are gone");
+    database.execute("DELETE FROM order_log WHERE id < 85", []).unwrap();
+    assert!(matches!(Writer::open(folder.path(), &deployment(1)), Err(Error::Damaged(_))));
 }
 
 #[test]

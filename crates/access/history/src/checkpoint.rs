@@ -1,0 +1,55 @@
+//! Folds SQLite's write-ahead log into the database on another thread, since that waits for the disk.
+//!
+//! The log is synced only then. Losing its tail to a power cut loses the matching positions too, so
+//! those blocks are simply read again.
+
+use std::path::PathBuf;
+use std::thread::JoinHandle;
+
+use rusqlite::Connection;
+
+use crate::Error;
+
+/// A checkpoint starts once this many pages wait, which is 64 MiB.
+const WAITING_PAGES: u64 = 16_384;
+/// The log starts again only if a checkpoint leaves nothing in it. So past this length, the writer
+/// folds in what it added during the last one. Past twice this, it waits for that one to end.
+const LOG_PAGES: u64 = 4 * WAITING_PAGES;
+
+pub(crate) struct Checkpointer {
+    path: PathBuf,
+    running: Option<JoinHandle<Result<(), Error>>>,
+}
+
+impl Checkpointer {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, running: None }
+    }
+
+    /// Call this between transactions.
+    pub fn advance(&mut self, database: &Connection) -> Result<(), Error> {
+        let mut lengths = database.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?;
+        let (_, pages, folded): (bool, u64, u64) = lengths.query_row([], |row| row.try_into())?;
+        if let Some(ended) = self.running.take_if(|it| it.is_finished() || pages >= 2 * LOG_PAGES) {
+            ended.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            if pages >= LOG_PAGES {
+                checkpoint(database)?;
+            }
+        } else if self.running.is_none() && pages >= folded + WAITING_PAGES {
+            let database = Connection::open(&self.path)?;
+            self.running = Some(std::thread::spawn(move || checkpoint(&database)));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Checkpointer {
+    fn drop(&mut self) {
+        // If it failed, its pages are still in the log.
+        _ = self.running.take().map(JoinHandle::join);
+    }
+}
+
+fn checkpoint(database: &Connection) -> Result<(), Error> {
+    Ok(database.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?)
+}
