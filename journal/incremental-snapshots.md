@@ -1,5 +1,7 @@
 # Snapshots as chains of cuts
 
+[Cheaper cuts](streaming-cuts.md) later changed the period, the chain's length and the load.
+
 ## The problem
 
 Killing all five replicas late in a crash stopped the venue for 27 s. A snapshot needed a frozen copy on its author and on
@@ -55,5 +57,3 @@ I expected taking turns to help, and it did not. It would also make most snapsho
 
 A replica that an override went without used to come back, most often, with what was given up only in its log, which Raft replaces.
 Now it is nearly always in its snapshot, which Raft takes on trust. The runbook says to empty such a folder, and the replica now also notices by itself.
-
-An idle ledger still rewrites an eighth of its state every 2 s.

@@ -1,5 +1,7 @@
 # Doing without the clone
 
+Rows were later [encoded in place](streaming-cuts.md), lanes became rows, and the hash became [SHA-256](signing-snapshots.md).
+
 ## The problem
 
 Queries, previews, snapshots and the state's hash each took a copy-on-write clone. The clone was free, but every block
