@@ -34,3 +34,16 @@ orders took 1,770 µs over HTTP and 366 µs on the stream, and its text is parse
 
 The last is the widest gap. The guess was the dictionaries between the text and the models, but validating straight from
 the text gave 172 ms, which is within the noise, so it was not kept. `margin` and the paged lists avoid that read.
+
+## At full size
+
+With 22,500 traders on each of eight gateways, one took 0.6 to 0.8 cores for 10,000 commands a second and their feeds. A quarter of that is
+checking signatures, and about a fifth waking threads. Two things were wasted:
+
+| Waste | Change | Before | After |
+| --- | --- | --- | --- |
+| Each subscriber's future had room for two rare queries | They are boxed | 560 to 575 MB | 385 to 395 MB |
+| A topic woke once a second for five seconds after each update, to trim its log | It wakes once | 5 to 7% of the runtime's threads | Under 2% |
+
+The fall in memory includes the client's smaller calls. A version 1 client had every answer decoded and encoded again, and now each step of a feed is
+encoded once for each dialect. That was not timed.

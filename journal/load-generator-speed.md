@@ -53,3 +53,28 @@ The timer costs 6% of a sender, and under load its gain was lost in the host's n
 `Feeds` put all its subscriptions on one connection, and a gateway takes 4,096. Raising that limit would let one connection
 take a gateway's whole table of topics, so `Feeds` opens a connection for every 4,096 (`6872925`). One sender with 18,000 traders, as
 many as it has at full size, then passed through a gateway at 3,300 commands a second. The gateway, with its history, took 0.3 cores and 540 MB.
+
+## A second pass, at full size
+
+In `cascade` on a slow host the drill took 7 of 32 cores, and the replicas waited for processors beside it. At full size
+on a busy host with IFMA (`7536b88`), senders took 5.4 cores, the audit 0.46 and the readers of records 0.17. Curve arithmetic was 43% of a sender.
+
+| Change | Its own gain |
+| --- | --- |
+| **Signing with AWS-LC**, which makes the same bytes | 21.2 to 9.3 µs a signature on a busy host. `ring` took 27.1 |
+| The same, in a cut at scale 0.3 without LTO | Senders' cores, 1.50 to 1.39 |
+| The timer is never read, each sender has its own random generator, and a rare reading of the clock is boxed | 1.39 to 1.14 |
+| **A command in flight is kept once**, and answers are found by hash | 3,248 to 912 bytes a task |
+| A cancel no longer works out its trader's margin | Not measured. Margins were 3 to 4% of a sender |
+| The audit's thread runs at a low priority, and shares no lock | Not measured. It saves nothing, and only gives way |
+
+Those cuts are one run each on a saturated host, so they show a direction and no more. Release builds on [separate machines](separate-machines.md#cascade-through-gateways), at the
+peak and through TLS, give a better comparison: senders took 6.6 cores before (twice) and 5.4 to 5.5 after, and `sending_p99` went from 37 and 49 ms to between 5 and 12.
+A sender's profile is now flat: signing is a quarter, and waking and the kernel about as much.
+
+**What lost, or was not built.**
+
+- Nonces drawn before the measured time would take most of that quarter. They are sound, but need Ed25519 assembled by hand.
+- The audit takes 6 to 8 µs an order and mostly waits for memory, with no function over 12%. It was left as it is, and so was the second decoding of records, which is under 0.1 cores.
+- A replica's records are half LZ4. On real records the C library gave 796 MB/s against 746, and 1,143 only by shrinking them 1.56 times in place of 1.96. At 2 µs an order, one thread keeps up with the engine.
+- A wrong guess: `perf report --comms` put 39% of the audit in the allocator. It had counted other threads' samples.

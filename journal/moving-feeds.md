@@ -31,3 +31,19 @@ picks among the better followers at random. Its 8 µs a feed is an estimate from
 it never moved a connection off a live follower for being late.
 
 It cannot help when all four followers lag alike. Only the leader can prevent that.
+
+## What a move really cost
+
+On separate machines the slowest 1% of locks waited 2.2 to 2.5 s for their feed. The guess was that feeds stayed too long on a follower
+that lagged. They left it in time, but 22,500 took one to two seconds to resume. Each held one of its connection's 4,096 turns, so
+they went in six replays. A replica rests for four times as long as a replay takes, so each batch had more to catch up on than the last.
+
+A feed that can be replayed now gives its turn back at once, and they share one replay. With a follower that served 67,500 feeds paused at the peak of a crash,
+one run each, without LTO:
+
+| | From the first feed's return to the last | Lock to credit p99 |
+| --- | --- | --- |
+| Before | 0.9 s | 1,622 ms |
+| After | 0.5 s | 578 ms |
+
+The second build also had other work in it, on the allocator and the snapshots.

@@ -24,6 +24,8 @@ use crate::{Error, Result};
 const READER_QUIET: Duration = Duration::from_secs(60);
 /// How long a drill that was cut short waits for its last records.
 const HASTY: Duration = Duration::from_secs(10);
+/// No figure waits for the audit, so on a full machine it takes a tenth of a core that it shares.
+const AUDIT_NICENESS: i32 = 10;
 
 pub struct Observer {
     host: Host,
@@ -78,6 +80,8 @@ impl Observer {
         let auditor = Some(Auditor::new(client.deployment()));
         let desk = Desk { auditor, causes: vec![], held: None };
         let auditing = Auditing(host.worker("audit", desk));
+        // On Linux this is the thread's own. Without it the thread is only less polite.
+        auditing.0.submit(|_| _ = rustix::process::nice(AUDIT_NICENESS));
         let (mut read, mut readers) = (vec![], JoinSet::new());
         for ledger in client.ledgers() {
             let (progress, reached) = watch::channel(Ok(0));
