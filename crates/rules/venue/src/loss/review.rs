@@ -63,6 +63,7 @@ impl Venue {
     /// Notes that an account has changed. Its debts are counted now, and it is reviewed later.
     pub(crate) fn touch(&mut self, id: AccountId) {
         if id != FUND {
+            self.watch.warm(id);
             self.accounts[id].exposure(&self.listings);
             let standing = self.last_standing(&self.accounts[id]);
             self.count_bad_debt(id, &standing);

@@ -76,7 +76,7 @@ impl<T, const N: usize> Inline<T, N> {
     /// Doubling would waste a third of the venue's memory, so it grows by a quarter.
     pub fn insert(&mut self, index: usize, item: T) {
         if self.0.len() == self.0.capacity() {
-            self.0.reserve_exact(1 + self.0.len() / 4);
+            self.move_to(self.0.len() + 1 + self.0.len() / 4);
         }
         self.0.insert(index, item);
     }
@@ -84,10 +84,16 @@ impl<T, const N: usize> Inline<T, N> {
     /// A list that is down to a quarter of its room gives the rest back, and may return to the row.
     pub fn remove(&mut self, index: usize) -> T {
         let item = self.0.remove(index);
-        if self.0.len() <= self.0.capacity() / 4 {
-            self.0.shrink_to_fit();
+        if self.0.spilled() && self.0.len() <= self.0.capacity() / 4 {
+            self.move_to(self.0.len());
         }
         item
+    }
+
+    /// Reallocating would read the allocator's records of the old list, which are seldom in the cache.
+    fn move_to(&mut self, capacity: usize) {
+        let old = std::mem::replace(&mut self.0, SmallVec::with_capacity(capacity));
+        self.0.extend(old);
     }
 
     /// Puts `item`, or none, at the `place` that a search gave.
