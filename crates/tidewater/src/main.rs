@@ -4,6 +4,7 @@ mod api_address;
 mod arithmetic;
 mod commands;
 mod failure;
+mod heap;
 mod output;
 mod rehearsal;
 mod service;
