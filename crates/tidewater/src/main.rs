@@ -4,7 +4,6 @@ mod api_address;
 mod arithmetic;
 mod commands;
 mod failure;
-mod heap;
 mod output;
 mod rehearsal;
 mod service;

@@ -66,7 +66,6 @@ impl Replica {
     pub async fn run(self, _: Output) -> Outcome {
         require_overflow_checks()?;
         let config = self.config()?;
-        crate::heap::keep_memory_ready();
         let hooks = self.drill.hooks(&config.deployment).await?;
         let host = hooks.map_or_else(Host::real, |hooks| hooks.decorate(Host::real()));
         match config.ledger {
