@@ -40,3 +40,11 @@ Bankruptcies get 4,096 steps outside it, because whether the venue pauses should
 
 **What is left.** Void orders stay in the book's levels until they are removed, and a taker spends its makers on them. After millions are cancelled
 at the best prices, takers in that market get `market_busy` for some seconds.
+
+## Later gaps
+
+- **Restaging one account** added up its claims one by one, so a million at one expiry made one long block. It cannot be split, since every decision needs the result. Accounts with over 64 claims now keep sums by
+  expiry, so it reads one entry for each height crossed: one or two in a usual block. After an outage, or for an account that nothing has judged for a while, that can still be thousands.
+- **A price's own search** ran beside a whole allowance, and the leader never heard of it. It is now taken from the allowance. The accounts that it looks at and finds sound cannot be charged, because replicas differ in which they skip. So the first block after a restart
+  still values every account, in 60 to 100 ms.
+- **The 4,096 steps for bankruptcies stay.** They are bounded and counted, and about as long as the leader's longest block. Fewer would pause trading more often.

@@ -1,5 +1,7 @@
 # Where a venue replica's memory goes
 
+[allocator.md](allocator.md) has later measurements, which reversed the choices of allocator and of huge pages.
+
 **Problem.** A replica at full size should stay under 1.5 GB, and level off. In an hour's soak it rose from 1.3 to
 1.5 GiB, with peaks of 1.7, and nobody knew why.
 
