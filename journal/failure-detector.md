@@ -35,6 +35,23 @@ Time until another replica can propose, in virtual time, slowest of ten seeds
 On real sockets, with the machine busy, `cargo bench -p tidewater-consensus` had a new leader 14 to 34 ms
 after the old one's connections closed, in six runs.
 
+## A closed connection comes late
+
+At full size a killed leader cost 284 to 299 ms, every time, though a closed connection starts an election at once. The first guess was the
+hold on orders until the links are fresh again. A trace of a small cluster showed only a chain of short steps. The cause is the kernel's order of work: it
+frees a dead process's memory before it closes its sockets. On a busy host, a socket closed 3 ms after the kill of a 10 MB process, and 410 ms after that of a 2 GB one.
+So the silence timer always fired first.
+
+| Option | Verdict |
+| --- | --- |
+| A small helper process whose socket closes first | Not built. It helps only a kill, and not a power cut, a pause or a partition |
+| A silence of 60 ms for all | Not built. An idle cluster would send four times the heartbeats, and a busy host would lose its leaders |
+| Pulses while busy, and a wait of three times the longest recent gap | **Chosen** (`patience.rs`) |
+
+Pulses cost a busy leader 190 messages a second. It no longer sends heartbeats to a follower that has just answered, which saves 160.
+A voter goes by the least patience, whatever its own. Otherwise the follower with the calmest history would stand first, be refused, and wait out a whole round.
+In virtual time a busy leader that loses power is replaced in under 100 ms. Clients and relays look for a successor after 100 ms without an answer, which now binds.
+
 ## What was not expected
 
 - Releasing the lease is permanent for that term. A follower that once suspected its leader wrongly would
