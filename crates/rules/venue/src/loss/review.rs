@@ -24,7 +24,7 @@ use crate::state::upgrade::same;
 const ROUNDING_ALLOWANCE: i128 = 8;
 /// A round passes over most accounts without reading them, so one step takes it past this many.
 const ROUND_STRIDE: u32 = 64;
-/// The steps that a round gets in a price's own block, before it draws on the allowance. They are
+/// The steps that a round gets in a price's own block, however small the allowance. They are
 /// enough for 4,096 accounts of which 512 are in breach.
 const ROUND_FIRST_STEPS: u32 = 4_096 / ROUND_STRIDE + 512;
 
@@ -79,13 +79,16 @@ impl Venue {
         }
         self.trouble.rechecked = self.now;
         self.trouble.due = self.trouble.watched.len();
+        let (before, round) = (self.touched.len(), &mut Budget::new(ROUND_FIRST_STEPS));
         if !self.sweep.is_searching() {
             self.find_past(Line::Bankruptcy, 0..self.accounts.len(), usize::MAX);
         }
+        let bankrupt = self.touched.len() - before;
         if changed {
             self.trouble.unseen = self.accounts.len();
-            self.continue_round(&mut Budget::new(ROUND_FIRST_STEPS));
+            self.continue_round(round);
         }
+        self.allowance.take_first(bankrupt + round.spent() as usize);
         true
     }
 
@@ -109,7 +112,7 @@ impl Venue {
     pub(super) fn find_past(&mut self, line: Line, among: Range<u32>, most: usize) -> u32 {
         let (end, mut found) = (among.end, 0);
         for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
-            self.accounts.warm(batch);
+            self.accounts.warm(batch, &self.listings);
             for id in batch {
                 found += usize::from(self.touch_if_past(*id, line));
                 if found == most {
@@ -149,7 +152,7 @@ impl Venue {
     pub(crate) fn revisit_watched(&mut self, budget: &mut Budget) {
         while self.trouble.due > 0 && budget.step() {
             if budget.spent() as usize % WARM_BATCH == 1 {
-                self.accounts.warm(&self.trouble.watched.ahead(budget.left() + 1));
+                self.accounts.warm(&self.trouble.watched.ahead(budget.left() + 1), &self.listings);
             }
             self.trouble.due -= 1;
             match self.trouble.watched.pop() {
@@ -177,7 +180,7 @@ impl Venue {
             for place in 0..count {
                 if count > WARM_BATCH && place % WARM_BATCH == 0 {
                     let batch = &self.touched[place..count.min(place + WARM_BATCH)];
-                    self.accounts.warm_standings(batch, &self.listings);
+                    self.accounts.warm(batch, &self.listings);
                 }
                 self.review(context, self.touched[place]);
             }

@@ -4,6 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use planted::Bug;
+use table::in_parallel;
 use wire::{
     Amount, Asset, AssetId, Doubt, FeeTier, FinePrice, MICRO, Market, MarketId, MarketStatus,
     Price, Priced, Rate, Refusal, Side, Size, Usd,
@@ -21,6 +22,9 @@ use super::trades::Trades;
 use super::upgrade::{same, upgraded_trade};
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
 
+/// How many threads rebuild the holders, which is the slowest part of indexing a loaded state.
+const INDEXING_THREADS: u32 = 6;
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
     pub markets: Vec<MarketState>,
@@ -28,6 +32,8 @@ pub(crate) struct Listings {
     pub fee_tiers: Vec<FeeTier>,
     /// Rises whenever a price, a doubt about it, funding or a term changes. It starts at one.
     pub epoch: u64,
+    /// The epoch at which funding was last charged, or the first.
+    pub funded_at: u64,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -71,6 +77,7 @@ impl Listings {
             assets: assets.iter().map(AssetState::new).collect(),
             fee_tiers: vec![],
             epoch: 1,
+            funded_at: 1,
         }
     }
 
@@ -81,15 +88,28 @@ impl Listings {
             assets: old.assets.iter().map(AssetState::upgraded).collect(),
             fee_tiers: vec![],
             epoch: old.epoch,
+            funded_at: old.epoch,
         }
     }
 
     /// Lists the holders of each market afresh.
     pub fn index_holders(&mut self, accounts: &Accounts) {
-        let ids = (0..accounts.len()).map(AccountId);
-        let positions = ids.flat_map(|id| accounts[id].positions().iter().map(move |it| (id, it)));
-        let holders = Holders::of(self.markets.len(), positions);
-        self.markets.iter_mut().zip(holders).for_each(|(market, holders)| market.holders = holders);
+        let (count, share) = (self.markets.len(), accounts.len().div_ceil(INDEXING_THREADS));
+        let shares = in_parallel(0..INDEXING_THREADS, |thread| {
+            let ids = (thread * share..accounts.len().min((thread + 1) * share)).map(AccountId);
+            let positions = |id| accounts[id].positions().iter().map(move |it| (id, it));
+            Holders::of(count, ids.flat_map(positions))
+        });
+        // Neighbouring markets are about as busy, so they are dealt out in turn.
+        let mut hands = Vec::from_iter((0..INDEXING_THREADS).map(|_| vec![]));
+        for (index, market) in self.markets.iter_mut().enumerate() {
+            hands[index % INDEXING_THREADS as usize].push((index, &mut market.holders));
+        }
+        in_parallel(hands, |hand| {
+            for (index, holders) in hand {
+                *holders = Holders::join(shares.iter().map(|share| &share[index]));
+            }
+        });
     }
 
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
