@@ -55,7 +55,7 @@ impl Config {
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// How long a leader may be silent before it is replaced. Keep it above the round trip between
-    /// replicas. A busy leader that has been punctual gets less, down to a quarter, and one whose
+    /// replicas. A busy leader that has been punctual gets less, down to half, and one whose
     /// connections close gets none.
     pub silence: Duration,
     /// The least log that is kept for replicas which fall behind. A large state stretches it to a

@@ -191,6 +191,8 @@ pub(crate) async fn run(node: &Node, raft: &Raft, began: Instant) {
     node.pulse.restart(began);
     loop {
         if let Some(leader) = node.pulse.next_alarm().await {
+            let patience = node.pulse.times.lock().patience.own();
+            tracing::info!(leader, ?patience, "the leader has hung up or fallen silent");
             node.role.lost(leader);
         } else if node.role.won().is_some() || !node.role.status().is_sound() {
             node.pulse.restart(Instant::now());

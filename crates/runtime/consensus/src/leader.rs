@@ -24,7 +24,7 @@ const RECORD_RETRY: Duration = Duration::from_millis(100);
 /// A leader is busy if its log grew by this much in the time of a round of pulses. That is 24 blocks
 /// a second by default, and an idle ledger makes 10 to 15.
 const BUSY_ENTRIES_MIN: u64 = 12;
-const ROUND_PULSES: u32 = 24;
+const ROUND_PULSES: u32 = 16;
 
 /// Orders are carried out in the sequence given, and only in their own term.
 pub(crate) enum Order {

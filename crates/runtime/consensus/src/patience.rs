@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-/// The least patience is this part of `silence`.
-const LEAST_ONE_IN: u32 = 4;
+/// The least patience is this part of `silence`. A quarter lost leaders when load rose sharply.
+const LEAST_ONE_IN: u32 = 2;
 /// The patience is this many times the longest recent gap, and the least has room for as many pulses.
-const GAPS: u32 = 3;
+const GAPS: u32 = 4;
 /// The longest gap fades by about two thirds in this much busy time.
 const MEMORY: Duration = Duration::from_secs(15);
 
@@ -61,10 +61,10 @@ fn patience_shrinks_while_pulses_are_regular_and_returns_with_one_stall() {
     };
     assert_eq!(
         [after(0, 2), after(2_500, 2), after(7_500, 2), after(1_000, 2)],
-        [240, 171, 63, 60]
+        [240, 171, 120, 120]
     );
-    assert_eq!([after(1, 50), after(2_500, 2), after(1, 5_000)], [150, 107, 240]);
-    assert_eq!(after(30_000, 2), 60);
+    assert_eq!([after(1, 50), after(2_500, 2), after(1, 5_000)], [200, 143, 240]);
+    assert_eq!(after(30_000, 2), 120);
     patience.expects_pulse = false;
     assert_eq!(patience.own(), ms(240));
 }

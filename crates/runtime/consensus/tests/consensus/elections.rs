@@ -57,12 +57,12 @@ async fn busy_group(seed: u64) -> (Group, Seat) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_leader_that_falls_silent_is_replaced_within_100_ms() {
+async fn a_busy_leader_that_falls_silent_is_replaced_within_150_ms() {
     let (mut group, leader) = busy_group(7).await;
     group.power_off(leader);
     let failed = Instant::now();
     group.until_some("another leads", |group| group.leading(&others(&[leader]))).await;
-    assert!(failed.elapsed() < ms(100), "{:?}", failed.elapsed());
+    assert!(failed.elapsed() < ms(150), "{:?}", failed.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -74,13 +74,13 @@ async fn a_leader_keeps_its_term_as_its_stalls_grow_and_when_it_is_no_longer_bus
         sleep(ms(millis)).await;
         group.heal();
     };
-    for millis in [35, 80, 180] {
+    for millis in [90, 200] {
         stall(millis).await;
         keep_busy(&group, leader, 1).await;
     }
     keep_busy(&group, leader, 40).await;
     sleep(ms(1_500)).await;
-    stall(140).await;
+    stall(180).await;
     sleep(ms(1_000)).await;
     assert_eq!(ALL.map(|seat| group.status(seat).term), [term; 5]);
 }
