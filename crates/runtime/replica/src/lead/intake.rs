@@ -68,7 +68,7 @@ struct Pipeline {
     /// For each [`Kind`], over `unchecked` and `ready`.
     capacity: usize,
     batches_max: usize,
-    unchecked: Senders<Submission>,
+    unchecked: Senders<Unchecked>,
     /// Connections whose commands are not checked until they have waited for their junk.
     paused: Vec<Arc<Connection>>,
     /// In order, so that one signer's commands stay in order.
@@ -79,6 +79,12 @@ struct Pipeline {
     pool_until: u64,
     /// Whether `unchecked` has commands that wait to be checked in place.
     has_deferred: bool,
+}
+
+struct Unchecked {
+    call: Submission,
+    /// When it is no longer worth its check. Overload must not spend every check on dead orders.
+    shed_at: u64,
 }
 
 struct Checking {
@@ -116,14 +122,16 @@ impl Intake {
         // and never ahead of what their signers send now.
         if command.deadline < now {
             (ticket.sender.1, ticket.kind) = (Key([0; 32]), Kind::Order);
-            return self.traders.admit(ticket, call);
+            return self.traders.admit(ticket, Unchecked { call, shed_at: u64::MAX });
         }
+        let shed_at = self.node.now().saturating_add(command.deadline.since(now).0);
         let is_privileged = match command.action {
             Action::Report { .. } => head.privileged.contains(&command.signer),
             Action::Operate { .. } | Action::Propose { .. } => quorum.is_ok(),
             _ => false,
         };
-        if is_privileged { &mut self.privileged } else { &mut self.traders }.admit(ticket, call);
+        if is_privileged { &mut self.privileged } else { &mut self.traders }
+            .admit(ticket, Unchecked { call, shed_at });
     }
 
     /// Starts as many checks as there is room for.
@@ -188,7 +196,7 @@ impl Intake {
         [self.privileged, self.traders].into_iter().flat_map(|pipeline| {
             let ready = pipeline.ready.into_commands().map(|it| it.reply);
             let checking = pipeline.checking.into_iter().map(|it| it.reply);
-            ready.chain(checking).chain(pipeline.unchecked.into_commands().map(|it| it.reply))
+            ready.chain(checking).chain(pipeline.unchecked.into_commands().map(|it| it.call.reply))
         })
     }
 }
@@ -219,11 +227,11 @@ impl Pipeline {
         self.has_deferred || self.ready.bytes() > 0
     }
 
-    fn admit(&mut self, ticket: Ticket, call: Submission) {
+    fn admit(&mut self, ticket: Ticket, command: Unchecked) {
         if self.has_room(&ticket) {
-            self.unchecked.push(ticket, call);
+            self.unchecked.push(ticket, command);
         } else {
-            call.reply.refuse(Refusal::Overloaded);
+            command.call.reply.refuse(Refusal::Overloaded);
         }
     }
 
@@ -277,7 +285,12 @@ impl Pipeline {
             let mut kinds = [Kind::Order, Kind::Cancel];
             kinds.rotate_left(is_cancels_turn.into());
             let next = kinds.into_iter().find_map(|kind| self.unchecked.pop(kind));
-            let Some((ticket, call)) = next else { break };
+            let Some((ticket, Unchecked { call, shed_at })) = next else { break };
+            if began > shed_at {
+                // Only the log could say that it never ran, since it may be a resend.
+                call.reply.refuse(Refusal::Overloaded);
+                continue;
+            }
             oldest = oldest.min(call.arrived_at);
             steps[ticket.kind as usize] += ticket.steps;
             self.checking.push_back(Checking { ticket, reply: call.reply, began });

@@ -153,3 +153,23 @@ async fn a_quiet_trader_is_answered_within_50_ms_beside_floods_of_orders_and_of_
     }
     assert!(!flood.is_finished());
 }
+
+#[tokio::test(start_paused = true)]
+async fn orders_that_expire_while_they_wait_for_their_check_are_shed_unchecked() {
+    let venue = slow_venue().await;
+    let (leader, mut requests) = (venue.leader().await, vec![]);
+    let connection = venue.connect(leader).await;
+    let deadline = venue.serving(leader).await.executed.stamp.after(Span::millis(300));
+    for _ in 0..1_000 {
+        let command = venue.sign(&alice(), orders(INSTRUCTIONS_MAX)).await.command;
+        requests.push(Request::Submit(Command { deadline, ..command }.sign(&alice())));
+    }
+    venue.seats[leader].machine.set_job_delay(Duration::from_millis(10)..Duration::from_millis(11));
+    let answers = join_all(Vec::from_iter(requests.iter().map(|it| connection.call(it)))).await;
+    let checked = answers.iter().take_while(|it| matches!(it, Some(Response::Receipt(_)))).count();
+    // Three batches of three are checked in each 10 ms.
+    assert!((90..=279).contains(&checked), "{checked}");
+    assert!(
+        answers[checked..].iter().all(|it| *it == Some(Response::Refused(Refusal::Overloaded)))
+    );
+}
