@@ -18,7 +18,7 @@ use super::inboxes::Inboxes;
 use super::intake::Intake;
 use super::pacing::Pacing;
 use super::proof_checks::ProofChecks;
-use super::senders::Ticket;
+use super::senders::{Kind, Ticket};
 use super::{Inputs, News, RelayCall, Submission};
 use crate::connection::Reply;
 use crate::execute::{Executed, Head, Rechecks};
@@ -292,16 +292,19 @@ impl Term {
     fn finish(&mut self, block: &Executed) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
-        let Executed { head, work, took, .. } = block;
-        self.governor.executed(head.block.stamp, work, *took, head.has_work, self.node.now());
         // Both lists are in the block's order.
         let mut tickets = flight.tickets.iter();
         for (signer, request, steps) in &block.work.matching_by {
             let is_cause = |(id, it): &&(_, Ticket)| id == request && it.sender.1 == *signer;
             if let Some((_, ticket)) = tickets.find(is_cause) {
                 self.intake.charge(*ticket, *steps as usize);
+                let class =
+                    if ticket.kind == Kind::Cancel { Class::Cancels } else { Class::Orders };
+                self.governor.matched(class, *steps);
             }
         }
+        let Executed { head, work, took, .. } = block;
+        self.governor.executed(head.block.stamp, work, *took, head.has_work, self.node.now());
         match self.node.require_sound() {
             Ok(()) => send_receipts(flight.replies, block),
             Err(refusal) => flight.replies.iter().for_each(|reply| reply.refuse(refusal.clone())),

@@ -2,7 +2,7 @@
 
 use ledger::Work;
 
-use super::Class;
+use super::{CLASSES, Class};
 
 /// Bounds on a step's cost, in microseconds. They are wide of any real one, and only keep a spell of
 /// odd blocks from being remembered for long.
@@ -21,26 +21,38 @@ const SURPRISE_MAX: f64 = 4.0;
 /// A kind of background work that is alone may use at least this part of an allowance.
 const ALLOWANCE_USED_MIN: f64 = 1.0 / 3.0;
 
-/// Microseconds for a command's step with the matching that it causes, a proven message, a step of
-/// background work, and a block itself.
 pub struct Costs {
-    steps: [f64; 4],
+    /// Microseconds for a command's step, a proven message, a step of background work, a block
+    /// itself, and a step of matching.
+    steps: [f64; 5],
+    /// Each class's commands in recent blocks.
+    recent: [Commands; CLASSES],
     /// The part of an allowance that is used while background work is left. The rules keep some
     /// back for each kind of it.
     allowance_used: f64,
 }
 
+/// The steps of a class's commands, and of the matching that they turned out to cause.
+#[derive(Clone, Copy, Default)]
+pub struct Commands {
+    pub steps: f64,
+    pub matching: f64,
+}
+
 impl Default for Costs {
     fn default() -> Self {
-        Self { steps: [FIRST_GUESS; 4], allowance_used: 1.0 }
+        Self { steps: [FIRST_GUESS; 5], recent: Default::default(), allowance_used: 1.0 }
     }
 }
 
 impl Costs {
     pub fn of_step(&self, class: Class) -> f64 {
-        let [command, message, background, _] = self.steps;
+        let [command, message, background, _, matching] = self.steps;
         match class {
-            Class::Prices | Class::Cancels | Class::Orders => command.max(COMMAND_COST_MIN),
+            Class::Prices | Class::Cancels | Class::Orders => {
+                let recent = self.recent[class as usize];
+                command.max(COMMAND_COST_MIN) + matching * recent.matching / recent.steps.max(1.0)
+            }
             Class::Proofs | Class::Backlog => message,
             // A search for breaches has very quick steps, and turns without warning into seizures,
             // which each take about as long as a message.
@@ -60,8 +72,14 @@ impl Costs {
     }
 
     /// Blames each kind of step for the error, in proportion to its part in the block.
-    pub fn learn(&mut self, work: &Work, took: u64) {
-        let steps = [work.commands, work.messages, work.background, STEPS_OF_BLOCK].map(f64::from);
+    pub fn learn(&mut self, work: &Work, commands: &[Commands; CLASSES], took: u64) {
+        for (recent, new) in self.recent.iter_mut().zip(commands).filter(|(_, it)| it.steps > 0.0) {
+            recent.steps += (new.steps - recent.steps) * GAIN;
+            recent.matching += (new.matching - recent.matching) * GAIN;
+        }
+        let matching = commands.iter().map(|it| it.matching).sum::<f64>() as u32;
+        let steps = [work.commands, work.messages, work.background, STEPS_OF_BLOCK, matching]
+            .map(f64::from);
         let expected: f64 = steps.iter().zip(self.steps).map(|(steps, cost)| steps * cost).sum();
         let error = (took as f64 / expected).min(SURPRISE_MAX) - 1.0;
         for (cost, steps) in self.steps.iter_mut().zip(steps) {

@@ -20,7 +20,7 @@ use consensus::Seat;
 use ledger::Work;
 use wire::{QUORUM, Stamp};
 
-use costs::Costs;
+use costs::{Commands, Costs};
 use followers::Followers;
 pub use followers::Reports;
 pub use shares::Class;
@@ -99,6 +99,8 @@ pub struct Governor {
 struct Cut {
     work: f64,
     allowance: u32,
+    commands: [Commands; CLASSES],
+    /// When it was cut, or once it has committed, when that was.
     at: u64,
 }
 
@@ -156,7 +158,7 @@ impl Governor {
         // Some background work never calls for a block. It competes for twice what it last used.
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
         let (mut work, mut steps_left, mut allowance) = (0.0, BLOCK_STEPS_MAX, 0);
-        let mut is_empty = [false; CLASSES];
+        let (mut is_empty, mut commands) = ([false; CLASSES], [Commands::default(); CLASSES]);
         while steps_left > 0
             && let Some(class) = self.shares.next(|class| {
                 !is_empty[class as usize] && (work < room || self.may_overdraw(class, &window))
@@ -185,24 +187,35 @@ impl Governor {
                 false => self.shares.borrow(class, more),
             }
             work += more;
+            commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
         // A price in this block may make work that nobody knows of yet.
         let spare = self.left.clamp(0.0, ROOM_MIN) / self.costs.of_step(Class::Background);
         let allowance = (allowance + steps_left.min(spare as usize)) as u32;
-        self.blocks.push_back(Cut { work: work + self.costs.of_block(), allowance, at: now });
+        self.blocks.push_back(Cut {
+            work: work + self.costs.of_block(),
+            allowance,
+            commands,
+            at: now,
+        });
         allowance
     }
 
     /// The oldest uncommitted block has committed.
     pub fn committed(&mut self, now: u64) {
-        let took = (now - self.blocks[self.committed].at) as f64;
+        let took = (now - std::mem::replace(&mut self.blocks[self.committed].at, now)) as f64;
         self.round_trip += (took - self.round_trip) * ROUND_TRIP_GAIN;
         if self.committed == 0 {
             self.running_since = now;
         }
         self.committed += 1;
+    }
+
+    /// A command of `class` in the oldest committed block has caused that many `steps` of matching.
+    pub fn matched(&mut self, class: Class, steps: u32) {
+        self.blocks[0].commands[class as usize].matching += f64::from(steps);
     }
 
     /// The oldest committed block, which has that `stamp`, has been executed here.
@@ -219,7 +232,7 @@ impl Governor {
             self.costs.learn_allowance(work.background, block.allowance);
         }
         (self.committed, self.running_since) = (self.committed - 1, now);
-        self.costs.learn(work, took);
+        self.costs.learn(work, &block.commands, took);
         self.followers.leader_executed(stamp, took);
         (self.has_background, self.background_steps) = (has_background, work.background as usize);
     }
@@ -234,7 +247,9 @@ impl Governor {
         let running = self.blocks.front().filter(|_| self.committed > 0);
         let done = running.map_or(0.0, |it| it.work.min((now - self.running_since) as f64));
         let queue = self.round_trip.clamp(QUEUE_MIN, QUEUE_MAX);
-        let own = self.round_trip + self.gap(GAP) + queue - (unexecuted - done);
+        // However wrong the estimates are, a long wait closes the window.
+        let waited = running.map_or(0.0, |it| (now - it.at) as f64 - it.work - OVERDRAFT);
+        let own = self.round_trip + self.gap(GAP) + queue - waited.max(unexecuted - done);
         let lags = self.followers.lags();
         let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
         let pace =

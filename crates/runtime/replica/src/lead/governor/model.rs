@@ -312,3 +312,23 @@ fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that
     // Priced at its own quarter of a microsecond, it would reach the bound on steps.
     assert_eq!(allowances.max(), Some(800));
 }
+
+#[test]
+fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
+    let (mut governor, demand) = (Governor::new(0, true), Demand::default());
+    let mut steps = [0; CLASSES];
+    for now in (0..100).map(|block| block * 10_000) {
+        steps = [0; CLASSES];
+        governor.cut(demand, now, |class| {
+            matches!(class, Class::Cancels | Class::Orders).then(|| steps[class as usize] += 1)?;
+            Some(1)
+        });
+        let [.., cancels, orders] = steps;
+        governor.committed(now);
+        governor.matched(Class::Orders, 100 * orders);
+        let work = Work { commands: cancels + orders, matching: 100 * orders, ..Work::default() };
+        governor.executed(Stamp(now), &work, 4 * (work.steps() + 16), false, now);
+    }
+    let [.., cancels, orders] = steps;
+    assert!(orders == 5 && (400..=600).contains(&cancels), "{steps:?}");
+}
