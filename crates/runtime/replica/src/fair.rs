@@ -5,6 +5,57 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 
+/// Newcomers get this many turns for each that the others get, so they cannot shut those out.
+const NEWCOMERS_TURNS: u8 = 3;
+
+/// Senders that wait for a turn. As in FQ-CoDel (RFC 8290), one that has had none yet goes ahead, so
+/// a quiet sender does not wait for a whole round of busy ones.
+pub struct Round<K> {
+    newcomers: VecDeque<K>,
+    others: VecDeque<K>,
+    streak: u8,
+}
+
+impl<K> Default for Round<K> {
+    fn default() -> Self {
+        Self { newcomers: VecDeque::new(), others: VecDeque::new(), streak: 0 }
+    }
+}
+
+impl<K: PartialEq> Round<K> {
+    pub fn join(&mut self, sender: K) {
+        self.newcomers.push_back(sender);
+    }
+
+    /// Queues a sender that has had a turn.
+    pub fn rejoin(&mut self, sender: K) {
+        self.others.push_back(sender);
+    }
+
+    pub fn pop(&mut self) -> Option<K> {
+        if self.newcomers.is_empty() || (self.streak == NEWCOMERS_TURNS && !self.others.is_empty())
+        {
+            self.streak = 0;
+            return self.others.pop_front();
+        }
+        self.streak = NEWCOMERS_TURNS.min(self.streak + 1);
+        self.newcomers.pop_front()
+    }
+
+    pub fn remove(&mut self, sender: K) {
+        self.newcomers.retain(|it| *it != sender);
+        self.others.retain(|it| *it != sender);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.newcomers.is_empty() && self.others.is_empty()
+    }
+
+    pub fn into_all(self) -> impl Iterator<Item = K> {
+        self.newcomers.into_iter().chain(self.others)
+    }
+}
+
 /// A queue whose items each have a weight.
 pub trait Line: Default {
     /// Says where in the queue an item belongs.

@@ -10,6 +10,8 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use wire::Key;
 
+use crate::fair::Round;
+
 /// A connection, and the signer that a command on it claims.
 type Sender = (u64, Key);
 
@@ -41,14 +43,14 @@ pub struct Held {
 pub struct Senders<T> {
     connections: HashMap<u64, Signers<T>>,
     /// The connections that are not paused and have a signer waiting for such a turn.
-    turns: [VecDeque<u64>; 2],
+    turns: [Round<u64>; 2],
     bytes: [usize; 2],
 }
 
 struct Signers<T> {
     queues: HashMap<Key, Queue<T>>,
     /// Every key of `queues` is in one of these.
-    turns: [VecDeque<Key>; 2],
+    turns: [Round<Key>; 2],
     bytes: [usize; 2],
     is_paused: bool,
 }
@@ -98,13 +100,13 @@ impl<T> Senders<T> {
     /// The next command of `kind` that is its sender's oldest.
     pub fn pop(&mut self, kind: Kind) -> Option<(Ticket, T)> {
         loop {
-            let connection = self.turns[kind as usize].pop_front()?;
+            let connection = self.turns[kind as usize].pop()?;
             let signers = self.connections.get_mut(&connection).expect("it has a turn");
-            let was_idle = signers.turns.each_ref().map(VecDeque::is_empty);
+            let was_idle = signers.turns.each_ref().map(Round::is_empty);
             let taken = signers.take_turn(kind);
             for (index, turns) in self.turns.iter_mut().enumerate() {
                 if !signers.turns[index].is_empty() && (was_idle[index] || index == kind as usize) {
-                    turns.push_back(connection);
+                    turns.rejoin(connection);
                 }
             }
             if signers.queues.is_empty() {
@@ -128,7 +130,7 @@ impl<T> Senders<T> {
             return false;
         };
         signers.is_paused = true;
-        self.turns.iter_mut().for_each(|turns| turns.retain(|it| *it != connection));
+        self.turns.iter_mut().for_each(|turns| turns.remove(connection));
         true
     }
 
@@ -138,7 +140,9 @@ impl<T> Senders<T> {
         };
         signers.is_paused = false;
         for (turns, own) in self.turns.iter_mut().zip(&signers.turns) {
-            turns.extend((!own.is_empty()).then_some(connection));
+            if !own.is_empty() {
+                turns.rejoin(connection);
+            }
         }
     }
 
@@ -147,7 +151,10 @@ impl<T> Senders<T> {
         let mut connections = Vec::from_iter(self.connections);
         connections.sort_unstable_by_key(|(connection, _)| *connection);
         connections.into_iter().flat_map(|(_, Signers { mut queues, turns, .. })| {
-            let queues = turns.into_iter().flatten().flat_map(move |key| queues.remove(&key));
+            let queues = turns
+                .into_iter()
+                .flat_map(Round::into_all)
+                .flat_map(move |key| queues.remove(&key));
             queues.flat_map(|queue| queue.commands).map(|(_, command)| command)
         })
     }
@@ -164,9 +171,9 @@ impl<T> Senders<T> {
         let queue = signers.queues.entry(signer).or_insert_with(|| {
             let turns = &mut signers.turns[kind as usize];
             if turns.is_empty() && !signers.is_paused {
-                self.turns[kind as usize].push_back(connection);
+                self.turns[kind as usize].join(connection);
             }
-            turns.push_back(signer);
+            turns.join(signer);
             Queue { commands: VecDeque::with_capacity(1), bytes: [0; 2], debt: [0; 2] }
         });
         (&mut signers.bytes, queue)
@@ -176,7 +183,7 @@ impl<T> Senders<T> {
 impl<T> Signers<T> {
     /// Gives the next signer a turn, in which it pays off a step or has a command taken.
     fn take_turn(&mut self, kind: Kind) -> Option<(Ticket, T)> {
-        let signer = self.turns[kind as usize].pop_front()?;
+        let signer = self.turns[kind as usize].pop()?;
         let Entry::Occupied(mut entry) = self.queues.entry(signer) else { return None };
         let queue = entry.get_mut();
         let debt = &mut queue.debt[kind as usize];
@@ -189,7 +196,7 @@ impl<T> Signers<T> {
         *debt = debt.saturating_sub(1);
         let next = queue.commands.front().map(|(ticket, _)| ticket.kind as usize);
         match next.or_else(|| queue.debt.iter().position(|debt| *debt > 0)) {
-            Some(kind) => self.turns[kind].push_back(signer),
+            Some(kind) => self.turns[kind].rejoin(signer),
             None => _ = entry.remove(),
         }
         taken
@@ -249,6 +256,15 @@ mod tests {
         assert_eq!(senders.pop(Kind::Order).unwrap().1, "Xao9");
         assert_eq!(drain(&mut senders, Kind::Cancel), ["Xac1"]);
         assert_eq!(drain(&mut senders, Kind::Order), ["Ybo1", "Ybo1", "Ybo1", "Xao1"]);
+    }
+
+    #[test]
+    fn a_newcomer_does_not_wait_for_a_round_of_busy_senders() {
+        let mut senders = queued(&["Xao1", "Xao1", "Ybo1", "Ybo1"]);
+        (0..2).for_each(|_| _ = senders.pop(Kind::Order));
+        let sender = (b'Z'.into(), Key([b'c'; 32]));
+        senders.push(Ticket { sender, kind: Kind::Order, bytes: 10, steps: 1 }, "Zco1");
+        assert_eq!(drain(&mut senders, Kind::Order), ["Zco1", "Xao1", "Ybo1"]);
     }
 
     #[test]

@@ -328,6 +328,7 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
         governor.matched(Class::Orders, 100 * orders);
         let work = Work { commands: cancels + orders, matching: 100 * orders, ..Work::default() };
         governor.executed(Stamp(now), &work, 4 * (work.steps() + 16), false, now);
+        (1..5).for_each(|seat| governor.followers.executed(seat, Stamp(now)));
     }
     let [.., cancels, orders] = steps;
     assert!(orders == 5 && (400..=600).contains(&cancels), "{steps:?}");
