@@ -117,6 +117,10 @@ impl Inboxes {
         self.inboxes.iter().any(|inbox| inbox.class() == Some(Class::Proofs) && !inbox.can_wait)
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.inboxes.iter().any(|inbox| inbox.class() == Some(Class::Backlog))
+    }
+
     /// The next proof of `class`, for the term's block number `block`.
     pub fn take(&mut self, class: Class, block: u64) -> Option<Waiting> {
         let place = self.inboxes.iter().position(|inbox| inbox.class() == Some(class))?;

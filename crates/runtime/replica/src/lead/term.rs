@@ -180,7 +180,7 @@ impl Term {
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
             hurried: self.awaits_proofs && self.inboxes.has_hurried(),
-            pressure: self.intake.pressure(),
+            pressure: if self.inboxes.has_backlog() { 1.0 } else { self.intake.pressure() },
         }
     }
 

@@ -74,7 +74,8 @@ pub struct Demand {
     pub any: bool,
     /// A proof that a trader's margin is waiting for, on a link that is keeping up.
     pub hurried: bool,
-    /// How near traders' commands are to being refused, from 0 to 1.
+    /// How near traders' commands are to being refused, from 0 to 1. A link's backlog counts as 1,
+    /// since its proofs are late already.
     pub pressure: f64,
 }
 
