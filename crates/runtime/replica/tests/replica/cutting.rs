@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use host::simulated::World;
 use tidewater_replica::Options;
+use tokio::time::timeout;
 use wire::stream::{Request, Response};
 use wire::*;
 
@@ -37,7 +38,7 @@ async fn a_signers_commands_stay_in_order_around_a_forgery_on_their_connection()
     assert!(commands.map(|signed| signed.command.request).eq(sent), "one overtook another");
 }
 
-/// A venue whose steps each take 10 µs, so that a full block has 100.
+/// A venue whose steps each take 10 µs, so that a block of 2 ms has 200.
 async fn slow_venue() -> Group {
     let venue = Group::start(&World::new(4), VENUE, Options::default()).await;
     venue.seats.iter().for_each(|seat| seat.machine.set_step_time(Duration::from_micros(10)));
@@ -68,7 +69,7 @@ async fn send(venue: &Group, commands: impl Iterator<Item = (String, Action)>) -
 }
 
 #[tokio::test(start_paused = true)]
-async fn blocks_grow_to_their_bound_in_a_flood_and_one_signers_cancels_get_half_of_each() {
+async fn blocks_stay_short_in_a_flood_and_one_signers_cancels_get_half_of_each() {
     let venue = slow_venue().await;
     let instant = Duration::ZERO..Duration::from_micros(1);
     venue.world.set_delay(instant.clone());
@@ -81,8 +82,8 @@ async fn blocks_grow_to_their_bound_in_a_flood_and_one_signers_cancels_get_half_
     let records = venue.records().await;
     let blocks = records.iter().map(|record| &record.block).filter(|it| !it.commands.is_empty());
     let (mut cancelled, mut placed) = (0, 0);
-    for block in blocks.skip(40).take(15) {
-        assert!((220..=250).contains(&block.commands.len()), "{}", block.commands.len());
+    for block in blocks.skip(40).take(200) {
+        assert!(block.commands.len() <= 45, "{}", block.commands.len());
         let cancels = block.commands.iter().filter(|it| it.command.action.reduces_risk()).count();
         (cancelled, placed) = (cancelled + cancels, placed + block.commands.len() - cancels);
     }
@@ -131,4 +132,24 @@ async fn a_flood_of_a_signers_expired_commands_does_not_hold_up_its_new_one() {
     tokio::join!(replays, connection.call(&new));
     let mut commands = venue.records().await.into_iter().flat_map(|record| record.block.commands);
     assert!(commands.position(|signed| signed.command.action == cancels(1)).unwrap() < 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_trader_is_answered_within_50_ms_beside_floods_of_orders_and_of_cancels() {
+    let venue = slow_venue().await;
+    let (leader, mut flood) = (venue.leader().await, vec![]);
+    let connections = [venue.connect(leader).await, venue.connect(leader).await];
+    for number in 0..3_000 {
+        let (signer, action) = (number % 8, [orders, cancels][number % 2](INSTRUCTIONS_MAX));
+        let signed = venue.sign(&SecretKey::from_phrase(&format!("busy {signer}")), action).await;
+        flood.push(connections[signer / 4].call(&Request::Submit(signed)));
+    }
+    let flood = tokio::spawn(join_all(flood));
+    pass(500).await;
+    for action in [orders(1), cancels(1)].into_iter().cycle().take(20) {
+        let request = Request::Submit(venue.sign(&alice(), action).await);
+        let answer = timeout(Duration::from_millis(50), connections[0].call(&request)).await;
+        assert!(matches!(answer, Ok(Some(Response::Receipt(_)))), "{answer:?}");
+    }
+    assert!(!flood.is_finished());
 }
