@@ -46,6 +46,7 @@ impl Venue {
 
         let mut plan = Plan::new(paying, SeizureReason::Chosen);
         self.add_to_plan(&mut plan, place, amount);
+        self.check_unconfirmed(&plan)?;
         self.issue_seizures(context, place.account, &plan);
         let (_, seizure) = plan.seizures[0];
         Ok(Done::DebtPaid { seizure, owed: (standing.owes() - seizure.value).max(Usd::ZERO) })

@@ -59,6 +59,7 @@ impl Venue {
             });
             if is_cut && budget.is_spent() { Err(Refusal::Overloaded) } else { Ok(plan) }
         })?;
+        self.check_unconfirmed(&plan)?;
         let mut holdings = self.accounts[id].holdings.clone();
         let mut cash = standing.exposure.net_cash(self.accounts[id].cash);
         for (from, seizure) in &plan.seizures {

@@ -4,8 +4,8 @@
 use ledger::Context;
 use table::RowHint;
 use wire::{
-    Amount, CashReason, ClaimChange, Event, Height, LedgerId, Message, Rate, Seizure, SeizureId,
-    SeizureReason, Usd,
+    Amount, CashReason, ClaimChange, Event, Height, LedgerId, Message, Rate, Refusal, Seizure,
+    SeizureId, SeizureReason, Usd,
 };
 
 use crate::Venue;
@@ -15,6 +15,10 @@ use crate::math::{amount_ceil, worth_floor};
 use crate::state::account::AccountId;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
+
+/// An owner may ask for no further seizure on a lien that has this many unconfirmed. An extension
+/// moves them all, and counts as one step.
+const UNCONFIRMED_MAX: usize = 16;
 
 /// Seizures from one account that are worked out, and not yet issued.
 pub(super) struct Plan {
@@ -130,6 +134,13 @@ impl Venue {
         plan.owed -= value;
         plan.seizures.push((place, Seizure { id, lien, asset, amount, value, reason }));
         amount
+    }
+
+    /// Refuses a plan that an owner asked for, if one of its liens has too many seizures unconfirmed.
+    pub(super) fn check_unconfirmed(&self, plan: &Plan) -> Result<(), Refusal> {
+        let is_full = |place| self.claims.seizures_on(place).nth(UNCONFIRMED_MAX - 1).is_some();
+        let mut places = plan.seizures.iter().map(|(place, _)| *place);
+        if places.any(is_full) { Err(Refusal::Backlogged) } else { Ok(()) }
     }
 
     pub(super) fn issue_seizures(&mut self, context: &mut Context, id: AccountId, plan: &Plan) {

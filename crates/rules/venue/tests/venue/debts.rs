@@ -56,3 +56,18 @@ fn only_its_owner_pays_from_a_lien_and_only_over_a_fresh_link_at_a_good_price() 
     assert_eq!(code(pay(&mut desk, ferro, None)), "link_stale");
     assert_eq!(desk.claimed('A'), n("6201"));
 }
+
+#[test]
+fn an_owner_cannot_pile_up_seizures_for_each_extension_of_a_lien_to_move() {
+    let (mut desk, [ferro, dollars]) = debtor();
+    for _ in 0..16 {
+        pay(&mut desk, ferro, Some("1")).unwrap();
+    }
+    assert_eq!(pay(&mut desk, ferro, Some("1")), Err(Refusal::Backlogged));
+    let release = Action::Release { lien: dollars, amount: Some(n("1")) };
+    assert_eq!(desk.run('A', release.clone()), Err(Refusal::Backlogged));
+    pay(&mut desk, dollars, Some("1")).unwrap();
+    assert_eq!(desk.account('A').seizures.len(), 17);
+    desk.confirm('A', true);
+    desk.run('A', release).unwrap();
+}
