@@ -20,7 +20,7 @@ use consensus::Seat;
 use ledger::Work;
 use wire::{QUORUM, Stamp};
 
-use costs::Costs;
+use costs::{Commands, Costs};
 use followers::Followers;
 pub use followers::Reports;
 pub use shares::Class;
@@ -46,6 +46,8 @@ const QUEUE_MAX: f64 = 10_000.0;
 /// How far prices and proofs may overdraw the window, and how far they may run ahead of their shares.
 const OVERDRAFT: f64 = 16_000.0;
 const LEAD_MAX: f64 = 4_000.0;
+/// A block that has waited this long at the leader shows that the window's estimates are wrong.
+const OVERDUE: f64 = QUEUE_MAX + OVERDRAFT;
 /// No block is cut for less room than this, unless it may overdraw.
 const ROOM_MIN: f64 = 1_000.0;
 /// The work that is cut in a unit of time while the window is open. It is above one, since estimates
@@ -72,7 +74,8 @@ pub struct Demand {
     pub any: bool,
     /// A proof that a trader's margin is waiting for, on a link that is keeping up.
     pub hurried: bool,
-    /// How near traders' commands are to being refused, from 0 to 1.
+    /// How near traders' commands are to being refused, from 0 to 1. A link's backlog counts as 1,
+    /// since its proofs are late already.
     pub pressure: f64,
 }
 
@@ -99,6 +102,8 @@ pub struct Governor {
 struct Cut {
     work: f64,
     allowance: u32,
+    commands: [Commands; CLASSES],
+    /// When it was cut, or once it has committed, when that was.
     at: u64,
 }
 
@@ -130,6 +135,8 @@ impl Governor {
     /// When the next block is due, if there is anything to cut one for. Ask again after any news.
     pub fn due(&self, demand: Demand, now: u64) -> Option<u64> {
         (demand.any || self.has_background).then_some(())?;
+        // However wrong the estimates are, nothing more is cut behind a block that is long overdue.
+        self.running().is_none_or(|it| (now - it.at) as f64 <= it.work + OVERDUE).then_some(())?;
         let Some(cut_at) = self.cut_at else { return Some(0) };
         let window = self.window(demand, now);
         let for_room = match window.room >= ROOM_MIN {
@@ -156,7 +163,7 @@ impl Governor {
         // Some background work never calls for a block. It competes for twice what it last used.
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
         let (mut work, mut steps_left, mut allowance) = (0.0, BLOCK_STEPS_MAX, 0);
-        let mut is_empty = [false; CLASSES];
+        let (mut is_empty, mut commands) = ([false; CLASSES], [Commands::default(); CLASSES]);
         while steps_left > 0
             && let Some(class) = self.shares.next(|class| {
                 !is_empty[class as usize] && (work < room || self.may_overdraw(class, &window))
@@ -185,24 +192,35 @@ impl Governor {
                 false => self.shares.borrow(class, more),
             }
             work += more;
+            commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
         // A price in this block may make work that nobody knows of yet.
         let spare = self.left.clamp(0.0, ROOM_MIN) / self.costs.of_step(Class::Background);
         let allowance = (allowance + steps_left.min(spare as usize)) as u32;
-        self.blocks.push_back(Cut { work: work + self.costs.of_block(), allowance, at: now });
+        self.blocks.push_back(Cut {
+            work: work + self.costs.of_block(),
+            allowance,
+            commands,
+            at: now,
+        });
         allowance
     }
 
     /// The oldest uncommitted block has committed.
     pub fn committed(&mut self, now: u64) {
-        let took = (now - self.blocks[self.committed].at) as f64;
+        let took = (now - std::mem::replace(&mut self.blocks[self.committed].at, now)) as f64;
         self.round_trip += (took - self.round_trip) * ROUND_TRIP_GAIN;
         if self.committed == 0 {
             self.running_since = now;
         }
         self.committed += 1;
+    }
+
+    /// A command of `class` in the oldest committed block has caused that many `steps` of matching.
+    pub fn matched(&mut self, class: Class, steps: u32) {
+        self.blocks[0].commands[class as usize].matching += f64::from(steps);
     }
 
     /// The oldest committed block, which has that `stamp`, has been executed here.
@@ -219,9 +237,14 @@ impl Governor {
             self.costs.learn_allowance(work.background, block.allowance);
         }
         (self.committed, self.running_since) = (self.committed - 1, now);
-        self.costs.learn(work, took);
+        self.costs.learn(work, &block.commands, took);
         self.followers.leader_executed(stamp, took);
         (self.has_background, self.background_steps) = (has_background, work.background as usize);
+    }
+
+    /// The oldest block, if it has committed.
+    fn running(&self) -> Option<&Cut> {
+        self.blocks.front().filter(|_| self.committed > 0)
     }
 
     fn gap(&self, least: f64) -> f64 {
@@ -231,8 +254,7 @@ impl Governor {
     /// A checkpoint needs the signatures of a quorum, so the window is that of its slowest replica.
     fn window(&self, demand: Demand, now: u64) -> Window {
         let unexecuted: f64 = self.blocks.iter().map(|block| block.work).sum();
-        let running = self.blocks.front().filter(|_| self.committed > 0);
-        let done = running.map_or(0.0, |it| it.work.min((now - self.running_since) as f64));
+        let done = self.running().map_or(0.0, |it| it.work.min((now - self.running_since) as f64));
         let queue = self.round_trip.clamp(QUEUE_MIN, QUEUE_MAX);
         let own = self.round_trip + self.gap(GAP) + queue - (unexecuted - done);
         let lags = self.followers.lags();
