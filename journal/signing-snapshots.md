@@ -22,9 +22,13 @@ The roster will not do: any one peer can add holders to it, and could then sign 
 replica's own state. Seed 47 of the simulator then failed. Two replicas had empty disks and old files, and knew too few of the signers.
 A replica that refuses a snapshot now asks a linked ledger for notices, which are signed by the ledger's own quorum.
 
+Seed 6844 then failed. A repair had broken the chain of keys, so two empty replicas could check no notice. To them, one known peer that names
+two new holders looks the same whether it lies or not. Recovery comes first: after eight tries a rejoining replica takes the roster's keys.
+
 ## What remains
 
-- A replica with an empty disk, whose file names fewer than two signers, waits while no linked ledger answers.
+- So a liar that also announces a false replacement can still deceive a rejoining replica. Closing that needs replacements that prove
+  themselves, as by the operators' signatures.
 - A snapshot of the earlier release has no signatures. A replica that needs one waits for the first new cut, which takes three others.
 - The snapshot's list of seats is not signed. A false one can fork the ledger, as a lying leader already can.
 - False contents under a true hash are found only on loading, when the receiver has already given up its own state. It rejoins.

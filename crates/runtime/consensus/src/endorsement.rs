@@ -1,4 +1,4 @@
-//! Signatures on a state's hash, so that no single replica can make up a snapshot.
+//! Signatures on a state's hash, so that a snapshot rests on the word of two replicas.
 //!
 //! Each replica signs the hash of each of its cuts, and a snapshot carries the signatures that were
 //! compared with it. A replica takes a peer's snapshot only if two seats have signed its hash, and

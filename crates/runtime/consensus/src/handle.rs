@@ -141,7 +141,7 @@ impl Consensus {
         self.node.roster.learn(seat, &member);
     }
 
-    /// Counts `key`'s signature on a snapshot as that of `seat`. It must not come from one peer's word.
+    /// Counts `key`'s signature on a snapshot as that of `seat`. Whoever named the key can then sign twice, if it lied.
     pub fn trust(&self, seat: Seat, key: PublicKey) {
         self.node.endorsements.trust(seat, key);
     }

@@ -16,6 +16,8 @@ use crate::node::Node;
 
 const LOST_AFTER: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// Enough to try several linked ledgers, since each ask picks one.
+const ASKS_MAX: u64 = 8;
 /// The file that holds a data folder's state. The store renames one that is damaged.
 const SNAPSHOT_FILE: &str = "snapshot";
 
@@ -38,16 +40,27 @@ pub async fn find_peers(node: Arc<Node>) {
 }
 
 /// Asks who its peers are now, whenever this replica does not know who signed a snapshot.
+///
+/// Notices may be out of reach, or signed by keys that a repair has cut off from those it knows. A
+/// replica that is rejoining then takes its peers' word for who holds each seat, or it never could.
 pub async fn find_signers(node: Arc<Node>) {
     let client = Client::new(node.host.clone(), node.config.deployment.clone());
+    let (own, consensus) = (&client.ledgers()[node.config.ledger.index()], &node.consensus);
     loop {
-        node.consensus.refused_a_snapshot().await;
-        if let Some(known) = latest_signers(&node).await {
-            let own = &client.ledgers()[node.config.ledger.index()];
-            let replicas = (0..).zip(own.announced_replicas(known).await);
-            replicas.for_each(|(seat, replica)| node.consensus.trust(seat, replica.identity.0));
+        consensus.refused_a_snapshot().await;
+        for asked in 0_u64.. {
+            if asked % ASKS_MAX == ASKS_MAX - 1 && !node.status.borrow().is_sound() {
+                tracing::warn!("no notice names a snapshot's signers, so its peers' word must do");
+                (0..).zip(consensus.members()).for_each(|(seat, it)| consensus.trust(seat, it.key));
+            } else if let Some(known) = latest_signers(&node).await {
+                let replicas = (0..).zip(own.announced_replicas(known).await);
+                replicas.for_each(|(seat, replica)| consensus.trust(seat, replica.identity.0));
+            }
+            sleep(ASK_EVERY).await;
+            if timeout(LOST_AFTER, consensus.refused_a_snapshot()).await.is_err() {
+                break;
+            }
         }
-        sleep(ASK_EVERY).await;
     }
 }
 
