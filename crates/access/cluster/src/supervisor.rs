@@ -238,21 +238,21 @@ impl Cluster {
     }
 
     /// Waits until every founding ledger answers, every started gateway listens and, if a relay runs,
-    /// their links are fresh. Fails as soon as a process dies.
+    /// their links are fresh or frozen. Fails as soon as a process dies.
     pub async fn ready(&self) -> Result<()> {
         let client = self.client();
         let relayed = self.started().iter().any(|it| matches!(it, Process::Relay(_)));
         self.wait_for(|| async {
             let founders = self.site.deployment().founders();
-            for ledger in &client.ledgers()[..founders] {
-                let links = ledger.overview().await.map_err(|error| error.to_string())?.value.links;
-                let mut links = links.iter().filter(|link| link.peer.index() < founders);
-                let stale = links.find(|link| link.bound.is_some_and(|it| !it.fresh));
-                if let Some(link) = stale.filter(|_| relayed) {
-                    return Err(format!(
-                        "the link to {} is stale",
-                        self.site.ledger_name(link.peer)
-                    ));
+            let links_of = async |ledger: &client::Ledger| {
+                ledger.overview().await.map(|it| it.value.links).map_err(|error| error.to_string())
+            };
+            let at_venue = links_of(client.venue()).await?;
+            for (home, link) in client.ledgers()[1..founders].iter().zip(at_venue) {
+                let is_frozen =
+                    links_of(home).await?.iter().chain([&link]).any(|it| it.frozen.is_some());
+                if relayed && !is_frozen && link.bound.is_some_and(|it| !it.fresh) {
+                    return Err(format!("the link to {} is stale", home.name()));
                 }
             }
             for process in self.started() {

@@ -35,7 +35,7 @@ pub async fn check_backing(client: &Client, facts: &Facts, wait: Duration) -> Ve
     let answers = |ledger: &&Ledger| facts.ledgers[ledger.id().index()].view.is_some();
     let (venue, mut findings) = (client.venue(), vec![]);
     let homes = client.ledgers()[1..].iter().filter(answers).filter(|_| answers(&venue));
-    for home in homes {
+    for home in homes.filter(|home| !facts.is_forgotten(home.id())) {
         match compare(venue, home, wait).await {
             Ok(mismatches) => findings.extend(describe(home.name(), &mismatches)),
             Err(error) => findings.push(Finding::warning(

@@ -140,6 +140,7 @@ impl Facts {
         for home in self.deployment.peers_of(LedgerId::VENUE) {
             findings.extend(links::check(self, home));
         }
+        findings.extend(self.forgotten_ledgers());
         findings.extend(venue::check(self));
         findings.sort_by_key(|finding| finding.severity);
         findings
@@ -156,6 +157,22 @@ impl Facts {
         ))
     }
 
+    /// Whether the venue answers and has no link with `home`, as after a restore from before it joined.
+    fn is_forgotten(&self, home: LedgerId) -> bool {
+        self.ledgers[0].view.is_some() && self.link(LedgerId::VENUE, home).is_none()
+    }
+
+    fn forgotten_ledgers(&self) -> Option<Finding> {
+        let homes = self.deployment.peers_of(LedgerId::VENUE).filter(|it| self.is_forgotten(*it));
+        let names = homes.map(|home| self.deployment.ledgers[home.index()].name.as_str());
+        let names = listed(&Vec::from_iter(names))?;
+        Some(Finding::error(
+            "ledger_forgotten",
+            format!("the venue has no link with {names}, as after a restore from an older backup"),
+            "follow the runbook's \"Add a forgotten ledger again\"",
+        ))
+    }
+
     /// Whether `home` is retired and the venue has nothing left there, so that it may be switched off.
     fn has_left(&self, home: LedgerId) -> bool {
         self.link(LedgerId::VENUE, home).is_some_and(|link| link.retired)
@@ -169,8 +186,11 @@ impl Facts {
         for (held, listed) in
             risk.assets.iter().zip(&listings.assets).filter(|it| it.1.asset.ledger == home)
         {
-            let parts =
-                [(held.claimed + held.seizures_in_flight, "claimed"), (held.pool, "in the pool")];
+            let parts = [
+                (held.claimed + held.seizures_in_flight, "claimed"),
+                (held.pool, "in the pool"),
+                (held.deposits_waiting, "waiting for a higher supply cap"),
+            ];
             let parts = parts.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
             left.extend(
                 parts.map(|(amount, place)| format!("{amount} {} {place}", listed.asset.name)),

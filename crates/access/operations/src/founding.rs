@@ -59,8 +59,9 @@ impl Charter {
         Ok(venue.markets.iter().try_for_each(Market::check)?)
     }
 
-    /// What the venue's operators sign to add this ledger to a `deployment` that is running.
-    pub fn into_addition(self, deployment: &Deployment) -> Result<Operation> {
+    /// What the venue's operators sign to add this ledger to a `deployment` that is running, as
+    /// number `ledger`. The file has that number already if a restored venue has forgotten it.
+    pub fn into_addition(self, deployment: &Deployment, ledger: LedgerId) -> Result<Operation> {
         self.check()?;
         Refusal::unless(self.venue.is_none(), "that is a venue's charter")?;
         Refusal::unless(
@@ -69,9 +70,14 @@ impl Charter {
              --stable and --volatile",
         )?;
         let mut enlarged = deployment.clone();
-        enlarged.ledgers.push(self.ledger.clone());
+        match deployment.ledgers.get(ledger.index()) {
+            Some(LedgerInfo { name, .. }) => Refusal::unless(
+                *name == self.ledger.name,
+                format_args!("the venue was restored from before {name} joined; add that first"),
+            )?,
+            None => enlarged.ledgers.push(self.ledger.clone()),
+        }
         enlarged.check()?;
-        let ledger = LedgerId(deployment.ledgers.len() as u16);
         Ok(Operation::AddLedger { ledger, info: self.ledger.into() })
     }
 

@@ -71,6 +71,9 @@ pub fn plan([venue, home]: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[
 
 /// The most cash that a statement would move, going by both ends' totals and pools at present
 /// prices. It is too high by any results and payouts in flight, which a repair only sends again.
+///
+/// It is [`Error::Invalid`] if the venue has no price for units that differ, as after a restore from
+/// before their listing. A repair would book those at nothing.
 pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
     let differences = venue.totals().await?.differences(&home.totals().await?);
     let (listings, risk) = (venue.ledger.listings().await?, venue.ledger.risk().await?);
@@ -78,15 +81,21 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
     for Supply { asset, pool, .. } in home.ledger.supply().await?.value {
         let listed = listings.value.assets.iter().find(|it| it.asset.id == asset.id);
         let booked = risk.value.assets.iter().find(|it| it.asset == asset.id);
-        let Some((listed, booked)) = listed.zip(booked) else { continue };
-        let (mut units, mut unexplained) = (0, pool.wide() - booked.pool.wide());
+        let (mut units, mut unexplained) = (0, pool.wide() - booked.map_or(0, |it| it.pool.wide()));
         for (own, stated) in differences.iter().filter(|(own, _)| own.asset == asset.id) {
             let seized = count_between(own.seized, stated.seized);
             let unpaid = count_between(stated.paid, own.paid);
             units += seized.abs() + unpaid.abs();
             unexplained -= seized + unpaid;
         }
-        let price = listed.price.unwrap_or_default().wide();
+        let price = listed.and_then(|it| it.price);
+        let cause = format_args!(
+            "the venue has no price for {}, so a repair would value its lost seizures and payouts \
+             at nothing; list it, suspend any link that keeps the venue paused, and report its price",
+            asset.name
+        );
+        Refusal::unless(price.is_some() || units == 0, cause)?;
+        let price = price.unwrap_or_default().wide();
         cash = cash.saturating_add((units + unexplained.abs()).saturating_mul(price) / MICRO);
     }
     Ok(Usd(cash))

@@ -81,6 +81,13 @@ async fn run_patiently(shell: &Shell, script: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+async fn operate(site: &cluster::Site, operation: wire::Operation) {
+    let client = client::Client::new(host::Host::real(), site.deployment().clone());
+    let operators = site.operators(VENUE).unwrap();
+    let signed = client.venue().sign_operation(&operators, operation).await.unwrap();
+    client.venue().submit(signed).await.unwrap().outcome.unwrap();
+}
+
 fn send(id: i32, signal: Signal) {
     kill_process(Pid::from_raw(id).unwrap(), signal).unwrap();
 }
@@ -198,12 +205,9 @@ async fn with_other_reporters_up_runs_no_oracle_and_the_toys_say_why_they_fail()
         cluster::Site::open(&shell.path().join("tidewater-data")).unwrap(),
         first.children().len(),
     );
-    let client = client::Client::new(host::Host::real(), site.deployment().clone());
     let reporters = vec![wire::SecretKey::from_phrase("reporter").public()];
     let terms = wire::VenueTerms { reporters, ..site.deployment().venue.clone() };
-    let operators = site.operators(VENUE).unwrap();
-    let signed = client.venue().sign_operation(&operators, wire::Operation::SetTerms { terms });
-    client.venue().submit(signed.await.unwrap()).await.unwrap().outcome.unwrap();
+    operate(&site, wire::Operation::SetTerms { terms }).await;
     becomes(count - 1, async || first.children().len()).await;
     let why = shell.fails("set-price BTC 1", 1, "not_allowed").await;
     assert!(why.starts_with("operators have replaced this cluster's own reporters"), "{why}");
@@ -215,5 +219,19 @@ async fn with_other_reporters_up_runs_no_oracle_and_the_toys_say_why_they_fail()
     shell.text("keys new").await;
     let why = shell.fails("faucet SALT 1", 1, "no_issuer").await;
     assert!(why.ends_with("use `tidewater mint` with that key"), "{why}");
+    assert_eq!(second.end(Signal::INT).await, Some(0));
+}
+
+#[tokio::test]
+async fn up_starts_with_a_frozen_link_so_that_it_can_be_repaired() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let first = Up::start(&shell, "--ledgers 1 --no-maker").await;
+    let site = cluster::Site::open(&shell.path().join("tidewater-data")).unwrap();
+    operate(&site, wire::Operation::SuspendLink { peer: SALTMARSH }).await;
+    assert_eq!(first.end(Signal::INT).await, Some(0));
+
+    let second = Up::start(&shell, "--no-maker").await;
+    let evidence = shell.text("operator evidence saltmarsh").await;
+    assert!(evidence.starts_with("tidewater froze the link, because its operators"), "{evidence}");
     assert_eq!(second.end(Signal::INT).await, Some(0));
 }

@@ -2,9 +2,11 @@
 //! the venue is down.
 
 use client::{Client, Ledger};
-use wire::{Asset, Key, Refusal};
+use operations::repair::End;
+use wire::{Asset, Key, Refusal, Supply};
 
 use super::catalog::Catalog;
+use super::changes::require;
 use crate::failure::Outcome;
 use crate::target::unknown;
 
@@ -19,8 +21,29 @@ pub async fn held(home: &Ledger, name: &str) -> Outcome<Asset> {
 pub async fn new(client: &Client, home: &Ledger, name: &str, issuer: Key) -> Outcome<Asset> {
     let listed = Catalog::from(client.venue().listings().await?.value).asset(name)?.clone();
     let is_new = home.supply().await?.value.iter().all(|it| it.asset.id != listed.id);
-    Refusal::unless(listed.ledger == home.id(), format_args!("{name} lives on another ledger"))
-        .and(Refusal::unless(is_new, format_args!("{} has {name} already", home.name())))
-        .map_err(operations::Error::Invalid)?;
+    let is_home = listed.ledger == home.id();
+    require(Refusal::unless(is_home, format_args!("{name} lives on another ledger")))?;
+    require(Refusal::unless(is_new, format_args!("{} has {name} already", home.name())))?;
     Ok(Asset { issuer, ..listed })
+}
+
+/// Fails if the venue could not use a new `asset`, or would take another for it. Proofs name assets
+/// by number, and a venue that was restored gives out the numbers that it has forgotten again.
+pub async fn require_listable(client: &Client, asset: &Asset) -> Outcome {
+    let Asset { id, name, .. } = asset;
+    let [venue, home] = End::both(client.venue(), client.ledger(asset.ledger)?).await?;
+    let home_name = home.ledger.name();
+    require(Refusal::unless(!venue.link.retired, format_args!("{home_name} is retired")))?;
+    let would_replay = venue.link.frozen.is_none() && venue.link.bound.is_none_or(|it| !it.fresh);
+    for Supply { asset: held, .. } in home.ledger.supply().await?.value {
+        let (is_same, held_name, held_id) = (held.id == *id, &held.name, held.id);
+        let misnumbered = format_args!(
+            "{name} would be asset {id}, but {home_name} holds {held_name} as asset {held_id}; list \
+             assets in their old order"
+        );
+        require(Refusal::unless(is_same == held_name.eq_ignore_ascii_case(name), misnumbered))?;
+        let open = format_args!("old proofs of {name} could count again; suspend the link first");
+        require(Refusal::unless(!(is_same && would_replay), open))?;
+    }
+    Ok(())
 }

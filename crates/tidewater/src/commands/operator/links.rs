@@ -82,8 +82,17 @@ impl Evidence {
                 json!({ "by": by, "cause": cause, "certificate": certificate, "peer_keys": peer_keys })
             }));
         }
-        let at_stake = repair::cash_at_stake(&ends).await?;
-        lines.push(format!("At present prices, a repair would move at most ${at_stake} of cash."));
+        let (at_stake, line) = match repair::cash_at_stake(&ends).await {
+            Ok(cash) => (
+                Some(cash),
+                format!("At present prices, a repair would move at most ${cash} of cash."),
+            ),
+            Err(operations::Error::Invalid(why)) => {
+                (None, format!("It cannot be repaired yet: {why}."))
+            }
+            Err(error) => return Err(error.into()),
+        };
+        lines.push(line);
         output.show(&json!({ "frozen": frozen, "cash_at_stake": at_stake }), lines.join("\n"))
     }
 }

@@ -34,7 +34,8 @@ impl MembershipChange {
         deployment.add_ledgers(&venue.added);
         match self {
             Self::AddLedger { charter } => {
-                Ok(files::read_toml::<Charter>(&charter)?.into_addition(&deployment)?)
+                let next = LedgerId(venue.links.len() as u16 + 1);
+                Ok(files::read_toml::<Charter>(&charter)?.into_addition(&deployment, next)?)
             }
             Self::RetireLedger { name } => {
                 let ledger = ledger_named(&deployment, &name)?;

@@ -210,7 +210,10 @@ impl AssetChange {
             (Self::ListAsset { name, terms, home: Some(home), issuer }, LedgerId::VENUE) => {
                 let (catalog, home) = (catalog().await?, ledger_named(client.deployment(), &home)?);
                 require_new(catalog.asset(&name).is_err(), &name, "asset")?;
-                (Asset::volatile(AssetId(catalog.assets.len() as u16), &name, home, issuer), terms)
+                let asset =
+                    Asset::volatile(AssetId(catalog.assets.len() as u16), &name, home, issuer);
+                assets::require_listable(client, &asset).await?;
+                (asset, terms)
             }
             (Self::ListAsset { .. }, LedgerId::VENUE)
             | (Self::ListAsset { home: Some(_), .. }, _) => {

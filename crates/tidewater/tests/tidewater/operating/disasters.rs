@@ -16,13 +16,13 @@ fn cut_power(rig: &Rig, ledger: LedgerId) {
     }
 }
 
-fn destroy_disks(rig: &Rig, ledger: LedgerId) {
+pub fn destroy_disks(rig: &Rig, ledger: LedgerId) {
     cut_power(rig, ledger);
     (0..5).for_each(|seat| fs::remove_dir_all(rig.site().data(replica(ledger, seat))).unwrap());
 }
 
 /// Returns what the last `restore` printed.
-async fn restore_and_start(rig: &Rig, ledger: LedgerId) -> String {
+pub async fn restore_and_start(rig: &Rig, ledger: LedgerId) -> String {
     let block = runbook("Restore a ledger").next().replace("saltmarsh", rig.ledger(ledger).name());
     let mut printed = String::new();
     for seat in 0..5 {
@@ -32,20 +32,20 @@ async fn restore_and_start(rig: &Rig, ledger: LedgerId) -> String {
     printed
 }
 
-async fn back_up(rig: &Rig, ledger: LedgerId) {
+pub async fn back_up(rig: &Rig, ledger: LedgerId) {
     let block = runbook("Back up a ledger").next().replace("saltmarsh", rig.ledger(ledger).name());
     let leader = rig.cluster.leader(ledger).await.unwrap().0;
     run(&rig.shell, &block, &machine(rig, ledger, leader)).await;
 }
 
 /// A repair by the runbook, both of whose halves have run.
-struct Repairing {
+pub struct Repairing {
     evidence: String,
     list_differences: &'static str,
 }
 
 impl Repairing {
-    async fn begin(rig: &Rig, cash_max: u64) -> Self {
+    pub async fn begin(rig: &Rig, cash_max: u64) -> Self {
         let mut section = runbook("Repair a link");
         let evidence = run(&rig.shell, section.next(), &[]).await;
         run(&rig.shell, "rm -rf ./*.card repair", &[]).await;
@@ -65,7 +65,7 @@ impl Repairing {
     }
 
     /// Waits for the statement, and returns the lines that `differences` prints, with single spaces.
-    async fn end(&self, rig: &Rig) -> Vec<String> {
+    pub async fn end(&self, rig: &Rig) -> Vec<String> {
         becomes(false, async || rig.link().await.restating).await;
         let printed = run(&rig.shell, self.list_differences, &[]).await;
         printed.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" ")).collect()

@@ -5,6 +5,7 @@ use std::process::Stdio;
 use client::{Client, Trader};
 use host::Host;
 
+use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
 use super::founding::{Service, unused_host};
 use super::*;
 use crate::gateway::web::{GATEWAY, start_gateway};
@@ -50,12 +51,32 @@ async fn add_mossgate(rig: &Rig) -> Vec<Service> {
 async fn list_moss(rig: &Rig, issuer: Key) {
     let list = format!("list-asset MOSS --issuer {issuer}");
     enact(rig, VENUE, &format!("{PROPOSE} --ledger tidewater {list} --home mossgate"), &[]).await;
+    enact_at_mossgate(rig, &list).await;
+}
+
+async fn enact_at_mossgate(rig: &Rig, change: &str) {
     for (seat, name) in ["ann.key", "bob.key", "cyd.key"].iter().enumerate() {
         let folder = rig.shell.path();
         fs::copy(folder.join(format!("moss-{seat}.key")), folder.join(name)).unwrap();
     }
-    run(&rig.shell, &format!("{PROPOSE} --ledger mossgate {list}"), &[]).await;
+    run(&rig.shell, &format!("{PROPOSE} --ledger mossgate {change}"), &[]).await;
     sign_and_submit(rig).await.unwrap();
+}
+
+/// Reports MOSS at $2 until it is dropped.
+fn price_moss(rig: &Rig) -> tokio::process::Child {
+    let reporter = text(&rig.site().reporter_paths()[0]);
+    let mut oracle = rig.shell.command(&format!("oracle --key {reporter} --stdin --price MOSS=2"));
+    oracle.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap()
+}
+
+/// A client that knows mossgate, and its trader Ann with 1,000 MOSS.
+async fn fund_ann(rig: &Rig, issuer: SecretKey) -> (Client, Trader) {
+    let file = cluster::read_deployment(&rig.site().deployment_path()).unwrap();
+    let client = Client::new(Host::real(), file);
+    let ann = client.trader(SecretKey::from_phrase("ann"));
+    client.trader(issuer).mint(MOSS, ann.key(), Amount::whole(1_000)).await.unwrap();
+    (client, ann)
 }
 
 async fn rotate_venue_keys(rig: &Rig) {
@@ -85,15 +106,10 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
 
     let issuer = SecretKey::from_phrase("issuer");
     list_moss(rig, issuer.public()).await;
-    let reporter = text(&rig.site().reporter_paths()[0]);
-    let mut oracle = shell.command(&format!("oracle --key {reporter} --stdin --price MOSS=2"));
-    let oracle = oracle.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    let oracle = price_moss(rig);
     becomes(vec![], || findings(shell, "")).await;
 
-    let file = cluster::read_deployment(&rig.site().deployment_path()).unwrap();
-    let client = Client::new(Host::real(), file);
-    let ann = client.trader(SecretKey::from_phrase("ann"));
-    client.trader(issuer).mint(MOSS, ann.key(), Amount::whole(1_000)).await.unwrap();
+    let (client, ann) = fund_ann(rig, issuer).await;
     let lien = ann.lock(MOSS, Amount::whole(1_000), DAY).await.unwrap().id;
     becomes(Usd::whole(1_600), async || ann.account().await.unwrap().margin.credit).await;
     let (bob, _) = rig.margined("bob", 10_000).await;
@@ -109,6 +125,11 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     let account = ann.account().await.unwrap();
     assert_eq!((account.positions, account.margin.credit), (vec![], Usd::ZERO));
     becomes(vec!["retirement_unfinished".to_owned()], || findings(shell, "")).await;
+    let list = format!(
+        "{PROPOSE} --ledger tidewater list-asset FERN --home mossgate --issuer {}",
+        ann.key()
+    );
+    assert!(attempt(shell, &list, &[]).await.unwrap_err().contains("mossgate is retired"));
     let receipts = format!("proof list {lien} --api http://{}", web.address);
     assert!(shell.text(&receipts).await.contains("seiz"));
     assert_eq!(shell.json("audit").await["violations"], serde_json::json!([]));
@@ -119,6 +140,21 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     let draw =
         async || rig.operate(VENUE, Operation::DrawFund { asset, value, to: ann.key() }).await;
     becomes(true, async || draw().await.is_ok()).await;
+    becomes(Amount::whole(1_000), || free_moss(&ann)).await;
+    becomes(vec![], || findings(shell, "")).await;
+
+    // A deposit that the cap keeps out of the pool would be lost with the ledger too.
+    let cap = async |cap| rig.operate(VENUE, Operation::SetSupplyCap { asset, cap }).await.unwrap();
+    cap(Amount::ZERO).await;
+    ann.fund_pool(MOSS, Amount::whole(1)).await.unwrap();
+    let waits = "still has 1 MOSS waiting for a higher supply cap";
+    becomes(true, async || {
+        String::from_utf8_lossy(&shell.run("doctor").await.stdout).contains(waits)
+    })
+    .await;
+    cap(Amount::whole(1_000)).await;
+    let last = || Operation::DrawFund { asset, value: Usd::whole(2), to: ann.key() };
+    becomes(true, async || rig.operate(VENUE, last()).await.is_ok()).await;
     becomes(Amount::whole(1_000), || free_moss(&ann)).await;
     becomes(vec![], || findings(shell, "")).await;
 
@@ -133,4 +169,72 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     becomes(true, async || shell.run(&collateral).await.status.success()).await;
     assert_eq!(web.send("GET", "/ready", "").await.0, 200);
     assert_eq!(shell.json("audit").await["gone"], serde_json::json!(["mossgate"]));
+}
+
+#[tokio::test]
+async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizures_back() {
+    let mut rig = Rig::start().await;
+    assert!(rig.verdict().await.is_clean());
+    let (rig, shell) = (&rig, &rig.shell);
+    let (bob, _) = rig.margined("bob", 10_000).await;
+    back_up(rig, VENUE).await;
+    let _replicas = add_mossgate(rig).await;
+    rig.cluster.stop([RELAY]).await;
+    rig.cluster.start(RELAY).unwrap();
+    let issuer = SecretKey::from_phrase("issuer");
+    let list = |name: &str| {
+        let at_venue = format!("{PROPOSE} --ledger tidewater");
+        format!("{at_venue} list-asset {name} --home mossgate --issuer {}", issuer.public())
+    };
+    let (list_fern, list_again) = (list("FERN"), list("MOSS"));
+    list_moss(rig, issuer.public()).await;
+    let oracle = price_moss(rig);
+    becomes(vec![], || findings(shell, "")).await;
+
+    // One lien ends, and the other pays a fee of $3.90 with 2 MOSS.
+    let (_client, ann) = fund_ann(rig, issuer).await;
+    let ended = ann.lock(MOSS, Amount::whole(400), DAY).await.unwrap().id;
+    let kept = ann.lock(MOSS, Amount::whole(600), DAY).await.unwrap().id;
+    becomes(Amount::whole(1_000), || claimed(&ann)).await;
+    persist(|| ann.release(ended, None)).await.unwrap();
+    trade(&ann, &bob, limit(Side::Buy, 90, 100)).await;
+    persist(|| ann.pay_debt(kept, Some(Usd(3_900_000)))).await.unwrap();
+    becomes(vec![], async || ann.account().await.unwrap().seizures).await;
+    becomes(Amount::whole(400), || free_moss(&ann)).await;
+
+    drop(oracle);
+    destroy_disks(rig, VENUE);
+    restore_and_start(rig, VENUE).await;
+    becomes(true, async || findings(shell, "").await.contains(&"ledger_forgotten".into())).await;
+    Repairing::begin(rig, 0).await.end(rig).await;
+    let mut section = runbook("Add a forgotten ledger again");
+    enact(rig, VENUE, section.next(), &[]).await;
+    let too_soon = attempt(shell, &list_again, &[]).await.unwrap_err();
+    assert!(too_soon.contains("suspend the link first"), "{too_soon}");
+    enact(rig, VENUE, section.next(), &[]).await;
+    let misnumbered = attempt(shell, &list_fern, &[]).await.unwrap_err();
+    assert!(misnumbered.contains("mossgate holds MOSS as asset 1"), "{misnumbered}");
+    enact(rig, VENUE, &list_again, &[]).await;
+
+    for seat in 0..5 {
+        let cards = r#"tidewater operator new-link-key --keys "$KEYS" --out "new-v$SEAT.card"
+            tidewater operator new-link-key --keys "keys-$SEAT" --out "new-m$SEAT.card""#;
+        run(shell, cards, &machine(rig, VENUE, seat)).await;
+    }
+    let plan = "tidewater operator plan-repair mossgate new-*.card --cash-max 4 --out again";
+    let unpriced = attempt(shell, plan, &[]).await.unwrap_err();
+    assert!(unpriced.contains("the venue has no price for MOSS"), "{unpriced}");
+    let _oracle = price_moss(rig);
+    becomes(true, async || attempt(shell, plan, &[]).await.is_ok()).await;
+    let repair = format!("{PROPOSE} --ledger tidewater repair-link again/tidewater.json");
+    enact(rig, VENUE, &repair, &[]).await;
+    enact_at_mossgate(rig, "repair-link again/mossgate.json").await;
+
+    becomes(Amount::whole(598), || claimed(&ann)).await;
+    // The trade stays lost, so the 2 MOSS come back as cash, at their price.
+    let account = ann.account().await.unwrap();
+    assert_eq!((account.positions, account.margin.cash), (vec![], Usd::whole(4)));
+    assert_eq!(free_moss(&ann).await, Amount::whole(400));
+    becomes(vec!["repair_differences".to_owned()], || findings(shell, "")).await;
+    assert_eq!(shell.json("audit").await["violations"], serde_json::json!([]));
 }
