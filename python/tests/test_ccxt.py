@@ -71,6 +71,14 @@ def test_orders_are_edited_triggered_listed_and_refused_as_ccxt_expects(trader):
     assert (rest["status"], rest["filled"], rest["remaining"]) == ("canceled", 5, 1)
     edited = maker.edit_order(bid["id"], ETH, "limit", "buy", 2, 98)
     assert (edited["id"], edited["amount"], edited["price"]) == (bid["id"], 2, 98)
+    for symbol, side in [(ETH, "sell"), (BTC, "buy")]:
+        with pytest.raises(ccxt.InvalidOrder, match="symbol or side"):
+            maker.edit_order(bid["id"], symbol, "limit", side, 3, 97)
+    listed = [(it["id"], it["status"], it["fee"]["cost"]) for it in maker.fetch_orders(ETH)]
+    assert listed == [(bid["id"], "open", 0), (ask["id"], "closed", 0.075)]
+    assert [maker.fetch_position(it)["contracts"] for it in (ETH, BTC)] == [5, 0]
+    for since in (0, start - 86_400_000):
+        assert [it[1:] for it in maker.fetch_ohlcv(ETH, "1m", since, 5)] == [[100] * 4 + [5]]
     assert [it["id"] for it in maker.fetch_closed_orders(ETH, start)] == [ask["id"]]
     assert [it["id"] for it in taker.fetch_canceled_orders()] == [rest["id"]]
     [made], [public] = maker.fetch_order_trades(ask["id"]), maker.fetch_trades(ETH)
@@ -78,13 +86,14 @@ def test_orders_are_edited_triggered_listed_and_refused_as_ccxt_expects(trader):
     ticker = maker.fetch_ticker(ETH)
     assert [ticker[it] for it in ("bid", "ask", "last", "baseVolume")] == [98, None, 100, 5]
 
+    taker.create_stop_market_order(ETH, "sell", 1, 91)
     for params in ({"triggerPrice": 90}, {"triggerPrice": 110}, {"stopLossPrice": 80}):
         taker.create_order(ETH, "market", "sell", 1, None, params)
     held = [
         (it["info"]["order"]["trigger"]["type"], it["reduceOnly"])
         for it in taker.fetch_open_orders()
     ]
-    assert held == [("stop", False), ("take_profit", False), ("stop", True)]
+    assert held == [("stop", False), ("stop", False), ("take_profit", False), ("stop", True)]
 
     for error, arguments in [
         (ccxt.InsufficientFunds, (ETH, "limit", "buy", 9_000, 97)),

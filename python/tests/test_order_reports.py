@@ -2,6 +2,9 @@
 
 import random
 from collections import Counter
+from uuid import UUID
+
+import pytest
 
 from conftest import running_cluster
 from tidewater import orders
@@ -49,3 +52,14 @@ def test_every_order_has_one_report_that_agrees_with_its_fills_and_the_book(tmp_
         cluster.propose("halt", "BTC")  # So that no stop fires between two reads.
         statuses = set().union(*(check(*it) for it in traders))
     assert statuses == {"open", "filled", "cancelled"}
+
+
+def test_a_client_id_names_an_order_as_it_was_given_or_as_it_came_back() -> None:
+    shown = orders.place(0, "buy", 1, client_id=42)["order"]["client_id"]
+    named = [orders.cancel(client_id=it)["order"] for it in (42, shown, UUID(int=42))]
+    assert named == [{"client_id": "0" * 30 + "2a"}] * 3
+    for wrong in ("42", -1, 2**128):
+        with pytest.raises(ValueError, match="is not a client id"):
+            orders.cancel(client_id=wrong)
+    with pytest.raises(TypeError, match=r"client.market\('BTC'\)"):
+        orders.place("BTC", "buy", 1)  # type: ignore[arg-type]

@@ -98,8 +98,13 @@ def test_the_keeper_renews_a_lien_and_tops_up_margin_once(cluster: Cluster, tmp_
     key, client = cluster.trader(free=1_000, locked=120, life="2h")
     buy_ten(cluster, client)
     approve(client, tmp_path, 1_000)
-    for _ in range(2):
-        eventually(lambda: run_keeper(cluster, tmp_path, key)[0] == 0)
+
+    def healthy_run() -> tuple[int, str] | None:
+        ran = run_keeper(cluster, tmp_path, key)
+        return ran if ran[0] == 0 else None
+
+    eventually(healthy_run)
+    assert eventually(healthy_run) == (0, "")
 
     # Equity was 117.60 less a fee of 0.45, and the keeper wants three times the 50 of maintenance.
     eventually(lambda: client.margin().equity >= 150)

@@ -21,7 +21,16 @@ from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_st
 from .keys import SecretKey
 from .orders import reference
 from .transport import Transport, Unsettled, pauses, read_json
-from .values import Duration, Json, Number, Time, decimal_text, duration_text, microseconds
+from .values import (
+    ClientId,
+    Duration,
+    Json,
+    Number,
+    Time,
+    decimal_text,
+    duration_text,
+    microseconds,
+)
 
 VENUE = 0
 CLOCK_KEPT_SECONDS = 5.0
@@ -323,7 +332,11 @@ class AsyncClient:
             yield item
 
     async def order_status(
-        self, order: int | None = None, *, client_id: int | None = None, account: str | None = None
+        self,
+        order: int | None = None,
+        *,
+        client_id: ClientId | None = None,
+        account: str | None = None,
     ) -> models.OrderReport:
         """What has become of an order. It takes in every command that has been acknowledged."""
         [name] = reference(order, client_id).values()

@@ -3,7 +3,7 @@
 from typing import Literal, get_args
 
 from .models import Market, Side
-from .values import Json, Number, decimal_text
+from .values import ClientId, Json, Number, client_id_text, decimal_text
 
 Kind = Literal["limit", "immediate_or_cancel", "post_only"]
 
@@ -19,7 +19,7 @@ def place(
     reduce_only: bool = False,
     stop: Number | None = None,
     take_profit: Number | None = None,
-    client_id: int | None = None,
+    client_id: ClientId | None = None,
 ) -> Json:
     """An order at `price`, or without one a market order at most `slippage` from the mark."""
     if kind not in get_args(Kind):
@@ -39,7 +39,7 @@ def place(
         else {"type": kind, "price": decimal_text(price)},
         "reduce_only": reduce_only,
         "trigger": triggers[0] if triggers else None,
-        "client_id": None if client_id is None else f"{client_id:032x}",
+        "client_id": None if client_id is None else client_id_text(client_id),
     }
     return {"type": "place", "order": order}
 
@@ -51,7 +51,7 @@ def amend(
     total: Number | None = None,
     trigger: Number | None = None,
     size: Number | None = None,
-    client_id: int | None = None,
+    client_id: ClientId | None = None,
 ) -> Json:
     """Changes what is given of an order that is named by `order` or by `client_id`.
 
@@ -69,7 +69,7 @@ def amend(
     return {"type": "amend", "order": named, **change}
 
 
-def cancel(order: int | None = None, *, client_id: int | None = None) -> Json:
+def cancel(order: int | None = None, *, client_id: ClientId | None = None) -> Json:
     return {"type": "cancel", "order": reference(order, client_id)}
 
 
@@ -78,10 +78,12 @@ def cancel_all(market: Market | int | None = None) -> Json:
 
 
 def _market_id(market: Market | int) -> int:
+    if not isinstance(market, Market | int):
+        raise TypeError(f"{market!r} is not a market or its id; pass client.market({market!r})")
     return market.id if isinstance(market, Market) else market
 
 
-def reference(order: int | None, client_id: int | None) -> Json:
+def reference(order: int | None, client_id: ClientId | None) -> Json:
     if (order is None) == (client_id is None):
         raise ValueError("name the order by its id or by its client id")
-    return {"id": order} if client_id is None else {"client_id": f"{client_id:032x}"}
+    return {"id": order} if client_id is None else {"client_id": client_id_text(client_id)}

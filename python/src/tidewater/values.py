@@ -4,6 +4,7 @@ import re
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any
+from uuid import UUID
 
 Json = dict[str, Any]
 
@@ -15,6 +16,9 @@ Duration = timedelta | str
 
 Time = datetime | date | int
 """A `datetime` with its zone, a `date` in UTC, or a stamp in microseconds since 1970."""
+
+ClientId = int | str | UUID
+"""A number of up to 128 bits, a `UUID`, or the 32 hex digits that the API shows it as."""
 
 _MICROSECONDS = {
     "us": 1,
@@ -63,9 +67,18 @@ def duration_text(duration: Duration) -> str:
     return f"{microseconds(duration)}us"
 
 
+def client_id_text(id: ClientId) -> str:
+    text = id.hex if isinstance(id, UUID) else f"{id:032x}" if isinstance(id, int) else id
+    if not re.fullmatch("[0-9a-f]{32}", str(text)):
+        raise ValueError(f"{id!r} is not a client id: an int of 128 bits, a UUID or 32 hex digits")
+    return text
+
+
 def stamp(at: Time) -> int:
     if isinstance(at, int):
         return at
+    if not isinstance(at, date):
+        raise TypeError(f"{at!r} is not a datetime, a date, or an int of microseconds since 1970")
     moment = at if isinstance(at, datetime) else datetime.combine(at, time(), UTC)
     if moment.tzinfo is None:
         raise ValueError(f"{at!r} has no time zone")

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from datetime import timedelta
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import islice
 from typing import Any, TypeVar
 
@@ -31,6 +31,7 @@ CALLS = (
     "fetch_funding_rate_history",
     "fetch_balance",
     "fetch_positions",
+    "fetch_position",
     "fetch_trading_fee",
     "fetch_funding_history",
     "create_order",
@@ -40,6 +41,7 @@ CALLS = (
     "cancel_all_orders",
     "cancel_all_orders_after",
     "fetch_order",
+    "fetch_orders",
     "fetch_open_orders",
     "fetch_closed_orders",
     "fetch_canceled_orders",
@@ -52,7 +54,10 @@ _INHERITED = (
     "createMarketOrder",
     "createPostOnlyOrder",
     "createReduceOnlyOrder",
+    "createStopLimitOrder",
     "createStopLossOrder",
+    "createStopMarketOrder",
+    "createStopOrder",
     "createTakeProfitOrder",
     "createTriggerOrder",
     "fetchL2OrderBook",
@@ -159,12 +164,19 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         params: Json | None = None,
     ) -> list[list[Any]]:
         id, period = self._market_id(symbol), given.period(since, params)
-        if since is not None:
-            span = (limit or LIMIT_DEFAULT) * self.parse_timeframe(timeframe) * 1_000_000
-            end = period["since"] + span
-            period["until"] = min(end, period["until"] or end)
-        candles = self.client.candles(id, timeframe, **period, on_gap=self._warn_of)
-        return [structures.candle(it) for it in select(candles, since, limit)]
+        read = partial(self.client.candles, id, timeframe, on_gap=self._warn_of)
+        if since is None:
+            return [structures.candle(it) for it in select(read(**period), since, limit)]
+        # An interval with no trade has no candle, so look twice as far each time there are too few.
+        limit, start, until = limit or LIMIT_DEFAULT, period["since"], period["until"]
+        span = limit * self.parse_timeframe(timeframe) * 1_000_000
+        found: list[models.Candle] = []
+        is_last = False
+        while len(found) < limit and not is_last:
+            is_last = start + span >= (until or self.microseconds())
+            found += reversed(list(read(since=start, until=until if is_last else start + span)))
+            start, span = start + span, span * 2
+        return [structures.candle(it) for it in found[:limit]]
 
     @translated
     def fetch_funding_rate(self, symbol: str, params: Json | None = None) -> Json:

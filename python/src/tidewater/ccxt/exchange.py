@@ -43,6 +43,12 @@ class Tidewater(MarketData):
         fields = (self._in(it.market, structures.position(it, terms[it.market])) for it in held)
         return [self.safe_position(it) for it in fields]
 
+    def fetch_position(self, symbol: str, params: Json | None = None) -> Json:
+        """With no position, it has no `side` and 0 `contracts`."""
+        held = self.fetch_positions([symbol], params)
+        none = {"symbol": self.market(symbol)["symbol"], "side": None, "contracts": 0.0}
+        return held[0] if held else none
+
     @translated
     def fetch_trading_fee(self, symbol: str, params: Json | None = None) -> Json:
         given.refuse(params)
@@ -87,14 +93,17 @@ class Tidewater(MarketData):
         price: float | None = None,
         params: Json | None = None,
     ) -> Json:
-        """Changes the order in place. `amount` counts what has filled. Its type and side stay."""
-        self.load_markets()
-        params = dict(params or {})
+        """Changes the order in place. `amount` counts what has filled. Its side cannot change."""
+        market, params = self._market_id(symbol), dict(params or {})
+        trigger, name = params.pop("triggerPrice", None), given.order_name(id, params)
+        old = self.client.order_status(**name)
+        if (old.order.market, old.order.side) != (market, side):
+            raise ccxt.InvalidOrder("tidewater cannot change an order's symbol or side")
         instruction = orders.amend(
-            trigger=self._price(symbol, params.pop("triggerPrice", None)),
+            old.id,
+            trigger=self._price(symbol, trigger),
             total=None if amount is None else self.amount_to_precision(symbol, amount),
             price=self._price(symbol, price),
-            **given.order_name(id, params),
         )
         return self.fetch_order(str(self._signer().order(instruction).order))
 
@@ -139,6 +148,19 @@ class Tidewater(MarketData):
         reports = self.client.open_orders(self._optional_id(symbol))
         wanted = (it for it in reports if it.placed >= (since or 0) * 1_000)
         return [self._reported(it) for it in select(wanted, since, limit or sys.maxsize)]
+
+    def fetch_orders(
+        self,
+        symbol: str | None = None,
+        since: int | None = None,
+        limit: int | None = None,
+        params: Json | None = None,
+    ) -> list[Json]:
+        # Open ones are read first, so that one which ends meanwhile is not missed.
+        found = self.fetch_open_orders(symbol, since, limit)
+        found += self._finished(None, symbol, since, limit, params)
+        by_id = {int(it["id"]): it for it in found}
+        return select((by_id[id] for id in sorted(by_id, reverse=True)), since, limit)
 
     def fetch_closed_orders(
         self,
@@ -265,7 +287,7 @@ class Tidewater(MarketData):
     @translated
     def _finished(
         self,
-        status: str,
+        status: str | None,
         symbol: str | None,
         since: int | None,
         limit: int | None,
@@ -275,5 +297,5 @@ class Tidewater(MarketData):
         reports = self.client.finished_orders(
             market, **period, traded=status == "filled", on_gap=self._warn_of
         )
-        wanted = (it for it in reports if it.status == status)
+        wanted = (it for it in reports if status in (None, it.status))
         return [self._reported(it) for it in select(wanted, since, limit)]

@@ -9,6 +9,8 @@ import ccxt
 
 from ..values import Json
 
+_SINCE_MIN = 10**12
+"""September 2001. The API refuses earlier numbers, but scripts ask for all with a small `since`."""
 _KINDS = {"GTC": "limit", "IOC": "immediate_or_cancel", "PO": "post_only"}
 
 
@@ -61,6 +63,6 @@ def period(since: int | None, params: Json | None) -> dict[str, Any]:
     with reading(params) as left:
         until = left.pop("until", None)
     return {
-        "since": None if since is None else since * 1_000,
+        "since": None if since is None else max(since, _SINCE_MIN) * 1_000,
         "until": None if until is None else (until + 1) * 1_000,
     }

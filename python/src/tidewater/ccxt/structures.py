@@ -139,7 +139,7 @@ def order(it: models.OrderReport) -> Json:
         "status": _STATUSES[it.status],
         "filled": str(it.filled),
         "cost": str(it.notional),
-        "fee": {"currency": QUOTE, "cost": str(it.fee)},
+        "fee": {"currency": QUOTE, "cost": float(it.fee)},
     }
 
 
