@@ -58,8 +58,9 @@ impl ApiAddress {
         };
         Ok(vec![Finding::warning(
             "gateway_down",
-            format!("the gateway does not answer ({cause})"),
-            "start it, before the replicas discard blocks that its history lacks",
+            format!("the gateway cannot be read ({cause})"),
+            "if it is down, start it before the replicas discard blocks that its history lacks. If \
+             it runs, give --api the name on its certificate, and --api-ca a self-signed one",
         )])
     }
 }

@@ -95,3 +95,12 @@ pub fn unknown<'a>(
     let known = known.collect::<Vec<_>>().join(", ");
     Failure::bad_input(code, format!("there is no {kind} {name:?}; choose from {known}"))
 }
+
+/// Fails if a name is given two values, since one of them would be ignored.
+pub fn require_once_each<T>(values: &[(String, T)]) -> Outcome {
+    let mut seen = std::collections::BTreeSet::new();
+    match values.iter().find(|(name, _)| !seen.insert(name.to_ascii_lowercase())) {
+        Some((name, _)) => Err(Failure::bad_input("invalid", format!("{name} is given twice"))),
+        None => Ok(()),
+    }
+}

@@ -12,7 +12,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::*;
 
-use crate::extract::{Body, Path};
+use crate::extract::Body;
+use crate::ledger_path::LedgerPath;
 use crate::problem::{Answer, Problem};
 
 pub fn routes() -> OpenApiRouter<Gateway> {
@@ -51,8 +52,8 @@ async fn deployment(State(gateway): State<Gateway>) -> Json<Deployment> {
 }
 
 /// A ledger's clock, for choosing a deadline
-#[utoipa::path(get, path = "/v1/ledgers/{ledger}/clock", params(("ledger" = LedgerId, Path)), responses((status = OK, body = Clock)))]
-async fn clock(State(gateway): State<Gateway>, Path(ledger): Path<LedgerId>) -> Answer<Clock> {
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/clock", params(("ledger" = String, Path, description = "Its id or its name")), responses((status = OK, body = Clock)))]
+async fn clock(State(gateway): State<Gateway>, LedgerPath(ledger): LedgerPath) -> Answer<Clock> {
     let upstream = gateway.upstream(ledger)?;
     Ok(Json(Clock { now: upstream.now().await?, identities: upstream.identities().to_vec() }))
 }

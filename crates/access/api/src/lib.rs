@@ -11,6 +11,7 @@ mod extract;
 mod feeds;
 mod guards;
 mod json;
+mod ledger_path;
 mod lists;
 mod market_path;
 mod markets;

@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 use wire::*;
 
 use crate::extract::{Params, Path};
+use crate::ledger_path::LedgerPath;
 use crate::problem::{Answer, unexpected_view};
 use crate::queries::{Freshness, Read, Reader};
 
@@ -98,11 +99,12 @@ async fn claims(
 
 /// An owner's live liens on a collateral ledger, newest first
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/holdings/{owner}/liens",
-    params(("ledger" = LedgerId, Path), ("owner" = Key, Path), LienPaging, Freshness),
+    params(("ledger" = String, Path, description = "Its id or its name"), ("owner" = Key, Path), LienPaging, Freshness),
     responses((status = OK, body = Read<LienPage>)))]
 async fn liens(
     reader: Reader,
-    Path((ledger, owner)): Path<(LedgerId, Key)>,
+    LedgerPath(ledger): LedgerPath,
+    Path((_, owner)): Path<(String, Key)>,
     Params(LienPaging { before, limit }): Params<LienPaging>,
 ) -> Answer<Read<LienPage>> {
     let At { at, ref value } = *reader.read(ledger, Query::Holdings { owner }).await?;

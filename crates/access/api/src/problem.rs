@@ -36,6 +36,7 @@ pub enum Fault {
     BodyTooLarge,
     TooSlow,
     UnknownReceipt,
+    UnknownLedger,
     UnknownMarket,
     NothingToExplain,
     HistoryOff,
@@ -121,6 +122,9 @@ impl Fault {
                 StatusCode::NOT_FOUND,
                 "this gateway has no such receipt; list the lien's receipts here first",
             ),
+            Fault::UnknownLedger => {
+                (StatusCode::NOT_FOUND, "no ledger has this id or name; see /v1/deployment")
+            }
             Fault::UnknownMarket => {
                 (StatusCode::NOT_FOUND, "no market has this id or name; see /v1/listings")
             }

@@ -16,6 +16,7 @@ use wire::stream::Consistency;
 use wire::*;
 
 use crate::extract::{Body, Params, Path};
+use crate::ledger_path::LedgerPath;
 use crate::market_path::MarketPath;
 use crate::problem::{Answer, Problem};
 
@@ -193,54 +194,63 @@ async fn risk(reader: Reader) -> Rendered {
 
 /// A ledger's replicas, operators and links
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}",
-    params(("ledger" = LedgerId, Path), Freshness),
+    params(("ledger" = String, Path, description = "Its id or its name"), Freshness),
     responses((status = OK, body = Read<LedgerView>)))]
-async fn ledger(reader: Reader, Path(ledger): Path<LedgerId>) -> Rendered {
+async fn ledger(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
     reader.ask(ledger, Query::Ledger).await
 }
 
 /// An owner's balances and live liens on a collateral ledger
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/holdings/{owner}",
-    params(("ledger" = LedgerId, Path), ("owner" = Key, Path), Freshness),
+    params(("ledger" = String, Path, description = "Its id or its name"), ("owner" = Key, Path), Freshness),
     responses((status = OK, body = Read<Holdings>)))]
-async fn holdings(reader: Reader, Path((ledger, owner)): Path<(LedgerId, Key)>) -> Rendered {
+async fn holdings(
+    reader: Reader,
+    LedgerPath(ledger): LedgerPath,
+    Path((_, owner)): Path<(String, Key)>,
+) -> Rendered {
     reader.ask(ledger, Query::Holdings { owner }).await
 }
 
 /// Where each asset of a collateral ledger is
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/supply",
-    params(("ledger" = LedgerId, Path), Freshness),
+    params(("ledger" = String, Path, description = "Its id or its name"), Freshness),
     responses((status = OK, body = Read<Vec<Supply>>)))]
-async fn supply(reader: Reader, Path(ledger): Path<LedgerId>) -> Rendered {
+async fn supply(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
     reader.ask(ledger, Query::Supply).await
 }
 
 /// An asset's minimum balance on its own ledger
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/minimum-balances/{asset}",
-    params(("ledger" = LedgerId, Path), ("asset" = AssetId, Path), Freshness),
+    params(("ledger" = String, Path, description = "Its id or its name"), ("asset" = AssetId, Path), Freshness),
     responses((status = OK, body = Read<Amount>)))]
 async fn minimum_balance(
     reader: Reader,
-    Path((ledger, asset)): Path<(LedgerId, AssetId)>,
+    LedgerPath(ledger): LedgerPath,
+    Path((_, asset)): Path<(String, AssetId)>,
 ) -> Rendered {
     reader.ask(ledger, Query::MinimumBalance { asset }).await
 }
 
 /// The signed checkpoints that handed a ledger's keys over, oldest first
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/links/{peer}/handovers",
-    params(("ledger" = LedgerId, Path), ("peer" = LedgerId, Path), Freshness),
+    params(("ledger" = String, Path, description = "Its id or its name"), ("peer" = LedgerId, Path), Freshness),
     responses((status = OK, body = Read<Vec<Certificate>>)))]
-async fn handovers(reader: Reader, Path((ledger, peer)): Path<(LedgerId, LedgerId)>) -> Rendered {
+async fn handovers(
+    reader: Reader,
+    LedgerPath(ledger): LedgerPath,
+    Path((_, peer)): Path<(String, LedgerId)>,
+) -> Rendered {
     reader.ask(ledger, Query::Handovers { peer }).await
 }
 
 /// What the last repair of the venue's link with a collateral ledger found
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/repair",
-    params(("ledger" = LedgerId, Path), Skip, Freshness),
+    params(("ledger" = String, Path, description = "Its id or its name"), Skip, Freshness),
     responses((status = OK, body = Read<StatementPage>)))]
 async fn last_repair(
     reader: Reader,
-    Path(ledger): Path<LedgerId>,
+    LedgerPath(ledger): LedgerPath,
     Params(Skip { skip }): Params<Skip>,
 ) -> Rendered {
     reader.ask(LedgerId::VENUE, Query::Statement { ledger, skip: skip.unwrap_or(0) }).await

@@ -55,8 +55,13 @@ fn bit(market: MarketId) -> u64 {
 
 impl Period {
     pub fn check(self) -> Result<Self, Refusal> {
-        let is_ordered = self.from.zip(self.to).is_none_or(|(from, to)| from <= to);
-        Refusal::unless(is_ordered, "`from` is after `to`").map(|()| self)
+        let Some((from, to)) = self.from.zip(self.to) else { return Ok(self) };
+        Refusal::unless(from <= to, "`from` is after `to`")?;
+        Refusal::unless(
+            from != to,
+            "a range ends just before `to`, so for one day give the next day as `to`",
+        )
+        .map(|()| self)
     }
 
     pub fn contains(self, stamp: Stamp) -> bool {

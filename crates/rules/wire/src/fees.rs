@@ -50,6 +50,12 @@ pub fn check_fee_tiers(tiers: &[FeeTier]) -> Result<(), Refusal> {
     )
 }
 
+impl std::fmt::Display for FeeTier {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}:{}:{}", self.volume, self.taker_fee, self.maker_fee)
+    }
+}
+
 /// Written `VOLUME:TAKER_FEE:MAKER_FEE`.
 impl std::str::FromStr for FeeTier {
     type Err = ParseError;

@@ -73,6 +73,9 @@ impl From<Duration> for Span {
     }
 }
 
+/// September 2001. A smaller number is seconds, milliseconds or a date with no dashes.
+const WRITTEN_STAMP_MIN: u64 = 1_000_000_000_000_000;
+
 /// Microseconds since 1970, or a date or a time in UTC.
 impl std::str::FromStr for Stamp {
     type Err = ParseError;
@@ -80,12 +83,14 @@ impl std::str::FromStr for Stamp {
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let time = |text: &str| humantime::parse_rfc3339_weak(text).ok();
         let written = || {
-            let time = time(text).or_else(|| time(&format!("{text}T00:00:00")))?;
+            let time =
+                ["", ":00", "T00:00:00"].iter().find_map(|it| time(&format!("{text}{it}")))?;
             Some(Span::from(time.duration_since(UNIX_EPOCH).ok()?).0)
         };
-        let expected =
-            "microseconds since 1970, or a UTC time such as 2027-01-05 or 2027-01-05T18:30:00Z";
-        text.parse().ok().or_else(written).map(Self).ok_or_else(|| ParseError::new(text, expected))
+        let expected = "a UTC time such as 2027-01-05 or 2027-01-05T18:30:00Z, or the 16 digits \
+                        of the microseconds since 1970";
+        let number = text.parse().ok().filter(|it| *it == 0 || *it >= WRITTEN_STAMP_MIN);
+        number.or_else(written).map(Self).ok_or_else(|| ParseError::new(text, expected))
     }
 }
 

@@ -120,6 +120,9 @@ async fn the_desk_sees_who_is_near_a_breach_and_whom_a_proposal_would_put_in_one
     let market = Market { open_interest_cap: Size::whole(250), ..Market::standard(BTC, "BTC") };
     rig.operate(VENUE, Operation::SetMarket { market }).await.unwrap();
 
+    shell.fails("what-if --price BTC=-5% --price btc=-50%", 2, "invalid").await;
+    shell.fails("what-if --markets -0.12", 2, "usage").await;
+
     let seen = shell.json("risk --limit 2").await;
     let expected = json!([
         { "account": near.key(), "equity": "1073.5", "maintenance": "500", "margin_ratio": "0.465766" },
@@ -148,6 +151,11 @@ async fn the_desk_sees_who_is_near_a_breach_and_whom_a_proposal_would_put_in_one
         "{text}"
     );
     assert_eq!(shell.json("what-if --proposal cut.json --price BTC=92").await["breached"], 2);
+
+    // Settling sooner takes the fees that they owe, and harms nobody.
+    let sooner = propose.replace("cut.json", "sooner.json") + " terms settlement_interval=1m";
+    let text = shell.text(&sooner).await;
+    assert!(text.contains("it would put no account in breach"), "{text}");
 
     for line in
         ["--price BTX=1", "--dark tidewater=1m", "--markets 90", "--over 3h", "--limit 100001"]

@@ -5,7 +5,7 @@ use risk::{Forecast, Scenario, VenueCopy};
 use serde::Serialize;
 use serde_json::{Value, json};
 use wire::stream::Consistency;
-use wire::{LedgerId, Operation, Query, View};
+use wire::{FeeTier, LedgerId, Operation, Query, Usd, View};
 
 use crate::commands::risk::what_if::describe;
 use crate::output::table;
@@ -62,13 +62,21 @@ impl Review {
         let plain = |value: &Value| match value {
             Value::Null => "-".to_owned(),
             Value::String(text) => text.clone(),
+            Value::Array(items) if items.is_empty() => "-".to_owned(),
             Value::Array(items) => Vec::from_iter(items.iter().flat_map(Value::as_str)).join("\n"),
             other => other.to_string(),
         };
         let rows = self.changes.iter().map(|it| [it.term.clone(), plain(&it.old), plain(&it.new)]);
         let changes = (!self.changes.is_empty()).then(|| table(["TERM", "NOW", "PROPOSED"], rows));
-        let effect = self.effect.as_ref().map(|forecast| match forecast.affected {
-            0 => "If it ran now, it would put no account in breach.".to_owned(),
+        // Debts that settlement takes meanwhile are not the change's doing.
+        let effect = self.effect.as_ref().map(|forecast| match forecast {
+            Forecast {
+                breached: 0,
+                liquidated: 0,
+                deleveraged: 0,
+                written_down: Usd::ZERO,
+                ..
+            } => "If it ran now, it would put no account in breach.".to_owned(),
             _ => format!("If it ran now and prices stood still. {}", describe(forecast)),
         });
         [changes, effect, self.trouble.clone()]
@@ -120,6 +128,10 @@ fn values(operation: &Operation, view: &View) -> Option<[Value; 2]> {
         }
         (Operation::SetFundCap { total }, View::Listings(listed)) => {
             one("fund_cap", json!(listed.fund_total_cap), json!(total))
+        }
+        (Operation::SetFeeTiers { tiers }, View::Listings(listed)) => {
+            let written = |tiers: &[FeeTier]| tiers.iter().map(FeeTier::to_string).collect();
+            one("fee_tiers", written(&listed.fee_tiers), written(tiers))
         }
         (Operation::SetSupplyCap { asset, cap }, View::Risk(risk)) => {
             one("supply_cap", json!(risk.assets.get(asset.index())?.supply_cap), json!(cap))

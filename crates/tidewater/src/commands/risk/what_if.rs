@@ -11,7 +11,7 @@ use wire::{Doubt, LedgerId, Refusal, Span, Usd};
 use super::dollars;
 use crate::failure::Outcome;
 use crate::output::{Output, or_dash, table};
-use crate::target::DeploymentFile;
+use crate::target::{DeploymentFile, require_once_each};
 
 const PRICES_SHOWN: usize = 8;
 
@@ -26,7 +26,7 @@ Example:
   tidewater what-if --price BTC=80000 --price FERRO=-30% --over 40s --cancel-orders")]
 pub struct WhatIf {
     /// Move every market by this much, such as -12%
-    #[arg(long, value_name = "PERCENT", allow_hyphen_values = true)]
+    #[arg(long, value_name = "PERCENT", allow_hyphen_values = true, value_parser = percent)]
     markets: Option<Move>,
     /// Move one market or asset by a percentage, or to a price. May be repeated
     #[arg(long = "price", value_name = "NAME=MOVE", value_parser = named::<Move>)]
@@ -52,11 +52,17 @@ pub struct WhatIf {
 
 fn named<T: FromStr<Err: Display>>(text: &str) -> Result<(String, T), String> {
     let (name, value) = text.split_once('=').ok_or("write a name, then = and a value")?;
-    Ok((name.to_ascii_lowercase(), value.parse().map_err(|error: T::Err| error.to_string())?))
+    Ok((name.to_owned(), value.parse().map_err(|error: T::Err| error.to_string())?))
+}
+
+fn percent(text: &str) -> Result<Move, &'static str> {
+    let change = text.parse().ok().filter(|it| matches!(it, Move::By(_)));
+    change.ok_or("write a change above -100% with its percent sign, such as -12%")
 }
 
 impl WhatIf {
     pub async fn run(self, output: Output) -> Outcome {
+        require_once_each(&self.prices).and(require_once_each(&self.dark))?;
         let (client, mut operations) = (self.deployment.connect()?, vec![]);
         for path in &self.proposals {
             let proposal = Proposal::read(path, client.deployment())?;

@@ -98,13 +98,15 @@ impl Selection {
         let (left, labels) =
             tokio::join!(self.once_returned(trader), Labels::read(trader.client()));
         let sums = sums.iter().map(|(asset, sum)| format!("{sum} {}", labels.asset_name(*asset)));
-        let sums = sums.reduce(|all, sum| format!("{all}, {sum}")).unwrap_or("nothing".to_owned());
+        let sums = sums.reduce(|all, sum| format!("{all}, {sum}"));
         let place = match left {
             None => "Some of it is still on its way back to you.".to_owned(),
             Some(count) => format!("That leaves {}.", show::liens(count)),
         };
-        let mut sections =
-            vec![format!("Released {sums} from {}. {place}", show::liens(released.len()))];
+        let mut sections = vec![match sums {
+            Some(sums) => format!("Released {sums} from {}. {place}", show::liens(released.len())),
+            None => "Nothing was released.".to_owned(),
+        }];
         sections.extend(show::seized_first(&seizures, &labels));
         let data = json!({
             "released": released, "seizures": seizures, "failed": failures.json(), "arrived": left.is_some(),

@@ -94,6 +94,11 @@ async fn a_chosen_payment_and_a_breach_are_explained_and_stated() {
     assert_eq!(kinds(format!("--from {from}")).await[..2], ["opening 30", "seizure 104"]);
     assert_eq!(kinds("--from 2020-01-01 --to 2020-02-01".into()).await, ["opening 0", "cash 0"]);
     shell.fails("statement --from 2020-02-01 --to 2020-01-01", 1, "invalid").await;
+    shell.fails("statement --from 2020-02-01 --to 2020-02-01", 1, "invalid").await;
+    assert_eq!(kinds("--to 2020-02-01T18:30".into()).await, ["cash 0"]);
+    for not_microseconds in [20_270_106, from / 1_000_000, from / 1_000] {
+        shell.fails(&format!("statement --to {not_microseconds}"), 2, "usage").await;
+    }
 
     let mut web = Web::open(&rig.cluster.gateway(0).unwrap().http).await;
     assert_eq!(web.peek("/v1/markets/btc/trades").await["value"][0]["price"], "100");
@@ -161,6 +166,10 @@ async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
     let run = format!("keeper run {} --key keeper.key", alice.key());
     shell.fails(&format!("{run} --once"), 1, "not_allowed").await;
     shell.text(&format!("keeper approve {key} SALT=100 --lien-life-max 1day")).await;
+    // None of these mistakes may pass for done, or displace the keeper.
+    shell.fails(&format!("keeper approve {} SALT=1", alice.key()), 2, "invalid").await;
+    shell.fails(&format!("keeper approve {key} SALT=1 salt=5"), 2, "invalid").await;
+    shell.fails("keeper revoke --key keeper.key", 1, "invalid").await;
     assert_eq!(shell.text(&format!("{run} --once")).await, "Renewed 1 lien on SALT to 1day.");
     shell.fails(&format!("release {soon} --key keeper.key"), 1, "unknown_lien").await;
 
@@ -207,5 +216,6 @@ async fn release_all_pays_a_debt_of_more_liens_than_one_release_seizes_within_it
     trade(&alice, &maker, limit(Side::Sell, 10, 96)).await;
     shell.text("release --all --seize-max 80.9").await;
     becomes(Amount(919_100_000), || free(&alice)).await;
+    assert_eq!(shell.text("release --all").await, "Nothing was released.");
     rig.finish().await;
 }

@@ -159,6 +159,10 @@ async fn operators_confirm_a_price_and_wind_a_market_down() {
     enact(&rig, VENUE, runbook("Set fee tiers").next(), &[]).await;
     let tiers = ["5000000:0.0004:0.0001", "100000000:0.0003:-0.00002"];
     assert_eq!(listings().await.fee_tiers, tiers.map(|tier| tier.parse().unwrap()));
+    let removal = "operator propose --ledger tidewater --key ann.key --out none.json fee-tiers";
+    let review = rig.shell.text(removal).await;
+    let review = Vec::from_iter(review.split_whitespace()).join(" ");
+    assert!(review.contains(&format!("fee_tiers {} - {}", tiers[0], tiers[1])), "{review}");
 
     enact(&rig, VENUE, runbook("Cap the insurance fund's risk").next(), &[]).await;
     assert_eq!(listings().await.fund_total_cap, Rate(300_000));

@@ -4,12 +4,13 @@ mod plan;
 mod run;
 
 use serde_json::json;
-use wire::{Amount, KeeperTerms, Key, Span};
+use wire::{Amount, KeeperTerms, Key, Refusal, Span};
 
 use super::account::require_answers;
 use super::{READ_WAIT, Signer, names};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use crate::target::require_once_each;
 
 /// Renew liens and top up margin, with a key that can do nothing else
 #[derive(clap::Args)]
@@ -77,6 +78,11 @@ impl Keeper {
 impl Approve {
     async fn run(self, output: Output) -> Outcome {
         let (owner, mut assets) = (self.signer.trader()?, vec![]);
+        if self.keeper == owner.key() {
+            let rule = "that is your own key; make one for the keeper with `tidewater keys new`";
+            return Err(Failure::bad_input("invalid", rule));
+        }
+        require_once_each(&self.budgets)?;
         for (name, budget) in &self.budgets {
             assets.push((names::held_asset(owner.client(), name).await?, *budget));
         }
@@ -104,6 +110,11 @@ impl Revoke {
                 (all.keepers.iter().map(|it| it.asset).collect(), all.ledgers.split_off(1))
             }
         };
+        if assets.is_empty() {
+            require_answers(&homes)?;
+            let cause = format!("{} has no keeper; revoke with the owner's key", owner.key());
+            return Err(Refusal::invalid(cause).into());
+        }
         let revoked = assets.iter().map(|asset| owner.approve_keeper(*asset, None));
         futures::future::join_all(revoked).await.into_iter().try_for_each(|result| result)?;
         let text = format!("Revoked the keeper for {} of your assets.", assets.len());
