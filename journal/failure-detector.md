@@ -46,11 +46,15 @@ So the silence timer always fired first.
 | --- | --- |
 | A small helper process whose socket closes first | Not built. It helps only a kill, and not a power cut, a pause or a partition |
 | A silence of 60 ms for all | Not built. An idle cluster would send four times the heartbeats, and a busy host would lose its leaders |
-| Pulses while busy, and a wait of three times the longest recent gap | **Chosen** (`patience.rs`) |
+| Pulses while busy, and a wait of four times the longest recent gap | **Chosen** (`patience.rs`) |
 
-Pulses cost a busy leader 190 messages a second. It no longer sends heartbeats to a follower that has just answered, which saves 160.
+Pulses cost a busy leader 130 messages a second. It no longer sends heartbeats to a follower that has just answered, which saves 160.
 A voter goes by the least patience, whatever its own. Otherwise the follower with the calmest history would stand first, be refused, and wait out a whole round.
-In virtual time a busy leader that loses power is replaced in under 100 ms. Clients and relays look for a successor after 100 ms without an answer, which now binds.
+In virtual time a busy leader that loses power is replaced in under 150 ms.
+
+**The first floor, 62 ms, was too low.** On a slow host at full size, the venue changed leader near the end of loading in three runs of four. The reason was not logged then, and is now.
+Clients look for a successor only after 100 ms anyway, so the floor is now 125 ms. A 50 s cut of `failover` had an `outage_max` of 65 ms under the first floor, in one run. That is too short for
+the timer, so the sockets closed first: by then a replica had half the memory, and another allocator.
 
 ## What was not expected
 

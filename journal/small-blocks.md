@@ -7,6 +7,8 @@ and two signature operations, spent 235 to 305. The aim was under 550.
 **The changes below took off a fifth, and that misses the aim:** 955 became 776 µs on a slow host without IFMA.
 The fast host was not measured again. The same share of its 830 would be 675, or about 640 with fat LTO.
 
+[Later work](replica-roofline.md) took off 3% more, and has each role's roofline.
+
 ## Each change by itself
 
 `bench/blocks.py`, with 500 orders and 500 lien operations a second, on a quiet slow host. Commit 053acb0 has every
