@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use host::{Pending, Priority};
+use host::{Pending, Priority, share};
 use ledger::Gate;
 use wire::{Action, Key, Refusal, Signed, Stamp, Verified};
 
@@ -22,7 +22,6 @@ use super::governor::Class;
 use super::senders::{Kind, Senders, Ticket};
 use crate::connection::{Connection, Reply};
 use crate::execute::Head;
-use crate::fair;
 use crate::limits::{
     CANCEL_BYTES_ASSURED, JUNK_COST, PRIVILEGED_WAITING_BYTES_MAX, WAITING_BYTES_MAX,
 };
@@ -31,6 +30,8 @@ use crate::node::Node;
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;
+/// With half of the room taken, the busiest signers are about to be refused.
+const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
 /// Another batch starts only if this much waits for each that is running: 32 single orders. So the
 /// more processors the checks take, the larger and cheaper their batches are.
 const BATCH_BYTES_MIN: usize = 7 << 10;
@@ -46,9 +47,13 @@ const BATCH_BYTES_MAX: usize = BATCH_STEPS_MAX * COMMAND_BYTES_PER_STEP;
 /// order is just under it.
 const COMMAND_BYTES_PER_STEP: usize = 256;
 
+/// Commands stay boxed on the leader's task, which would otherwise copy each many times.
+type Batch = Vec<Box<Signed>>;
+type Verdict = Result<Box<Verified>, Refusal>;
+
 /// A command that may go in a block.
 pub struct Ready {
-    pub command: Verified,
+    pub command: Box<Verified>,
     pub reply: Reply,
     pub checked_at: u64,
 }
@@ -63,17 +68,23 @@ struct Pipeline {
     /// For each [`Kind`], over `unchecked` and `ready`.
     capacity: usize,
     batches_max: usize,
-    unchecked: Senders<Submission>,
+    unchecked: Senders<Unchecked>,
     /// Connections whose commands are not checked until they have waited for their junk.
     paused: Vec<Arc<Connection>>,
     /// In order, so that one signer's commands stay in order.
-    batches: FuturesOrdered<Pending<Vec<Result<Verified, Refusal>>>>,
+    batches: FuturesOrdered<Pending<Vec<Verdict>>>,
     checking: VecDeque<Checking>,
     ready: Senders<Ready>,
     /// Until then, nothing is checked in place.
     pool_until: u64,
     /// Whether `unchecked` has commands that wait to be checked in place.
     has_deferred: bool,
+}
+
+struct Unchecked {
+    call: Submission,
+    /// When it is no longer worth its check. Overload must not spend every check on dead orders.
+    shed_at: u64,
 }
 
 struct Checking {
@@ -111,14 +122,16 @@ impl Intake {
         // and never ahead of what their signers send now.
         if command.deadline < now {
             (ticket.sender.1, ticket.kind) = (Key([0; 32]), Kind::Order);
-            return self.traders.admit(ticket, call);
+            return self.traders.admit(ticket, Unchecked { call, shed_at: u64::MAX });
         }
+        let shed_at = self.node.now().saturating_add(command.deadline.since(now).0);
         let is_privileged = match command.action {
             Action::Report { .. } => head.privileged.contains(&command.signer),
             Action::Operate { .. } | Action::Propose { .. } => quorum.is_ok(),
             _ => false,
         };
-        if is_privileged { &mut self.privileged } else { &mut self.traders }.admit(ticket, call);
+        if is_privileged { &mut self.privileged } else { &mut self.traders }
+            .admit(ticket, Unchecked { call, shed_at });
     }
 
     /// Starts as many checks as there is room for.
@@ -142,6 +155,16 @@ impl Intake {
             if finished.contains(&true) { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
+    }
+
+    /// Whether [`checked`](Self::checked) will complete for traders' commands.
+    pub fn is_checking(&self) -> bool {
+        !self.traders.batches.is_empty()
+    }
+
+    /// How near traders' commands are to being refused for want of room in blocks, from 0 to 1.
+    pub fn pressure(&self) -> f64 {
+        (self.traders.ready.bytes() as f64 / PRESSURE_BYTES).min(1.0)
     }
 
     pub fn has_privileged(&self) -> bool {
@@ -173,14 +196,15 @@ impl Intake {
         [self.privileged, self.traders].into_iter().flat_map(|pipeline| {
             let ready = pipeline.ready.into_commands().map(|it| it.reply);
             let checking = pipeline.checking.into_iter().map(|it| it.reply);
-            ready.chain(checking).chain(pipeline.unchecked.into_commands().map(|it| it.reply))
+            ready.chain(checking).chain(pipeline.unchecked.into_commands().map(|it| it.call.reply))
         })
     }
 }
 
 /// The checks that are too costly for the leader's own task.
-fn check_all(commands: Vec<Signed>) -> Vec<Result<Verified, Refusal>> {
-    let check_grants = |it: Verified| Gate::check_grants(it.command()).map(|()| it);
+fn check_all(commands: Batch) -> Vec<Verdict> {
+    let check_grants = |it: Verified| Gate::check_grants(it.command()).map(|()| Box::new(it));
+    let commands = commands.into_iter().map(|it| *it).collect();
     Verified::check_all(commands).into_iter().map(|it| it.and_then(check_grants)).collect()
 }
 
@@ -203,11 +227,11 @@ impl Pipeline {
         self.has_deferred || self.ready.bytes() > 0
     }
 
-    fn admit(&mut self, ticket: Ticket, call: Submission) {
+    fn admit(&mut self, ticket: Ticket, command: Unchecked) {
         if self.has_room(&ticket) {
-            self.unchecked.push(ticket, call);
+            self.unchecked.push(ticket, command);
         } else {
-            call.reply.refuse(Refusal::Overloaded);
+            command.call.reply.refuse(Refusal::Overloaded);
         }
     }
 
@@ -216,7 +240,7 @@ impl Pipeline {
         let free = self.capacity.saturating_sub(early.in_all + late.in_all);
         let by_connection = early.by_connection + late.by_connection;
         let by_signer = early.by_signer + late.by_signer;
-        bytes + SIGNER_SHARE * by_signer <= fair::room(by_connection, free)
+        bytes + SIGNER_SHARE * by_signer <= share::room(by_connection, free)
             || (*kind == Kind::Cancel && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
@@ -253,7 +277,7 @@ impl Pipeline {
     }
 
     /// Moves commands from `unchecked` to `checking`.
-    fn next_batch(&mut self, node: &Node) -> Option<Vec<Signed>> {
+    fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
         let (mut commands, mut oldest, mut steps) = (vec![], began, [0, 0]);
         while steps[0] + steps[1] < BATCH_STEPS_MAX {
@@ -261,7 +285,12 @@ impl Pipeline {
             let mut kinds = [Kind::Order, Kind::Cancel];
             kinds.rotate_left(is_cancels_turn.into());
             let next = kinds.into_iter().find_map(|kind| self.unchecked.pop(kind));
-            let Some((ticket, call)) = next else { break };
+            let Some((ticket, Unchecked { call, shed_at })) = next else { break };
+            if began > shed_at {
+                // Only the log could say that it never ran, since it may be a resend.
+                call.reply.refuse(Refusal::Overloaded);
+                continue;
+            }
             oldest = oldest.min(call.arrived_at);
             steps[ticket.kind as usize] += ticket.steps;
             self.checking.push_back(Checking { ticket, reply: call.reply, began });
@@ -284,7 +313,7 @@ impl Pipeline {
     }
 
     /// Takes the verdicts of the oldest batch.
-    fn judge(&mut self, verdicts: Vec<Result<Verified, Refusal>>, node: &Node) {
+    fn judge(&mut self, verdicts: Vec<Verdict>, node: &Node) {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         for verdict in verdicts {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use consensus::Seat;
 use ledger::CheckedBlock;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
 use wire::{Certificate, Height, LedgerId, Operation, Refusal, RequestId, Stamp, Version};
@@ -17,8 +18,8 @@ use super::inboxes::Inboxes;
 use super::intake::Intake;
 use super::pacing::Pacing;
 use super::proof_checks::ProofChecks;
-use super::senders::Ticket;
-use super::{Inputs, News, RelayCall};
+use super::senders::{Kind, Ticket};
+use super::{Inputs, News, RelayCall, Submission};
 use crate::connection::Reply;
 use crate::execute::{Executed, Head, Rechecks};
 use crate::metrics::Stage;
@@ -32,8 +33,10 @@ const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
 /// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
 const TENURE_MIN: u64 = 10_000_000;
-/// How many commands are admitted between two looks at everything else.
+/// How many commands are admitted between two turns of the runtime's other tasks.
 const ADMIT_AT_ONCE: usize = 256;
+/// Microseconds until the next look, while the last block has yet to enter the log.
+const APPEND_WAIT: u64 = 200;
 
 pub struct Term {
     node: Arc<Node>,
@@ -79,7 +82,7 @@ impl Term {
     ) -> Self {
         let fresh = head.links.iter().filter(|link| awaits_proofs && link.bound(&head.block).fresh);
         Self {
-            governor: Governor::new(node.now()),
+            governor: Governor::new(node.config.replica.0, awaits_proofs),
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
             stay_until: node.now() + TENURE_MIN,
@@ -102,7 +105,6 @@ impl Term {
     /// Leads until a block cannot be proposed. Cancel-safe.
     pub async fn run(&mut self, inputs: &mut Inputs) {
         let (mut alarm, mut alarm_at) = (pin!(sleep(Duration::ZERO)), None);
-        let mut commands = Vec::with_capacity(ADMIT_AT_ONCE);
         loop {
             // Whatever has already arrived shares a block.
             while let Ok(news) = inputs.news.try_recv() {
@@ -111,22 +113,35 @@ impl Term {
             for _ in 0..inputs.relays.len() {
                 inputs.relays.try_recv().into_iter().for_each(|call| self.answer_relay(call));
             }
+            let mut admitted = 0;
+            while admitted < ADMIT_AT_ONCE
+                && let Ok(calls) = inputs.commands.try_recv()
+            {
+                admitted += calls.len();
+                self.admit(calls);
+            }
             self.intake.start_checks();
             let now = self.node.now();
-            let due = self.next_cut(now);
-            if due.is_some_and(|due| due <= now) {
-                if self.intake.check_deferred() {
-                    continue;
-                }
-                match self.cut(now) {
-                    Ok(()) => continue,
-                    Err(refusal) => return tracing::info!(%refusal, "no longer leading"),
-                }
+            let is_due = self.next_cut(now).is_some_and(|due| due <= now);
+            if is_due && self.intake.check_deferred() {
+                continue;
             }
-            if let Some(due) = due.filter(|due| alarm_at.is_none_or(|at| *due < at)) {
-                alarm.as_mut().reset(Instant::now() + Duration::from_micros(due - now));
+            if is_due && let Err(refusal) = self.cut(now) {
+                return tracing::info!(%refusal, "no longer leading");
+            }
+            if is_due || admitted >= ADMIT_AT_ONCE {
+                yield_now().await;
+            }
+            let now = self.node.now();
+            if let Some(due) = self.next_cut(now).filter(|due| alarm_at.is_none_or(|at| *due < at))
+            {
+                alarm
+                    .as_mut()
+                    .reset(Instant::now() + Duration::from_micros(due.saturating_sub(now)));
                 alarm_at = Some(due);
             }
+            // Commands that arrive during a check wake nobody. The next news or its end admits them.
+            let takes_commands = !self.intake.is_checking() || !inputs.commands.is_empty();
             tokio::select! {
                 Some(news) = inputs.news.recv() => self.learn(news),
                 Some(call) = inputs.relays.recv() => self.answer_relay(call),
@@ -134,10 +149,7 @@ impl Term {
                     self.proof_checks.finish(checked, &self.node, &self.head, &mut self.inboxes);
                 }
                 () = self.intake.checked() => {}
-                1.. = inputs.commands.recv_many(&mut commands, ADMIT_AT_ONCE) => {
-                    let stamp = self.pacing.stamp(self.node.now());
-                    commands.drain(..).for_each(|call| self.intake.admit(call, &self.head, stamp));
-                }
+                Some(calls) = inputs.commands.recv(), if takes_commands => self.admit(calls),
                 () = &mut alarm, if alarm_at.is_some() => alarm_at = None,
             }
         }
@@ -151,6 +163,11 @@ impl Term {
         proposed.chain(self.intake.into_replies()).for_each(|it| it.refuse(refusal.clone()));
     }
 
+    fn admit(&mut self, calls: Vec<Submission>) {
+        let stamp = self.pacing.stamp(self.node.now());
+        calls.into_iter().for_each(|call| self.intake.admit(call, &self.head, stamp));
+    }
+
     /// Whether traders' commands must wait for the links that a new leader has yet to hear from.
     fn is_holding(&self, now: u64) -> bool {
         !self.awaited.is_empty() && now < self.hold_until
@@ -162,12 +179,13 @@ impl Term {
             self.intake.has_privileged() || (self.intake.has_traders() && !self.is_holding(now));
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
-            hurried: has_proofs && self.awaits_proofs,
+            hurried: self.awaits_proofs && self.inboxes.has_hurried(),
+            pressure: if self.inboxes.has_backlog() { 1.0 } else { self.intake.pressure() },
         }
     }
 
     /// When the next block is due, unless it must wait for a commit or an execution.
-    fn next_cut(&mut self, now: u64) -> Option<u64> {
+    fn next_cut(&self, now: u64) -> Option<u64> {
         let uncommitted = self.flights.range(self.committed..);
         if self.committed >= UNEXECUTED_BLOCKS_MAX
             || uncommitted.len() >= UNCOMMITTED_BLOCKS_MAX
@@ -175,7 +193,11 @@ impl Term {
         {
             return None;
         }
-        self.governor.due(self.demand(now), now).into_iter().chain(self.pacing.raise_due()).min()
+        let due =
+            self.governor.due(self.demand(now), now).into_iter().chain(self.pacing.raise_due());
+        // Blocks must not queue on their way to the log, where nothing could overtake them.
+        due.min()
+            .map(|due| if self.rechecks.expects_own() { due.max(now + APPEND_WAIT) } else { due })
     }
 
     fn cut(&mut self, now: u64) -> Result<(), consensus::Refusal> {
@@ -195,7 +217,7 @@ impl Term {
                 let (ticket, ready) = self.intake.take(class)?;
                 oldest = oldest.min(ready.checked_at);
                 tickets.push((ready.command.command().request, ticket));
-                commands.push(Ok(ready.command));
+                commands.push(ready.command);
                 replies.push(ready.reply);
                 Some(ticket.steps)
             }
@@ -218,7 +240,7 @@ impl Term {
             clock_offset,
             handovers,
             proofs,
-            commands,
+            commands: commands.into_iter().map(|it| Ok(*it)).collect(),
         };
         let bytes = self.rechecks.expect_own(block);
         let flight = Flight { replies, tickets, height, bytes: bytes.len(), proposed_at: now };
@@ -257,9 +279,11 @@ impl Term {
                 self.hand_over(None, "this replica cannot keep up");
             }
             News::Clock { term, from, wall, asked_at } if term == self.number => {
-                self.pacing.clock.hear(from, wall, asked_at, self.node.now())
+                let now = self.node.now();
+                self.pacing.clock.hear(from, wall, asked_at, now);
+                self.governor.followers.answered(from, now.saturating_sub(asked_at));
             }
-            News::Waited { from, micros } => self.governor.heard(from, micros, self.node.now()),
+            News::Report { from, stamp } => self.governor.followers.executed(from, stamp),
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }
@@ -268,13 +292,19 @@ impl Term {
     fn finish(&mut self, block: &Executed) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
-        self.governor.executed(&block.work, block.took, block.head.has_work, self.node.now());
+        // Both lists are in the block's order.
+        let mut tickets = flight.tickets.iter();
         for (signer, request, steps) in &block.work.matching_by {
             let is_cause = |(id, it): &&(_, Ticket)| id == request && it.sender.1 == *signer;
-            if let Some((_, ticket)) = flight.tickets.iter().find(is_cause) {
+            if let Some((_, ticket)) = tickets.find(is_cause) {
                 self.intake.charge(*ticket, *steps as usize);
+                let class =
+                    if ticket.kind == Kind::Cancel { Class::Cancels } else { Class::Orders };
+                self.governor.matched(class, *steps);
             }
         }
+        let Executed { head, work, took, .. } = block;
+        self.governor.executed(head.block.stamp, work, *took, head.has_work, self.node.now());
         match self.node.require_sound() {
             Ok(()) => send_receipts(flight.replies, block),
             Err(refusal) => flight.replies.iter().for_each(|reply| reply.refuse(refusal.clone())),
