@@ -1,9 +1,9 @@
 //! Decides when a leader has failed, and who stands first. None of this bears on safety.
 //!
 //! A leader has failed when its silence outlasts a follower's [`Patience`], or at once when its
-//! connection closes, which the kernel does only after it has freed a dead process's memory. The seats after
-//! it then stand in turn, so votes rarely split. Each first asks for pre-votes, which a replica
-//! that still hears the leader refuses, so one deaf or paused replica disturbs nobody.
+//! connection closes. The seats after it then stand in turn, so votes rarely split. Each first asks
+//! for pre-votes, which a replica that still hears the leader refuses, so one deaf or paused replica
+//! disturbs nobody.
 
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ const TURNS_PER_SILENCE: u32 = 6;
 const DOUBLINGS_MAX: u32 = 3;
 
 /// When this replica last heard from the others.
-pub(crate) struct Pulse {
+pub(crate) struct Detector {
     seat: Seat,
     silence: Duration,
     random: host::Random,
@@ -46,7 +46,7 @@ struct Times {
     answered: [Instant; SEATS],
 }
 
-impl Pulse {
+impl Detector {
     pub fn new(config: &Config, random: host::Random) -> Self {
         let now = Instant::now();
         let (seat, silence) = (config.seat, config.tuning.silence);
@@ -187,17 +187,17 @@ impl Pulse {
 /// leader, whose followers will refuse the pre-vote.
 pub(crate) async fn run(node: &Node, raft: &Raft, began: Instant) {
     // The status was reset when Raft started, so even the same leader is news.
-    node.pulse.times.lock().leader = None;
-    node.pulse.restart(began);
+    node.detector.times.lock().leader = None;
+    node.detector.restart(began);
     loop {
-        if let Some(leader) = node.pulse.next_alarm().await {
-            let patience = node.pulse.times.lock().patience.own();
+        if let Some(leader) = node.detector.next_alarm().await {
+            let patience = node.detector.times.lock().patience.own();
             tracing::info!(leader, ?patience, "the leader has hung up or fallen silent");
             node.role.lost(leader);
         } else if node.role.won().is_some() || !node.role.status().is_sound() {
-            node.pulse.restart(Instant::now());
+            node.detector.restart(Instant::now());
         } else {
-            node.pulse.await_round();
+            node.detector.await_round();
             release_lease(raft).await;
             drop(raft.trigger().elect(true).await);
         }

@@ -42,7 +42,7 @@ pub(crate) async fn carry_out(
             Order::Propose { term, block } => {
                 if node.role.won() == Some(term) && !append(raft, term, block).await {
                     // Resigning keeps the blocks behind this one out too, so the log has no gap.
-                    step_down(node, raft, term, node.pulse.followers()[0].1).await;
+                    step_down(node, raft, term, node.detector.followers()[0].1).await;
                 }
             }
             Order::StepDown { term, successor } => step_down(node, raft, term, successor).await,
@@ -63,7 +63,7 @@ async fn append(raft: &Raft, term: u64, block: Block) -> bool {
 async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Seat) {
     if node.role.resign(term) {
         tracing::info!(term, successor, "stepping down");
-        node.pulse.restart(Instant::now());
+        node.detector.restart(Instant::now());
         drop(raft.trigger().transfer_leader(successor.into()).await);
     }
 }
@@ -110,10 +110,10 @@ pub(crate) async fn watch_majority(node: &Node, raft: &Raft) {
         let mut deadline = Instant::now() + 8 * silence;
         while node.role.won() == Some(term) {
             tokio::select! {
-                () = node.pulse.sleep_fairly(deadline) => {}
+                () = node.detector.sleep_fairly(deadline) => {}
                 _ = status.changed() => if node.role.status().leading.is_none() { continue },
             }
-            let followers = node.pulse.followers();
+            let followers = node.detector.followers();
             deadline = followers[1].0 + silence + silence / 4;
             if deadline <= Instant::now() {
                 step_down(node, raft, term, followers[0].1).await;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
-use crate::election::Pulse;
+use crate::election::Detector;
 use crate::endorsement::Endorsements;
 use crate::memo::Memo;
 use crate::net::Peers;
@@ -22,7 +22,7 @@ pub(crate) struct Node {
     pub roster: Roster,
     pub peers: Peers,
     pub role: Arc<Role>,
-    pub pulse: Pulse,
+    pub detector: Detector,
     pub notes: mpsc::Sender<Note>,
     /// Writes this replica's own cuts.
     pub snapshots: Worker<()>,
@@ -56,7 +56,7 @@ impl Node {
             roster,
             peers,
             role: Arc::new(Role::new(config.seat)),
-            pulse: Pulse::new(&config, host.random.clone()),
+            detector: Detector::new(&config, host.random.clone()),
             notes,
             snapshots: host.worker("snapshot", ()),
             transfers: host.worker("transfer", ()),

@@ -132,7 +132,7 @@ impl Service {
 
     async fn append(&self, raft: &Raft, caller: Caller, append: Append) -> Option<Response> {
         let (node, term) = (&self.node, append.leader.term);
-        if term >= node.role.status().term && node.pulse.heard(caller.seat) {
+        if term >= node.role.status().term && node.detector.heard(caller.seat) {
             node.role.heard(term, caller.seat);
         }
         let result = raft.append_entries(append.try_into().ok()?).await.ok()?;
@@ -140,7 +140,7 @@ impl Service {
     }
 
     async fn pre_vote(&self, raft: &Raft, candidacy: Candidacy) -> Option<Response> {
-        if self.node.pulse.has_leader() || candidacy.last < self.floor() {
+        if self.node.detector.has_leader() || candidacy.last < self.floor() {
             return None;
         }
         election::release_lease(raft).await;
@@ -151,7 +151,7 @@ impl Service {
         if candidacy.last < self.floor() {
             return None;
         }
-        if !self.node.pulse.has_leader() {
+        if !self.node.detector.has_leader() {
             election::release_lease(raft).await;
         }
         Some(self.voted(raft.vote(candidacy.into()).await.ok()?))
@@ -159,7 +159,7 @@ impl Service {
 
     fn voted(&self, response: VoteResponse<Types>) -> Response {
         if response.vote_granted {
-            self.node.pulse.await_round();
+            self.node.detector.await_round();
         }
         Response::Vote {
             ballot: response.vote.into(),

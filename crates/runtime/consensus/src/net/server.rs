@@ -87,7 +87,7 @@ impl Connection {
         if let Err(error) = self.answer_requests(&service).await {
             tracing::debug!(seat = self.caller.seat, %error, "a peer's connection failed");
         }
-        service.node.pulse.hung_up(self.caller.seat);
+        service.node.detector.hung_up(self.caller.seat);
     }
 
     async fn answer_requests(&mut self, service: &Service) -> io::Result<()> {
@@ -118,7 +118,7 @@ impl Connection {
                             hear(&service.node, caller.seat, position, hash, endorsement);
                         }
                         (_, Request::Pulse { is_last }) => {
-                            service.node.pulse.pulsed(caller.seat, is_last);
+                            service.node.detector.pulsed(caller.seat, is_last);
                         }
                         // The first poll hands a request to Raft. If it could be made to yield,
                         // a later append might overtake it.

@@ -93,7 +93,7 @@ impl Client {
     fn acknowledged(&self, answer: Result<Response, NoAnswer>) -> RpcResult<AppendResult<Types>> {
         let answer = answer.ok().filter(|_| !self.node.roster.is_superseded());
         let Some(Response::Appended(result)) = answer else { return Err(unreachable().into()) };
-        self.node.pulse.answered(self.seat);
+        self.node.detector.answered(self.seat);
         Ok(result.into())
     }
 }
