@@ -16,6 +16,7 @@ micro-dollar. Seizures, tiers and rebates agreed with arithmetic by hand, and st
 | CCXT's `fetch_ohlcv` was empty when `since` was long before a trade, and `edit_order` ignored the side and symbol | Both mended |
 | `keeper revoke` with the wrong key succeeded. Approving one's own key displaced the keeper | Refused |
 | Python could not take back the client id that it gave out | It does |
+| A lock that came back whole still "held" its amount, and a keeper's `release_all` did nothing silently | Both say so |
 | A review showed no old fee tiers, and listed settlement's debtors as the change's effect | It shows the tiers, and only harm |
 | A retirement counted as finished while a deposit waited for a higher cap. An asset could be listed on a retired ledger | Reported, and refused |
 
@@ -24,4 +25,4 @@ rebate is cut to the same fill's taker fee, so two accounts together never gain.
 that tier for nothing.
 
 **Left.** The checks on `list-asset` and `plan-repair` are the command line's: the venue itself would run such a proposal. `release --all` has no
-preview. A filter by the number of a market that does not exist gives an empty list. `lock` does not say why a whole lock came back.
+preview. A filter by the number of a market that does not exist gives an empty list. `lock` lists the possible causes when a whole lock comes back, and not the one.

@@ -89,6 +89,8 @@ def test_a_keeper_signs_for_its_owner_until_it_is_revoked(cluster: Cluster) -> N
     )
     with pytest.raises(Refused, match="may lock 5 more"):
         keeper.top_up(lien.id, 6)
+    with pytest.raises(ValueError, match="only the owner"):
+        keeper.release_all()
     client.revoke_keeper("SALT")
     with pytest.raises(Refused, match="may not"):
         keeper.extend(lien.id, "6h")

@@ -142,6 +142,8 @@ class AsyncClient:
         self, asset: str | int | None = None, *, seize_max: Number | None = None
     ) -> treasury.Outcomes[models.Released]:
         """Frees all that margin can spare, and seizes at most `seize_max` dollars in all."""
+        if self._key and self._acts_for not in (None, self._key.public):
+            raise ValueError("only the owner's own key can release its liens")
         wanted = None if asset is None else (await self.asset(asset)).id
         return await treasury.release_each(
             treasury.select(await self.collateral(), wanted, [VENUE]),

@@ -208,14 +208,17 @@ async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
         ),
         (Some(claim), _) => format!("The venue gives ${} of credit for it", claim.credit),
         (None, true) => {
-            "The venue has returned or seized all of it; `tidewater collateral` shows what is free"
+            "It gives no credit: the venue seized it for a debt, or returned it because \
+                         it is too small, or the asset is unlisted, retired or at its supply cap. \
+                         `tidewater collateral` shows what is free"
                 .to_owned()
         }
         (None, false) => {
             "The venue has not heard yet; `tidewater status` shows the link".to_owned()
         }
     };
-    let remaining = lien.remaining - returned.min(lien.remaining);
+    let remaining =
+        if is_emptied { Amount::ZERO } else { lien.remaining - returned.min(lien.remaining) };
     let (id, asset) = (lien.id, labels.asset_name(lien.asset));
     let data = json!({ "lien": lien, "claim": claim, "returned": returned });
     output.show(&data, format!("Lien {id} holds {remaining} {asset}. {credit}."))

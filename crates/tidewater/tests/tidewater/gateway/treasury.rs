@@ -202,6 +202,8 @@ async fn the_keeper_notices_when_a_full_cap_sends_its_top_up_back() {
     let run = format!("keeper run {} --key keeper.key --below 3 --once", alice.key());
     shell.fails(&run, 1, "lock_returned").await;
     assert_eq!(free(&alice).await, Amount::whole(890));
+    let said = async || shell.text("lock SALT 1").await;
+    becomes(true, async || said().await.contains("holds 0 SALT. It gives no credit")).await;
     rig.finish().await;
 }
 
