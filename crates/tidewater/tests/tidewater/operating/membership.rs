@@ -207,11 +207,14 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     restore_and_start(rig, VENUE).await;
     becomes(true, async || findings(shell, "").await.contains(&"ledger_forgotten".into())).await;
     Repairing::begin(rig, 0).await.end(rig).await;
+    // An honest relay would soon freeze the new link, with a checkpoint that contradicts it.
+    rig.cluster.stop([RELAY]).await;
     let mut section = runbook("Add a forgotten ledger again");
     enact(rig, VENUE, section.next(), &[]).await;
     let too_soon = attempt(shell, &list_again, &[]).await.unwrap_err();
     assert!(too_soon.contains("suspend the link first"), "{too_soon}");
     enact(rig, VENUE, section.next(), &[]).await;
+    rig.cluster.start(RELAY).unwrap();
     let misnumbered = attempt(shell, &list_fern, &[]).await.unwrap_err();
     assert!(misnumbered.contains("mossgate holds MOSS as asset 1"), "{misnumbered}");
     enact(rig, VENUE, &list_again, &[]).await;
