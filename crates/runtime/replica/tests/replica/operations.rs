@@ -129,6 +129,28 @@ async fn the_last_founder_finds_its_new_peers_after_losing_its_disk() {
     home.serving(0).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_empty_replica_that_knows_one_signer_rejoins_though_no_linked_ledger_answers() {
+    let (mut home, me) = (Group::home().await, alice().public());
+    home.seats[0].kill();
+    for seat in 1..KEYS - 1 {
+        replace(&mut home, seat).await;
+        let client = Client::new(home.host.clone(), home.seats[4].config.deployment.clone());
+        home.client = client.ledger(HOME).unwrap().clone();
+    }
+    let replaced_at = home.metric(4, "executed_index").await;
+    while home.metric(4, "snapshot_index").await <= replaced_at {
+        home.run(&alice(), add(me, 0)).await;
+    }
+    home.run(&alice(), add(me, 3)).await;
+    let founder = &mut home.seats[0];
+    founder.machine.restore_disk(&Default::default());
+    founder.config.deployment = Arc::new(deployment(1));
+    founder.start();
+    home.serving(0).await;
+    assert_eq!(home.read(0, me, Consistency::Linearizable).await, Ok(counter(3)));
+}
+
 /// Has the founding keys of `HOME` tell the `venue` that a stranger holds the seat `place`.
 async fn announce_a_stranger(venue: &Group, place: usize) {
     let deployment = deployment(1);
