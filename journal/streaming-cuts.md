@@ -28,6 +28,18 @@ All figures are from builds without LTO, on a 32-thread host whose load average 
 
 The executing thread's gain was not measured against the old code on equal terms.
 
+## Whole scenarios
+
+Each is one run, on a separate slow host with 32 cores, with that day's other changes. The audits were clean.
+
+| Scenario | Result |
+| --- | --- |
+| `restart-in-crash`, while the host took much of its processor time | Failed. The outage was 3.9 s: 815 MB loaded in 1.1 to 1.4 s, and a leader was ready 0.55 s after the last load |
+| `failover`, cut to 50 s | A wiped replica was back in 5.3 s, against a goal of 3 |
+| `short-stall`, twice, before and after changes to the governor | 99% of proofs within 2.67 and 1.94 s |
+
+So P5 keeps its exceptions for a large backlog and for a restart.
+
 ## What binds
 
 - **The chain is three times the state in a crash:** 880 MB before compression, because sixteen cuts each hold the busy accounts. Eight would

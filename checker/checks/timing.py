@@ -5,10 +5,10 @@ from checker.record import Fault
 from checker.units import SECOND, VENUE, millionths
 
 PROOFS_LAND_WITHIN = 2 * SECOND
-#: How long after a fault ends its ledger may still be short of a majority, or a gateway away.
+#: How long after a fault ends its ledger may still be electing or replaying, or a gateway away.
 RECOVERY = 4 * SECOND
-#: These get no such time. Loading, replaying and draining a backlog count toward the two seconds.
-WITHOUT_RECOVERY = ("kill all", "relay_stop", "kill relay", "pause relay", "blackout")
+#: These get no such time: draining what waited for a relay counts toward the two seconds.
+WITHOUT_RECOVERY = ("relay_stop", "kill relay", "pause relay", "blackout")
 NEVER = 999 * SECOND
 
 
