@@ -21,6 +21,7 @@ mod line;
 mod list;
 mod names;
 mod orders;
+mod prefetch;
 mod progress;
 mod proof_file;
 mod reader;
