@@ -12,7 +12,6 @@ use crate::entry::{Subject, filing, is_liquidation, lien_of, market_of};
 use crate::heads::{Head, Heads};
 use crate::orders::index::{Name, names_of};
 use crate::orders::log::Changes;
-use crate::prefetch::WINDOW;
 use crate::row::{Label, Row};
 use crate::seal::seal;
 use crate::{Error, Kind, Names};
@@ -53,11 +52,7 @@ impl<'a> Filer<'a> {
             stamp,
             market: None,
         };
-        let heads = self.heads;
-        let prefetch = |events: &&[Event]| {
-            heads.prefetch(events.iter().filter_map(filing).map(|it| Subject::Account(it.0)));
-        };
-        for event in record.effects.events.chunks(WINDOW).inspect(prefetch).flatten() {
+        for event in &record.effects.events {
             if let Some((account, kind)) = filing(event) {
                 let own =
                     Label { market: market_of(event), ..label(Subject::Account(account), kind) };
@@ -83,10 +78,8 @@ impl<'a> Filer<'a> {
     /// Files the orders that have ended after trading, and returns the names to find them by.
     pub fn orders(&mut self, changes: &Changes) -> Result<Vec<Name>, Error> {
         let mut names = vec![];
-        let ended = changes.orders.iter().filter(|(_, order)| order.status != OrderStatus::Open);
-        for window in Vec::from_iter(ended.filter(|(_, order)| order.has_traded())).chunks(WINDOW) {
-            self.heads.prefetch(window.iter().map(|(account, _)| Subject::Orders(*account)));
-            for &&(account, ref order) in window {
+        for &(account, ref order) in &changes.orders {
+            if order.status != OrderStatus::Open && order.has_traded() {
                 let label = Label {
                     subject: Subject::Orders(account),
                     kind: Kind::Fill as u8,

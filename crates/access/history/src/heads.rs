@@ -14,7 +14,6 @@ use wire::{LienId, decode, encode};
 
 use crate::entry::Subject;
 use crate::filter::Run;
-use crate::prefetch::prefetch;
 use crate::row::{Label, Links, Row};
 use crate::seal::{seal, unseal};
 use crate::{Error, Kind};
@@ -115,10 +114,6 @@ impl Heads {
         let saved: Option<Vec<u8>> =
             select.query_row([key(subject)], |row| row.get(0)).optional()?;
         saved.map_or_else(|| Ok(Head::default()), |it| unseal("a list's head", &subject, &it))
-    }
-
-    pub fn prefetch(&self, subjects: impl Iterator<Item = Subject>) {
-        prefetch(Vec::from_iter(subjects).iter().map(|subject| self.known.get(subject).copied()));
     }
 
     /// Takes in committed entries up to `last`.

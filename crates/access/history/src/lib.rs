@@ -21,7 +21,6 @@ mod line;
 mod list;
 mod names;
 mod orders;
-mod prefetch;
 mod progress;
 mod proof_file;
 mod reader;

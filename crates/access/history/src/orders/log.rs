@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
 use wire::{Key, Span, Stamp};
 
-use super::recent::Recent;
+use super::recent::{Kept, Recent};
 use super::{OrderReport, OrderStatus};
 use crate::Error;
 use crate::progress::Progress;
@@ -82,7 +82,10 @@ impl Log {
         let mut select = database.prepare("SELECT sealed_orders FROM order_log ORDER BY id")?;
         for sealed in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
             let row: Row = unseal("the log of orders", &log.next(), &sealed?)?;
-            recent.apply(&row.copies, log.next());
+            let copies = row.copies.iter().copied();
+            copies.for_each(|(account, order)| {
+                recent.apply(Kept { account, order, row: log.next() })
+            });
             log.take_in(row, &mut recent);
         }
         if log.needed < first {
@@ -158,7 +161,9 @@ impl Log {
         let number = self.next();
         self.sizes.push_back(row.size());
         (self.needed, recent.last_end) = (row.needed, row.changes.last_end);
-        recent.apply(&row.changes.orders, number);
+        for (account, order) in row.changes.orders {
+            recent.apply(Kept { account, order, row: number });
+        }
     }
 
     /// Spares the newest rows, up to half as much again as is kept. Most orders are gone by then,

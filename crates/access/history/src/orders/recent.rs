@@ -9,7 +9,6 @@ use foldhash::HashMap;
 use wire::{ClientOrderId, Key, OrderId, OrderRef, Stamp};
 
 use super::{OrderReport, OrderStatus};
-use crate::prefetch::{WINDOW, prefetch};
 
 /// How many unfilled orders are kept for one account. So a flood of them pushes out only its own.
 const UNFILLED_PER_ACCOUNT: usize = 1_000;
@@ -75,34 +74,8 @@ impl Recent {
         ended.chain(open).max_by_key(|order| order.id)
     }
 
-    pub fn prefetch_open(&self, ids: impl Iterator<Item = OrderId>) {
-        let slots = Vec::from_iter(ids.filter_map(|id| self.open.get(&id)));
-        prefetch(slots.into_iter().map(|slot| &self.slots[*slot]).copied());
-    }
-
-    /// Takes in orders as `row` of the log has them. They may have been taken in before.
-    pub fn apply(&mut self, orders: &[(Key, OrderReport)], row: u64) {
-        for window in orders.chunks(WINDOW) {
-            self.prefetch_for(window);
-            window.iter().for_each(|&(account, order)| self.put(Kept { account, order, row }));
-        }
-    }
-
-    fn prefetch_for(&self, orders: &[(Key, OrderReport)]) {
-        self.prefetch_open(orders.iter().map(|(_, order)| order.id));
-        let names = orders.iter().filter_map(|(account, it)| Some((*account, it.order.client_id?)));
-        prefetch(names.map(|name| self.named.get(&name)));
-        let ended =
-            orders.iter().filter(|(_, it)| it.status != OrderStatus::Open && !it.has_traded());
-        let mut accounts = Vec::from_iter(ended.map(|(account, _)| *account));
-        let excess = (self.unfilled.len() + accounts.len()).saturating_sub(UNFILLED_MAX);
-        let oldest = self.unfilled.values().take(excess).filter_map(|slot| self.slots[*slot]);
-        accounts.extend(oldest.map(|kept| kept.account));
-        let lists = Vec::from_iter(accounts.iter().filter_map(|it| self.unfilled_of.get(it)));
-        prefetch(lists.into_iter().map(|own| own.front().copied()));
-    }
-
-    fn put(&mut self, kept: Kept) {
+    /// Takes in an order as it now stands. It may have been taken in before.
+    pub fn apply(&mut self, kept: Kept) {
         let is_open = kept.order.status == OrderStatus::Open;
         if let Some(&slot) = self.open.get(&kept.order.id) {
             if is_open && self.at(slot).name() == kept.name() {

@@ -9,7 +9,6 @@ use wire::*;
 use super::log::Changes;
 use super::recent::Recent;
 use super::{OrderReport, OrderStatus};
-use crate::prefetch::WINDOW;
 
 pub(crate) struct Tracker<'a> {
     recent: &'a Recent,
@@ -47,11 +46,7 @@ impl<'a> Tracker<'a> {
         }
         // The fills of orders that were placed before the history began. An event with the terms follows.
         let mut strays: Vec<&Fill> = vec![];
-        let recent = self.recent;
-        let windows = record.effects.events.chunks(WINDOW);
-        for event in
-            windows.inspect(|it| recent.prefetch_open(it.iter().filter_map(order_of))).flatten()
-        {
+        for event in &record.effects.events {
             match *event {
                 Event::Fill { account, fill: ref fill @ Fill { order: Some(id), .. } } => {
                     match self.touch(account, id) {
@@ -138,13 +133,6 @@ impl<'a> Tracker<'a> {
         order.status = if is_filled { OrderStatus::Filled } else { OrderStatus::Cancelled };
         order.updated = self.last_end;
         self.ended.push(place);
-    }
-}
-
-fn order_of(event: &Event) -> Option<OrderId> {
-    match event {
-        Event::Order { order, .. } => Some(order.id),
-        _ => None,
     }
 }
 
