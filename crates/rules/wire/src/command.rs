@@ -28,6 +28,7 @@ pub struct Command {
 /// What a command does. Each ledger refuses the actions that belong to the other kind.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(test, derive(strum::VariantNames, strum::IntoStaticStr))]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {
     /// On a collateral ledger, signed by the asset's issuer: create new units.

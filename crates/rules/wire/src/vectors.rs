@@ -1,5 +1,9 @@
 //! Pins what traders sign to the vectors that are published with the docs.
 
+use std::collections::BTreeSet;
+
+use strum::VariantNames;
+
 use crate::derives::*;
 use crate::*;
 
@@ -23,14 +27,18 @@ struct Vector {
 fn every_published_vector_encodes_and_signs_as_written() {
     let text = include_str!("../../../../docs/signing-vectors.json");
     let Vectors { identities, vectors } = serde_json::from_str(text).unwrap();
-    let mut tags = std::collections::BTreeSet::new();
+    let mut lacking = BTreeSet::from_iter(Action::VARIANTS.iter().copied());
     for Vector { name, seed, command, bytes, signature, authenticator } in vectors {
-        tags.insert(encode(&command.action)[0]);
+        lacking.remove(<&str>::from(&command.action));
         assert_eq!(hex::encode(command.signing_bytes()), bytes, "{name}");
         let key = SecretKey::from_seed(seed.0);
         let signed = command.sign(&key).authenticate(&key, &identities);
         assert_eq!((signed.signature, signed.authenticator), (signature, authenticator), "{name}");
         assert!(Verified::check(signed).is_ok(), "{name}");
     }
-    assert_eq!(tags, (0..=11).collect(), "every action but the operators' has a vector");
+    assert_eq!(
+        lacking,
+        ["Operate", "Propose"].into(),
+        "every action but the operators' has a vector"
+    );
 }
