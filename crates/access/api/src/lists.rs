@@ -1,8 +1,10 @@
 //! The routes that read the history a page at a time, and its receipts.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::State;
-use history::{Entry, Filter, History, Kind, Page, Paging, Period, ProofFile, Proven};
+use history::{Entry, Filter, History, Kind, LIENS_MAX, Page, Paging, Period, ProofFile, Proven};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -13,7 +15,7 @@ use wire::*;
 use crate::archive::Archive;
 use crate::extract::{Params, Path};
 use crate::market_path::{InMarket, MarketQuery};
-use crate::problem::{Answer, Fault, unexpected_view};
+use crate::problem::{Answer, Fault, Problem, unexpected_view};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -23,11 +25,19 @@ struct OfKind {
     kind: Option<Kind>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct OfLiens {
+    /// Up to 250 liens, with commas between them.
+    liens: String,
+}
+
 pub fn routes() -> OpenApiRouter<Archive> {
     OpenApiRouter::new()
         .routes(routes!(account_history))
         .routes(routes!(liquidations))
         .routes(routes!(receipts))
+        .routes(routes!(receipts_of))
         .routes(routes!(receipt))
 }
 
@@ -89,6 +99,19 @@ async fn receipts(
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Proven>> {
     archive.page(paging, move |history, paging| history.receipts(lien, paging)).await
+}
+
+/// The receipts of several liens, newest first
+#[utoipa::path(get, path = "/v1/receipts", params(OfLiens, Paging), responses((status = OK, body = Page<Proven>)))]
+async fn receipts_of(
+    State(archive): State<Archive>,
+    Params(OfLiens { liens }): Params<OfLiens>,
+    Params(paging): Params<Paging>,
+) -> Answer<Page<Proven>> {
+    Refusal::unless_within("liens", liens.split(',').count(), LIENS_MAX)?;
+    let liens: Result<BTreeSet<LienId>, _> = liens.split(',').map(str::parse).collect();
+    let liens = liens.map_err(Problem::malformed)?;
+    archive.page(paging, move |history, paging| history.receipts_of(&liens, paging)).await
 }
 
 /// One receipt as a proof file, which `tidewater proof verify` checks offline

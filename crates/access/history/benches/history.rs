@@ -9,7 +9,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use ledger::testing::{Puppet, Solo};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_history::{Filter, History, Interval, Kind, Paging, Period, Writer};
@@ -44,21 +43,12 @@ fn trader(number: u32) -> Key {
     Key(Hash::of(&[&number.to_le_bytes()]).0)
 }
 
-/// The history checks no signature, so this proof will do for any messages.
-fn any_proof() -> Proof {
-    let [mut home, venue] =
-        [FERROW, LedgerId::VENUE].map(|id| Solo::<Puppet>::found(&fixture::deployment(1), id));
-    let message = Message::PoolFunded { asset: AssetId(0), amount: Amount::whole(1) };
-    home.say(venue.id(), vec![message.clone()]);
-    home.proofs_for(&venue, message.lane()).remove(0)
-}
-
 fn main() {
     let millions = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10);
     let folder = tempfile::tempdir().unwrap();
     let open = || Writer::open(folder.path(), &fixture::deployment(1)).unwrap();
     let (random, resting) = (ChaCha8Rng::seed_from_u64(1), VecDeque::new());
-    let mut traffic = Traffic { random, resting, oldest: None, proof: any_proof() };
+    let mut traffic = Traffic { random, resting, oldest: None, proof: fixture::any_proof() };
     let mut writer = open();
     for million in 0..millions {
         let (written, mut times, mut ticks) = (bytes_written(), vec![], 0);

@@ -11,7 +11,7 @@ use rusqlite::Connection;
 use crate::Error;
 
 /// A checkpoint starts once this many pages wait, which is 64 MiB.
-const WAITING_PAGES: u64 = 16_384;
+const WAITING_PAGES: u64 = 4_096;
 /// The log starts again only if a checkpoint leaves nothing in it. So past this length, the writer
 /// folds in what it added during the last one. Past twice this, it waits for that one to end.
 const LOG_PAGES: u64 = 4 * WAITING_PAGES;

@@ -10,10 +10,11 @@ use std::io;
 use serde::Serialize;
 use wire::*;
 
+use crate::filter::Run;
 use crate::progress::Progress;
 use crate::row::{Label, Row};
 use crate::statement::{Book, Sheet, time};
-use crate::{Error, History, Names, Period, Statement};
+use crate::{Error, Filter, History, Names, Period, Statement};
 
 /// Units of an asset, with a sign. `Usd` is the signed decimal with room for them.
 type Units = Usd;
@@ -118,6 +119,10 @@ impl Book for Collateral {
         self.totals_of(asset).has_transfers |= free_after.is_some();
         self.write(asset, line, Some((free, locked)));
         Ok(())
+    }
+
+    fn wants(&self, run: &Run) -> bool {
+        run.has_collateral && Filter { period: self.period, ..Filter::default() }.may_match(run)
     }
 
     /// The ledgers' entries are interleaved, so an entry of the period may always follow.

@@ -75,7 +75,8 @@ pub struct Page<T> {
 }
 
 /// A list of entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Subject {
     Account(Key),
     Lien(LienId),

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
 use serde::{Deserialize, Deserializer};
 use utoipa::IntoParams;
-use wire::{MarketId, Refusal, Stamp};
+use wire::{LedgerId, MarketId, Refusal, Stamp};
 
 use crate::row::Label;
 use crate::seal::{seal, unseal};
@@ -43,6 +43,8 @@ pub(crate) struct Run {
     latest: Stamp,
     /// A bit for each market. Past 64, markets share them.
     markets: u64,
+    /// Whether any of its entries is of a collateral ledger.
+    pub has_collateral: bool,
 }
 
 fn time<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Stamp>, D::Error> {
@@ -104,6 +106,7 @@ impl Run {
         self.earliest = if self.length == 0 { label.stamp } else { self.earliest.min(label.stamp) };
         self.latest = self.latest.max(label.stamp);
         self.markets |= label.market.map_or(0, bit);
+        self.has_collateral |= label.ledger != LedgerId::VENUE;
         self.length += 1;
     }
 

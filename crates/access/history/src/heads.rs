@@ -88,10 +88,8 @@ impl Heads {
         let sealed: Vec<u8> =
             database.query_row("SELECT sealed_saved FROM about", [], |row| row.get(0))?;
         let saved: Saved = unseal("the index's position", &(), &sealed)?;
-        if count_sound_heads(database)? != saved.counted {
-            return Err(Error::Damaged("a list's head is missing".into()));
-        }
         let mut heads = Self { saved, last: saved.through, ..Self::default() };
+        heads.load(database)?;
         let mut unsaved = database.prepare("SELECT * FROM entries WHERE id > ? ORDER BY id")?;
         for row in unsaved.query_and_then([saved.through], Row::read)? {
             let row @ Row { id, label, .. } = row?;
@@ -103,6 +101,28 @@ impl Heads {
             heads.advance([(label.subject, head)], id);
         }
         Ok(heads)
+    }
+
+    /// Checks every saved head but those of liens, which are too many. Their keys start with 1.
+    fn load(&mut self, database: &Connection) -> Result<(), Error> {
+        let mut select = database.prepare(
+            "SELECT * FROM heads WHERE subject < x'01'
+             UNION ALL SELECT * FROM heads WHERE subject >= x'02'",
+        )?;
+        let mut count = 0;
+        for row in select.query_map([], |row| row.try_into())? {
+            let (key, sealed): (Vec<u8>, Vec<u8>) = row?;
+            let subject = decode(&key)?;
+            let head = unseal("a list's head", &subject, &sealed)?;
+            if self.known.len() < CACHED_MAX {
+                self.known.insert(subject, head);
+            }
+            count += 1;
+        }
+        match count == self.saved.counted {
+            true => Ok(()),
+            false => Err(Error::Damaged("a list's head is missing".into())),
+        }
     }
 
     pub fn get(&self, database: &Connection, subject: Subject) -> Result<Head, Error> {
@@ -129,7 +149,7 @@ impl Heads {
     pub fn start_saving(&self) -> Saving {
         let moved = self.known.iter().filter(|(_, head)| head.newest(None) > self.saved.through);
         let mut left: Vec<_> = moved.map(|(subject, _)| *subject).collect();
-        left.sort_by_cached_key(|subject| Reverse(key(*subject)));
+        left.sort_unstable_by_key(|subject| Reverse(*subject));
         Saving { through: self.last, left }
     }
 
@@ -178,22 +198,54 @@ impl Saving {
 
 /// A head's key in the table. Liens sort by serial, so that new ones dirty only the last pages.
 fn key(subject: Subject) -> Vec<u8> {
-    let mut key = encode(&match subject {
+    encode(&match subject {
         Subject::Lien(id) => Subject::Lien(LienId { serial: id.serial.swap_bytes(), ..id }),
         other => other,
-    });
-    key.shrink_to_fit();
-    key
+    })
 }
 
-/// Leaves out the heads of liens, whose subjects start with 1. They are too many to read at a start.
-fn count_sound_heads(database: &Connection) -> Result<u64, Error> {
-    let mut select = database.prepare(
-        "SELECT * FROM heads WHERE subject < x'01'
-         UNION ALL SELECT * FROM heads WHERE subject >= x'02'",
-    )?;
-    select.query_map([], |row| row.try_into())?.try_fold(0, |count, row| {
-        let (subject, sealed): (Vec<u8>, Vec<u8>) = row?;
-        unseal::<Head>("a list's head", &decode::<Subject>(&subject)?, &sealed).map(|_| count + 1)
-    })
+#[cfg(test)]
+mod tests {
+    use wire::{Key, LedgerId, Stamp};
+
+    use super::*;
+    use crate::filer::Filer;
+    use crate::writer::create;
+
+    fn subject(number: u8) -> Subject {
+        match number % 2 {
+            0 => Subject::Account(Key([number; 32])),
+            _ => Subject::Lien(LienId { ledger: LedgerId(1), serial: number.into() }),
+        }
+    }
+
+    /// Files an entry in each of ten lists.
+    fn file(database: &Connection, heads: &mut Heads) {
+        let (mut filer, ledger, stamp) = (Filer::new(database, heads), LedgerId::VENUE, Stamp(1));
+        for subject in (0..10).map(subject) {
+            let label = Label { subject, kind: 0, ledger, block: 1, stamp, market: None };
+            filer.file(label, vec![]).unwrap();
+        }
+        let (moved, last) = filer.finish().unwrap();
+        heads.advance(moved, last);
+    }
+
+    #[test]
+    fn a_crash_at_any_step_of_a_save_counts_each_entry_once() {
+        let (mut database, mut heads) = (Connection::open_in_memory().unwrap(), Heads::default());
+        create(&mut database, &ledger::testing::deployment(1)).unwrap();
+        file(&database, &mut heads);
+        let mut saving = heads.start_saving();
+        for step in 1..=4 {
+            file(&database, &mut heads);
+            heads.mark_saved(heads.save(&database, &mut saving, 3).unwrap());
+            let recovered = Heads::recover(&database, |_| Ok(())).unwrap();
+            assert_eq!(recovered.saved.through, if step == 4 { 10 } else { 0 });
+            for (number, heads) in (0..10).flat_map(|it| [(it, &heads), (it, &recovered)]) {
+                let head = heads.get(&database, subject(number)).unwrap();
+                let newest = u64::from(step * 10 + number + 1);
+                assert_eq!((head.newest(None), head.run.length), (newest, u32::from(step) + 1));
+            }
+        }
+    }
 }

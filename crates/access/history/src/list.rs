@@ -1,11 +1,13 @@
 //! Walks one subject's entries, newest first.
 
 use rusqlite::Connection;
+use wire::LedgerId;
 
 use crate::entry::Subject;
 use crate::filter::Run;
+use crate::progress::Progress;
 use crate::row::Row;
-use crate::{Error, Filter};
+use crate::{Error, Filter, Page, Period};
 
 /// A page ends early once this many entries have been looked at, which takes about 0.1 s.
 const SCANNED_MAX: usize = 50_000;
@@ -23,6 +25,24 @@ pub(crate) struct Scanned {
     pub rows: Vec<Row>,
     /// The last entry that was looked at, if others follow it.
     pub stopped_at: Option<Row>,
+}
+
+impl Scanned {
+    /// `item` is told whether each row was undone.
+    pub fn into_page<T>(
+        self,
+        ledgers: &[Progress],
+        period: Period,
+        item: fn(Row, bool) -> Result<T, Error>,
+    ) -> Result<Page<T>, Error> {
+        let next = self.stopped_at.map(|row| row.id);
+        let items = self.rows.into_iter().map(|row| {
+            let undone = ledgers[row.label.ledger.index()].is_undone(&row);
+            item(row, undone)
+        });
+        let coverage = (0..).map(LedgerId).zip(ledgers).map(|(id, it)| it.coverage_of(id, period));
+        Ok(Page { items: items.collect::<Result<_, _>>()?, next, coverage: coverage.collect() })
+    }
 }
 
 impl List {

@@ -3,20 +3,19 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use link::Excerpt;
 use parking_lot::{Mutex, RwLock};
 use rusqlite::{Connection, OpenFlags};
 use wire::*;
 
 use crate::entry::{Subject, filing};
+use crate::filter::Run;
 use crate::heads::{Heads, MILESTONE_EVERY};
-use crate::list::{List, Scanned};
+use crate::list::List;
 use crate::orders::index::OrderNames;
 use crate::orders::recent::Recent;
 use crate::progress::Progress;
 use crate::row::{Label, Row};
-use crate::seal::unseal;
-use crate::{Coverage, Entry, Error, Filter, Names, Page, Paging, Proven};
+use crate::{Coverage, Entry, Error, Filter, Names, Page, Paging};
 
 /// Reads one history. Cheap to clone. Each call that runs at once has a connection, and those that
 /// can fail block.
@@ -103,33 +102,12 @@ impl History {
         self.page(List::whole(Subject::Liquidations), paging, entry)
     }
 
-    /// A lien's proven locks, drops and seizures.
-    pub fn receipts(&self, lien: LienId, paging: Paging) -> Result<Page<Proven>, Error> {
-        self.page(List::whole(Subject::Lien(lien)), paging, proven)
-    }
-
-    /// Cuts one receipt's message out of the proof that carried it.
-    pub fn excerpt(&self, receipt: u64) -> Result<Option<Excerpt>, Error> {
-        self.read(|database| {
-            let row = Row::find(database, receipt)?;
-            let Some(row) = row.filter(|row| matches!(row.label.subject, Subject::Lien(_))) else {
-                return Ok(None);
-            };
-            let (id, position, _): (u64, _, Message) = decode(&row.body)?;
-            let select = "SELECT sealed_proof FROM proofs WHERE id = ?";
-            let sealed: Vec<u8> = database.query_row(select, [id], |row| row.get(0))?;
-            let (proof, Delivery { before, .. }) = unseal("a proof", &id, &sealed)?;
-            let excerpt = Excerpt::cut(&proof, &before, position);
-            Ok(Some(excerpt.ok_or_else(|| Refusal::invalid("a proof lacks its message"))?))
-        })
-    }
-
     /// The markets and assets of the founding, and those whose listing has been stored since.
     pub fn names(&self) -> Result<Names, Error> {
         let venue = self.progress(LedgerId::VENUE);
         let (mut names, mut replay) =
             (self.0.founding_names.clone(), self.replay(Subject::Listings)?);
-        while let Some(rows) = self.next_run(&mut replay)? {
+        while let Some(rows) = self.next_run(&mut replay, |_| true)? {
             for row in rows.iter().filter(|row| !venue.is_undone(row)) {
                 names.learn(&decode(&row.body)?);
             }
@@ -150,10 +128,18 @@ impl History {
         })
     }
 
-    /// The entries up to the next milestone, oldest first.
-    pub(crate) fn next_run(&self, replay: &mut Replay) -> Result<Option<Vec<Row>>, Error> {
+    /// The entries up to the next milestone, oldest first, or none if that run is not `wanted`.
+    pub(crate) fn next_run(
+        &self,
+        replay: &mut Replay,
+        wanted: impl Fn(&Run) -> bool,
+    ) -> Result<Option<Vec<Row>>, Error> {
         let Some(end) = replay.ends.pop() else { return Ok(None) };
         let after = std::mem::replace(&mut replay.read_through, end);
+        // The newest run has not ended, so it has no summary.
+        if !replay.ends.is_empty() && !wanted(&self.read(|it| Run::ending_at(it, end))?) {
+            return Ok(Some(vec![]));
+        }
         let mut rows = self.read(|it| replay.list.scan(it, end, after, MILESTONE_EVERY))?.rows;
         rows.reverse();
         Ok(Some(rows))
@@ -167,6 +153,10 @@ impl History {
         self.0.index.read().ledgers[ledger.index()].clone()
     }
 
+    pub(crate) fn ledgers(&self) -> Vec<Progress> {
+        self.0.index.read().ledgers.clone()
+    }
+
     pub(crate) fn page<T>(
         &self,
         list: List,
@@ -174,7 +164,7 @@ impl History {
         item: fn(Row, bool) -> Result<T, Error>,
     ) -> Result<Page<T>, Error> {
         self.read(|database| {
-            let ledgers = self.0.index.read().ledgers.clone();
+            let ledgers = self.ledgers();
             let start = match paging.before {
                 None => self.head(database, list)?,
                 Some(id) => {
@@ -182,21 +172,12 @@ impl History {
                     list.after(database, &row.ok_or(Error::UnknownPage)?)?
                 }
             };
-            let Scanned { rows, stopped_at } = list.scan(database, start, 0, paging.size())?;
-            let next = stopped_at.map(|row| row.id);
-            let items = rows.into_iter().map(|row| {
-                let undone = ledgers[row.label.ledger.index()].is_undone(&row);
-                item(row, undone)
-            });
-            let coverage = (0..)
-                .map(LedgerId)
-                .zip(&ledgers)
-                .map(|(id, it)| it.coverage_of(id, list.filter.period));
-            Ok(Page { items: items.collect::<Result<_, _>>()?, next, coverage: coverage.collect() })
+            let scanned = list.scan(database, start, 0, paging.size())?;
+            scanned.into_page(&ledgers, list.filter.period, item)
         })
     }
 
-    fn head(&self, database: &Connection, list: List) -> Result<u64, Error> {
+    pub(crate) fn head(&self, database: &Connection, list: List) -> Result<u64, Error> {
         Ok(self.0.index.read().heads.get(database, list.subject)?.newest(list.filter.kind))
     }
 
@@ -217,10 +198,4 @@ fn entry(Row { id, label, body, .. }: Row, undone: bool) -> Result<Entry, Error>
     let (Label { ledger, block, stamp, .. }, event) = (label, decode(&body)?);
     let (_, kind) = filing(&event).ok_or_else(|| Refusal::invalid("it is nobody's event"))?;
     Ok(Entry { id, ledger, block, stamp, kind, event, undone })
-}
-
-fn proven(Row { id, label, body, .. }: Row, undone: bool) -> Result<Proven, Error> {
-    let Label { ledger, block, stamp, .. } = label;
-    let (_, _, message): (u64, u64, _) = decode(&body)?;
-    Ok(Proven { id, ledger, block, stamp, message, undone })
 }

@@ -7,6 +7,7 @@ use serde::Serialize;
 use wire::{Key, Stamp};
 
 use crate::entry::Subject;
+use crate::filter::Run;
 use crate::reader::Replay;
 use crate::row::Row;
 use crate::{Error, History};
@@ -22,6 +23,11 @@ pub struct Statement {
 /// Keeps a statement's running totals, and writes its lines.
 pub(crate) trait Book: Send {
     fn add(&mut self, row: &Row) -> Result<(), Error>;
+
+    /// Whether it may need any entry of `run`.
+    fn wants(&self, _run: &Run) -> bool {
+        true
+    }
 
     /// Whether it needs no later entry.
     fn is_complete(&self) -> bool;
@@ -51,7 +57,9 @@ impl Statement {
     }
 
     fn advance(&mut self, mut replay: Replay) -> Result<(), Error> {
-        let Some(rows) = self.history.next_run(&mut replay)? else { return self.book.close() };
+        let Some(rows) = self.history.next_run(&mut replay, |run| self.book.wants(run))? else {
+            return self.book.close();
+        };
         rows.iter().try_for_each(|row| self.book.add(row))?;
         if self.book.is_complete() {
             return self.book.close();

@@ -14,7 +14,7 @@ use crate::filer::{Filer, keep_proof};
 use crate::heads::Heads;
 use crate::progress::Progress;
 use crate::row::Label;
-use crate::writer::create;
+use crate::writer::{connect, create};
 use crate::{Blocks, Error};
 
 /// How many entries are copied in one transaction.
@@ -27,7 +27,7 @@ pub(crate) fn from_format_1(
 ) -> Result<(), Error> {
     let draft = path.with_extension("upgrading");
     File::create(&draft)?;
-    let mut new = Connection::open(&draft)?;
+    let mut new = connect(&draft)?;
     new.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;")?;
     create(&mut new, deployment)?;
     deployment.ledger_ids().try_for_each(|ledger| progress(&old, ledger)?.save(&new, ledger))?;

@@ -22,7 +22,9 @@ use crate::{Error, History, upgrade};
 
 const FORMAT: u32 = 2;
 
-const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+/// A new file gets pages of 16 KiB, since each page costs several system calls.
+const SETTINGS: &str =
+    "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 0;";
 
 /// While heads are being saved, each batch saves this many for each entry that it filed.
@@ -89,19 +91,15 @@ impl Writer {
         }
         advanced.iter().try_for_each(|(ledger, progress)| progress.save(&batch, *ledger))?;
         let mut filer = Filer::new(&batch, &index.heads);
-        // Following orders mostly waits for memory, and takes about as long as filing events.
-        let (changes, filed) = alongside(
-            || {
-                let mut tracker = Tracker::new(&index.orders);
-                let venues = fresh.iter().filter(|(ledger, ..)| *ledger == LedgerId::VENUE);
-                venues.for_each(|(_, record, missed)| tracker.record(record, *missed));
-                Some(tracker.finish()).filter(|changes| !changes.orders.is_empty())
-            },
-            || fresh.iter().try_for_each(|(ledger, record, _)| filer.record(*ledger, record)),
-        );
-        filed?;
-        let (mut names, mut appended) = (vec![], None);
-        if let Some(changes) = changes {
+        let mut tracker = Tracker::new(&index.orders);
+        for (ledger, record, missed) in fresh {
+            filer.record(ledger, record)?;
+            if ledger == LedgerId::VENUE {
+                tracker.record(record, missed);
+            }
+        }
+        let (changes, mut names, mut appended) = (tracker.finish(), vec![], None);
+        if !changes.orders.is_empty() {
             names = filer.orders(&changes)?;
             let venue = &advanced[&LedgerId::VENUE];
             appended = Some(self.log.append(&batch, &index.orders, changes, venue)?);
@@ -113,14 +111,11 @@ impl Writer {
 
         // Readers find entries only through the index, so they see the whole batch at once.
         let mut index = self.history.index().write();
-        let Index { heads, orders, order_names, .. } = &mut *index;
-        alongside(
-            || appended.map(|appended| self.log.apply(appended, orders)),
-            || {
-                heads.advance(moved, last);
-                order_names.extend(names);
-            },
-        );
+        if let Some(appended) = appended {
+            self.log.apply(appended, &mut index.orders);
+        }
+        index.heads.advance(moved, last);
+        index.order_names.extend(names);
         advanced.into_iter().for_each(|(ledger, it)| index.ledgers[ledger.index()] = it);
         let is_due = filed > 0 && index.heads.are_due();
         drop(index);
@@ -179,14 +174,6 @@ impl Writer {
     }
 }
 
-/// Runs `aside` on a thread of its own while this one runs `work`.
-fn alongside<A: Send, W>(aside: impl FnOnce() -> A + Send, work: impl FnOnce() -> W) -> (A, W) {
-    std::thread::scope(|scope| {
-        let (aside, worked) = (scope.spawn(aside), work());
-        (aside.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), worked)
-    })
-}
-
 /// Rebuilds what is kept in memory.
 fn recover(database: &Connection, deployment: &Deployment) -> Result<(Index, Log), Error> {
     let ledgers = deployment.ledger_ids().map(|ledger| Progress::load(database, ledger));
@@ -204,7 +191,7 @@ fn recover(database: &Connection, deployment: &Deployment) -> Result<(Index, Log
     Ok((Index { heads, ledgers, orders, order_names }, log))
 }
 
-fn connect(path: &Path) -> Result<Connection, Error> {
+pub(crate) fn connect(path: &Path) -> Result<Connection, Error> {
     let database = Connection::open(path)?;
     database.execute_batch(SETTINGS)?;
     Ok(database)

@@ -4,8 +4,11 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 
 use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use wire::{ClientOrderId, Key, OrderId, OrderRef, Stamp};
 
 use super::{OrderReport, OrderStatus};
@@ -22,8 +25,9 @@ pub(crate) struct Recent {
     slots: Vec<Option<Kept>>,
     free: Vec<Slot>,
     open: HashMap<OrderId, Slot>,
-    /// The newest open order with each client id.
-    named: HashMap<(Key, ClientOrderId), Slot>,
+    /// The open orders that have a client id, by the hash of their [`Kept::name`].
+    named: HashTable<(u64, Slot)>,
+    hasher: RandomState,
     /// The unfilled orders, by when they ended.
     unfilled: BTreeMap<Stamp, Slot>,
     /// The same for each account, oldest first.
@@ -68,7 +72,13 @@ impl Recent {
     pub fn find(&self, account: Key, name: OrderRef) -> Option<OrderReport> {
         let open = match name {
             OrderRef::Id(id) => self.open(account, id),
-            OrderRef::ClientId(id) => self.named.get(&(account, id)).map(|it| self.at(*it).order),
+            OrderRef::ClientId(id) => {
+                let likely = self.named.iter_hash(self.hasher.hash_one((account, id)));
+                let named =
+                    likely.map(|it| self.at(it.1)).filter(|it| it.name() == Some((account, id)));
+                // An order that ended unseen may share its client id with a newer one.
+                named.map(|it| it.order).max_by_key(|order| order.id)
+            }
         };
         let ended = self.unfilled(account).filter(|order| order.terms().is_named(name));
         ended.chain(open).max_by_key(|order| order.id)
@@ -99,8 +109,8 @@ impl Recent {
     pub fn forget_open(&mut self, slot: Slot) {
         let kept = self.vacate(slot);
         self.open.remove(&kept.order.id);
-        if let Some(Entry::Occupied(entry)) = kept.name().map(|name| self.named.entry(name))
-            && *entry.get() == slot
+        if let Some(name) = kept.name()
+            && let Ok(entry) = self.named.find_entry(self.hasher.hash_one(name), |it| it.1 == slot)
         {
             entry.remove();
         }
@@ -109,12 +119,8 @@ impl Recent {
     fn add_open(&mut self, kept: Kept) {
         let slot = self.occupy(kept);
         self.open.insert(kept.order.id, slot);
-        // An order that ended unseen may share its client id with a newer one.
-        if let Some(name) = kept.name()
-            && let Some(other) = self.named.insert(name, slot)
-            && self.at(other).order.id > kept.order.id
-        {
-            self.named.insert(name, other);
+        if let Some(hash) = kept.name().map(|name| self.hasher.hash_one(name)) {
+            self.named.insert_unique(hash, (hash, slot), |it| it.0);
         }
     }
 

@@ -68,6 +68,22 @@ fn what_moved_in_a_gap_is_one_line() {
 }
 
 #[test]
+fn runs_of_fills_and_runs_after_the_period_are_not_read() {
+    let (folder, mut writer) = open();
+    store(&mut writer, 1, vec![received(100, 100)]);
+    writer.store(&[block(1, vec![fill(ADA, "0", "0", "0"); 1_000])]).unwrap();
+    store(&mut writer, 2, vec![changed(LienChange::Locked, 60)]);
+    store(&mut writer, 3, vec![changed(LienChange::Extended, 0); 1_000]);
+    let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
+    database.execute("DELETE FROM entries WHERE id IN (400, 1400)", []).unwrap();
+    assert_eq!(
+        stated(&writer, Period { from: None, to: Some(Stamp(3_000_000)) }, 40, 60).unwrap(),
+        "1,transfer_in,100,0,100,0 2,lock,-60,60,40,60 2,closing,,,40,60"
+    );
+    assert!(matches!(stated(&writer, Period::default(), 40, 60), Err(Error::Damaged(_))));
+}
+
+#[test]
 fn a_restore_leaves_its_lost_lines_out_of_the_totals() {
     let (_folder, mut writer) = open();
     store(&mut writer, 1, vec![received(100, 100)]);

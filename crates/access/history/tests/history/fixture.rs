@@ -1,5 +1,6 @@
 //! Records to store, made without a ledger.
 
+use ledger::testing::{Puppet, Solo};
 use tidewater_history::{Error, Page, Paging};
 use wire::*;
 
@@ -66,6 +67,15 @@ pub fn cash(account: Key, reason: CashReason, change: &str, cash: &str) -> Event
 
 pub fn usd(text: &str) -> Usd {
     text.parse().unwrap()
+}
+
+/// The history checks no signature, so this proof will do for any messages.
+pub fn any_proof() -> Proof {
+    let [mut home, venue] =
+        [FERROW, LedgerId::VENUE].map(|id| Solo::<Puppet>::found(&deployment(1), id));
+    let message = Message::PoolFunded { asset: AssetId(0), amount: Amount::whole(1) };
+    home.say(venue.id(), vec![message.clone()]);
+    home.proofs_for(&venue, message.lane()).remove(0)
 }
 
 /// Every page of a list.

@@ -3,7 +3,8 @@ use link::Excerpt;
 use tidewater_history::ProofFile;
 use wire::*;
 
-use crate::fixture::ADA;
+use crate::fixture::{ADA, FERROW, any_proof, block, pages_of};
+use crate::open;
 
 fn lien(ledger: u16) -> LienId {
     LienId { ledger: LedgerId(ledger), serial: 7 }
@@ -47,6 +48,28 @@ fn a_receipt_counts_only_from_the_ledger_that_may_send_its_message() {
         let checked = receipts(source, destination, &message)[0].verify(&deployment(2), None);
         let expected = if counts { Ok(()) } else { Err("invalid") };
         assert_eq!(checked.map_err(|it| it.code()), expected, "{source} signs {message:?}");
+    }
+}
+
+#[test]
+fn the_receipts_of_several_liens_are_one_list() {
+    let (_folder, mut writer) = open();
+    let lien = |serial| LienId { ledger: FERROW, serial };
+    // Lien 0 has several runs of receipts, and the others have one or two.
+    let serial_of = |receipt: u64| if receipt.is_multiple_of(100) { receipt / 200 + 1 } else { 0 };
+    let drop = |it| Message::Drop { lien: lien(serial_of(it)), amount: Amount::whole(it) };
+    let (mut proof, (ledger, mut record)) = (any_proof(), block(1, vec![]));
+    proof.run.messages = (1..=900).map(|it| Payload::of(&drop(it))).collect();
+    record.block.proofs.push(proof);
+    record.effects.deliveries.push(Delivery { proof: 0, before: Frontier::default() });
+    writer.store(&[(ledger, record)]).unwrap();
+    writer.save().unwrap();
+    for (serials, limit) in [(vec![0, 2, 9], 70), (vec![1, 3, 5], 1), (vec![9], 5)] {
+        let liens = serials.iter().copied().map(lien).collect();
+        let pages = pages_of(limit, |paging| writer.history().receipts_of(&liens, paging));
+        let expected = (1..=900).rev().filter(|it| serials.contains(&serial_of(*it)));
+        let listed = pages.concat().into_iter().map(|it| it.message);
+        assert_eq!(Vec::from_iter(listed), Vec::from_iter(expected.map(drop)));
     }
 }
 

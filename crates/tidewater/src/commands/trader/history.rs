@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
-use history::{Entry, PAGE_MAX, Page, Period, ProofFile, Proven};
+use history::{Entry, LIENS_MAX, PAGE_MAX, Page, Period, ProofFile, Proven};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use wire::{Amount, Asset, Event, KEYS, Key, KeySet, LienId, Message, Refusal, Stamp};
@@ -21,7 +21,7 @@ use crate::target::DeploymentFile;
 /// A proof file is a few kilobytes, and one more for each change of keys.
 const PROOF_BYTES_MAX: u64 = 8 << 20;
 
-/// How many liens' receipts are read at once. The HTTP client keeps this many connections open.
+/// How many lists of receipts are read at once. The HTTP client keeps this many connections open.
 const CONNECTIONS: usize = 3;
 
 /// Which gateway to ask.
@@ -224,13 +224,15 @@ fn liens_of(remote: &Remote, account: Key) -> Outcome<Vec<LienId>> {
 }
 
 fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
-    let read = |lien: &LienId| {
-        read_pages::<Proven>(remote, &format!("/v1/liens/{lien}/receipts"), &[], usize::MAX)
+    let read = |liens: &[LienId]| {
+        let query =
+            format!("liens={}", Vec::from_iter(liens.iter().map(LienId::to_string)).join(","));
+        read_pages::<Proven>(remote, "/v1/receipts", &[query], usize::MAX)
     };
     let lists = std::thread::scope(|scope| {
         let shares = liens.chunks(liens.len().div_ceil(CONNECTIONS).max(1));
-        let readers =
-            shares.map(|it| scope.spawn(|| it.iter().map(read).collect::<Outcome<Vec<_>>>()));
+        let readers = shares
+            .map(|it| scope.spawn(|| it.chunks(LIENS_MAX).map(read).collect::<Outcome<Vec<_>>>()));
         let readers = Vec::from_iter(readers).into_iter();
         readers.map(|it| it.join().expect("reading never panics")).collect::<Outcome<Vec<_>>>()
     })?;

@@ -138,6 +138,7 @@ async fn every_bad_request_gets_a_stable_code_and_changes_nothing() {
         ("GET", "/v1/risk?consistency=any", none(), 400, "malformed", "linearizable"),
         ("GET", "/v1/ledgers/0/supply", none(), 400, "wrong_ledger", "another ledger"),
         ("GET", "/v1/liquidations?limit=1001", none(), 400, "invalid", "1000"),
+        ("GET", "/v1/receipts?liens=1-1,x", none(), 400, "malformed", "x"),
         ("GET", "/v1/receipts/5000", none(), 404, "unknown_receipt", "list"),
         ("GET", "/v1/feeds", none(), 400, "malformed", "WebSocket"),
     ];
