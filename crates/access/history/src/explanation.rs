@@ -77,7 +77,13 @@ impl History {
         let result = results.iter().find(|(id, _)| Incident::Seizure(*id) == found);
         let (executed, names) = (result.map(|(_, executed)| *executed), self.names()?);
         let steps = figures.as_ref().map(|it| working(it, seizure.as_ref(), &names));
-        let summary = summary(seizure, executed, figures.as_deref(), &names);
+        let mut summary = summary(seizure, executed, figures.as_deref(), &names);
+        if seizure.is_some() && self.was_bankrupt_in(account, block)? {
+            summary.push(format!(
+                "The account was bankrupt, so in block {block} its positions were closed at their \
+                 bankruptcy prices. The explanation of its breach has the figures from before that."
+            ));
+        }
         Ok(Some(Explanation {
             block,
             stamp,
@@ -87,6 +93,13 @@ impl History {
             summary,
             steps: steps.unwrap_or_default(),
         }))
+    }
+
+    fn was_bankrupt_in(&self, account: Key, block: u64) -> Result<bool, Error> {
+        let found = self.newest(account, Filter::of_kind(Kind::Breach), |entry| {
+            entry.block <= block && matches!(entry.event, Event::Bankruptcy { .. })
+        })?;
+        Ok(found.is_some_and(|entry| entry.block == block))
     }
 }
 
@@ -108,7 +121,8 @@ fn summary(
     };
     sentences.push(match figures {
         Some(Figures { equity, requirement, debt, .. }) => format!(
-            "It owed ${debt}, and had ${equity} of equity against ${requirement} of maintenance margin."
+            "It owed ${debt}, and had {}${} of equity against ${requirement} of maintenance margin.",
+ if *equity < Usd::ZERO { "-" } else { "" }, Usd(equity.0.abs())
         ),
         None => "It ran under version 1 of the rules, which recorded no figures.".to_owned(),
     });

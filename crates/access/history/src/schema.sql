@@ -30,7 +30,7 @@ CREATE TABLE heads (subject BLOB PRIMARY KEY, sealed_head BLOB NOT NULL) WITHOUT
 -- Each accepted proof that holds a lock, drop or seizure, with where the receiver stood.
 CREATE TABLE proofs (id INTEGER PRIMARY KEY, sealed_proof BLOB NOT NULL);
 
--- Changes to the orders that are kept in memory. Rows have consecutive numbers.
+-- Changes to the orders that are kept in memory, compressed with LZ4. Rows have consecutive numbers.
 CREATE TABLE order_log (id INTEGER PRIMARY KEY, sealed_orders BLOB NOT NULL);
 
 -- The entry of each order that traded, by a digest of its account and either of its ids. A row

@@ -78,10 +78,15 @@ impl Iterator for Statement {
     }
 }
 
-impl<Line: Serialize> Sheet<Line> {
+impl<Line: Default + Serialize> Sheet<Line> {
+    /// The first text starts with the header, even if there is no line.
     pub fn take_text(&mut self) -> io::Result<Vec<u8>> {
-        let mut out = csv::WriterBuilder::new().has_headers(!self.has_header).from_writer(vec![]);
-        self.has_header |= !self.lines.is_empty();
+        let mut text = vec![];
+        if !std::mem::replace(&mut self.has_header, true) {
+            csv::Writer::from_writer(&mut text).serialize(Line::default())?;
+            text.truncate(text.iter().take_while(|byte| **byte != b'\n').count() + 1);
+        }
+        let mut out = csv::WriterBuilder::new().has_headers(false).from_writer(text);
         self.lines.drain(..).try_for_each(|line| out.serialize(line))?;
         out.into_inner().map_err(csv::IntoInnerError::into_error)
     }

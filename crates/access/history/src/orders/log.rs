@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
-use wire::{Key, Span, Stamp};
+use wire::{Key, Span, Stamp, decode, encode};
 
 use super::recent::{Kept, Recent};
 use super::{OrderReport, OrderStatus};
@@ -69,8 +69,15 @@ impl Row {
 
     fn insert(&self, batch: &Connection, number: u64) -> Result<(), Error> {
         let mut insert = batch.prepare_cached("INSERT INTO order_log VALUES (?, ?)")?;
-        insert.execute(params![number, seal(&number, self)])?;
+        let packed = lz4_flex::block::compress_prepend_size(&encode(self));
+        insert.execute(params![number, seal(&number, &packed)])?;
         Ok(())
+    }
+
+    fn read(number: u64, sealed: &[u8]) -> Result<Self, Error> {
+        let packed: Vec<u8> = unseal("the log of orders", &number, sealed)?;
+        let bytes = lz4_flex::block::decompress_size_prepended(&packed);
+        Ok(decode(&bytes.map_err(|error| Error::Damaged(error.to_string()))?)?)
     }
 }
 
@@ -81,7 +88,7 @@ impl Log {
         let (mut log, mut recent) = (Self { first, ..Self::default() }, Recent::default());
         let mut select = database.prepare("SELECT sealed_orders FROM order_log ORDER BY id")?;
         for sealed in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-            let row: Row = unseal("the log of orders", &log.next(), &sealed?)?;
+            let row = Row::read(log.next(), &sealed?)?;
             let copies = row.copies.iter().copied();
             copies.for_each(|(account, order)| {
                 recent.apply(Kept { account, order, row: log.next() })

@@ -57,6 +57,16 @@ fn funds_from_before_transfers_were_recorded_are_shown_and_a_later_difference_is
 }
 
 #[test]
+fn a_statement_with_no_line_has_its_header() {
+    let (_folder, writer) = open();
+    let pieces = writer.history().collateral_statement(ADA, Period::default(), vec![None]).unwrap();
+    assert_eq!(
+        pieces.flat_map(Result::unwrap).map(char::from).collect::<String>(),
+        "time,block,kind,asset,free_change,locked_change,free,locked,lien,counterparty,payout\n"
+    );
+}
+
+#[test]
 fn what_moved_in_a_gap_is_one_line() {
     let (_folder, mut writer) = open();
     store(&mut writer, 1, vec![received(100, 100)]);
@@ -156,9 +166,14 @@ fn an_explanation_has_the_fee_the_positions_that_were_not_listed_and_a_late_resu
     };
     let (amount, value, reason) = (Amount::whole(4), usd("390"), SeizureReason::Release);
     let seizure = Seizure { id: SeizureId(4), lien: LIEN, asset: FERRO, amount, value, reason };
+    let broke = Box::new(Figures { equity: usd("-9.5"), ..figures.clone() });
+    let bankrupt = vec![
+        Event::Bankruptcy { account: BOB, shortfall: usd("9.5"), anchors: vec![] },
+        Event::Seizure { account: BOB, seizure, figures: Some(broke) },
+    ];
     let issued = Event::Seizure { account: ADA, seizure, figures: Some(Box::new(figures)) };
     let late = Event::SeizureSettled { account: ADA, seizure, executed: false };
-    writer.store(&[block(1, vec![issued, late])]).unwrap();
+    writer.store(&[block(1, vec![issued, late]), block(2, bankrupt)]).unwrap();
 
     let explain = |incident| writer.history().explain(ADA, incident).unwrap();
     let told = explain(Incident::Seizure(seizure.id)).unwrap();
@@ -172,4 +187,11 @@ fn an_explanation_has_the_fee_the_positions_that_were_not_listed_and_a_late_resu
     assert_eq!((told.executed, explain(Incident::Latest)), (Some(false), Some(told)));
     assert_eq!(explain(Incident::Seizure(SeizureId(5))), None);
     assert_eq!(explain(Incident::Breach { block: 1 }), None);
+
+    let summary = writer.history().explain(BOB, Incident::Latest).unwrap().unwrap().summary;
+    assert_eq!(
+        summary[2],
+        "It owed $1000, and had -$9.5 of equity against $80 of maintenance margin."
+    );
+    assert!(summary[3].starts_with("The account was bankrupt, so in block 2 "), "{summary:?}");
 }
