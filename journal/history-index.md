@@ -27,7 +27,7 @@ writes would also compete with the replicas' syncs on a shared disk.
 
 With back pointers an entry is only appended. It names its trader's previous entry, and the previous one of its kind.
 What changes is one small head for each trader. Keeping heads in a table that every batch updates was not built: by
-arithmetic it dirties thousands of pages a batch again. So heads that moved stay in memory and are saved once in a million
+arithmetic it dirties thousands of pages a batch again. So heads that moved stay in memory and are saved once in two million
 entries, and a restart reads the entries since then to find them. They are derived data, so a crash cannot make them wrong.
 
 ## What it costs

@@ -29,7 +29,7 @@ In the first version, the second million orders of the benchmark took these seco
 The profile was flat, and mostly waits for memory. Following orders on a second thread, keeping heads across a save, names in buckets and
 a quicker hash went in together. The second million went from 46,500 a second to between 53,500 and 59,900. The fifth did not improve
 (60,900 before at a load of about 100, and 45,300 to 57,200 after at 115 to 180), so the noise hides each change's own gain.
-What is left to try: applying to memory during the commit, and saving heads and checkpointing on another thread.
+[history-speed.md](history-speed.md) tells how the goal was met later, without that second thread.
 
 A search by client id among 100,000 open orders took 41 ms. The first guess was that it opened every order, but with a tag beside each it still
 took 48 ms: the time was in the nodes of the B-tree. With the tags in a hash table it takes 1 to 6 ms.

@@ -20,6 +20,8 @@ use crate::{Error, Kind};
 
 /// Heads are saved after this many entries, which bounds their memory and the work of a restart.
 const UNSAVED_ENTRIES_MAX: u64 = 1 << 21;
+/// A save is spread over this many entries, so that it slows no batch by much.
+pub(crate) const SAVING_ENTRIES: usize = 1 << 20;
 /// Saved heads stay in memory too while there are fewer than this in all, which is about 130 MB.
 const CACHED_MAX: usize = 900_000;
 /// One entry in this many of a list is a milestone. A statement holds that many at a time.
@@ -48,6 +50,7 @@ pub(crate) struct Saving {
     through: u64,
     /// The lists that had moved by entry `through` and are not yet saved, with the highest key first.
     left: Vec<Subject>,
+    total: usize,
 }
 
 /// The heads that have moved since they were saved, and others that are likely to.
@@ -150,18 +153,18 @@ impl Heads {
         let moved = self.known.iter().filter(|(_, head)| head.newest(None) > self.saved.through);
         let mut left: Vec<_> = moved.map(|(subject, _)| *subject).collect();
         left.sort_unstable_by_key(|subject| Reverse(*subject));
-        Saving { through: self.last, left }
+        Saving { through: self.last, total: left.len(), left }
     }
 
-    /// Saves up to `count` more heads. Give the result to [`mark_saved`](Self::mark_saved) once that
-    /// has committed.
+    /// Saves the share of heads that goes with `filed` more entries. Give the result to
+    /// [`mark_saved`](Self::mark_saved) once that has committed.
     pub fn save(
         &self,
         batch: &Connection,
         saving: &mut Saving,
-        count: usize,
+        filed: usize,
     ) -> Result<Saved, Error> {
-        let mut saved = self.saved;
+        let (mut saved, count) = (self.saved, (saving.total * filed).div_ceil(SAVING_ENTRIES));
         let mut update =
             batch.prepare_cached("UPDATE heads SET sealed_head = ?2 WHERE subject = ?1")?;
         let mut insert = batch.prepare_cached("INSERT INTO heads VALUES (?, ?)")?;
@@ -238,7 +241,7 @@ mod tests {
         let mut saving = heads.start_saving();
         for step in 1..=4 {
             file(&database, &mut heads);
-            heads.mark_saved(heads.save(&database, &mut saving, 3).unwrap());
+            heads.mark_saved(heads.save(&database, &mut saving, SAVING_ENTRIES / 4).unwrap());
             let recovered = Heads::recover(&database, |_| Ok(())).unwrap();
             assert_eq!(recovered.saved.through, if step == 4 { 10 } else { 0 });
             for (number, heads) in (0..10).flat_map(|it| [(it, &heads), (it, &recovered)]) {

@@ -11,7 +11,7 @@ use wire::*;
 
 use crate::entry::{Subject, market_of};
 use crate::filer::{Filer, keep_proof};
-use crate::heads::Heads;
+use crate::heads::{Heads, SAVING_ENTRIES};
 use crate::progress::Progress;
 use crate::row::Label;
 use crate::writer::{connect, create};
@@ -103,7 +103,7 @@ fn copy_entries(old: &Connection, new: &mut Connection) -> Result<(), Error> {
             return Ok(());
         }
         heads.advance(moved, last);
-        heads.mark_saved(heads.save(&batch, &mut heads.start_saving(), usize::MAX)?);
+        heads.mark_saved(heads.save(&batch, &mut heads.start_saving(), SAVING_ENTRIES)?);
         batch.commit()?;
     }
 }

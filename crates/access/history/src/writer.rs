@@ -10,7 +10,7 @@ use wire::*;
 use crate::checkpoint::Checkpointer;
 use crate::entry::Subject;
 use crate::filer::Filer;
-use crate::heads::{Heads, Saved, Saving};
+use crate::heads::{Heads, SAVING_ENTRIES, Saved, Saving};
 use crate::orders::index::{OrderNames, names_of};
 use crate::orders::log::Log;
 use crate::orders::tracker::Tracker;
@@ -26,9 +26,6 @@ const FORMAT: u32 = 2;
 const SETTINGS: &str =
     "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 0;";
-
-/// While heads are being saved, each batch saves this many for each entry that it filed.
-const HEADS_PER_ENTRY: usize = 2;
 
 /// The only writer of one history. Its calls block.
 pub struct Writer {
@@ -120,7 +117,7 @@ impl Writer {
         let is_due = filed > 0 && index.heads.are_due();
         drop(index);
         if is_due {
-            self.save_heads(HEADS_PER_ENTRY * filed)?;
+            self.save_heads(filed)?;
         }
         self.checkpointer.advance(&self.database)
     }
@@ -150,15 +147,15 @@ impl Writer {
     /// Writes out what is otherwise found again at the next start, which makes that start quicker.
     pub fn save(&mut self) -> Result<(), Error> {
         self.saving = None;
-        self.save_heads(usize::MAX)
+        self.save_heads(SAVING_ENTRIES)
     }
 
-    /// Saves up to `count` heads, and with the last of them the orders' names. After a failure, the
+    /// Saves some heads, and with the last of them the orders' names. After a failure, the
     /// save starts again.
-    fn save_heads(&mut self, count: usize) -> Result<(), Error> {
+    fn save_heads(&mut self, filed: usize) -> Result<(), Error> {
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
         let mut saving = self.saving.take().unwrap_or_else(|| index.heads.start_saving());
-        let saved = index.heads.save(&batch, &mut saving, count)?;
+        let saved = index.heads.save(&batch, &mut saving, filed)?;
         if saving.is_done() {
             index.order_names.save(&batch, index.heads.last)?;
         }
