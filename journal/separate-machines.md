@@ -38,6 +38,8 @@ In the first two, one gateway lost half its time to a neighbour, and its machine
 - A collateral leader's one core is full, and over half of it goes to the tunnel and the host. A lock's receipt then takes 70 to 130 ms after its block is cut, against 20 on two cores.
 - The venue's leader sends each command to four followers, 79 MB/s at the peak, and its tunnel takes 0.9 cores.
 - The tail of two seconds was [feeds that moved slowly](moving-feeds.md#what-a-move-really-cost), and `e0aeb7f` has the cure.
+- On four cores the leader's signature checks set the rate. It had three batches in flight, each taking 15 ms for 3.7 ms of work, which makes 52,000 a second.
+  It now has three for each thread. In one short cut each, without LTO, orders served rose from 36,000 a second to 55,000, and lock to credit p99 from 218 to 266 ms. The table's runs are from before that.
 - On two cores the leader served 20,000 orders a second, and then none. A gateway stops reading a client that has 1 MiB unanswered, so the
   queue grew in the client, until every command that left it had expired.
 

@@ -42,6 +42,9 @@ const POOL_TIME: u64 = 100_000;
 /// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
 const BATCH_STEPS_MAX: usize = 256;
 const BATCHES_MAX: usize = 12;
+/// A batch spends most of its time waiting: for a processor, for earlier batches, and to be collected.
+/// With only one for each thread, a small machine's pool idles while commands queue.
+const BATCHES_PER_THREAD: usize = 3;
 const BATCH_BYTES_MAX: usize = BATCH_STEPS_MAX * COMMAND_BYTES_PER_STEP;
 /// A long command counts a step for each this many bytes, which bounds a block's size. A single
 /// order is just under it.
@@ -95,7 +98,7 @@ struct Checking {
 
 impl Intake {
     pub fn new(node: Arc<Node>) -> Self {
-        let batches = node.host.threads.parallelism().saturating_sub(1).clamp(1, BATCHES_MAX);
+        let batches = BATCHES_MAX.min(BATCHES_PER_THREAD * node.host.threads.parallelism());
         Self {
             node,
             privileged: Pipeline::new(PRIVILEGED_WAITING_BYTES_MAX, 1),

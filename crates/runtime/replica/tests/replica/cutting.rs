@@ -164,10 +164,10 @@ async fn orders_that_expire_while_they_wait_for_their_check_are_shed_unchecked()
         let command = venue.sign(&alice(), orders(INSTRUCTIONS_MAX)).await.command;
         requests.push(Request::Submit(Command { deadline, ..command }.sign(&alice())));
     }
-    venue.seats[leader].machine.set_job_delay(Duration::from_millis(10)..Duration::from_millis(11));
+    venue.seats[leader].machine.set_job_delay(Duration::from_millis(40)..Duration::from_millis(41));
     let answers = join_all(Vec::from_iter(requests.iter().map(|it| connection.call(it)))).await;
     let checked = answers.iter().take_while(|it| matches!(it, Some(Response::Receipt(_)))).count();
-    // Three batches of three are checked in each 10 ms.
+    // Twelve batches of three are checked in each 40 ms.
     assert!((90..=279).contains(&checked), "{checked}");
     assert!(
         answers[checked..].iter().all(|it| *it == Some(Response::Refused(Refusal::Overloaded)))
