@@ -40,7 +40,7 @@ the signed bytes, which is a breaking change for clients.
 With [authenticators](checking-signatures-once.md) only the leader checks every signature, and that is its largest cost. zebra's batch takes keys
 as bytes, and decodes each anew. `wire/src/batch.rs` states the same equation on `curve25519-dalek`'s public interface, with a cache of decoded keys.
 It has no field or curve arithmetic. Its tests hold it to zebra's verdicts, on ZIP-215's 196 small-order cases, on mixed torsion and on every changed bit.
-zebra still signs, and checks single signatures.
+zebra still checks single signatures, and [AWS-LC signs](load-generator-speed.md#a-second-pass-at-full-size).
 
 Processor microseconds a signature on a busy Zen 5, for Zipf traffic over 180,000 keys, as medians of five. Each cell is with IFMA / without.
 
