@@ -21,7 +21,7 @@ Figures are of the fourth million, one run each. The host's load was 75 to 200 o
 | --- | --- | --- | --- |
 | At the start | 18.9 | 1,286 | 3 s |
 | Orders in one array, a log that is swept a little in each batch, and heads saved in steps | 13.4 | 1,073 | 0.7 s |
-| Checkpoints on another thread, which raised the rate from 65,000 to 94,000 | 12.3 | 1,091 | 0.7 s |
+| Checkpoints on another thread, so that no batch waits for their syncs | 12.3 | 1,091 | 0.7 s |
 | Pages of 16 KiB (about 1 µs by themselves), a smaller table of client ids, and the program's new allocator | 9.5 | 1,149 | 1 s |
 | No second thread for orders | 7.2 | 1,152 | 1 s |
 | LZ4 on the log of orders, against 8.4 µs and 1,152 bytes in the same minute | 8.3 | 664 | 0.6 s |

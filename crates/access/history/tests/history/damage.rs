@@ -25,7 +25,7 @@ fn no_flipped_bit_changes_a_statement() {
     let (sound, mut refused) = (fs::read(&path).unwrap(), 0);
     // The first page is SQLite's own, and what is left of the others is nearly all zeros.
     let used = |at: &usize| sound[at - 8..*at].iter().any(|byte| *byte != 0);
-    for at in (4_096..sound.len()).filter(used) {
+    for at in (16_384..sound.len()).filter(used) {
         let (copy, mut damaged) = (tempfile::tempdir().unwrap(), sound.clone());
         damaged[at] ^= 1 << (at % 8);
         fs::write(copy.path().join("history.sqlite"), damaged).unwrap();
