@@ -28,16 +28,27 @@ impl Sums {
     /// An account that is not covered yet must then have all else that it holds added.
     pub fn change(&mut self, place: Place, added: Tally, removed: Tally) {
         let Place { account, asset, expiry, .. } = place;
-        let sum = self.by_expiry.entry((account, asset, expiry)).or_default();
+        let Some(sum) = self.by_expiry.get_mut(&(account, asset, expiry)) else {
+            return self.add(place, added);
+        };
         *sum += added;
         *sum -= removed;
         if *sum != Tally::default() {
-            return self.accounts.add(account);
+            return;
         }
         self.by_expiry.remove(&(account, asset, expiry));
         let next = self.by_expiry.get_next(&(account, AssetId(0), Height(0)));
         if next.is_none_or(|((owner, ..), _)| *owner != account) {
             self.accounts.remove(&account);
+        }
+    }
+
+    fn add(&mut self, Place { account, asset, expiry, .. }: Place, sum: Tally) {
+        if sum != Tally::default() {
+            self.by_expiry.insert((account, asset, expiry), sum);
+            if !self.covers(account) {
+                self.accounts.add(account);
+            }
         }
     }
 
