@@ -10,7 +10,6 @@ use wire::{Action, Command, Instruction, LedgerId, Message, NewOrder, OrderKind,
 
 use crate::Venue;
 use crate::state::WARM_BATCH;
-use crate::state::account::AccountId;
 use crate::state::listings::is_within;
 use crate::state::orders::{Slot, limit_of};
 
@@ -18,29 +17,9 @@ use crate::state::orders::{Slot, limit_of};
 type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;
 
 impl Venue {
-    pub(crate) fn warm_commands(&self, commands: &[&Command]) {
-        self.warm_releases(commands);
-        self.warm_trades(commands);
-    }
-
-    fn warm_releases(&self, commands: &[&Command]) {
-        let liens = Batch::from_iter(commands.iter().filter_map(|command| match command.action {
-            Action::Release { lien, .. } | Action::ReleaseWithLimits { lien, .. } => Some(lien),
-            _ => None,
-        }));
-        liens.iter().for_each(|lien| self.claims.warm_lien(*lien));
-        let places = liens.iter().filter_map(|lien| self.claims.place(*lien));
-        self.warm_owners(&Batch::from_iter(places.map(|place| place.account)));
-    }
-
-    fn warm_owners(&self, owners: &[AccountId]) {
-        self.accounts.warm(owners, &self.listings);
-        self.claims.warm(owners);
-    }
-
     /// Warms the senders of `commands`, the orders that they name, the places where they would rest,
     /// and the makers that they meet.
-    fn warm_trades(&self, commands: &[&Command]) {
+    pub(crate) fn warm_commands(&self, commands: &[&Command]) {
         let trades = commands.iter().filter_map(|command| match &command.action {
             Action::Trade { account, instructions } => {
                 Some((account.as_ref().unwrap_or(&command.signer), instructions))
@@ -168,6 +147,7 @@ impl Venue {
             }
         }
         self.claims.warm_expiries(&expiries);
-        self.warm_owners(&owners);
+        self.accounts.warm(&owners, &self.listings);
+        self.claims.warm(&owners);
     }
 }
