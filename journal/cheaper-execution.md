@@ -63,11 +63,15 @@ The venue's own benchmark, side by side, twice:
 | A price's block when steady, p50, ms | 0.37, 0.29 | 0.16, 0.11 |
 | 500,000 locks on ten accounts, s | 1.2, 0.9 | 1.9, 1.6 |
 
-The last row is the price of [sums by expiry](bounding-a-block.md#later-gaps).
+The last row is the price of [sums by expiry](bounding-a-block.md#later-gaps), before a second search was taken out of each change. On 10,000 accounts, as in a drill, those locks take 0.8 s.
 
 ## What lost
 
 **Dividing by constants with a reciprocal** (`b800eec`), with a position's value and notional from one product: 22.2 s against 21.9. This processor divides quickly. One that does not might gain.
+
+**Prefetching for releases** (`dd7e81d`): 17.4 s twice, against 17.3 and 17.2. They are a small share of this record's commands, and a backlog of them was not tried.
+
+Batches of 16 for prefetching took 20.7 s against 20.6, and jemalloc's own records in huge pages 17.9 against 18.2. Each is one constant, and neither was kept.
 
 ## Wrong guesses
 
