@@ -23,8 +23,9 @@ impl<K> Default for Round<K> {
 }
 
 impl<K: PartialEq> Round<K> {
-    pub fn join(&mut self, sender: K) {
-        self.newcomers.push_back(sender);
+    /// Queues a sender that has had no turn. It is a newcomer only if one turn will pay for it.
+    pub fn join(&mut self, sender: K, is_brief: bool) {
+        if is_brief { &mut self.newcomers } else { &mut self.others }.push_back(sender);
     }
 
     /// Queues a sender that has had a turn.

@@ -86,15 +86,15 @@ impl<T> Senders<T> {
     pub fn push(&mut self, ticket: Ticket, command: T) {
         let kind = ticket.kind as usize;
         self.bytes[kind] += ticket.bytes;
-        let (bytes, queue) = self.queue_of(ticket.sender, ticket.kind);
+        let (bytes, queue) = self.queue_of(ticket);
         bytes[kind] += ticket.bytes;
         queue.bytes[kind] += ticket.bytes;
         queue.commands.push_back((ticket, command));
     }
 
     /// Makes the sender of a command sit out a turn for each of `steps`.
-    pub fn charge(&mut self, Ticket { sender, kind, .. }: Ticket, steps: usize) {
-        self.queue_of(sender, kind).1.debt[kind as usize] += steps;
+    pub fn charge(&mut self, ticket: Ticket, steps: usize) {
+        self.queue_of(Ticket { steps, ..ticket }).1.debt[ticket.kind as usize] += steps;
     }
 
     /// The next command of `kind` that is its sender's oldest.
@@ -159,9 +159,11 @@ impl<T> Senders<T> {
         })
     }
 
-    /// The connection's bytes and the sender's queue. A new queue waits for a turn of `kind`.
-    fn queue_of(&mut self, sender: Sender, kind: Kind) -> (&mut [usize; 2], &mut Queue<T>) {
-        let (connection, signer) = sender;
+    /// The connection's bytes and the sender's queue. A new queue waits for a turn of that kind.
+    /// It goes ahead only for one step. Keys cost nothing, so new ones with longer commands would
+    /// run up debts faster than the round could pay them off.
+    fn queue_of(&mut self, ticket: Ticket) -> (&mut [usize; 2], &mut Queue<T>) {
+        let Ticket { sender: (connection, signer), kind, steps, .. } = ticket;
         let signers = self.connections.entry(connection).or_insert_with(|| Signers {
             queues: HashMap::default(),
             turns: Default::default(),
@@ -171,9 +173,9 @@ impl<T> Senders<T> {
         let queue = signers.queues.entry(signer).or_insert_with(|| {
             let turns = &mut signers.turns[kind as usize];
             if turns.is_empty() && !signers.is_paused {
-                self.turns[kind as usize].join(connection);
+                self.turns[kind as usize].join(connection, steps == 1);
             }
-            turns.join(signer);
+            turns.join(signer, steps == 1);
             Queue { commands: VecDeque::with_capacity(1), bytes: [0; 2], debt: [0; 2] }
         });
         (&mut signers.bytes, queue)
