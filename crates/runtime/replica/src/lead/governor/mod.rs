@@ -40,14 +40,14 @@ const SLOW_COMMIT: f64 = 4_000.0;
 const VENUE_GAP_COMMITS: f64 = 0.75;
 const OTHER_GAP_COMMITS: f64 = 1.5;
 /// A commit's time of work may wait for execution, within these bounds, so that one that takes twice
-/// as long does not leave the thread idle.
+/// as long does not leave the thread idle. Under pressure no stall may, so the queue grows.
 const QUEUE_MIN: f64 = 3_000.0;
-const QUEUE_MAX: f64 = 10_000.0;
+const QUEUE_MAX: f64 = 20_000.0;
 /// How far prices and proofs may overdraw the window, and how far they may run ahead of their shares.
 const OVERDRAFT: f64 = 16_000.0;
 const LEAD_MAX: f64 = 4_000.0;
 /// A block that has waited this long at the leader shows that the window's estimates are wrong.
-const OVERDUE: f64 = QUEUE_MAX + OVERDRAFT;
+const OVERDUE: f64 = 2.0 * QUEUE_MAX;
 /// No block is cut for less room than this, unless it may overdraw.
 const ROOM_MIN: f64 = 1_000.0;
 /// The work that is cut in a unit of time while the window is open. It is above one, since estimates
@@ -255,7 +255,7 @@ impl Governor {
     fn window(&self, demand: Demand, now: u64) -> Window {
         let unexecuted: f64 = self.blocks.iter().map(|block| block.work).sum();
         let done = self.running().map_or(0.0, |it| it.work.min((now - self.running_since) as f64));
-        let queue = self.round_trip.clamp(QUEUE_MIN, QUEUE_MAX);
+        let queue = self.round_trip.min(QUEUE_MAX / 2.0).max(QUEUE_MAX * demand.pressure).clamp(QUEUE_MIN, QUEUE_MAX);
         let own = self.round_trip + self.gap(GAP) + queue - (unexecuted - done);
         let lags = self.followers.lags();
         let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));

@@ -23,11 +23,12 @@ pub const CLASSES: usize = Class::VARIANTS.len();
 
 impl Class {
     /// Its share while every class has work. Margin depends on prices and proofs, which need little.
-    /// Traders keep two thirds of the thread beside liquidation, or beside a backlog.
+    /// Traders keep three quarters of the thread beside liquidation, and two thirds beside a backlog.
     pub(super) fn weight(self) -> f64 {
         match self {
             Self::Prices | Self::Proofs => 4.0,
-            Self::Backlog | Self::Background | Self::Cancels | Self::Orders => 3.0,
+            Self::Backlog | Self::Cancels | Self::Orders => 3.0,
+            Self::Background => 2.0,
         }
     }
 }
