@@ -46,8 +46,6 @@ const QUEUE_MAX: f64 = 20_000.0;
 /// How far prices and proofs may overdraw the window, and how far they may run ahead of their shares.
 const OVERDRAFT: f64 = 16_000.0;
 const LEAD_MAX: f64 = 4_000.0;
-/// A block that has waited this long at the leader shows that the window's estimates are wrong.
-const OVERDUE: f64 = 2.0 * QUEUE_MAX;
 /// No block is cut for less room than this, unless it may overdraw.
 const ROOM_MIN: f64 = 1_000.0;
 /// The work that is cut in a unit of time while the window is open. It is above one, since estimates
@@ -135,8 +133,9 @@ impl Governor {
     /// When the next block is due, if there is anything to cut one for. Ask again after any news.
     pub fn due(&self, demand: Demand, now: u64) -> Option<u64> {
         (demand.any || self.has_background).then_some(())?;
-        // However wrong the estimates are, nothing more is cut behind a block that is long overdue.
-        self.running().is_none_or(|it| (now - it.at) as f64 <= it.work + OVERDUE).then_some(())?;
+        // A block that waits longer than the window allows shows that its estimates are wrong.
+        let overdue = self.queue(demand) + OVERDRAFT;
+        self.running().is_none_or(|it| (now - it.at) as f64 <= it.work + overdue).then_some(())?;
         let Some(cut_at) = self.cut_at else { return Some(0) };
         let window = self.window(demand, now);
         let for_room = match window.room >= ROOM_MIN {
@@ -251,12 +250,19 @@ impl Governor {
         least.max(self.round_trip.min(SLOW_COMMIT) * self.gap_commits)
     }
 
+    /// The work that may wait for execution.
+    fn queue(&self, demand: Demand) -> f64 {
+        self.round_trip
+            .min(QUEUE_MAX / 2.0)
+            .max(QUEUE_MAX * demand.pressure)
+            .clamp(QUEUE_MIN, QUEUE_MAX)
+    }
+
     /// A checkpoint needs the signatures of a quorum, so the window is that of its slowest replica.
     fn window(&self, demand: Demand, now: u64) -> Window {
         let unexecuted: f64 = self.blocks.iter().map(|block| block.work).sum();
         let done = self.running().map_or(0.0, |it| it.work.min((now - self.running_since) as f64));
-        let queue = self.round_trip.min(QUEUE_MAX / 2.0).max(QUEUE_MAX * demand.pressure).clamp(QUEUE_MIN, QUEUE_MAX);
-        let own = self.round_trip + self.gap(GAP) + queue - (unexecuted - done);
+        let own = self.round_trip + self.gap(GAP) + self.queue(demand) - (unexecuted - done);
         let lags = self.followers.lags();
         let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
         let pace =
