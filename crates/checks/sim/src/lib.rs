@@ -26,6 +26,7 @@ use host::simulated::World;
 use serde::Serialize;
 
 pub use campaign::{Summary, run_many};
+pub use process::runtime;
 pub use spotlight::time_and_place;
 
 use cluster::Cluster;

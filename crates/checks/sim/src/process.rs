@@ -100,7 +100,8 @@ impl Drop for Run {
     }
 }
 
-fn runtime(random: &Random) -> Runtime {
+/// A runtime whose clock is simulated, and whose own choices come from `random`.
+pub fn runtime(random: &Random) -> Runtime {
     let _seed = random.bytes::<16>();
     let mut builder = Builder::new_current_thread();
     #[cfg(tokio_unstable)]
