@@ -59,16 +59,19 @@ async fn summaries_keep_to_their_own_bound_and_say_where_they_start() {
         blocks.push(group.run(&alice(), breach()).await.block);
     }
     pass(50).await;
-    // An idle block between two reads may push out one more file.
-    let mut starts = vec![0];
-    let found = loop {
-        match breaches(&group, starts[starts.len() - 1]).await {
-            Err(Error::Refused(Refusal::RecordsGone { oldest })) => starts.push(oldest),
-            found => break found.unwrap(),
-        }
-        assert!(starts.len() <= 3 && starts.is_sorted_by(|a, b| a < b), "{starts:?}");
+    let start_after = async |after| match breaches(&group, after).await {
+        Err(Error::Refused(Refusal::RecordsGone { oldest })) => oldest,
+        other => panic!("nothing after block {after} was dropped: {other:?}"),
     };
-    blocks.retain(|block| *block > starts[starts.len() - 1]);
+    // An idle block may push out one more file meanwhile. Only a start that has moved excuses a refusal.
+    let (oldest, found) = loop {
+        let oldest = start_after(0).await;
+        let found = breaches(&group, oldest).await;
+        if start_after(oldest - 1).await == oldest {
+            break (oldest, found.unwrap());
+        }
+    };
+    blocks.retain(|block| *block > oldest);
     assert_eq!(found, blocks);
     assert!((200..400).contains(&blocks.len()), "{}", blocks.len());
     assert!(group.metric(0, "summary_bytes").await < 20_000.0);
