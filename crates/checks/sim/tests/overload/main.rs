@@ -21,7 +21,7 @@ use watch::{wait_for, watch};
 /// The deepest queue, the overdraft, a run of a backlog, and a commit.
 const WAIT_MAX: u64 = 20 + 16 + 10 + 4;
 /// After a sudden turn to sweeps, when blocks of up to 40 ms are cut until one of them is overdue.
-const SURPRISED_WAIT_MAX: u64 = 300;
+const SURPRISED_WAIT_MAX: u64 = 380;
 
 const CANCEL_ALL: Instruction = Instruction::CancelAll { market: None };
 /// It rests, and nothing meets it.
@@ -103,9 +103,9 @@ fn reducing_orders_that_each_meet_ten_makers_leave_other_orders_their_half() {
 fn orders_that_each_sweep_a_thousand_makers_surprise_the_leader_once() {
     simulate(async |rig, traders| {
         rest(rig, 1_200, DUST).await;
-        let sweeps = rig.sign(each(traders, 120, trade(1, taking(Buy, 1_000, false)))).await;
+        let sweeps = rig.sign(each(traders, 300, trade(1, taking(Buy, 1_000, false)))).await;
         // Four to a block use all the matching that the rules allow.
-        for half in sweeps.chunks(60) {
+        for half in sweeps.chunks(150) {
             send(rig.connect().await, half.to_vec(), millis(1));
         }
         let first = watch(rig, 500).await;
@@ -128,7 +128,7 @@ fn sweeps_by_many_accounts_among_cheap_orders_do_not_pile_up() {
         rig.flood(each(traders, 1_000, trade(20, taking(Sell, 1, false)))).await;
         let watched = watch(rig, 1_000).await;
         watched.require_blocks(0..1_000, 50);
-        watched.require_waits(SURPRISED_WAIT_MAX);
+        watched.require_waits(250);
     });
 }
 
