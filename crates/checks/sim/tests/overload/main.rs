@@ -150,7 +150,9 @@ fn a_flood_of_expired_cancels_takes_nothing_from_live_cancels() {
     simulate(async |rig, traders| {
         let old = rig.sign(batches(traders, 1, CANCEL_ALL)).await.remove(0).command;
         let old = Command { deadline: Stamp(1), ..old }.sign(&traders[0]);
-        send(rig.connect().await, vec![old; 5_000], Duration::ZERO);
+        for _ in 0..8 {
+            send(rig.connect().await, vec![old.clone(); 600], Duration::ZERO);
+        }
         rig.flood(batches(traders, 400, CANCEL_ALL)).await;
         let watched = watch(rig, 500).await;
         watched.require_shares(100..500, [0, 0, 45, 0]);
