@@ -26,7 +26,7 @@ Mean milliseconds in two runs of `7536b88`, on a busy host with IFMA:
 | **The feed shows the claim** | 62.9 | 464 | 177 | 3,018 |
 
 So over nine tenths of the tail is the venue's commit, execution and feed. The governor steers by the leader and the second quickest follower,
-while feeds are spread over all followers. The old rules slowed down for the slowest one. That is the likely cause of the bad runs, and it is not confirmed.
+while feeds are spread over all followers. The old rules slowed down for the slowest one. That is the likely cause of the bad runs, and [a later trace](window.md) showed it to be a small part.
 
 ## What to try next
 

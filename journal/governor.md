@@ -1,5 +1,7 @@
 # One governor for the leader
 
+Its growing blocks and widening gaps have since been replaced with [a window](window.md).
+
 **Problem.** Fourteen overload rules with 35 constants each guessed at the time that execution had to spare: three spacing curves,
 four windows and three holds. Orders stopped for up to 3 s behind a backlog, a cancel was shed with its sender's orders, and a longer
 route to one follower slowed the ledger for a whole term. Nine in ten of the slowest locks waited behind a block of over 3 ms.

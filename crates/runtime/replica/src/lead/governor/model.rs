@@ -88,7 +88,13 @@ impl Setup {
         let mut costs = [(); 3].map(|()| random.range(1..10));
         // Background work that is quicker than this is overcharged on purpose.
         costs[2] = costs[2].max(1 + costs[1].max(4) / 2);
-        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4], pressure: 1.0 }
+        let pressure = (seed % 2) as f64;
+        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4], pressure }
+    }
+
+    /// The work that may wait for execution.
+    fn queue(&self) -> u64 {
+        if self.pressure == 1.0 { 20_000 } else { self.round_trip.clamp(3_000, 10_000) }
     }
 
     /// The steps in one item of `class`, and the microseconds that each takes.
@@ -201,10 +207,7 @@ fn blocks_stay_short_and_wait_little_under_any_load() {
             ((two_gaps + overdrawn) * 5 / 4 + largest.max().unwrap(), setup.run());
         assert!(outcome.longest_block <= bound, "{setup:?} {outcome:?}");
         let longest_wait = *outcome.block_waits.iter().max().unwrap();
-        assert!(
-            longest_wait <= 6_000 + setup.round_trip.min(7_000) + bound,
-            "{setup:?} {outcome:?}"
-        );
+        assert!(longest_wait <= 3_000 + setup.queue() + bound, "{setup:?} {outcome:?}");
     });
 }
 
@@ -217,7 +220,7 @@ fn a_proof_is_cut_within_a_gap_and_waits_little_beside_floods_of_orders_and_liqu
         let outcome = setup.run();
         assert!(outcome.item_wait <= 3_000, "{setup:?} {outcome:?}");
         assert!(
-            outcome.block_waits.iter().all(|it| *it <= 7_000 + setup.round_trip.min(7_000)),
+            outcome.block_waits.iter().all(|it| *it <= 4_000 + setup.queue()),
             "{setup:?} {outcome:?}"
         );
         assert!(outcome.busy() >= 95, "{setup:?} {outcome:?}");
@@ -243,6 +246,7 @@ fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
 #[test]
 fn two_followers_that_are_slow_far_or_silent_change_nothing() {
     for_seeds(|mut setup| {
+        setup.pressure = 1.0;
         let before = setup.run();
         setup.followers[0].1 = 60_000;
         setup.followers[1] = [(100, 60_000), (100, END)][setup.costs[0] as usize % 2];
@@ -271,7 +275,9 @@ fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_bounded() {
         setup.followers.iter_mut().for_each(|follower| follower.0 = percent);
         let outcome = setup.run();
         // The window is counted in the leader's time, and includes two round trips.
-        let bound = (2 * setup.round_trip + 14_000 + 2 * outcome.longest_block) * percent / 100;
+        let bound = (2 * setup.round_trip + 4_000 + setup.queue() + 2 * outcome.longest_block)
+            * percent
+            / 100;
         assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
         assert!(outcome.busy() * percent / 100 >= 90, "{setup:?} {outcome:?}");
     });
