@@ -246,12 +246,13 @@ fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
 #[test]
 fn two_followers_that_are_slow_far_or_silent_change_nothing() {
     for_seeds(|mut setup| {
-        setup.pressure = 1.0;
         let before = setup.run();
         setup.followers[0].1 = 60_000;
         setup.followers[1] = [(100, 60_000), (100, END)][setup.costs[0] as usize % 2];
         let after = setup.run();
         assert!(after.busy() + 1 >= before.busy(), "{setup:?} {before:?} {after:?}");
+        // Slow ones are waited for while there is no pressure.
+        setup.pressure = 1.0;
         setup.followers[..2].fill((300, 500));
         assert!(setup.run().busy() + 1 >= before.busy(), "{setup:?}");
     });
