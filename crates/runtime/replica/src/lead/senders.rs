@@ -243,8 +243,8 @@ mod tests {
 
     #[test]
     fn a_signer_sits_out_a_turn_for_each_step_that_it_causes() {
-        let mut senders = queued(&["Xao3", "Xao1", "Xbo1", "Xbo1", "Xbo1", "Xbo1"]);
-        let order = ["Xao3", "Xbo1", "Xbo1", "Xbo1", "Xao1", "Xbo1"];
+        let mut senders = queued(&["Xao3", "Xao1", "Xbo1", "Xbo1", "Xbo1", "Xbo1", "Xbo1"]);
+        let order = ["Xbo1", "Xao3", "Xbo1", "Xbo1", "Xbo1", "Xao1", "Xbo1"];
         assert_eq!(drain(&mut senders, Kind::Order), order);
         let mut senders = queued(&["Xao1", "Xbo1", "Xbo1", "Xbo1"]);
         let sender = (b'X'.into(), Key([b'a'; 32]));
@@ -254,8 +254,8 @@ mod tests {
 
     #[test]
     fn a_cancel_neither_waits_for_its_signers_debt_on_orders_nor_pays_it() {
-        let mut senders = queued(&["Xao9", "Xac1", "Xao1", "Ybo1", "Ybo1", "Ybo1"]);
-        assert_eq!(senders.pop(Kind::Order).unwrap().1, "Xao9");
+        let mut senders = queued(&["Xao9", "Xac1", "Xao1", "Ybo1", "Ybo1", "Ybo1", "Ybo1"]);
+        assert_eq!([(); 2].map(|()| senders.pop(Kind::Order).unwrap().1), ["Ybo1", "Xao9"]);
         assert_eq!(drain(&mut senders, Kind::Cancel), ["Xac1"]);
         assert_eq!(drain(&mut senders, Kind::Order), ["Ybo1", "Ybo1", "Ybo1", "Xao1"]);
     }
