@@ -134,7 +134,7 @@ impl Governor {
     pub fn due(&self, demand: Demand, now: u64) -> Option<u64> {
         (demand.any || self.has_background).then_some(())?;
         // A block that waits longer than the window allows shows that its estimates are wrong.
-        let overdue = self.queue(demand) + OVERDRAFT;
+        let overdue = self.round_trip + self.queue(demand) + OVERDRAFT;
         self.running().is_none_or(|it| (now - it.at) as f64 <= it.work + overdue).then_some(())?;
         let Some(cut_at) = self.cut_at else { return Some(0) };
         let window = self.window(demand, now);
