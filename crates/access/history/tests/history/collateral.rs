@@ -57,6 +57,16 @@ fn funds_from_before_transfers_were_recorded_are_shown_and_a_later_difference_is
 }
 
 #[test]
+fn a_statement_with_no_line_has_its_header() {
+    let (_folder, writer) = open();
+    let pieces = writer.history().collateral_statement(ADA, Period::default(), vec![None]).unwrap();
+    assert_eq!(
+        pieces.flat_map(Result::unwrap).map(char::from).collect::<String>(),
+        "time,block,kind,asset,free_change,locked_change,free,locked,lien,counterparty,payout\n"
+    );
+}
+
+#[test]
 fn what_moved_in_a_gap_is_one_line() {
     let (_folder, mut writer) = open();
     store(&mut writer, 1, vec![received(100, 100)]);
@@ -65,6 +75,22 @@ fn what_moved_in_a_gap_is_one_line() {
         stated(&writer, Period::default(), 70, 25).unwrap(),
         "1,transfer_in,100,0,100,0 9,not_recorded,-30,25,70,25 9,closing,,,70,25"
     );
+}
+
+#[test]
+fn runs_of_fills_and_runs_after_the_period_are_not_read() {
+    let (folder, mut writer) = open();
+    store(&mut writer, 1, vec![received(100, 100)]);
+    writer.store(&[block(1, vec![fill(ADA, "0", "0", "0"); 1_000])]).unwrap();
+    store(&mut writer, 2, vec![changed(LienChange::Locked, 60)]);
+    store(&mut writer, 3, vec![changed(LienChange::Extended, 0); 1_000]);
+    let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
+    database.execute("DELETE FROM entries WHERE id IN (400, 1400)", []).unwrap();
+    assert_eq!(
+        stated(&writer, Period { from: None, to: Some(Stamp(3_000_000)) }, 40, 60).unwrap(),
+        "1,transfer_in,100,0,100,0 2,lock,-60,60,40,60 2,closing,,,40,60"
+    );
+    assert!(matches!(stated(&writer, Period::default(), 40, 60), Err(Error::Damaged(_))));
 }
 
 #[test]
@@ -140,9 +166,14 @@ fn an_explanation_has_the_fee_the_positions_that_were_not_listed_and_a_late_resu
     };
     let (amount, value, reason) = (Amount::whole(4), usd("390"), SeizureReason::Release);
     let seizure = Seizure { id: SeizureId(4), lien: LIEN, asset: FERRO, amount, value, reason };
+    let broke = Box::new(Figures { equity: usd("-9.5"), ..figures.clone() });
+    let bankrupt = vec![
+        Event::Bankruptcy { account: BOB, shortfall: usd("9.5"), anchors: vec![] },
+        Event::Seizure { account: BOB, seizure, figures: Some(broke) },
+    ];
     let issued = Event::Seizure { account: ADA, seizure, figures: Some(Box::new(figures)) };
     let late = Event::SeizureSettled { account: ADA, seizure, executed: false };
-    writer.store(&[block(1, vec![issued, late])]).unwrap();
+    writer.store(&[block(1, vec![issued, late]), block(2, bankrupt)]).unwrap();
 
     let explain = |incident| writer.history().explain(ADA, incident).unwrap();
     let told = explain(Incident::Seizure(seizure.id)).unwrap();
@@ -156,4 +187,11 @@ fn an_explanation_has_the_fee_the_positions_that_were_not_listed_and_a_late_resu
     assert_eq!((told.executed, explain(Incident::Latest)), (Some(false), Some(told)));
     assert_eq!(explain(Incident::Seizure(SeizureId(5))), None);
     assert_eq!(explain(Incident::Breach { block: 1 }), None);
+
+    let summary = writer.history().explain(BOB, Incident::Latest).unwrap().unwrap().summary;
+    assert_eq!(
+        summary[2],
+        "It owed $1000, and had -$9.5 of equity against $80 of maintenance margin."
+    );
+    assert!(summary[3].starts_with("The account was bankrupt, so in block 2 "), "{summary:?}");
 }
