@@ -53,7 +53,8 @@ A voter goes by the least patience, whatever its own. Otherwise the follower wit
 In virtual time a busy leader that loses power is replaced in under 150 ms.
 
 **The first floor, 62 ms, was too low.** On a slow host at full size, the venue changed leader near the end of loading in three runs of four. The reason was not logged then, and is now.
-Clients look for a successor only after 100 ms anyway, so the floor is now 125 ms. A 50 s cut of `failover` had an `outage_max` of 65 ms under the first floor, in one run. That is too short for
+Clients look for a successor only after 100 ms anyway, so the floor is now 125 ms. With it, no follower lost its leader in one full-size run each of `lagging-relays` and `mass-breach`.
+A host with four times more runnable threads than cores still loses leaders. A 50 s cut of `failover` had an `outage_max` of 65 ms under the first floor, in one run. That is too short for
 the timer, so the sockets closed first: by then a replica had half the memory, and another allocator.
 
 ## What was not expected

@@ -56,6 +56,25 @@ Runs taken in turn on the busy host differed by a factor of two, and once made t
 | Pipelined proofs are answered every 15 ms | Not timed. It saves a write and a wake-up for each relay and most proofs |
 | Batches of signatures grow with the number running, and peers' blocks are read 128 KiB at a time | Not timed |
 
+With the windowed governor and the venue's second runtime, `bench/blocks.py` ran three times on a slow host that was losing processor time to other tenants.
+A venue replica's block cost 827, 1,319 and 1,152 µs, and a collateral replica's 893, 1,635 and 1,423. Only the first run reached 500 blocks a second.
+
+## The stalls, at full size
+
+One run each on a slow host, as written, with the windowed governor. Every audit was clean.
+
+| Scenario | Passed | `proof_p99`, s | `drain_max`, s | `order_p99`, ms | `seizure_max`, s |
+| --- | --- | --- | --- | --- | --- |
+| `short-stall`, on an earlier form of that governor | No | 2.67 | 3.23 | 322 | |
+| `short-stall` | Yes | 1.94 | 2.51 | 232 | |
+| `lagging-relays`, a 72 s cut on the earlier form | No | 2.85 | 2.09 | 56 | |
+| `lagging-relays` | No | 2.59 | 2.59 | 123 | |
+| `mass-breach` | Yes | 0.06 | 0.32 | 66 | 7.9 |
+| `distance`, a 25 s cut on the earlier form | Yes | 0.16 | | 106 | 0.3 |
+
+The venue's execution binds both drains. Its thread was 75 to 98% busy in `short-stall`, where clearing new pages was its largest single cost. In `lagging-relays` it was about 70% busy
+for 1.5 s, and then full for three more, while the largest collateral ledger was done in 1.5 s. The slowest orders of `short-stall`, near 600 ms, come when the drill makes its backlogs, and not in the drain.
+
 ## Options that were not built
 
 - **`O_DIRECT` and `RWF_DSYNC`.** Alone, interleaved, a 1,500-byte write took 146 µs of processor with `fdatasync`, 141 with `RWF_DSYNC`, 137 direct and 131 with both. That does not pay for aligned writes.
