@@ -7,6 +7,7 @@ use serde::Serialize;
 use wire::{Key, Stamp};
 
 use crate::entry::Subject;
+use crate::filter::Run;
 use crate::reader::Replay;
 use crate::row::Row;
 use crate::{Error, History};
@@ -22,6 +23,11 @@ pub struct Statement {
 /// Keeps a statement's running totals, and writes its lines.
 pub(crate) trait Book: Send {
     fn add(&mut self, row: &Row) -> Result<(), Error>;
+
+    /// Whether it may need any entry of `run`.
+    fn wants(&self, _run: &Run) -> bool {
+        true
+    }
 
     /// Whether it needs no later entry.
     fn is_complete(&self) -> bool;
@@ -51,7 +57,9 @@ impl Statement {
     }
 
     fn advance(&mut self, mut replay: Replay) -> Result<(), Error> {
-        let Some(rows) = self.history.next_run(&mut replay)? else { return self.book.close() };
+        let Some(rows) = self.history.next_run(&mut replay, |run| self.book.wants(run))? else {
+            return self.book.close();
+        };
         rows.iter().try_for_each(|row| self.book.add(row))?;
         if self.book.is_complete() {
             return self.book.close();
@@ -70,10 +78,15 @@ impl Iterator for Statement {
     }
 }
 
-impl<Line: Serialize> Sheet<Line> {
+impl<Line: Default + Serialize> Sheet<Line> {
+    /// The first text starts with the header, even if there is no line.
     pub fn take_text(&mut self) -> io::Result<Vec<u8>> {
-        let mut out = csv::WriterBuilder::new().has_headers(!self.has_header).from_writer(vec![]);
-        self.has_header |= !self.lines.is_empty();
+        let mut text = vec![];
+        if !std::mem::replace(&mut self.has_header, true) {
+            csv::Writer::from_writer(&mut text).serialize(Line::default())?;
+            text.truncate(text.iter().take_while(|byte| **byte != b'\n').count() + 1);
+        }
+        let mut out = csv::WriterBuilder::new().has_headers(false).from_writer(text);
         self.lines.drain(..).try_for_each(|line| out.serialize(line))?;
         out.into_inner().map_err(csv::IntoInnerError::into_error)
     }
