@@ -69,7 +69,7 @@ on a busy host with IFMA (`7536b88`), senders took 5.4 cores, the audit 0.46 and
 | The audit's thread runs at a low priority, and shares no lock | Not measured. It saves nothing, and only gives way |
 
 Those cuts are one run each on a saturated host, so they show a direction and no more. Release builds on [separate machines](separate-machines.md#cascade-through-gateways), at the
-peak and through TLS, give a better comparison: senders took 6.6 cores before (twice) and 5.4 to 5.5 after, and `sending_p99` went from 37 and 49 ms to between 5 and 12.
+peak and through TLS, give a better comparison: senders took 6.6 cores before (twice) and 4.8 to 5.5 after (five runs), and `sending_p99` went from 37 and 49 ms to between 3 and 12.
 A sender's profile is now flat: signing is a quarter, and waking and the kernel about as much.
 
 **What lost, or was not built.**

@@ -20,7 +20,7 @@ Faults were caused from outside, so the drill could not leave their time out of 
 ## `cascade` through gateways
 
 Each replica, three relays and eight gateways had a machine, founded by `scripts/found-rehearsal`. Gateways had two cores, and eight senders ran on two more machines.
-All had IFMA, and round trips were 2 to 3 ms. Every run is listed but the first, whose senders lacked cores. All audits were clean.
+All had IFMA, and round trips were 2 to 3 ms. Every whole run is listed but the first, whose senders lacked cores. All audits were clean.
 
 | Cores at the venue, and elsewhere | Commit | Served, % | Lock to credit, median and p99 | Order p99 | Missed |
 | --- | --- | --- | --- | --- | --- |
@@ -28,18 +28,22 @@ All had IFMA, and round trips were 2 to 3 ms. Every run is listed but the first,
 | 4 and 1 | `898e2eb` | 96.7 | 174 ms, 2.2 s | 23 s | `served_min`, `seizure_max` |
 | 4 and 1 | `7ac866c` | 96.6 | 194 ms, 8.4 s | 20 s | Those three |
 | 4 and 1 | `e0aeb7f` | 87.3 | 106 ms, 334 ms | 23 s | `served_min` |
+| 4 and 1 | `3168890` | 95.6 | 112 ms, 297 ms | 23 s | `served_min` |
 | 2 and 1 | `7ac866c` | 13.9 | 160 ms, 12 s | Never | Those three |
 | 8 and 2 | `7ac866c` | 100 | 97 ms, 2.4 s | 5.2 s | `proof_p99` |
 | 8 and 2 | `7ac866c` | 100 | 68 ms, 1.8 s | 3.0 s | Nothing |
+| 8 and 2 | `3168890` | 100 | 51 ms, 272 ms | 4.2 s | Nothing |
 
-In the first two, one gateway lost half its time to a neighbour, and its machine was then replaced. **The goals for four cores and for two are missed.**
+In the first two, one gateway lost half its time to a neighbour, and its machine was then replaced. The run of `7ac866c` that passed had debug logging on.
+**The goals for four cores and for two are missed.**
 
-- The gateways carried the full 80,000 orders a second, at 0.7 to 0.8 cores each. The history's thread took 0.9 of a core at `7ac866c`, and 0.4 at `e0aeb7f`, where fewer orders were served.
+- The gateways carried the full 80,000 orders a second, at 0.7 to 0.8 cores each. The history's thread took 0.9 of a core at `7ac866c`, and 0.6 at `3168890`, where its gateway had grown from 0.5 GB to 1.3.
 - A collateral leader's one core is full, and over half of it goes to the tunnel and the host. A lock's receipt then takes 70 to 130 ms after its block is cut, against 20 on two cores.
 - The venue's leader sends each command to four followers, 79 MB/s at the peak, and its tunnel takes 0.9 cores.
-- The tail of two seconds was [feeds that moved slowly](moving-feeds.md#what-a-move-really-cost), and `e0aeb7f` has the cure.
+- The tail of two seconds was [feeds that moved slowly](moving-feeds.md#what-a-move-really-cost), and `e0aeb7f` and later have the cure.
 - On four cores the leader's signature checks set the rate. It had three batches in flight, each taking 15 ms for 3.7 ms of work, which makes 52,000 a second.
-  It now has three for each thread. In one short cut each, without LTO, orders served rose from 36,000 a second to 55,000, and lock to credit p99 from 218 to 266 ms. The table's runs are from before that.
+  It now has three for each thread. In one short cut each, without LTO, orders served rose from 36,000 a second to 55,000, and lock to credit p99 from 218 to 266 ms. Only `3168890` has that.
+  Its leader's machine is then full, at 50,000 to 60,000 orders a second.
 - On two cores the leader served 20,000 orders a second, and then none. A gateway stops reading a client that has 1 MiB unanswered, so the
   queue grew in the client, until every command that left it had expired.
 
