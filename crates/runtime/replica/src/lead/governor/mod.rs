@@ -158,7 +158,7 @@ impl Governor {
         mut take: impl FnMut(Class) -> Option<usize>,
     ) -> u32 {
         let window = self.window(demand, now);
-        let room = self.room(&window, now);
+        let room = self.room(&window, demand, now);
         // Some background work never calls for a block. It competes for twice what it last used.
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
         let (mut work, mut steps_left, mut allowance) = (0.0, BLOCK_STEPS_MAX, 0);
@@ -270,10 +270,12 @@ impl Governor {
         Window { room: own - lags[QUORUM - 1], pace }
     }
 
-    /// The work that a block cut `now` has room for. A late one may make up for one more gap.
-    fn room(&self, window: &Window, now: u64) -> f64 {
+    /// The work that a block cut `now` has room for. A late one may make up for one more gap, or
+    /// under pressure for all its lateness, lest a leader that is short of processors starve execution.
+    fn room(&self, window: &Window, demand: Demand, now: u64) -> f64 {
         let Some(elapsed) = self.cut_at.map(|at| (now - at) as f64) else { return ROOM_MIN };
-        let paced = (self.left + elapsed * window.pace).min(2.0 * self.gap(GAP));
+        let most = elapsed.min(QUEUE_MAX * demand.pressure).max(2.0 * self.gap(GAP));
+        let paced = (self.left + elapsed * window.pace).min(most);
         paced.min(window.room.max(self.left.min(0.0) + elapsed * CLOSED_PACE))
     }
 
