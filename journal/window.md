@@ -22,14 +22,15 @@ Runs marked * were built without link-time optimisation, which makes them slower
 | The same, with replicas' main threads at niceness -10 instead | 185; 26 | 98.9 | 4.6 | The same. Senders waited instead |
 | `836628d`, at 0.7 and at 0.9 of full speed for such a follower | 297; 56 and 291; 41 | 72 and 93 | 7.7 and 6.4 | The same, without the cheaper senders or the kept memory |
 | `37eff3f`, with huge pages, background work at weight 3 | 186; 26 | 93 | 2.5 | A queue of 4 ms left execution idle after each stall |
-| **A queue that grows to 20 ms under pressure, weight 2 (`af39afc`): kept** | 236; 70 | 100 | 3.2 | That host's commits took 24 ms (p50), where the others' took 4 to 9 |
+| A queue that grows to 20 ms under pressure, weight 2 (`af39afc`) | 236; 70 | 100 | 3.2 | That host's commits took 24 ms (p50), where the others' took 4 to 9 |
+| **And late blocks make up for their lateness (`4834b62`): kept** | 144; 30 | 100 | 2.6 | Followers' waits for execution, of 91 to 228 ms (p99), against the leader's 56 |
 
 `steady` on `37eff3f` had a lock p99 of 21.6 ms, a p50 of 9.7, and an order p99 of 17.3.
 
 **The suspect was a small part.** The machine is full: 26 to 28 of its 32 cores are busy, and the thread of execution is runnable but not running
 for a fifth as long as it runs. The leader's one runtime thread was running or runnable all the time. A proposal needs several turns of that runtime,
 one block at a time, so short blocks queued behind the connections' tasks. That, and not a block's fixed cost, is why the first governor needed long blocks.
-A block's own execution fitted to 230 to 510 µs before the engine's work, and to under 100 after it. The senders' reading of feeds was not traced apart:
+A block's own execution fitted to 230 to 520 µs in most runs before the engine's work, and to under 100 after it. The senders' reading of feeds was not traced apart:
 the senders too wait for a processor for over a third as long as they run.
 
 ## Choices
@@ -47,5 +48,5 @@ the senders too wait for a processor for over a third as long as they run.
 
 In the crash's last 20 s, execution needs about 70% of a slow core at the leader, copying rows for cuts 6% more, and it waits for a processor for 15%.
 Followers' speeds differ by up to a factor of two for some tenths of a second at a time, probably as a core's other hardware thread comes and goes.
-So either orders are refused or some follower's feeds run 100 to 200 ms late, and the governor chooses the second. The goal of 30 ms needs fewer busy cores.
+So either orders are refused or some follower's feeds run 100 to 200 ms late, and the governor chooses the second. The goal of 30 ms needs fewer busy cores. In three of five replicas' longest waits, copying rows took a sixth to two fifths of the time.
 The leader's two runtime threads still take over a core between them at 40,000 orders/s, much of it for wake-ups and small reads.
