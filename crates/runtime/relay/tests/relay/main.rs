@@ -63,12 +63,12 @@ async fn a_relay_that_is_never_first_delivers_seldom_until_the_first_is_gone() {
         late(route, proofs).inspect(count).boxed()
     }));
     sleep(1_000 * MS).await;
-    // How many runs the second relay takes for a message every 5 ms, for a second.
+    // How many runs the second relay takes for 200 messages that are far enough apart to get a block each.
     let stream = async || {
         runs.store(0, Relaxed);
         let ledgers = &ledgers;
         let send = async |number| {
-            sleep(5 * MS * number).await;
+            sleep(10 * MS * number).await;
             ledgers.send(Flow::ToVenue, 1).await;
         };
         future::join_all((0..200).map(send)).await;
@@ -76,7 +76,7 @@ async fn a_relay_that_is_never_first_delivers_seldom_until_the_first_is_gone() {
     };
     stream().await;
     let as_spare = stream().await;
-    assert!((45..=52).contains(&as_spare), "{as_spare}");
+    assert!((95..=102).contains(&as_spare), "{as_spare}");
     first.abort();
     let alone = stream().await;
     assert!((190..=200).contains(&alone), "{alone}");
