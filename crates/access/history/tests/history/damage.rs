@@ -7,6 +7,9 @@ use crate::fixture::*;
 use crate::open;
 use crate::statements::{account, statement};
 
+/// The first page, which has SQLite's header and the schema.
+const SCHEMA_BYTES: usize = 16 << 10;
+
 #[test]
 fn no_flipped_bit_changes_a_statement() {
     let (folder, mut writer) = open();
@@ -23,18 +26,18 @@ fn no_flipped_bit_changes_a_statement() {
         .execute_batch("PRAGMA journal_mode = DELETE")
         .unwrap();
     let (sound, mut refused) = (fs::read(&path).unwrap(), 0);
-    // The first page is SQLite's own, and what is left of the others is nearly all zeros.
+    // Most of each page is zeros, which nothing reads.
     let used = |at: &usize| sound[at - 8..*at].iter().any(|byte| *byte != 0);
-    for at in (16_384..sound.len()).filter(used) {
+    for at in (8..sound.len()).filter(used) {
         let (copy, mut damaged) = (tempfile::tempdir().unwrap(), sound.clone());
         damaged[at] ^= 1 << (at % 8);
         fs::write(copy.path().join("history.sqlite"), damaged).unwrap();
         match Writer::open(copy.path(), &deployment(1)).and_then(|writer| read(&writer)) {
             Ok(text) => assert_eq!(text, right, "byte {at}"),
-            Err(_) => refused += 1,
+            Err(_) => refused += usize::from(at >= SCHEMA_BYTES),
         }
     }
-    assert!(refused > 500, "only {refused} flips struck anything");
+    assert!(refused > 500, "only {refused} flips struck any data");
 }
 
 #[test]

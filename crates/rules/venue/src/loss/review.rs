@@ -74,6 +74,8 @@ impl Venue {
     /// Rechecks when something has `changed`, and once a `pace` for those who wait for the book.
     /// Returns whether it did. A pause puts it off, as the end of one counts as a change.
     pub(crate) fn recheck(&mut self, changed: bool) -> bool {
+        // A search is charged for all that it finds, so it must find the same with any watch.
+        self.touched.iter().for_each(|id| self.watch.suspect(*id));
         let due = changed || self.since(self.trouble.rechecked) >= self.links.protocol.pace;
         if !due || self.pause().is_some() {
             return false;

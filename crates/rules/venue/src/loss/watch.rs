@@ -137,6 +137,11 @@ impl Watch {
         self.odometer += share.0 as u64 * (WHOLE / Rate::ONE.0 as u64);
     }
 
+    /// For an account that has changed since it was armed.
+    pub fn suspect(&mut self, id: AccountId) {
+        self.alarms.iter_mut().for_each(|it| it.set(id, |_| 0));
+    }
+
     pub fn suspect_holders(&mut self, holders: &mut Holders) {
         self.charge_holders(holders, u64::MAX);
     }

@@ -97,7 +97,8 @@ fn no_path_of_marks_leaves_a_debt_or_costs_the_fund_more_than_its_caps() {
                 twin.block_after(PACE, actions.clone());
             }
             desk.block_after(PACE, actions);
-            assert!(restarted.is_none_or(|twin| encode(&twin.venue) == encode(&desk.venue)));
+            let outcome = |it: &Desk| (encode(&it.venue), it.work.clone());
+            assert!(restarted.is_none_or(|twin| outcome(&twin) == outcome(desk)));
             assert!(crash.traders.iter().all(|it| desk.solvency(*it) >= -ROUNDING));
             best = best.max(desk.risk().fund_value);
             assert!(desk.risk().fund_value.0 >= FUND.0 - best.0 / 2 - MICRO);

@@ -240,6 +240,7 @@ fn assert_twins_agree(pass: fn(&tidewater_venue::Venue) -> tidewater_venue::Venu
             let outcomes = history.desk.block_after(after, actions.clone());
             assert_eq!(other.block_after(after, actions), outcomes);
             assert_eq!((&other.events, &other.sent), (&history.desk.events, &history.desk.sent));
+            assert_eq!(other.work, history.desk.work, "the ledger's state counts the steps");
             assert_eq!(other.venue.has_work(), history.desk.venue.has_work());
             assert!(encode(&other.venue) == encode(&history.desk.venue), "the states differ");
             twin = other.venue;
@@ -276,6 +277,7 @@ fn a_round_of_a_large_crowd_goes_the_same_way_with_or_without_the_watch() {
             (desk.clone(), Span::millis(if block % 4 == 0 { 100 } else { 1 }));
         scanning.block_after(after, vec![]);
         desk.block_after(after, vec![]);
+        assert_eq!(scanning.work, desk.work);
         assert!(scanning.events == desk.events && encode(&scanning.venue) == encode(&desk.venue));
     }
     assert!(desk.risk().breaches > 9_000);

@@ -123,3 +123,47 @@ fn restaging(expiries: u64) -> (usize, u32) {
 fn restaging_an_account_is_charged_by_its_expiries_however_many_claims_share_them() {
     assert_eq!([1, 6_400].map(restaging), [(60, 60), (1, 101)]);
 }
+
+/// The steps, and the void orders removed, in a block in which BTC falls to `mark`. Twenty accounts
+/// are long with little margin, and there are more void orders than the block can remove.
+fn fall_to(mark: &str, allowance: u32) -> (u32, u64) {
+    let mut desk = traders();
+    desk.shadow = None;
+    for name in ('\u{100}'..).take(20) {
+        desk.lock(name, USD, "6");
+        desk.cross(name, 'B', "1");
+    }
+    place_hundreds(&mut desk, 'A', 10, limit(Sell, "1", "101"));
+    desk.allowance = 0;
+    desk.run('A', trade([CANCEL_ALL])).unwrap();
+    let before = desk.risk().open_orders;
+    (desk.allowance, desk.marks[BTC.index()]) = (allowance, n(mark));
+    desk.tick();
+    (desk.work.background, before - desk.risk().open_orders)
+}
+
+#[test]
+fn a_prices_own_search_is_charged_to_the_allowance() {
+    assert_eq!(fall_to("100", 100), (100, 100), "no move, and so no search");
+    assert_eq!(fall_to("99.9", 100), (100, 99), "one step passes over every account");
+    assert_eq!(fall_to("97", 100), (100, 59), "each breach takes a step to find and one to seize");
+    assert_eq!(fall_to("97", 0), (23, 1), "all are found anyway, and each task still gets a step");
+    assert_eq!(fall_to("93", 0), (123, 1), "a bankrupt account is charged in both searches");
+}
+
+/// A sample of the book judges its makers just before the search, and may find that a claim has lapsed.
+#[test]
+fn a_restart_changes_no_count_of_steps_when_a_sample_finds_a_lapse_in_a_prices_block() {
+    let mut desk = Desk::new().with_long(USD, "1000", "100", Span::seconds(45 * 60 + 6));
+    desk.shadow = None;
+    desk.place('A', limit(Buy, "1", "99.9")).unwrap();
+    desk.wait(Span::seconds(15 * 60 + 4));
+    desk.marks[BTC.index()] = n("99.8");
+    let mut restarted = desk.clone();
+    restarted.venue = reload(&desk.venue);
+    desk.block_after(Span::seconds(2), vec![]);
+    restarted.block_after(Span::seconds(2), vec![]);
+    assert_eq!(desk.order_changes('A'), [OrderChange::MarginShort], "the sample came first");
+    assert!(desk.events.iter().any(|it| matches!(it, Event::Breach { .. })));
+    assert_eq!((desk.work, desk.events), (restarted.work, restarted.events));
+}
