@@ -1,6 +1,6 @@
 //! Tidewater's side: runs of messages under a signed checkpoint, through the real light client.
 
-use ledger::testing::{deployment, key};
+use fixtures::{deployment, key};
 use link::{CheckedProof, Link, Received, attest, certify};
 use wire::*;
 

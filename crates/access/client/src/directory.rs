@@ -119,7 +119,7 @@ fn signed(known: Signers, notices: &[Notice]) -> Vec<Holder> {
 
 #[cfg(test)]
 mod tests {
-    use ledger::testing::{deployment, key};
+    use fixtures::{deployment, key};
     use wire::{Attestation, NoticeBody, ReplicaId};
 
     use super::*;

@@ -99,7 +99,7 @@ mod tests {
     use super::*;
 
     fn founders() -> Vec<ReplicaInfo> {
-        ledger::testing::deployment(1).ledgers[0].replicas.clone()
+        fixtures::deployment(1).ledgers[0].replicas.clone()
     }
 
     /// The founders, but with these generations.

@@ -5,7 +5,7 @@ use super::*;
 const HOME: usize = 1;
 
 fn healthy() -> Facts {
-    let deployment = ledger::testing::deployment(1);
+    let deployment = fixtures::deployment(1);
     let ledger = |id: LedgerId| {
         let info = &deployment.ledgers[id.index()];
         let status = |seat| ReplicaStatus {

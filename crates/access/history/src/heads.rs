@@ -236,7 +236,7 @@ mod tests {
     #[test]
     fn a_crash_at_any_step_of_a_save_counts_each_entry_once() {
         let (mut database, mut heads) = (Connection::open_in_memory().unwrap(), Heads::default());
-        create(&mut database, &ledger::testing::deployment(1)).unwrap();
+        create(&mut database, &fixtures::deployment(1)).unwrap();
         file(&database, &mut heads);
         let mut saving = heads.start_saving();
         for step in 1..=4 {

@@ -1,8 +1,8 @@
 //! The audit reads records that may be wrong in any way. It must report them, and never panic.
 
 use audit::{Auditor, Moment, Observation, saved};
+use fixtures::Solo;
 use ledger::Rules;
-use ledger::testing::Solo;
 use wire::*;
 
 use crate::ledgers::sequence;

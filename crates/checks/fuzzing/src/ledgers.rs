@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::testing::{Puppet, Solo, key_set};
+use fixtures::{Puppet, Solo, key_set};
 use ledger::{Ledger, Rules};
 use wire::*;
 

@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use collateral::Collateral;
+use fixtures::{Solo, deployment, key};
 use ledger::Rules;
-use ledger::testing::{Solo, deployment, key};
 use venue::Versioned;
 use wire::*;
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use collateral::Collateral;
+use fixtures::key;
 use futures::FutureExt;
 use host::simulated::Machine;
 use ledger::Rules;
-use ledger::testing::key;
 use tokio::sync::Notify;
 use venue::Versioned;
 use wire::LedgerId;

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fixtures::{key, key_set};
 use host::Random;
-use ledger::testing::{key, key_set};
 use wire::{Deployment, LedgerId, Market, MarketId, Protocol, ReplicaInfo, SecretKey, Span};
 
 use crate::logbook::Seat;
@@ -38,7 +38,7 @@ impl Setup {
     pub(crate) fn draw(seed: u64) -> Self {
         // The world draws from `seed` itself.
         let random = Random::from_seed(!seed);
-        let mut deployment = ledger::testing::deployment(COLLATERAL_LEDGERS);
+        let mut deployment = fixtures::deployment(COLLATERAL_LEDGERS);
         let pace = *random.pick(&[100, 200, 250, 250]);
         let stale_after = pace * random.range(4..9);
         deployment.protocol = Protocol {
@@ -55,7 +55,7 @@ impl Setup {
         let disasters = Random::from_seed(seed.rotate_left(32)).range(0..8);
         let has_latecomer = seed % 32 == 17;
         if has_latecomer {
-            deployment.ledgers.extend(ledger::testing::deployment(LATECOMER.0).ledgers.pop());
+            deployment.ledgers.extend(fixtures::deployment(LATECOMER.0).ledgers.pop());
             deployment.added_links.push(key_set(LINK_KEY_SETS[0], LedgerId::VENUE));
         }
         Self {

@@ -104,7 +104,7 @@ impl<R: Rules> Ledger<R> {
         })
     }
 
-    pub(crate) fn found_v1(deployment: &Deployment, ledger: LedgerId, mut rules: &[u8]) -> Self {
+    pub fn found_v1(deployment: &Deployment, ledger: LedgerId, mut rules: &[u8]) -> Self {
         let mut rules = R::load_v1(&mut rules).expect("sound rules");
         rules.reindex().expect("sound rules");
         let founded = Self::found(deployment, ledger).expect("a sound deployment");

@@ -11,14 +11,12 @@ mod cut;
 mod export;
 mod gate;
 mod ledger;
-mod meddler;
 mod membership;
 mod reading;
 mod receipts;
 mod recovery;
 mod rules;
 pub mod stored;
-pub mod testing;
 mod totals;
 
 pub use checked::CheckedBlock;

@@ -62,7 +62,7 @@ fn on_tick(dollars: f64) -> Price {
 
 impl World {
     fn new(traders: usize) -> Self {
-        let mut deployment = ledger::testing::deployment(3);
+        let mut deployment = fixtures::deployment(3);
         deployment.markets =
             (0..=EXTRA.0).map(|id| Market::standard(MarketId(id), &format!("M{id}"))).collect();
         Self {

@@ -10,7 +10,7 @@ mod election;
 mod endorsement;
 mod error;
 mod folder;
-#[doc(hidden)]
+#[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handle;
 mod incarnation;

@@ -38,7 +38,7 @@ mod sign;
 pub use config::{Config, KeyRing, Options};
 pub use error::Error;
 pub use monitor::server::serve as serve_metrics;
-#[doc(hidden)]
+#[cfg(feature = "fuzzing")]
 pub use records::fuzzing;
 pub use run::{found, run};
 

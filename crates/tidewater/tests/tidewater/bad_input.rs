@@ -127,7 +127,7 @@ async fn the_command_line_names_what_is_wrong() {
 async fn a_bad_deployment_file_is_refused_with_its_cause() {
     let shell = Shell::new();
     shell.fails("status", 2, "no_deployment").await;
-    let good = ledger::testing::deployment(1).to_toml();
+    let good = fixtures::deployment(1).to_toml();
     for (text, cause) in [
         (good.replace("pace =", "pase ="), "unknown field `pase`"),
         (good.replace("\"100ms\"", "\"quick\""), "\"quick\" is not a duration"),

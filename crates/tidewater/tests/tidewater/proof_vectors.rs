@@ -2,8 +2,8 @@
 //!
 //! Set `TIDEWATER_WRITE_VECTORS` to write the file again. Its contents are part of the protocol.
 
+use fixtures::{deployment, key, key_set};
 use history::ProofFile;
-use ledger::testing::{deployment, key, key_set};
 use link::{CheckedProof, Excerpt, Lane, Link};
 use serde_json::{Value, json};
 use wire::stream::{Answer, Call, Request, Response, VERSION};

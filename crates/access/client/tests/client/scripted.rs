@@ -70,14 +70,14 @@ pub fn trader() -> SecretKey {
 impl Scripted {
     /// Replica 0 leads.
     pub async fn start() -> Self {
-        let deployment = ledger::testing::deployment(1);
+        let deployment = fixtures::deployment(1);
         let roster = deployment.ledgers[0].replicas.clone();
         let script =
             Script { leader: Some(0), term: 1, roster, clock: Span::hours(1), ..Script::default() };
         let script = Arc::new(Mutex::new(script));
         let scripted = Self { world: World::new(1), deployment, script, servers: Arc::default() };
         for seat in 0..KEYS {
-            scripted.serve(seat, ledger::testing::key("identity", LedgerId::VENUE, seat)).await;
+            scripted.serve(seat, fixtures::key("identity", LedgerId::VENUE, seat)).await;
         }
         scripted
     }

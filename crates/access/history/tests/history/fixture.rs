@@ -1,6 +1,6 @@
 //! Records to store, made without a ledger.
 
-use ledger::testing::{Puppet, Solo};
+use fixtures::{Puppet, Solo};
 use tidewater_history::{Error, Page, Paging};
 use wire::*;
 
@@ -28,7 +28,7 @@ pub fn lien(remaining: u64) -> Lien {
 
 /// A venue with one market, and one collateral ledger with one asset.
 pub fn deployment(id: u8) -> Deployment {
-    let mut deployment = ledger::testing::deployment(1);
+    let mut deployment = fixtures::deployment(1);
     deployment.markets[0].name = "BTC".into();
     deployment.assets[0].name = "FERRO".into();
     Deployment { id: DeploymentId([id; 16]), ..deployment }

@@ -1,4 +1,4 @@
-use ledger::testing::{Puppet, Solo, deployment};
+use fixtures::{Puppet, Solo, deployment};
 use link::Excerpt;
 use tidewater_history::ProofFile;
 use wire::*;

@@ -1,6 +1,6 @@
 //! Adding a collateral ledger to a venue that runs, and retiring one, between the real ledgers.
 
-use ledger::testing::{Solo, deployment, key, key_set, saved};
+use fixtures::{Solo, deployment, key, key_set, saved};
 use ledger::{Ledger, Recorder};
 use tidewater_audit::{Auditor, Check, Observation, saved};
 use venue::Versioned;

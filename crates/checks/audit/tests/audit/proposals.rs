@@ -1,6 +1,6 @@
 //! Two proposals drawn up from the same state, on real ledgers and under the audit.
 
-use ledger::testing::{key, key_set};
+use fixtures::{key, key_set};
 use wire::*;
 
 use crate::world::*;

@@ -23,7 +23,7 @@ fn load(bytes: &[u8]) -> Result<(Deployment, Vec<Observation>), Error> {
 fn small() -> Vec<u8> {
     let record =
         Observation::Record { ledger: LedgerId(1), at: Moment(2), encoded: vec![3].into() };
-    save(&ledger::testing::deployment(1), &[record])
+    save(&fixtures::deployment(1), &[record])
 }
 
 #[test]

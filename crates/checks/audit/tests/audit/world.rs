@@ -1,7 +1,7 @@
 //! The real venue and two real collateral ledgers, stepped a pace at a time and taped.
 
 use collateral::Collateral;
-use ledger::testing::{Solo, deployment, key};
+use fixtures::{Solo, deployment, key};
 use ledger::{Export, Rules};
 use tidewater_audit::{Moment, Observation, Reading};
 use venue::Versioned;

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::testing::Solo;
+use fixtures::Solo;
 use wire::*;
 
 pub struct Books {

@@ -2,7 +2,7 @@
 //!
 //! Each step draws from its own stream of the seed, so leaving one out changes the others little.
 
-use ledger::testing::{deployment, key};
+use fixtures::{deployment, key};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -3,7 +3,7 @@
 //! Signatures take most of the time, so the pace is slow, and a checkpoint is signed only when a
 //! relay carries it.
 
-use ledger::testing::{Solo, key};
+use fixtures::{Solo, key};
 use ledger::{CheckedBlock, Rules};
 use tidewater_audit::{Auditor, Moment, Observation};
 use wire::*;

@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use fixtures::key;
 use futures::future::join_all;
 use host::Host;
-use ledger::testing::key;
 use wire::*;
 
 use super::Stage;

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use fixtures::{deployment, key};
 use futures::future::join_all;
 use host::Host;
-use ledger::testing::{deployment, key};
 use wire::*;
 
 use super::examiner::until;

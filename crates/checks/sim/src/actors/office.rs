@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use fixtures::{key, key_set};
 use host::Host;
-use ledger::testing::{key, key_set};
 use wire::*;
 
 use super::user::User;

@@ -1,9 +1,9 @@
 //! The operators of both ends of each link, who suspend it now and then, and repair it whenever it is
 //! frozen. Their halves run in either order, and sometimes they give up midway and start again.
 
+use fixtures::key_set;
 use futures::future::join_all;
 use host::Host;
-use ledger::testing::key_set;
 use wire::*;
 
 use super::office::{send, sign_and_send};

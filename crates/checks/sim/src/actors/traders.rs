@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use client::Ledger;
-use ledger::testing::key;
+use fixtures::key;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wire::*;
@@ -22,7 +22,7 @@ pub(crate) async fn traders(host: host::Host, stage: Stage, machine: usize) {
         user.stage.deployment.ledger_ids().map(|ledger| user.ledger(ledger).follower()).collect();
     for number in 0..TRADERS_PER_MACHINE {
         let key = key("trader", LedgerId::VENUE, machine * TRADERS_PER_MACHINE + number);
-        let keeper = ledger::testing::key("keeper", LedgerId::VENUE, machine);
+        let keeper = fixtures::key("keeper", LedgerId::VENUE, machine);
         let trader = Trader {
             keeper,
             user: user.clone(),

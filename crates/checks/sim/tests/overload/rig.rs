@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use client::{Client, Connection};
 use collateral::Collateral;
+use fixtures::{deployment, key};
 use futures::future::join_all;
 use host::simulated::{Machine, World};
 use host::{Host, Random};
 use ledger::Rules;
-use ledger::testing::{deployment, key};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;

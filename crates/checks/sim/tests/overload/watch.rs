@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use client::Connection;
-use ledger::testing::key;
+use fixtures::key;
 use ledger::{CheckedBlock, Ledger, Work};
 use replica::limits::BLOCK_STEPS_MAX;
 use tokio::time::{Instant, sleep};

@@ -1,6 +1,6 @@
 //! Liens, balances and the pool.
 
-use ledger::testing::{deployment, key};
+use fixtures::{deployment, key};
 use rand::{RngExt, SeedableRng};
 use tidewater_collateral::LIENS_PER_OWNER_MAX;
 use wire::*;
@@ -34,7 +34,7 @@ fn a_lock_a_top_up_and_an_extension_each_reach_the_venue() {
 #[test]
 fn a_key_handover_counts_the_messages_of_its_own_block() {
     let World { mut home, alice, .. } = World::new();
-    let keys = ledger::testing::key_set("second", HOME);
+    let keys = fixtures::key_set("second", HOME);
     let commands = vec![
         home.sign_operation(Operation::RotateKeys { keys }),
         home.sign(&alice, Action::FundPool { asset: USD, amount: usd(1) }),

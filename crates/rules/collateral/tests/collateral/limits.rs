@@ -1,7 +1,7 @@
 //! The bounds on what an owner can make the ledger hold, send and do.
 
+use fixtures::{Solo, deployment, key};
 use ledger::Rules;
-use ledger::testing::{Solo, deployment, key};
 use wire::*;
 
 use crate::world::*;

@@ -1,6 +1,6 @@
 //! Random histories, with cuts, copies, slow reads and restarts between their blocks.
 
-use ledger::testing::{Meddler, saved};
+use fixtures::{Meddler, saved};
 use rand::{RngExt, SeedableRng};
 use wire::*;
 

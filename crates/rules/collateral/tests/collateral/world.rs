@@ -1,6 +1,6 @@
 //! A collateral ledger, against a venue that says whatever each story needs.
 
-use ledger::testing::{Puppet, Solo, deployment, key};
+use fixtures::{Puppet, Solo, deployment, key};
 use tidewater_collateral::Collateral;
 use wire::*;
 

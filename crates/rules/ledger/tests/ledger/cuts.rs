@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind::{self, InvalidData, Unsupported};
 
-use tidewater_ledger::testing::{Puppet, Solo, deployment, saved};
+use fixtures::{Puppet, Solo, deployment, saved};
 use tidewater_ledger::{CUTS_KEPT, Ledger, Recorder};
 use wire::*;
 

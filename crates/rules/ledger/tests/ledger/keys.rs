@@ -1,6 +1,6 @@
 //! Rotating keys, and freezing a link.
 
-use tidewater_ledger::testing::{key, key_set};
+use fixtures::{key, key_set};
 
 use super::*;
 

@@ -9,8 +9,8 @@ mod proofs;
 mod resends;
 mod rewinds;
 
+use fixtures::{Puppet, Solo, deployment};
 use link::CheckedProof;
-use tidewater_ledger::testing::{Puppet, Solo, deployment};
 use wire::*;
 
 const VENUE: LedgerId = LedgerId::VENUE;

@@ -1,7 +1,7 @@
 //! What a light client takes from relays, and what it refuses.
 
+use fixtures::{key, key_set};
 use link::{CheckedProof, Excerpt, Unsigned};
-use tidewater_ledger::testing::{key, key_set};
 
 use super::*;
 

@@ -1,6 +1,6 @@
 //! A command runs at most once, only where and when it says, and only on the right signatures.
 
-use tidewater_ledger::testing::{key, key_set};
+use fixtures::{key, key_set};
 
 use super::*;
 

@@ -1,6 +1,6 @@
 //! The repair of version 1, which its blocks still run.
 
-use tidewater_ledger::testing::key_set;
+use fixtures::key_set;
 
 use super::keys::{after_a_theft, hold, is_frozen};
 use super::*;

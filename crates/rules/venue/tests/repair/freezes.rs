@@ -1,6 +1,6 @@
 //! What freezes a link, and what may happen while it is frozen.
 
-use ledger::testing::{key, key_set};
+use fixtures::{key, key_set};
 use wire::FreezeCause::{Contradiction, Peer, Suspended};
 use wire::*;
 

@@ -1,6 +1,6 @@
 //! One ledger goes back to a backup, and a repair finds what was lost.
 
-use ledger::testing::key;
+use fixtures::key;
 use wire::FreezeCause::Restored;
 use wire::*;
 
@@ -161,7 +161,7 @@ fn a_rehearsal_signs_nothing_not_even_a_freeze() {
     copy.restore_home(&world);
     copy.top_up(ANN, ANNS, 900).unwrap();
     copy.suspend_at_home();
-    let rotation = Operation::RotateKeys { keys: ledger::testing::key_set("second", HOME) };
+    let rotation = Operation::RotateKeys { keys: fixtures::key_set("second", HOME) };
     assert_eq!(code(copy.home.operate(rotation)), "awaiting_repair");
     copy.pass(Span::seconds(1));
     assert_eq!(copy.home.certificates, []);

@@ -1,6 +1,6 @@
 //! Totals across an upgrade, which the two ends make at different times.
 
-use ledger::testing::Solo;
+use fixtures::Solo;
 use wire::*;
 
 use crate::world::*;

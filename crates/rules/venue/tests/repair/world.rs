@@ -3,7 +3,7 @@
 //! Ann and Bob each have 10,000 free and a lien of 5,000. The fund has 2,000 in the pool.
 
 use collateral::Collateral;
-use ledger::testing::{Solo, deployment, key};
+use fixtures::{Solo, deployment, key};
 use tidewater_venue::Versioned;
 use wire::*;
 

@@ -115,7 +115,7 @@ impl Desk {
     }
 
     pub fn with(change: impl FnOnce(&mut Deployment)) -> Self {
-        let mut deployment = ledger::testing::deployment(4);
+        let mut deployment = fixtures::deployment(4);
         deployment.assets[ALT.index()].haircut = n("0.35");
         let second = &mut deployment.assets[USD2.index()];
         *second = Asset::stable(USD2, "USD2", second.ledger, second.issuer);

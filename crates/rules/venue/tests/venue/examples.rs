@@ -1,7 +1,7 @@
 //! Worked examples: A to E from other venues' documents, and F to R for Tidewater's own rules.
 
 use collateral::Collateral;
-use ledger::testing::{self, Solo};
+use fixtures::Solo;
 use wire::Side::{Buy, Sell};
 use wire::*;
 
@@ -205,7 +205,7 @@ fn m_a_debtor_cannot_swap_in_a_lien_that_is_about_to_expire() {
     let (home, owner) = (ledger_of(USD), SecretKey::from_phrase("A"));
     let mut ledger = Solo::<Collateral>::found(&desk.deployment, home);
     let grants = vec![Grant { to: owner.public(), amount: n("5000") }];
-    ledger.run(&testing::key("issuer", home, 0), Action::Mint { asset: USD, grants }).unwrap();
+    ledger.run(&fixtures::key("issuer", home, 0), Action::Mint { asset: USD, grants }).unwrap();
     let brief = Action::Lock { asset: USD, amount: n("5000"), life: Span::seconds(2) };
     assert_eq!(code(ledger.run(&owner, brief)), "life_too_short");
 

@@ -1,6 +1,6 @@
 //! Faults that real venues had, each as the test that it implies.
 
-use ledger::testing::{self, Solo};
+use fixtures::Solo;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use tidewater_venue::Venue;
@@ -195,9 +195,9 @@ fn fault_12_a_self_trade_cancels_the_resting_order_and_changes_nothing_else() {
 fn fault_13_shuffled_orders_all_land_and_none_lands_twice() {
     let (mut desk, trader) = (Desk::new(), SecretKey::from_phrase("trader"));
     let mut venue = Solo::<Venue>::found(&desk.deployment, LedgerId::VENUE);
-    let mut home = Solo::<testing::Puppet>::found(&desk.deployment, ledger_of(USD));
+    let mut home = Solo::<fixtures::Puppet>::found(&desk.deployment, ledger_of(USD));
     desk.queue_lock(trader.public(), USD, n("100000"), DAY);
-    let reporters = (0..3).map(|seat| testing::key("reporter", LedgerId::VENUE, seat));
+    let reporters = (0..3).map(|seat| fixtures::key("reporter", LedgerId::VENUE, seat));
     let reports = reporters.map(|reporter| venue.sign(&reporter, desk.report())).collect();
     venue.commit(vec![], reports);
     venue.relay_to(&mut home);

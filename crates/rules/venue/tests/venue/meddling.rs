@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::testing::{Meddler, Solo, saved};
+use fixtures::{Meddler, Solo, saved};
 use ledger::{Context, Listed, Reading, Rules};
 use rand::RngExt;
 use rand::seq::IndexedRandom;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::Client;
+use fixtures::{deployment, key};
 use host::simulated::{Machine, World};
-use ledger::testing::{deployment, key};
 use tidewater_relay::{Config, Passage};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};

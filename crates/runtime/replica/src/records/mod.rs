@@ -5,6 +5,7 @@
 //! If they cannot be written, the snapshot waits for a while and then goes ahead: a replica must not
 //! stop voting, or fill its disk with log, for the sake of records that its peers hold too.
 
+#[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod large;
 mod prune;

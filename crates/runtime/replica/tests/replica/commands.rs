@@ -1,7 +1,7 @@
 //! Receipts, resends, reads and bad input.
 
+use fixtures::key;
 use host::frame::{FrameReader, FrameWriter, split};
-use ledger::testing::key;
 use wire::stream::*;
 use wire::*;
 

@@ -3,9 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use client::{Client, Connection, Overflow, Subscription};
+use fixtures::{deployment, key};
 use host::Host;
 use host::simulated::{Machine, World};
-use ledger::testing::{deployment, key};
 use tidewater_replica::{Config, Error, KeyRing, Options, found, run};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;

@@ -3,8 +3,8 @@
 use std::io;
 
 use consensus::{Consensus, Cuts, Entry, Saved, StateMachine};
+use fixtures::key;
 use futures::future::{BoxFuture, join_all};
-use ledger::testing::key;
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use fixtures::{deployment, key, key_set};
 use futures::future::join_all;
 use host::simulated::World;
-use ledger::testing::{deployment, key, key_set};
 use tidewater_replica::Options;
 use tokio::time::Instant;
 use wire::stream::{Consistency, Request, Response};

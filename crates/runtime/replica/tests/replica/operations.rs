@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use client::Client;
+use fixtures::{deployment, key, key_set};
 use host::simulated::World;
-use ledger::testing::{deployment, key, key_set};
 use tidewater_replica::Options;
 use wire::stream::{Consistency, Request, Response};
 use wire::*;

@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
+use fixtures::key;
 use futures::future::join_all;
 use host::simulated::World;
-use ledger::testing::key;
 use tidewater_replica::Options;
 use tidewater_replica::limits::{CONNECTIONS_MAX, STREAMS_MAX};
 use tokio::io::AsyncReadExt;

@@ -198,7 +198,7 @@ async fn a_party_notices_when_the_deployment_alters_its_charter() {
 
     let mut enlarged = honest.clone();
     let smuggled =
-        LedgerInfo { name: "smuggled".into(), ..ledger::testing::deployment(2).ledgers[2].clone() };
+        LedgerInfo { name: "smuggled".into(), ..fixtures::deployment(2).ledgers[2].clone() };
     enlarged.ledgers.push(smuggled);
     enlarged.assets.push(Asset::stable(AssetId(1), "FAKE", LedgerId(2), thief));
     fs::write(&path, enlarged.to_toml()).unwrap();
