@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use gateway::{Gateway, Seat};
+use gateway::{Gateway, Permit};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -70,15 +70,15 @@ async fn clock(State(gateway): State<Gateway>, LedgerPath(ledger): LedgerPath) -
 ))]
 async fn submit(
     State(gateway): State<Gateway>,
-    Extension(seat): Extension<Seat>,
+    Extension(permit): Extension<Permit>,
     Body(signed, bytes): Body<Signed>,
 ) -> Result<impl IntoResponse, Problem> {
     let upstream = gateway.upstream(signed.command.ledger)?;
     let verified = Verified::check(signed);
     if let Err(refusal) = &verified {
         // A connection has one request at a time, so this slows only the one that sent it.
-        seat.charge_for(refusal);
-        seat.throttle.restored().await;
+        permit.charge_for(refusal);
+        permit.throttle.restored().await;
     }
     let Receipt { block, stamp, outcome } =
         upstream.submit(verified?, bytes, &upstream.quota()).await?;

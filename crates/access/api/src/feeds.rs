@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::response::Response as HttpResponse;
 use futures::{FutureExt, SinkExt, StreamExt};
 use gateway::limits::{IDLE_TIME_MAX, JUNK_COST, SUBSCRIPTION_COST};
-use gateway::{Gateway, Seat, Step, Subscriptions};
+use gateway::{Gateway, Permit, Step, Subscriptions};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, interval_at};
 use utoipa::ToSchema;
@@ -69,7 +69,7 @@ struct Socket {
     gateway: Gateway,
     socket: WebSocket,
     subscriptions: Subscriptions<Numbered>,
-    seat: Seat,
+    permit: Permit,
 }
 
 pub fn routes() -> OpenApiRouter<Gateway> {
@@ -82,14 +82,14 @@ pub fn routes() -> OpenApiRouter<Gateway> {
 #[utoipa::path(get, path = "/v1/feeds", responses((status = SWITCHING_PROTOCOLS, description = "The socket is open")))]
 async fn feeds(
     State(gateway): State<Gateway>,
-    Extension(seat): Extension<Seat>,
+    Extension(permit): Extension<Permit>,
     request: Request,
 ) -> Result<HttpResponse, Problem> {
     let (response, opening) = websocket::accept(request)?;
-    tokio::spawn(seat.clone().serve(async move {
+    tokio::spawn(permit.clone().serve(async move {
         let Ok(socket) = opening.await else { return };
         let subscriptions = Subscriptions::default();
-        let mut socket = Socket { gateway, socket, subscriptions, seat };
+        let mut socket = Socket { gateway, socket, subscriptions, permit };
         if let Err(error) = socket.run().await {
             tracing::debug!(%error, "a WebSocket ended");
         }
@@ -103,7 +103,7 @@ impl Socket {
         let mut pings = interval_at(heard + PING_EVERY, PING_EVERY);
         loop {
             tokio::select! {
-                message = async { self.seat.throttle.restored().await; self.socket.next().await } => {
+                message = async { self.permit.throttle.restored().await; self.socket.next().await } => {
                     let Some(message) = message else { return Ok(()) };
                     heard = Instant::now();
                     self.receive(message).await?;
@@ -133,7 +133,7 @@ impl Socket {
     /// A step is turned into JSON once, and each reader's own two fields go in front.
     async fn publish(&mut self, (id, item): (u64, Result<Numbered, Refusal>)) -> Result<(), Error> {
         let admitted = item.and_then(|(sequence, step)| {
-            Ok((self.seat.room_for(step.text(render).len())?, sequence, step))
+            Ok((self.permit.room_for(step.text(render).len())?, sequence, step))
         });
         match admitted {
             Ok((_room, sequence, step)) => {
@@ -148,7 +148,7 @@ impl Socket {
     }
 
     async fn receive(&mut self, message: Result<Message, Error>) -> Result<(), Error> {
-        self.seat.throttle.charge(SUBSCRIPTION_COST);
+        self.permit.throttle.charge(SUBSCRIPTION_COST);
         let request = match message {
             Ok(Message::Text(text)) => parse(text.as_bytes()),
             Ok(Message::Binary(_)) => Err(malformed("send JSON as text messages")),
@@ -170,7 +170,7 @@ impl Socket {
         };
         let Err(refusal) = done else { return Ok(()) };
         self.gateway.metrics().junk.inc();
-        self.seat.throttle.charge_junk(JUNK_COST);
+        self.permit.throttle.charge_junk(JUNK_COST);
         self.socket.send(error(id, refusal)).await
     }
 

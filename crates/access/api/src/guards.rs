@@ -11,7 +11,7 @@ use axum::http::uri::{Authority, Uri};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
-use gateway::Seat;
+use gateway::Permit;
 use gateway::limits::UNSENT_BYTES_PAUSE;
 use serde_json::Value;
 use wire::Refusal;
@@ -114,13 +114,13 @@ pub async fn forbid_caching(mut response: Response) -> Response {
 /// Counts a large answer toward the gateway's bound until its reader has taken it. It leaves in
 /// pieces, because a connection keeps a buffer as large as the largest that it was given.
 pub async fn bound_large_answers(request: Request, next: Next) -> Result<Response, Problem> {
-    let seat: Seat = request.extensions().get().cloned().expect("every connection has one");
+    let permit: Permit = request.extensions().get().cloned().expect("every connection has one");
     let response = next.run(request).await;
     let length = response.body().size_hint().exact().unwrap_or(0) as usize;
     if length <= UNSENT_BYTES_PAUSE {
         return Ok(response);
     }
-    let (room, (mut head, body)) = (seat.room_for(length)?, response.into_parts());
+    let (room, (mut head, body)) = (permit.room_for(length)?, response.into_parts());
     let whole = to_bytes(body, length).await.map_err(Refusal::unavailable)?;
     let pieces = (0..length).step_by(UNSENT_BYTES_PAUSE).map(move |start| {
         let _held = &room;

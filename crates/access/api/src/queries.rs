@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use client::{At, Whereabouts};
-use gateway::{Gateway, Seat};
+use gateway::{Gateway, Permit};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -85,7 +85,7 @@ struct Skip {
 pub struct Reader {
     gateway: Gateway,
     consistency: Consistency,
-    seat: Seat,
+    permit: Permit,
 }
 
 impl FromRequestParts<Gateway> for Reader {
@@ -93,8 +93,8 @@ impl FromRequestParts<Gateway> for Reader {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
         let Params(Freshness { consistency }) = Params::from_request_parts(parts, gateway).await?;
-        let seat = parts.extensions.get().cloned().expect("every connection has one");
-        Ok(Self { gateway: gateway.clone(), consistency: consistency.unwrap_or_default(), seat })
+        let permit = parts.extensions.get().cloned().expect("every connection has one");
+        Ok(Self { gateway: gateway.clone(), consistency: consistency.unwrap_or_default(), permit })
     }
 }
 
@@ -107,7 +107,7 @@ impl Reader {
     async fn ask(self, ledger: LedgerId, query: Query) -> Rendered {
         let At { at, value: view } = &*self.read(ledger, query).await?;
         let encoded = borsh::object_length(view).map_err(Refusal::unavailable)?;
-        let _room = self.seat.room_for(JSON_GROWTH * encoded)?;
+        let _room = self.permit.room_for(JSON_GROWTH * encoded)?;
         Ok(Json(ReadView { at: *at, view }).into_response())
     }
 

@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use client::{LaneSurvey, Route};
 use futures::{SinkExt, StreamExt};
 use gateway::limits::{JUNK_COST, PATIENCE};
-use gateway::{Courier, Gateway, ProofReader, Seat};
+use gateway::{Courier, Gateway, Permit, ProofReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -93,12 +93,12 @@ async fn lanes(State(gateway): State<Gateway>) -> Json<Lanes> {
     responses((status = OK, body = Pending)))]
 async fn pending(
     State(gateway): State<Gateway>,
-    Extension(seat): Extension<Seat>,
+    Extension(permit): Extension<Permit>,
     Extension(couriers): Extension<Couriers>,
     Path(route): Path<Route>,
     Params(from): Params<From>,
 ) -> Answer<Pending> {
-    let mut reader = open(&gateway, &seat, &couriers, route, from).await?;
+    let mut reader = open(&gateway, &permit, &couriers, route, from).await?;
     let mut listed = Pending { proofs: vec![], more: true };
     while listed.more && listed.proofs.len() < LISTED_MAX {
         let next = timeout(PATIENCE, reader.next()).await;
@@ -118,17 +118,17 @@ async fn pending(
     responses((status = SWITCHING_PROTOCOLS, description = "The socket is open")))]
 async fn stream(
     State(gateway): State<Gateway>,
-    Extension(seat): Extension<Seat>,
+    Extension(permit): Extension<Permit>,
     Extension(couriers): Extension<Couriers>,
     Path(route): Path<Route>,
     Params(from): Params<From>,
     request: Request,
 ) -> Result<Response, Problem> {
     let (response, opening) = websocket::accept(request)?;
-    let reader = open(&gateway, &seat, &couriers, route, from).await?;
-    tokio::spawn(seat.clone().serve(async move {
+    let reader = open(&gateway, &permit, &couriers, route, from).await?;
+    tokio::spawn(permit.clone().serve(async move {
         let Ok(socket) = opening.await else { return };
-        if let Err(error) = send_proofs(socket, reader, &seat).await {
+        if let Err(error) = send_proofs(socket, reader, &permit).await {
             tracing::debug!(%error, "a stream of proofs ended");
         }
     }));
@@ -141,26 +141,26 @@ async fn stream(
 #[utoipa::path(post, path = "/v1/proofs", request_body = Proof, responses((status = OK, body = Delivered)))]
 async fn deliver(
     State(gateway): State<Gateway>,
-    Extension(seat): Extension<Seat>,
+    Extension(permit): Extension<Permit>,
     Extension(couriers): Extension<Couriers>,
     body: Result<Body<Proof>, Problem>,
 ) -> Answer<Delivered> {
     // A connection has one request at a time, so this slows only the one that sent junk.
-    seat.throttle.restored().await;
-    let Body(proof, _) = body.inspect_err(|_| seat.charge_for(&malformed("")))?;
+    permit.throttle.restored().await;
+    let Body(proof, _) = body.inspect_err(|_| permit.charge_for(&malformed("")))?;
     let courier = couriers.to(&gateway, proof.certificate.checkpoint.destination)?;
-    Ok(Json(courier.deliver(proof).await.inspect_err(|refusal| seat.charge_for(refusal))?))
+    Ok(Json(courier.deliver(proof).await.inspect_err(|refusal| permit.charge_for(refusal))?))
 }
 
 async fn open(
     gateway: &Gateway,
-    seat: &Seat,
+    permit: &Permit,
     couriers: &Couriers,
     route @ Route { source, destination, lane }: Route,
     from: From,
 ) -> Result<ProofReader, Refusal> {
-    seat.throttle.restored().await;
-    seat.throttle.charge_junk(JUNK_COST);
+    permit.throttle.restored().await;
+    permit.throttle.charge_junk(JUNK_COST);
     let upstream =
         gateway.upstream(source).and_then(|it| gateway.upstream(destination).and(Ok(it)))?;
     let is_known =
@@ -177,17 +177,17 @@ async fn open(
 async fn send_proofs(
     mut socket: WebSocket,
     mut reader: ProofReader,
-    seat: &Seat,
+    permit: &Permit,
 ) -> Result<(), Error> {
     loop {
         let next = tokio::select! {
             next = reader.next() => next,
-            heard = async { seat.throttle.restored().await; socket.next().await } => {
+            heard = async { permit.throttle.restored().await; socket.next().await } => {
                 match heard.transpose()? {
                     None => return Ok(()),
                     Some(Message::Text(_) | Message::Binary(_)) => Err(malformed("send nothing here")),
                     Some(_) => {
-                        seat.throttle.charge(JUNK_COST);
+                        permit.throttle.charge(JUNK_COST);
                         continue;
                     }
                 }
@@ -195,7 +195,7 @@ async fn send_proofs(
         };
         let sized = next.and_then(|proof| {
             let text = json(&ProofMessage::Proof { proof: Arc::unwrap_or_clone(proof).into() });
-            Ok((seat.room_for(text.len())?, text))
+            Ok((permit.room_for(text.len())?, text))
         });
         match sized {
             Ok((_room, text)) => {

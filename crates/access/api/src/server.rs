@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use gateway::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX};
-use gateway::{Gateway, Seat};
+use gateway::{Gateway, Permit};
 use host::{Listener, Stream};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -57,11 +57,16 @@ pub async fn serve(
     tls: Option<Tls>,
 ) -> ! {
     gateway
-        .accept(listener, |stream, seat| converse(router.clone(), stream, tls.clone(), seat))
+        .accept(listener, |stream, permit| converse(router.clone(), stream, tls.clone(), permit))
         .await
 }
 
-async fn converse(router: Router, stream: Stream, tls: Option<Tls>, seat: Seat) -> io::Result<()> {
+async fn converse(
+    router: Router,
+    stream: Stream,
+    tls: Option<Tls>,
+    permit: Permit,
+) -> io::Result<()> {
     let mut stream = Box::pin(TimeoutWriter::new(stream));
     stream.as_mut().set_timeout_pinned(Some(IDLE_TIME_MAX));
     let stream: Stream = match tls {
@@ -73,8 +78,8 @@ async fn converse(router: Router, stream: Stream, tls: Option<Tls>, seat: Seat) 
     let router = TowerToHyperService::new(router);
     let couriers = Couriers::default();
     let service = service_fn(move |mut request| {
-        // A WebSocket outlives this task, and takes the seat with it.
-        request.extensions_mut().insert(seat.clone());
+        // A WebSocket outlives this task, and takes the permit with it.
+        request.extensions_mut().insert(permit.clone());
         request.extensions_mut().insert(couriers.clone());
         router.call(request)
     });

@@ -78,7 +78,7 @@ impl Ledger {
         endpoint: Endpoint,
         request: &Request,
     ) -> Result<(Page, Subscription), String> {
-        let opened = self.line().dialer().open(&endpoint).await;
+        let opened = self.redialer().dialer().open(&endpoint).await;
         let connection = opened.map_err(|error| error.to_string())?;
         read(connection.subscribe(0, request, Overflow::Wait)).await
     }

@@ -41,7 +41,7 @@ pub(crate) fn mark_gap(feeds: usize) -> Duration {
 
 /// What a connection stands to lose by moving.
 #[derive(Clone, Copy)]
-pub(crate) struct Stake {
+pub(crate) struct MoveCost {
     /// Between comparisons while all is well.
     gap: Duration,
     /// How many microseconds a move holds it up for.
@@ -50,7 +50,7 @@ pub(crate) struct Stake {
     resume_from: u64,
 }
 
-impl Stake {
+impl MoveCost {
     /// A replica has to search a file for a new reader's place, and needs nothing in memory.
     pub const RECORDS: Self =
         Self { gap: Duration::from_millis(500), pause: 100_000, resume_from: u64::MAX };
@@ -93,25 +93,25 @@ impl Lead {
     }
 
     /// Whether staying has by now cost more than moving would.
-    fn pays_for(self, Stake { pause, .. }: Stake) -> bool {
+    fn pays_for(self, MoveCost { pause, .. }: MoveCost) -> bool {
         self.comparisons >= COMPARISONS && self.gained >= PATIENCE * pause * pause
     }
 }
 
 /// Waits for a follower that is steadily earlier than `seat`, and that can take over whatever is at
-/// `stake` without a snapshot.
+/// `move_cost` without a snapshot.
 pub(crate) async fn earlier_follower(
     finder: &Finder,
     seat: usize,
-    stake: impl Fn() -> Option<Stake>,
+    move_cost: impl Fn() -> Option<MoveCost>,
 ) -> usize {
     let (mut leads, mut last_own) = ([Lead::default(); KEYS], None);
     loop {
         let is_behind = leads.iter().any(|lead| lead.comparisons > 0);
         let began = Instant::now();
-        let gap = stake().map_or(MARK_GAP_MAX, |stake| stake.gap);
+        let gap = move_cost().map_or(MARK_GAP_MAX, |move_cost| move_cost.gap);
         sleep(if is_behind { COMPARISON_GAP } else { gap }).await;
-        let Some(stake) = stake() else {
+        let Some(move_cost) = move_cost() else {
             leads = Default::default();
             continue;
         };
@@ -124,10 +124,10 @@ pub(crate) async fn earlier_follower(
             let gain = last_own.zip(rival).map(|(own, rival)| own.lateness() - rival.lateness());
             *lead = lead.extended(gain, time);
         }
-        let can_replay = |rival: Sighting| rival.mark.replayable_after <= stake.resume_from;
+        let can_replay = |rival: Sighting| rival.mark.replayable_after <= move_cost.resume_from;
         let earlier: Vec<_> = (0..KEYS)
             .filter(|rival| {
-                leads[*rival].pays_for(stake) && sightings[*rival].is_some_and(can_replay)
+                leads[*rival].pays_for(move_cost) && sightings[*rival].is_some_and(can_replay)
             })
             .collect();
         if !earlier.is_empty() {
@@ -137,7 +137,8 @@ pub(crate) async fn earlier_follower(
             return rival;
         }
         // If none can replay that far, a survey shows whether snapshots would be worth their cost.
-        if leads.iter().any(|lead| lead.pays_for(stake) && lead.comparisons % COMPARISONS == 0) {
+        if leads.iter().any(|lead| lead.pays_for(move_cost) && lead.comparisons % COMPARISONS == 0)
+        {
             finder.survey();
         }
     }
@@ -178,7 +179,7 @@ mod tests {
         let mut lead = Lead::default();
         (1..=1_000).map(|round| COMPARISON_GAP.as_millis() * round).find(|_| {
             lead = lead.extended(Some(1_000 * gain_ms), COMPARISON_GAP);
-            lead.pays_for(Stake::of_feeds(Activity { feeds, ..Activity::default() }).unwrap())
+            lead.pays_for(MoveCost::of_feeds(Activity { feeds, ..Activity::default() }).unwrap())
         })
     }
 

@@ -14,7 +14,7 @@ use wire::*;
 use crate::backoff::Backoff;
 use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
-use crate::line::{Line, Route, Wanted};
+use crate::redial::{Access, Redialer, Wanted};
 use crate::roster::identities_of;
 use crate::unsent::Unsent;
 use crate::{Connection, Endpoint, Error, Options, Result};
@@ -29,7 +29,7 @@ pub struct Ledger(Arc<Inner>);
 struct Inner {
     name: String,
     pace: Span,
-    line: Line,
+    redialer: Redialer,
     options: Options,
     clock_reading: tokio::sync::Mutex<()>,
     unsent: Arc<Unsent>,
@@ -76,16 +76,16 @@ impl Ledger {
         let deployment = directory.deployment();
         let info = &deployment.ledgers[id.index()];
         let dialer = Dialer { host: host.clone(), deployment: deployment.id, ledger: id };
-        let route = match &options.gateway {
-            Some(gateway) => Route::Gateway(gateway.clone()),
-            None => Route::Replicas(
+        let access = match &options.gateway {
+            Some(gateway) => Access::Gateway(gateway.clone()),
+            None => Access::Replicas(
                 Arc::new(Finder::new(dialer.clone(), directory.clone())),
                 Wanted::Leader,
             ),
         };
-        let (line, pace) = (Line::new(dialer, route), deployment.protocol.pace);
+        let (redialer, pace) = (Redialer::new(dialer, access), deployment.protocol.pace);
         Self::on(
-            line,
+            redialer,
             info.name.clone(),
             pace,
             options,
@@ -95,7 +95,7 @@ impl Ledger {
     }
 
     fn on(
-        line: Line,
+        redialer: Redialer,
         name: String,
         pace: Span,
         options: Options,
@@ -106,7 +106,7 @@ impl Ledger {
         Self(Arc::new(Inner {
             name,
             pace,
-            line,
+            redialer,
             options,
             clock_reading,
             unsent,
@@ -115,7 +115,7 @@ impl Ledger {
     }
 
     pub fn id(&self) -> LedgerId {
-        self.line().dialer().ledger
+        self.redialer().dialer().ledger
     }
 
     pub fn name(&self) -> &str {
@@ -124,7 +124,7 @@ impl Ledger {
 
     /// The same ledger on a connection of its own, so that neither's traffic waits for the other's.
     pub fn separate(&self) -> Self {
-        self.by_route(self.line().route().clone())
+        self.by_access(self.redialer().access().clone())
     }
 
     /// The same ledger on a connection of its own to a follower that keeps up, which takes queries,
@@ -139,28 +139,28 @@ impl Ledger {
     }
 
     fn by_want(&self, wanted: Wanted) -> Self {
-        self.by_route(match self.line().route() {
-            Route::Replicas(finder, _) => Route::Replicas(finder.clone(), wanted),
+        self.by_access(match self.redialer().access() {
+            Access::Replicas(finder, _) => Access::Replicas(finder.clone(), wanted),
             gateway => gateway.clone(),
         })
     }
 
-    fn by_route(&self, route: Route) -> Self {
-        let line = Line::new(self.line().dialer().clone(), route);
+    fn by_access(&self, access: Access) -> Self {
+        let redialer = Redialer::new(self.redialer().dialer().clone(), access);
         let Inner { name, pace, options, unsent, .. } = &*self.0;
-        Self::on(line, name.clone(), *pace, options.clone(), unsent.clone(), self.identities())
+        Self::on(redialer, name.clone(), *pace, options.clone(), unsent.clone(), self.identities())
     }
 
     /// The connection to the leader or gateway, however long it takes to have one. It is closed
     /// when the leader changes.
     pub async fn connection(&self) -> Connection {
-        self.line().connection().await
+        self.redialer().connection().await
     }
 
     /// An estimate of the ledger's clock. The first call waits for a connection. The clock is read
     /// afresh every few minutes, and after a refused deadline.
     pub async fn now(&self) -> Result<Stamp> {
-        let clock = self.line().clock();
+        let clock = self.redialer().clock();
         let now = match clock.now().filter(|_| !clock.is_stale()) {
             Some(now) => now,
             // This is rare and its future is large, so boxing it keeps every command's task small.
@@ -169,7 +169,7 @@ impl Ledger {
                 .unwrap_or_else(|_| Err(self.unreachable(None)))?,
         };
         if self.uses_gateway() {
-            let ahead = now.since(Stamp(self.line().dialer().host.clock.wall_micros()));
+            let ahead = now.since(Stamp(self.redialer().dialer().host.clock.wall_micros()));
             if ahead > self.0.options.clock_skew_max {
                 clock.doubt();
                 return Err(Error::ClockAhead { ledger: self.0.name.clone(), ahead });
@@ -179,7 +179,7 @@ impl Ledger {
     }
 
     async fn read_clock(&self) -> Result<Stamp> {
-        let clock = self.line().clock();
+        let clock = self.redialer().clock();
         if clock.is_stale() {
             let _one_at_a_time = self.0.clock_reading.lock().await;
             if clock.is_stale() {
@@ -200,7 +200,7 @@ impl Ledger {
 
     /// A command with a new request id, whose deadline counts from `now` on the ledger's clock.
     pub fn command(&self, signer: Key, action: Action, now: Stamp) -> Command {
-        let Dialer { host, deployment, ledger } = self.line().dialer();
+        let Dialer { host, deployment, ledger } = self.redialer().dialer();
         let (request, deadline) =
             (RequestId(host.random.bytes()), now.after(self.life_of(&action)));
         let command =
@@ -231,9 +231,9 @@ impl Ledger {
 
     /// The identities of the replicas, by the latest news. A wrong one only spoils its MAC.
     pub fn identities(&self) -> [Key; KEYS] {
-        match self.line().route() {
-            Route::Replicas(finder, _) => identities_of(&finder.roster().borrow().holders),
-            Route::Gateway(_) => *self.0.identities_at_gateway.lock(),
+        match self.redialer().access() {
+            Access::Replicas(finder, _) => identities_of(&finder.roster().borrow().holders),
+            Access::Gateway(_) => *self.0.identities_at_gateway.lock(),
         }
     }
 
@@ -253,7 +253,7 @@ impl Ledger {
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
             && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
         {
-            self.line().clock().doubt();
+            self.redialer().clock().doubt();
         }
         let left_nothing = matches!(&answer, Err(Failure { refusal, in_doubt: false })
             if *refusal != Some(Refusal::OutcomeForgotten));
@@ -318,9 +318,9 @@ impl Ledger {
 
     /// Where the replicas are by the latest news, in order; or the gateway alone.
     pub fn endpoints(&self) -> Vec<Endpoint> {
-        match self.line().route() {
-            Route::Replicas(finder, _) => finder.endpoints(),
-            Route::Gateway(gateway) => vec![gateway.clone()],
+        match self.redialer().access() {
+            Access::Replicas(finder, _) => finder.endpoints(),
+            Access::Gateway(gateway) => vec![gateway.clone()],
         }
     }
 
@@ -328,7 +328,7 @@ impl Ledger {
     pub async fn statuses(&self, within: Duration) -> Vec<Result<ReplicaStatus>> {
         let unreachable = |cause| Error::Unreachable { ledger: self.0.name.clone(), cause };
         let ask = async |endpoint: &Endpoint| {
-            let opened = self.line().dialer().open(endpoint).await;
+            let opened = self.redialer().dialer().open(endpoint).await;
             let connection = opened.map_err(|error| unreachable(error.to_string()))?;
             match connection.call(&Request::Status).await {
                 Some(Response::Status(status)) => Ok(status),
@@ -355,12 +355,12 @@ impl Ledger {
         self.0.options.patience
     }
 
-    pub(crate) fn line(&self) -> &Line {
-        &self.0.line
+    pub(crate) fn redialer(&self) -> &Redialer {
+        &self.0.redialer
     }
 
     pub(crate) async fn pause(&self, backoff: &mut Backoff) {
-        backoff.pause(&self.line().dialer().host.random).await
+        backoff.pause(&self.redialer().dialer().host.random).await
     }
 
     async fn call(&self, request: Vec<u8>) -> Result<Response, Failure> {
@@ -382,7 +382,7 @@ impl Ledger {
                 None => continue,
             };
             // A leader that is deposed with a command in its log refuses it in these same words.
-            if !self.line().reroute(&connection, refusal) {
+            if !self.redialer().reroute(&connection, refusal) {
                 failure.in_doubt = doubted_before;
                 let resend = self.0.options.resend_when_overloaded || doubted_before;
                 if !(resend && *refusal == Refusal::Overloaded) {
@@ -404,7 +404,7 @@ impl Ledger {
     }
 
     pub(crate) fn unreachable(&self, cause: Option<String>) -> Error {
-        let cause = cause.unwrap_or_else(|| self.line().trouble());
+        let cause = cause.unwrap_or_else(|| self.redialer().trouble());
         Error::Unreachable { ledger: self.0.name.clone(), cause }
     }
 }

@@ -50,7 +50,7 @@ impl Ledger {
         part: impl Fn(View) -> Option<T>,
     ) -> Option<T> {
         let ask =
-            async |at: Endpoint| self.line().dialer().open(&at).await.ok()?.call(request).await;
+            async |at: Endpoint| self.redialer().dialer().open(&at).await.ok()?.call(request).await;
         let mut asked: FuturesUnordered<_> = self.endpoints().into_iter().map(ask).collect();
         let mut answers = vec![];
         while let Some(response) = asked.next().await {

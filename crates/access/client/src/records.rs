@@ -14,8 +14,8 @@ use wire::stream::{Request, Response};
 use wire::{KEYS, Record, Refusal, Restore, Stamp, decode};
 
 use crate::backoff::Backoff;
-use crate::lateness::{Stake, earlier_follower};
-use crate::line::Route;
+use crate::lateness::{MoveCost, earlier_follower};
+use crate::redial::Access;
 use crate::{Error, Ledger, Overflow, Result, Subscription};
 
 /// A leader cuts a block every `pace`, so a replica this quiet is behind, paused or cut off.
@@ -88,7 +88,7 @@ impl Ledger {
     }
 
     fn reader(&self, after: u64, source: Source) -> Records {
-        let turn = self.line().dialer().host.random.range(0..KEYS as u64) as usize;
+        let turn = self.redialer().dialer().host.random.range(0..KEYS as u64) as usize;
         let (subscription, fruitless, is_last_resort, term, gone, backoff) = Default::default();
         let ledger = self.clone();
         Records {
@@ -187,7 +187,7 @@ impl Records {
             self.parts = vec![];
             self.rival = self.watch_for_rival();
             let endpoint = &self.ledger.credible_endpoint(self.seat()).await;
-            let connection = self.ledger.line().dialer().open(endpoint).await.ok()?;
+            let connection = self.ledger.redialer().dialer().open(endpoint).await.ok()?;
             let request = match self.source {
                 Source::Records => Request::Records { after: self.after },
                 Source::Summaries { restored } => {
@@ -214,9 +214,10 @@ impl Records {
     }
 
     fn watch_for_rival(&self) -> Option<AbortOnDropHandle<usize>> {
-        let Route::Replicas(finder, _) = self.ledger.line().route() else { return None };
+        let Access::Replicas(finder, _) = self.ledger.redialer().access() else { return None };
         let (finder, seat) = (finder.clone(), self.seat());
-        let watch = async move { earlier_follower(&finder, seat, || Some(Stake::RECORDS)).await };
+        let watch =
+            async move { earlier_follower(&finder, seat, || Some(MoveCost::RECORDS)).await };
         Some(AbortOnDropHandle::new(tokio::spawn(watch)))
     }
 
@@ -225,12 +226,12 @@ impl Records {
     }
 
     fn is_at_leader(&self) -> bool {
-        matches!(self.ledger.line().route(), Route::Replicas(finder, _) if finder.leads(self.turn % KEYS))
+        matches!(self.ledger.redialer().access(), Access::Replicas(finder, _) if finder.leads(self.turn % KEYS))
     }
 
     /// Finds out who leads, and whether a replica has been replaced.
     fn survey(&self) {
-        if let Route::Replicas(finder, _) = self.ledger.line().route() {
+        if let Access::Replicas(finder, _) = self.ledger.redialer().access() {
             finder.survey();
         }
     }

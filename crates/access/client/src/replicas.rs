@@ -8,14 +8,14 @@ use tokio::time::timeout;
 use wire::stream::Request;
 use wire::{Notice, ReplicaInfo, ReplicaStatus};
 
-use crate::line::Route;
+use crate::redial::Access;
 use crate::{Endpoint, Ledger, Result};
 
 impl Ledger {
     /// Waits until three replicas, or their notices, confirm holders as late as those that one of
     /// them has `listed`. Returns the confirmed holders, or none through a gateway.
     pub async fn confirm_replicas(&self, listed: &[ReplicaInfo]) -> Vec<ReplicaInfo> {
-        let Route::Replicas(finder, _) = self.line().route() else { return vec![] };
+        let Access::Replicas(finder, _) = self.redialer().access() else { return vec![] };
         let covers =
             |(known, listed): (&ReplicaInfo, &ReplicaInfo)| known.generation >= listed.generation;
         finder.survey_until(|roster| roster.holders.iter().zip(listed).all(covers)).await;
@@ -43,7 +43,7 @@ impl Ledger {
 
     /// Where the holder of `seat` is, once it is clear that it has not been replaced.
     pub(crate) async fn credible_endpoint(&self, seat: usize) -> Endpoint {
-        if let Route::Replicas(finder, _) = self.line().route() {
+        if let Access::Replicas(finder, _) = self.redialer().access() {
             finder.survey_until(|roster| roster.is_credible(seat)).await;
         }
         self.endpoints().swap_remove(seat)
@@ -52,9 +52,9 @@ impl Ledger {
     /// The replicas by the latest news, after asking a linked ledger for notices under the `known`
     /// keys or their successors. Empty through a gateway.
     pub async fn announced_replicas(&self, known: Signers) -> Vec<ReplicaInfo> {
-        match self.line().route() {
-            Route::Replicas(finder, _) => finder.consult(Some(known)).await,
-            Route::Gateway(_) => vec![],
+        match self.redialer().access() {
+            Access::Replicas(finder, _) => finder.consult(Some(known)).await,
+            Access::Gateway(_) => vec![],
         }
     }
 
@@ -63,12 +63,12 @@ impl Ledger {
         let (ledger, request) = (self.clone(), Request::Announce(Box::new(notice)));
         async move {
             let mut keepers = ledger.endpoints();
-            if let Route::Replicas(finder, _) = ledger.line().route() {
+            if let Access::Replicas(finder, _) = ledger.redialer().access() {
                 finder.survey();
                 // A notice holds no secret, and two ledgers may each need the other's to be found.
                 keepers.extend(finder.roster().borrow().rumoured().iter().map(Endpoint::from));
             }
-            let dialer = ledger.line().dialer();
+            let dialer = ledger.redialer().dialer();
             let tell = async |at: Endpoint| dialer.open(&at).await.ok()?.call(&request).await;
             join_all(keepers.into_iter().map(tell)).await;
         }

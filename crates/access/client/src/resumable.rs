@@ -71,7 +71,7 @@ impl Resumable {
             };
             match response {
                 Some((_, Response::Refused(refusal)))
-                    if self.ledger.line().reroute(subscription.connection(), &refusal)
+                    if self.ledger.redialer().reroute(subscription.connection(), &refusal)
                         || refusal == Refusal::Overloaded =>
                 {
                     self.restart();

@@ -19,7 +19,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// One connection's place under the limit. It is free again when the last clone is dropped.
 #[derive(Clone)]
-pub struct Seat {
+pub struct Permit {
     _taken: Arc<OwnedSemaphorePermit>,
     /// Slows the connection when it sends junk, or opens subscriptions too fast.
     pub throttle: Arc<Throttle>,
@@ -28,7 +28,7 @@ pub struct Seat {
     cut_off: CancellationToken,
 }
 
-impl Seat {
+impl Permit {
     /// Slows the connection if `refusal` shows that it sent junk.
     pub fn charge_for(&self, refusal: &Refusal) {
         if is_junk(refusal) {
@@ -53,7 +53,7 @@ impl Gateway {
     pub async fn accept<F>(
         &self,
         mut listener: Box<dyn Listener>,
-        serve: impl Fn(Stream, Seat) -> F,
+        serve: impl Fn(Stream, Permit) -> F,
     ) -> !
     where
         F: Future<Output = io::Result<()>> + Send + 'static,
@@ -61,15 +61,15 @@ impl Gateway {
         loop {
             match listener.accept().await {
                 Ok((stream, from)) => {
-                    let taken = self.0.seats.clone().acquire_owned().await;
-                    let seat = Seat {
-                        _taken: Arc::new(taken.expect("the seats are never closed")),
+                    let taken = self.0.permits.clone().acquire_owned().await;
+                    let permit = Permit {
+                        _taken: Arc::new(taken.expect("the permits are never closed")),
                         throttle: Arc::new(self.0.throttle.sibling()),
                         junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),
                         cut_off: CancellationToken::new(),
                     };
-                    let serving = seat.clone().serve(Box::pin(serve(stream, seat)));
+                    let serving = permit.clone().serve(Box::pin(serve(stream, permit)));
                     tokio::spawn(async move {
                         if let Some(Err(error)) = serving.await {
                             tracing::debug!(%error, from, "a connection ended");

@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wire::{Deployment, Key, LedgerId, Refusal};
 
-pub use accept::Seat;
+pub use accept::Permit;
 pub use archive::{HistoryState, HistoryStatus};
 pub use feed::{Step, Subscriber};
 pub use metrics::Metrics;
@@ -53,7 +53,7 @@ struct Inner {
     surveys: Recent<(), Arc<Survey>>,
     lanes: Recent<(), Arc<[LaneSurvey]>>,
     findings: Recent<(), Arc<Vec<doctor::Finding>>>,
-    seats: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
     /// Every connection's is a sibling of this one.
     throttle: Throttle,
     unsent: Unsent,
@@ -76,7 +76,7 @@ impl Gateway {
         let upstreams = (leaders.ledgers().iter().zip(followers.ledgers()))
             .map(|(leader, follower)| Arc::new(Upstream::new(leader, follower, metrics.clone())))
             .collect();
-        let (surveys, seats) =
+        let (surveys, permits) =
             (Recent::new(SURVEY_KEPT), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
         let (unsent, history) = Default::default();
         let whereabouts = Semaphore::new(QUERIES_MAX);
@@ -88,7 +88,7 @@ impl Gateway {
             surveys,
             lanes: Recent::new(SURVEY_KEPT),
             findings: Recent::new(SURVEY_KEPT),
-            seats,
+            permits,
             unsent,
             whereabouts,
             history,
@@ -151,7 +151,10 @@ impl Gateway {
     }
 
     pub fn metrics(&self) -> &Metrics {
-        self.0.metrics.connections.set((CONNECTIONS_MAX - self.0.seats.available_permits()) as i64);
+        self.0
+            .metrics
+            .connections
+            .set((CONNECTIONS_MAX - self.0.permits.available_permits()) as i64);
         &self.0.metrics
     }
 }

@@ -34,11 +34,11 @@ type LaneId = (LedgerId, u8);
 
 /// The lanes that leave one ledger, and the proofs lately delivered to it.
 pub(crate) struct Lanes {
-    shared: Live<LaneId, Lane>,
+    shared: Live<LaneId, SharedStream>,
     deliveries: Recent<Hash, Result<Delivered, Refusal>>,
 }
 
-struct Lane {
+struct SharedStream {
     proofs: broadcast::Sender<Arc<Proof>>,
     _filling: AbortOnDropHandle<()>,
 }
@@ -50,7 +50,7 @@ pub struct ProofReader {
     cursor: Cursor,
     shared: broadcast::Receiver<Arc<Proof>>,
     catching_up: Option<(Proofs, OwnedSemaphorePermit)>,
-    _held: Arc<Held<LaneId, Lane>>,
+    _held: Arc<Held<LaneId, SharedStream>>,
 }
 
 /// One relay's own connection to a leader, which shares its checking time between connections.
@@ -74,7 +74,7 @@ impl Upstream {
         let Ok(held) = self.lanes.shared.get(lane, || {
             let proofs = broadcast::Sender::new(PROOFS_KEPT);
             let filling = tokio::spawn(fill(self.follower.clone(), lane, proofs.clone()));
-            Ok::<_, Infallible>(Lane { proofs, _filling: AbortOnDropHandle::new(filling) })
+            Ok::<_, Infallible>(SharedStream { proofs, _filling: AbortOnDropHandle::new(filling) })
         });
         let (upstream, shared) = (self.clone(), held.proofs.subscribe());
         let mut reader =

@@ -16,7 +16,7 @@ impl Venue {
     pub(crate) fn market_to_empty(&self) -> Option<MarketId> {
         let is_due = |it: &&MarketState| {
             it.status == MarketStatus::Delisted
-                && !it.feed.in_doubt()
+                && !it.pricing.in_doubt()
                 && (it.open_interest > Size::ZERO || !it.book.is_empty())
         };
         self.listings.markets.iter().find(is_due).map(|it| it.terms.id)

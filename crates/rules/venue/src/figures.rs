@@ -47,7 +47,7 @@ impl Venue {
         let listed = &self.listings[holding.asset];
         AssetFigures {
             asset: holding.asset,
-            price: listed.feed.price,
+            price: listed.pricing.price,
             claimed: if holding.is_pending() { Amount::ZERO } else { holding.live() },
             haircut: listed.haircut(),
             conversion_fee: listed.terms.conversion_fee,

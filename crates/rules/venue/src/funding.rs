@@ -27,7 +27,7 @@ impl Venue {
                 MarketStatus::Delisted => market.funding.open > Span(0),
                 _ => market.funding.due || market.funding.open >= RATE_PERIOD,
             };
-            if is_due && !market.feed.in_doubt() && self.pause.is_none() {
+            if is_due && !market.pricing.in_doubt() && self.pause.is_none() {
                 let market = market.terms.id;
                 largest = largest.max(Some(self.charge_funding(context, market)));
             }

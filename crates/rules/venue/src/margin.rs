@@ -140,7 +140,7 @@ impl Venue {
             if !self.links.bound(ledger).fresh {
                 standing.stale_fetch += fetch;
             }
-            if asset.feed.in_doubt() {
+            if asset.pricing.in_doubt() {
                 standing.unpriced += asset.unpriced(live + lapsed);
                 standing.fetch_at_risk += asset.at_risk(live + lapsed, asset.terms.conversion_fee);
             }
@@ -173,10 +173,11 @@ impl Venue {
             backing.cash -= holding.seized_value();
             if self.backs_new_risk(holding) {
                 let (mut low_credit, mut low_seized) = (credit, seized);
-                if asset.feed.in_doubt() {
+                if asset.pricing.in_doubt() {
                     let haircut = if engaged { asset.haircut() } else { Rate::ZERO };
                     low_credit = asset.credit_low(tally.claimed);
-                    low_seized = seized.min(worth_floor(tally.seized, asset.feed.low(), haircut));
+                    low_seized =
+                        seized.min(worth_floor(tally.seized, asset.pricing.low(), haircut));
                     backing.withheld += credit + seized - low_credit - low_seized;
                 }
                 backing.credit += low_credit;
@@ -228,7 +229,7 @@ impl Venue {
     pub(crate) fn backs_new_risk(&self, holding: &Holding) -> bool {
         let asset = &self.listings[holding.asset];
         !holding.is_pending()
-            && !asset.feed.is_missing()
+            && !asset.pricing.is_missing()
             && self.links.backs_new_risk(asset.terms.ledger)
     }
 

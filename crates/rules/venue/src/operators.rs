@@ -9,8 +9,8 @@ use wire::{
 use crate::Venue;
 use crate::oracle::check_price;
 use crate::state::account::FUND;
-use crate::state::feed::Feed;
 use crate::state::listings::{AssetState, MarketState};
+use crate::state::pricing::Pricing;
 
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.
@@ -125,7 +125,7 @@ impl Venue {
     fn set_terms(&mut self, terms: &VenueTerms) -> Result<(), Refusal> {
         terms.check()?;
         if terms.reporters != self.terms.reporters {
-            self.listings.feeds().for_each(Feed::forget);
+            self.listings.pricings().for_each(Pricing::forget);
         }
         self.terms = terms.clone();
         Ok(())
@@ -134,15 +134,15 @@ impl Venue {
     /// The operators vouch for a step, and the reporters still set the price.
     fn confirm_price(&mut self, of: Priced, price: Price) -> Result<(), Refusal> {
         check_price(price)?;
-        let feed = match of {
-            Priced::Market { market } => &mut self.listed_market(market)?.feed,
+        let pricing = match of {
+            Priced::Market { market } => &mut self.listed_market(market)?.pricing,
             Priced::Asset { asset } => {
                 self.listings.asset(asset)?;
-                &mut self.listings[asset].feed
+                &mut self.listings[asset].pricing
             }
         };
         let cause = format_args!("no suspect price within a factor of 2 of {price} is being held");
-        Refusal::unless(feed.confirm(price), cause)
+        Refusal::unless(pricing.confirm(price), cause)
     }
 
     fn set_status(&mut self, market: MarketId, status: MarketStatus) -> Result<(), Refusal> {
@@ -156,7 +156,7 @@ impl Venue {
         check_price(price)?;
         let (now, market) = (self.now, self.listed_market(market)?);
         market.status = MarketStatus::Delisted;
-        market.feed.finish_at(price, now);
+        market.pricing.finish_at(price, now);
         Ok(())
     }
 

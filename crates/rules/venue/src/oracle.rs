@@ -10,7 +10,7 @@ use wire::{
 use crate::Venue;
 use crate::loss::watch::Moves;
 use crate::math::{fine, gap, magnitude, value_ceil, worth_floor};
-use crate::state::feed::{Feed, Report};
+use crate::state::pricing::{Pricing, Report};
 
 impl Venue {
     pub(crate) fn report(
@@ -30,8 +30,8 @@ impl Venue {
             check_price(it.price)?;
         }
         let report = |price| Report { seat, price, stamp: self.now };
-        markets.iter().for_each(|it| self.listings[it.market].feed.hear(report(it.price)));
-        assets.iter().for_each(|it| self.listings[it.asset].feed.hear(report(it.price)));
+        markets.iter().for_each(|it| self.listings[it.market].pricing.hear(report(it.price)));
+        assets.iter().for_each(|it| self.listings[it.asset].pricing.hear(report(it.price)));
         Ok(Done::Accepted)
     }
 
@@ -49,16 +49,16 @@ impl Venue {
     /// Returns whether any median has moved.
     fn read_reports(&mut self) -> bool {
         let markets = self.listings.markets.iter_mut();
-        let markets = markets.filter(|it| it.takes_reports()).map(|it| &mut it.feed);
-        let feeds = markets.chain(self.listings.assets.iter_mut().map(|it| &mut it.feed));
-        feeds.fold(false, |moved, feed| feed.read(self.now, &self.terms) | moved)
+        let markets = markets.filter(|it| it.takes_reports()).map(|it| &mut it.pricing);
+        let pricings = markets.chain(self.listings.assets.iter_mut().map(|it| &mut it.pricing));
+        pricings.fold(false, |moved, pricing| pricing.read(self.now, &self.terms) | moved)
     }
 
     fn move_prices(&mut self, context: &mut Context) {
         let (mut markets, mut assets, mut moves) = (vec![], vec![], Moves::default());
         for market in &mut self.listings.markets {
-            let Some(old) = market.feed.advance() else { continue };
-            let (id, price) = (market.terms.id, market.feed.price);
+            let Some(old) = market.pricing.advance() else { continue };
+            let (id, price) = (market.terms.id, market.pricing.price);
             if old == Price::ZERO {
                 market.anchor = fine(price);
             }
@@ -67,8 +67,8 @@ impl Venue {
             self.fund.survey.drift(value_ceil(magnitude(market.open_interest), gap(old, price)));
         }
         for asset in &mut self.listings.assets {
-            let Some(old) = asset.feed.advance() else { continue };
-            let price = asset.feed.price;
+            let Some(old) = asset.pricing.advance() else { continue };
+            let price = asset.pricing.price;
             assets.push(AssetPrice { asset: asset.terms.id, price });
             moves.asset(old, price);
             self.fund.survey.drift(worth_floor(asset.claimed, gap(old, price), Rate::ZERO));
@@ -85,20 +85,20 @@ impl Venue {
     /// Works out which prices are in doubt, by the terms now in force, and announces any change.
     pub(crate) fn assess_prices(&mut self, context: &mut Context) {
         let (now, age_max, mut changed) = (self.now, self.terms.price_age_max, false);
-        let mut announce = |of, feed: &Feed| {
-            context.emit(Event::Doubt { of, doubt: feed.doubt() });
+        let mut announce = |of, pricing: &Pricing| {
+            context.emit(Event::Doubt { of, doubt: pricing.doubt() });
             changed = true;
         };
         for market in &mut self.listings.markets {
-            if market.feed.assess(now, age_max, market.status) {
-                announce(Priced::Market { market: market.terms.id }, &market.feed);
+            if market.pricing.assess(now, age_max, market.status) {
+                announce(Priced::Market { market: market.terms.id }, &market.pricing);
             }
         }
         for asset in &mut self.listings.assets {
-            let low = asset.feed.low();
-            if asset.feed.assess(now, age_max, MarketStatus::Open) {
-                announce(Priced::Asset { asset: asset.terms.id }, &asset.feed);
-                let step = gap(low, asset.feed.low());
+            let low = asset.pricing.low();
+            if asset.pricing.assess(now, age_max, MarketStatus::Open) {
+                announce(Priced::Asset { asset: asset.terms.id }, &asset.pricing);
+                let step = gap(low, asset.pricing.low());
                 self.fund.survey.drift(worth_floor(asset.claimed, step, Rate::ZERO));
             }
         }

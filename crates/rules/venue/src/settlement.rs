@@ -51,7 +51,7 @@ impl Venue {
         let due = self.now >= self.next_settlement()
             && !self.links.in_grace()
             && self.pause().is_none()
-            && self.listings.feeds().any(|feed| !feed.in_doubt());
+            && self.listings.pricings().any(|pricing| !pricing.in_doubt());
         if due || self.since(self.settlement.sampled) >= SAMPLE_INTERVAL {
             self.settlement.sampled = self.now;
             self.begin_samples();

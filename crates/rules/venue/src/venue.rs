@@ -23,10 +23,10 @@ use crate::settlement::Settlement;
 use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, Accounts};
 use crate::state::claims::Claims;
-use crate::state::feed::Feed;
 use crate::state::links::Links;
 use crate::state::listings::Listings;
 use crate::state::orders::Orders;
+use crate::state::pricing::Pricing;
 use crate::trading::Timers;
 
 /// The most room that is kept for the next block's events, which is about 10 MB.
@@ -273,7 +273,7 @@ impl Venue {
         self.repairs.begin(context);
         self.links.advance(context, elapsed, self.pause == Some(Pause::Restored));
         if self.links.is_jump(elapsed) {
-            self.listings.feeds().for_each(Feed::forget);
+            self.listings.pricings().for_each(Pricing::forget);
         }
         if self.was_stopped(context, elapsed) {
             self.settlement.skip(elapsed);

@@ -158,19 +158,19 @@ impl Venue {
     fn listings_view(&self) -> wire::Listings {
         let market = |it: &MarketState| ListedMarket {
             market: it.terms.clone(),
-            mark: it.feed.known_price(),
-            fresh: !it.feed.in_doubt(),
+            mark: it.pricing.known_price(),
+            fresh: !it.pricing.in_doubt(),
             open_interest: it.open_interest,
             funding_rate: it.funding.rate(),
             status: it.status,
             fund_risk: it.fund_risk,
-            doubt: it.feed.doubt(),
+            doubt: it.pricing.doubt(),
         };
         let asset = |it: &AssetState| ListedAsset {
             asset: it.terms.clone(),
-            price: it.feed.known_price(),
-            fresh: !it.feed.in_doubt(),
-            doubt: it.feed.doubt(),
+            price: it.pricing.known_price(),
+            fresh: !it.pricing.in_doubt(),
+            doubt: it.pricing.doubt(),
         };
         wire::Listings {
             markets: self.listings.markets.iter().map(market).collect(),

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::compaction::Compaction;
 use crate::endorsement::{Endorsement, Endorsements};
-use crate::net::Lane;
+use crate::net::Traffic;
 use crate::net::protocol::Request;
 use crate::raft::{Raft, SnapshotLabel, SnapshotMeta, Types, encode};
 use crate::service::Service;
@@ -49,7 +49,9 @@ impl Chain {
         let Cut { position, hash, needs, bytes, history } = cut;
         let endorsement = Endorsement::sign(&node.config, position, hash);
         let announcement = Request::Cut { position, hash, endorsement };
-        node.peers.seats().for_each(|it| node.peers.tell(it, Lane::Control, announcement.clone()));
+        node.peers
+            .seats()
+            .for_each(|it| node.peers.tell(it, Traffic::Control, announcement.clone()));
         let part = node.snapshots.run(move |()| store.write_part(bytes)).await?;
 
         let unneeded = self.parts.len().checked_sub(needs).expect("a cut needs only earlier cuts");

@@ -111,7 +111,7 @@ pub(crate) fn is_restored(store: &Store) -> io::Result<bool> {
 /// An open folder, and what it held.
 pub(crate) struct Opened {
     pub store: Store,
-    pub standing: store::Standing,
+    pub condition: store::Condition,
     damage: Option<String>,
     /// The latest holders of the seats in its snapshot and log.
     pub holders: BTreeMap<u64, Member>,
@@ -137,7 +137,8 @@ pub(crate) async fn open(
         tracing::warn!(damage, ?set_aside, "the disk is damaged, and must be healed from peers");
     }
     // A restored folder is older than its witness because an operator chose that.
-    if is_restored(&store)? && recovery.standing == store::Standing::InDoubt(store::Doubt::OldDisk)
+    if is_restored(&store)?
+        && recovery.condition == store::Condition::InDoubt(store::Doubt::OldDisk)
     {
         store.clear_loss().await?;
     }
@@ -150,7 +151,7 @@ pub(crate) async fn open(
     drop_superseded_log(&store).await?;
     Ok(Opened {
         holders: holders(&store).await?,
-        standing: recovery.standing,
+        condition: recovery.condition,
         damage: recovery.damage,
         store,
     })

@@ -9,14 +9,14 @@ use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::leader::{self, Order};
-use crate::net::Lane;
+use crate::leader::{self, Directive};
+use crate::net::Traffic;
 use crate::net::protocol::Request;
 use crate::node::Node;
 use crate::raft::Block;
 use crate::supervisor::Supervisor;
 use crate::{BLOCK_BYTES_MAX, Config, Member, Progress, Refusal, SEATS, Seat};
-use crate::{Standing, StartError, StateMachine, Status, folder, memo, reads};
+use crate::{Readiness, StartError, StateMachine, Status, folder, memo, reads};
 
 /// Notes that may wait for their reader. More are dropped.
 const NOTES_MAX: usize = 4096;
@@ -32,7 +32,7 @@ pub struct Note {
 #[derive(Clone)]
 pub struct Consensus {
     node: Arc<Node>,
-    orders: mpsc::UnboundedSender<Order>,
+    orders: mpsc::UnboundedSender<Directive>,
     readers: mpsc::UnboundedSender<reads::Reader>,
     stop: Arc<DropGuard>,
 }
@@ -101,7 +101,7 @@ impl Consensus {
         if self.node.role.status().leading != Some(term) {
             return Err(Refusal::NotLeader);
         }
-        let order = Order::Propose { term, block: Block::new(&block) };
+        let order = Directive::Propose { term, block: Block::new(&block) };
         self.orders.send(order).map_err(|_| Refusal::NotLeader)
     }
 
@@ -120,7 +120,7 @@ impl Consensus {
 
     /// Sends a note, which is dropped if `to` is out of reach. Notes never wait behind blocks.
     pub fn send(&self, to: Seat, note: Bytes) {
-        self.node.peers.tell(to, Lane::Control, Request::Note(note));
+        self.node.peers.tell(to, Traffic::Control, Request::Note(note));
     }
 
     /// Sends a note to the other four replicas.
@@ -163,7 +163,7 @@ impl Consensus {
     pub async fn stop(&self) {
         self.stop.token().cancel();
         let stopped = |status: &Status| {
-            matches!(status.standing, Standing::Stopped { .. } | Standing::Replaced)
+            matches!(status.readiness, Readiness::Stopped { .. } | Readiness::Replaced)
         };
         drop(self.status().wait_for(stopped).await);
     }

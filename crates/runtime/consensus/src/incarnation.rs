@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
-use crate::net::Lane;
+use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::rejoin::RETRY;
@@ -69,7 +69,7 @@ async fn round(node: &Node, new: Incarnation) -> io::Result<()> {
 /// The answer also teaches this replica the incarnations that its lost disk had recorded.
 async fn have_recorded(node: &Node, peer: Seat, new: Incarnation) {
     loop {
-        match node.peers.call(peer, Lane::Control, Request::Record(new)).await {
+        match node.peers.call(peer, Traffic::Control, Request::Record(new)).await {
             Ok(Response::Recorded(all)) => return node.roster.learn_incarnations(&all),
             _ => sleep(RETRY).await,
         }

@@ -10,12 +10,12 @@ use openraft::impls::OneshotResponder;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::net::Lane;
+use crate::net::Traffic;
 use crate::net::protocol::Request;
 use crate::node::Node;
 use crate::patience::pulse_gap;
 use crate::raft::{Block, Raft};
-use crate::rejoin::Report;
+use crate::rejoin::PeerState;
 use crate::{Member, Position, Refusal, Seat, rejoin};
 
 /// How long a handover may take before its caller is told that it failed.
@@ -26,8 +26,8 @@ const RECORD_RETRY: Duration = Duration::from_millis(100);
 const BUSY_ENTRIES_MIN: u64 = 12;
 const ROUND_PULSES: u32 = 16;
 
-/// Orders are carried out in the sequence given, and only in their own term.
-pub(crate) enum Order {
+/// Directives are carried out in the sequence given, and only in their own term.
+pub(crate) enum Directive {
     Propose { term: u64, block: Block },
     StepDown { term: u64, successor: Seat },
 }
@@ -35,17 +35,17 @@ pub(crate) enum Order {
 pub(crate) async fn carry_out(
     node: &Node,
     raft: &Raft,
-    orders: &mut mpsc::UnboundedReceiver<Order>,
+    orders: &mut mpsc::UnboundedReceiver<Directive>,
 ) {
     while let Some(order) = orders.recv().await {
         match order {
-            Order::Propose { term, block } => {
+            Directive::Propose { term, block } => {
                 if node.role.won() == Some(term) && !append(raft, term, block).await {
                     // Resigning keeps the blocks behind this one out too, so the log has no gap.
                     step_down(node, raft, term, node.detector.followers()[0].1).await;
                 }
             }
-            Order::StepDown { term, successor } => step_down(node, raft, term, successor).await,
+            Directive::StepDown { term, successor } => step_down(node, raft, term, successor).await,
         }
     }
 }
@@ -73,7 +73,9 @@ pub(crate) async fn pulse_while_busy(node: &Node, raft: &Raft) {
     let gap = pulse_gap(node.config.tuning.silence);
     let pulse = |is_last| {
         let request = Request::Pulse { is_last };
-        node.peers.seats().for_each(|seat| node.peers.tell(seat, Lane::Control, request.clone()));
+        node.peers
+            .seats()
+            .for_each(|seat| node.peers.tell(seat, Traffic::Control, request.clone()));
     };
     let last_index = || raft.metrics().borrow_watched().last_log_index.unwrap_or(0);
     let (mut status, mut is_busy) = (node.role.watch(), false);
@@ -135,7 +137,7 @@ pub(crate) async fn yield_while_behind(node: &Node, raft: &Raft) {
             continue;
         };
         sleep(node.config.tuning.silence).await;
-        let ready = |report: &Report| report.applied_term == term;
+        let ready = |report: &PeerState| report.applied_term == term;
         if behind_in() == Some(term)
             && let Some(successor) = best_successor(node, node.peers.seats(), ready).await
             && behind_in() == Some(term)
@@ -149,7 +151,7 @@ pub(crate) async fn yield_while_behind(node: &Node, raft: &Raft) {
 async fn best_successor(
     node: &Node,
     seats: impl Iterator<Item = Seat>,
-    fit: impl Fn(&Report) -> bool,
+    fit: impl Fn(&PeerState) -> bool,
 ) -> Option<Seat> {
     let fit = &fit;
     let asked = seats.map(|seat| async move {
@@ -191,7 +193,7 @@ pub(crate) async fn committed_generation(raft: &Raft, seat: Seat) -> Option<u64>
 /// Hands leadership to `to`, or to the sound replica with the longest log, and waits for it.
 pub(crate) async fn hand_over(
     node: &Node,
-    orders: &mpsc::UnboundedSender<Order>,
+    orders: &mpsc::UnboundedSender<Directive>,
     to: Option<Seat>,
 ) -> Result<Seat, Refusal> {
     let term = node.role.status().leading.ok_or(Refusal::NotLeader)?;
@@ -201,7 +203,7 @@ pub(crate) async fn hand_over(
     let seats = node.peers.seats().filter(|&seat| to.is_none_or(|to| to == seat));
     let successor = best_successor(node, seats, |report| report.term == term).await;
     let successor = successor.ok_or(Refusal::NoSuccessor)?;
-    drop(orders.send(Order::StepDown { term, successor }));
+    drop(orders.send(Directive::StepDown { term, successor }));
     let mut status = node.role.watch();
     let elected = status.wait_for(|status| status.term > term && status.leader.is_some());
     let elected = timeout(HANDOVER, elected).await.ok().and_then(|status| status.ok()?.leader);

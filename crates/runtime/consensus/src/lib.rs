@@ -38,7 +38,7 @@ pub use handle::{Consensus, Note};
 pub use machine::{Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine};
 pub use memo::RETIRED;
 pub use net::protocol::VERSION;
-pub use status::{Progress, Standing, Status};
+pub use status::{Progress, Readiness, Status};
 pub use store::{Packed, Packer};
 
 /// The largest block that may be proposed.

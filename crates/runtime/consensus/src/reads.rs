@@ -7,7 +7,7 @@ use openraft::ReadPolicy;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::net::Lane;
+use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::raft::Raft;
@@ -36,7 +36,7 @@ async fn barrier(node: &Node, raft: &Raft) -> Option<u64> {
     }
     tokio::select! {
         _ = status.wait_for(|status| status.leader != Some(leader)) => None,
-        answer = node.peers.call(leader, Lane::Control, Request::ReadIndex) => match answer {
+        answer = node.peers.call(leader, Traffic::Control, Request::ReadIndex) => match answer {
             Ok(Response::ReadIndex(index)) => Some(index),
             _ => None,
         },

@@ -20,12 +20,12 @@ use futures::stream::FuturesUnordered;
 use store::Store;
 use tokio::time::{sleep, timeout};
 
-use crate::net::Lane;
+use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::raft::{Ballot, encode};
 use crate::service::Service;
-use crate::{Position, SEATS, Seat, Standing, folder};
+use crate::{Position, Readiness, SEATS, Seat, folder};
 
 /// The pause between attempts at each source.
 pub(crate) const RETRY: Duration = Duration::from_millis(50);
@@ -51,7 +51,7 @@ pub(crate) struct Floor {
 
 /// What every replica tells any other that asks, even while it is in doubt itself.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Report {
+pub(crate) struct PeerState {
     /// Drawn afresh each time the replica opens its disk.
     pub start: u64,
     pub term: u64,
@@ -67,11 +67,11 @@ pub(crate) struct Report {
     pub knows_asker: bool,
 }
 
-type Round = BTreeMap<Seat, Report>;
+type Round = BTreeMap<Seat, PeerState>;
 
-pub(crate) async fn ask(node: &Node, seat: Seat) -> Option<Report> {
-    match timeout(PATIENCE, node.peers.call(seat, Lane::Control, Request::Report)).await {
-        Ok(Ok(Response::Report(report))) => Some(report),
+pub(crate) async fn ask(node: &Node, seat: Seat) -> Option<PeerState> {
+    match timeout(PATIENCE, node.peers.call(seat, Traffic::Control, Request::PeerState)).await {
+        Ok(Ok(Response::PeerState(report))) => Some(report),
         _ => None,
     }
 }
@@ -93,7 +93,7 @@ fn highest(reports: &Round) -> Floor {
 async fn from_leader(node: &Node) -> Floor {
     let keep_asking = |seat| async move {
         loop {
-            let answer = node.peers.call(seat, Lane::Control, Request::Floor).await;
+            let answer = node.peers.call(seat, Traffic::Control, Request::Floor).await;
             if let Ok(Response::Committed(position)) = answer {
                 return Floor { term: position.term, last: Some(position) };
             }
@@ -170,15 +170,15 @@ async fn from_reports_or_override(service: &Service) -> io::Result<Result<Floor,
 /// Waits for a floor from either source.
 pub(crate) async fn find_floor(service: &Service) -> io::Result<Floor> {
     let node = &service.node;
-    node.role.stand(Standing::InDoubt { waiting_for: node.peers.seats().collect() });
+    node.role.stand(Readiness::InDoubt { waiting_for: node.peers.seats().collect() });
     let cold_start = async {
         loop {
             node.role.stand(match from_reports_or_override(service).await? {
                 Ok(floor) if floor.last.or(folder::last(&service.store)).is_some() => {
                     return Ok(floor);
                 }
-                Ok(_) => Standing::Unfounded,
-                Err(waiting_for) => Standing::InDoubt { waiting_for },
+                Ok(_) => Readiness::Unfounded,
+                Err(waiting_for) => Readiness::InDoubt { waiting_for },
             });
             sleep(RETRY).await;
         }
@@ -234,7 +234,7 @@ pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Res
     }
     service.store.clear_loss().await?;
     *service.node.loss.lock() = None;
-    service.node.role.stand(Standing::Sound);
+    service.node.role.stand(Readiness::Sound);
     Ok(())
 }
 
@@ -244,7 +244,7 @@ async fn keep_lowering(service: &Service, mut floor: Floor) -> io::Result<()> {
     let mut waiting_for = Vec::new();
     loop {
         let position = floor.last.unwrap_or_default();
-        node.role.stand(Standing::CatchingUp { floor: position, waiting_for });
+        node.role.stand(Readiness::CatchingUp { floor: position, waiting_for });
         sleep(4 * RETRY).await;
         waiting_for = match from_reports_or_override(service).await? {
             Ok(Floor { last, .. }) if last < floor.last => {

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::raft::Ballot;
-use crate::{Seat, Standing, Status};
+use crate::{Readiness, Seat, Status};
 
 pub(crate) struct Role {
     seat: Seat,
@@ -90,16 +90,16 @@ impl Role {
         self.change(|status, _| status.leader = status.leader.filter(|&seat| seat != leader));
     }
 
-    pub fn stand(&self, standing: Standing) {
-        self.change(|status, _| status.standing = standing);
+    pub fn stand(&self, readiness: Readiness) {
+        self.change(|status, _| status.readiness = readiness);
     }
 
     /// Raft is not running: this replica knows only the term on its disk.
-    pub fn reset(&self, standing: Standing, term: u64) {
+    pub fn reset(&self, readiness: Readiness, term: u64) {
         self.applied_term.store(0, Ordering::Relaxed);
         self.change(|status, won| {
             *won = None;
-            *status = Status { standing, term, leader: None, leading: None };
+            *status = Status { readiness, term, leader: None, leading: None };
         });
     }
 
@@ -107,8 +107,8 @@ impl Role {
         let mut won = self.won.lock();
         let mut next = self.status.borrow().clone();
         let result = edit(&mut next, &mut won);
-        if next.standing != self.status.borrow().standing {
-            tracing::info!(standing = ?next.standing, "this replica's standing changed");
+        if next.readiness != self.status.borrow().readiness {
+            tracing::info!(readiness = ?next.readiness, "this replica's standing changed");
         }
         if next != *self.status.borrow() {
             self.status.send_replace(next);

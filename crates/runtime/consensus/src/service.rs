@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use crate::net::protocol::{Append, Candidacy, Request, Response, TransferStep};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
-use crate::rejoin::{self, Report};
+use crate::rejoin::{self, PeerState};
 use crate::{Member, Note, Position, Seat, election, folder, leader, reads, shortcut, transfer};
 
 /// The peer at the other end of a connection.
@@ -78,7 +78,7 @@ impl Service {
                 roster.all_recorded().await;
                 Some(Response::Recorded(roster.recorded().incarnations))
             }
-            (Request::Report, _) => self.report(caller).ok().map(Response::Report),
+            (Request::PeerState, _) => self.report(caller).ok().map(Response::PeerState),
             (Request::Offer { held }, _) => {
                 shortcut::offer(self, caller.seat, held).map(Response::Offer)
             }
@@ -195,10 +195,10 @@ impl Service {
         (position.term == term && vote.term == term).then_some(Response::Committed(position))
     }
 
-    fn report(&self, caller: Caller) -> io::Result<Report> {
+    fn report(&self, caller: Caller) -> io::Result<PeerState> {
         let recorded = &self.node.roster.recorded().members[usize::from(caller.seat)];
         // Nothing leaves a replica before the store has it, synced or not.
-        Ok(Report {
+        Ok(PeerState {
             start: self.start,
             term: folder::ballot(&self.store)?.map_or(0, |ballot| ballot.term),
             last: folder::last(&self.store),

@@ -17,7 +17,7 @@ use store::{Manifest, Snapshot, Store};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::endorsement::{is_genuine, is_plausible};
-use crate::net::Lane;
+use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::raft::State;
@@ -156,7 +156,7 @@ async fn ask_for_offer(
     insist: bool,
 ) -> Option<Offer> {
     loop {
-        match node.peers.call(seat, Lane::Snapshot, Request::Offer { held }).await {
+        match node.peers.call(seat, Traffic::Snapshot, Request::Offer { held }).await {
             Ok(Response::Offer(offer)) => return Some(offer),
             Err(_) if insist => sleep(RETRY).await,
             _ => return None,
@@ -168,7 +168,7 @@ async fn ask_for_offer(
 async fn fetch(node: &Node, store: &Store, seat: Seat, offer: &Offer) -> Option<Snapshot> {
     let (files, last, manifest) = (store.clone(), offer.last(), offer.manifest.clone());
     let mut copy = node.transfers.run(move |()| files.begin_copy(manifest)).await.ok()?;
-    let ask = |number| node.peers.call(seat, Lane::Snapshot, Request::Piece { last, number });
+    let ask = |number| node.peers.call(seat, Traffic::Snapshot, Request::Piece { last, number });
     let mut pieces = stream::iter(0..offer.manifest.pieces()).map(ask).buffered(WINDOW_PIECES);
     while let Some(answer) = pieces.next().await {
         let Ok(Response::Piece(bytes)) = answer else { return None };

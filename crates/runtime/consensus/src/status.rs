@@ -5,7 +5,7 @@ use crate::{Position, Seat};
 /// Changes rarely, so it is cheap to watch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Status {
-    pub standing: Standing,
+    pub readiness: Readiness,
     /// The highest term seen.
     pub term: u64,
     /// The leader of that term, unless it is unknown or has fallen silent.
@@ -19,14 +19,14 @@ pub struct Status {
 impl Status {
     /// Whether this replica may sign checkpoints and answer clients.
     pub fn is_sound(&self) -> bool {
-        self.standing == Standing::Sound
+        self.readiness == Readiness::Sound
     }
 }
 
 /// How far a replica can rely on its own disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum Readiness {
     /// Reading its disk.
     #[default]
     Starting,

@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::raft::{self, Log, Network, Raft, SharedMachine, State, WrongState};
 use crate::rejoin::{self, Floor};
 use crate::service::Service;
-use crate::{Position, Preview, Progress, Standing};
+use crate::{Position, Preview, Progress, Readiness};
 use crate::{election, folder, incarnation, leader, net, reads, shortcut};
 
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
@@ -30,7 +30,7 @@ pub(crate) struct Supervisor {
     pub node: Arc<Node>,
     pub machine: SharedMachine,
     pub preview: Arc<Preview>,
-    pub orders: UnboundedReceiver<leader::Order>,
+    pub orders: UnboundedReceiver<leader::Directive>,
     pub readers: UnboundedReceiver<reads::Reader>,
     pub stop: CancellationToken,
 }
@@ -73,7 +73,7 @@ impl Supervisor {
     pub async fn run(mut self, mut listener: Box<dyn Listener>, mut opened: Opened) {
         let node = self.node.clone();
         let last = loop {
-            let Opened { store, standing, holders, .. } = opened;
+            let Opened { store, condition, holders, .. } = opened;
             let service = Arc::new(Service::new(node.clone(), store.clone(), holders));
             let stop = self.stop.clone();
             let end = tokio::select! {
@@ -85,7 +85,7 @@ impl Supervisor {
                 () = service.given_up.notified() => End::GivenUp,
                 error = store.failed() => error.into(),
                 () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
-                end = self.take_part(&service, standing) => end.unwrap_or_else(End::from),
+                end = self.take_part(&service, condition) => end.unwrap_or_else(End::from),
             };
             match self.reopen(&service, end).await {
                 Ok(reopened) => opened = reopened,
@@ -98,15 +98,15 @@ impl Supervisor {
     }
 
     /// Shuts this start down, and begins the next or says why there is none.
-    async fn reopen(&self, service: &Service, end: End) -> Result<Opened, Standing> {
+    async fn reopen(&self, service: &Service, end: End) -> Result<Opened, Readiness> {
         let node = &self.node;
         let term = node.role.status().term;
-        node.role.reset(Standing::Starting, term);
+        node.role.reset(Readiness::Starting, term);
         *node.progress.lock() = None;
         if let Some(raft) = service.raft.get() {
             drop(raft.shutdown().await);
         }
-        node.role.reset(Standing::Starting, term);
+        node.role.reset(Readiness::Starting, term);
         if matches!(end, End::Unseated)
             && let Some(Err(error)) =
                 self.stop.run_until_cancelled(memo::retire(node, &service.store)).await
@@ -118,10 +118,10 @@ impl Supervisor {
             End::Rebuild | End::GivenUp => service.store.close_and_discard().await,
             _ => service.store.close().await,
         };
-        let stopped = |error: &dyn ToString| Standing::Stopped { reason: error.to_string() };
+        let stopped = |error: &dyn ToString| Readiness::Stopped { reason: error.to_string() };
         match end {
             End::Stop(reason) => return Err(stopped(&reason)),
-            End::Unseated => return Err(Standing::Replaced),
+            End::Unseated => return Err(Readiness::Replaced),
             End::Heal(damage) => tracing::warn!(damage, "found damage while running"),
             End::Superseded => {
                 tracing::warn!(
@@ -144,7 +144,7 @@ impl Supervisor {
     async fn take_part(
         &mut self,
         service: &Arc<Service>,
-        disk: store::Standing,
+        disk: store::Condition,
     ) -> io::Result<End> {
         let (node, store) = (&service.node, &service.store);
         let machine = self.machine.clone().lock_owned().await;
@@ -156,8 +156,8 @@ impl Supervisor {
             node.rebuild.clone(),
         );
         let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
-        node.role.reset(Standing::Starting, term);
-        let was_in_doubt = matches!(disk, store::Standing::InDoubt(_));
+        node.role.reset(Readiness::Starting, term);
+        let was_in_doubt = matches!(disk, store::Condition::InDoubt(_));
         let mut settling = pin!(settle_floor(service, disk));
         let floor = match timeout(FLOOR_HEAD_START, &mut settling).await {
             Ok(floor) => floor?,
@@ -194,16 +194,16 @@ impl Supervisor {
 }
 
 /// The floor that this start is bound by, made binding.
-async fn settle_floor(service: &Service, disk: store::Standing) -> io::Result<Option<Floor>> {
+async fn settle_floor(service: &Service, disk: store::Condition) -> io::Result<Option<Floor>> {
     match disk {
-        store::Standing::Sound { floor } => {
+        store::Condition::Sound { floor } => {
             let floor =
                 floor.map(|it| Floor { term: it.term, last: it.log_id.map(Position::from) });
             service.set_floor(floor.and_then(|floor| floor.last));
             Ok(floor)
         }
-        store::Standing::InDoubt(_) if Bug::NoRejoinRule.planted() => Ok(None),
-        store::Standing::InDoubt(doubt) => {
+        store::Condition::InDoubt(_) if Bug::NoRejoinRule.planted() => Ok(None),
+        store::Condition::InDoubt(doubt) => {
             tracing::info!(%doubt, "in doubt");
             let (floor, ()) =
                 tokio::try_join!(rejoin::find_floor(service), incarnation::begin(&service.node))?;

@@ -14,7 +14,7 @@ use store::{Manifest, SnapshotCopy, Store};
 use crate::Seat;
 use crate::endorsement::{is_genuine, is_plausible};
 use crate::net::protocol::{Request, Response, TransferStep};
-use crate::net::{Lane, NoAnswer};
+use crate::net::{NoAnswer, Traffic};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Snapshot, SnapshotFile, labelled};
 
@@ -31,7 +31,7 @@ pub(crate) async fn send(
 ) -> Result<Ballot, NoAnswer> {
     let _holds_purges = node.sending.clone();
     let id = node.host.random.u64();
-    let call = |step| node.peers.call(seat, Lane::Snapshot, Request::Transfer { id, step });
+    let call = |step| node.peers.call(seat, Traffic::Snapshot, Request::Transfer { id, step });
 
     done(call(TransferStep::Begin(node.endorsements.manifest_of(&file))).await)?;
     tracing::info!(seat, index = file.last().index, bytes = file.size(), "sending a snapshot");

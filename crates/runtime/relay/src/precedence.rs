@@ -26,25 +26,25 @@ const HEAD_START: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub(crate) struct Precedence {
     /// For each ledger whose seizures are behind, when their precedence runs out.
-    claims: watch::Sender<BTreeMap<LedgerId, Instant>>,
+    leases: watch::Sender<BTreeMap<LedgerId, Instant>>,
     /// The longest that a lane of seizures gives way, which still keeps its link fresh.
     beat: Duration,
 }
 
 impl Precedence {
     pub fn new(protocol: &Protocol) -> Self {
-        Self { claims: Default::default(), beat: Duration::from(protocol.stale_after) / 4 }
+        Self { leases: Default::default(), beat: Duration::from(protocol.stale_after) / 4 }
     }
 
     pub fn over(&self, route: Route, proofs: ProofStream) -> ProofStream {
         match (route.source, route.lane) {
-            (LedgerId::VENUE, URGENT_LANE) => self.claim(route.destination, proofs),
+            (LedgerId::VENUE, URGENT_LANE) => self.lease(route.destination, proofs),
             (LedgerId::VENUE, _) => self.give_way(proofs),
             _ => proofs,
         }
     }
 
-    fn claim(&self, ledger: LedgerId, proofs: ProofStream) -> ProofStream {
+    fn lease(&self, ledger: LedgerId, proofs: ProofStream) -> ProofStream {
         let seizures = Seizures { precedence: self.clone(), ledger, proofs, sent: Instant::now() };
         stream::unfold(seizures, async |mut it| Some((it.next().await?, it))).boxed()
     }
@@ -55,19 +55,19 @@ impl Precedence {
             if sent.elapsed() >= TRIAL {
                 sleep(HEAD_START).await;
             }
-            this.unclaimed().await;
+            this.unleased().await;
             Some((proofs.next().await?, (this, proofs, Instant::now())))
         });
         yielding.boxed()
     }
 
     /// Waits until no lane of seizures has precedence.
-    async fn unclaimed(&self) {
-        let mut claims = self.claims.subscribe();
+    async fn unleased(&self) {
+        let mut leases = self.leases.subscribe();
         loop {
-            let last = claims.borrow_and_update().values().max().copied();
+            let last = leases.borrow_and_update().values().max().copied();
             let Some(until) = last.filter(|until| *until > Instant::now()) else { return };
-            _ = timeout_at(until, claims.changed()).await;
+            _ = timeout_at(until, leases.changed()).await;
         }
     }
 }
@@ -82,9 +82,9 @@ struct Seizures {
 
 impl Seizures {
     async fn next(&mut self) -> Option<Proof> {
-        let Precedence { claims, beat } = &self.precedence;
-        if !claims.borrow().contains_key(&self.ledger) {
-            _ = timeout_at(self.sent + *beat, self.precedence.unclaimed()).await;
+        let Precedence { leases, beat } = &self.precedence;
+        if !leases.borrow().contains_key(&self.ledger) {
+            _ = timeout_at(self.sent + *beat, self.precedence.unleased()).await;
         }
         let proof = match self.proofs.next().now_or_never() {
             Some(waiting) => waiting?,
@@ -94,7 +94,7 @@ impl Seizures {
             }
         };
         if proof.run.messages.len() >= GATHERED_MIN {
-            self.claim();
+            self.lease();
         } else {
             self.renounce();
         }
@@ -102,15 +102,15 @@ impl Seizures {
         Some(proof)
     }
 
-    fn claim(&self) {
-        self.precedence.claims.send_modify(|claims| {
-            let lease = if claims.contains_key(&self.ledger) { STALLED } else { TRIAL };
-            claims.insert(self.ledger, Instant::now() + lease);
+    fn lease(&self) {
+        self.precedence.leases.send_modify(|leases| {
+            let lease = if leases.contains_key(&self.ledger) { STALLED } else { TRIAL };
+            leases.insert(self.ledger, Instant::now() + lease);
         });
     }
 
     fn renounce(&self) {
-        self.precedence.claims.send_if_modified(|claims| claims.remove(&self.ledger).is_some());
+        self.precedence.leases.send_if_modified(|leases| leases.remove(&self.ledger).is_some());
     }
 }
 

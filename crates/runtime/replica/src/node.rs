@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use consensus::{Consensus, Standing, Status};
+use consensus::{Consensus, Readiness, Status};
 use host::Host;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -110,13 +110,13 @@ impl Node {
 
     pub fn describe(&self) -> ReplicaStatus {
         let (status, loss) = (self.status.borrow().clone(), self.consensus.loss());
-        let (role, waiting_for) = match status.standing {
+        let (role, waiting_for) = match status.readiness {
             _ if self.diverged.load(Relaxed) => (Role::Diverged, vec![]),
-            Standing::InDoubt { waiting_for } => (Role::InDoubt, waiting_for),
-            Standing::CatchingUp { waiting_for, .. } => (Role::CatchingUp, waiting_for),
-            Standing::Sound if status.leading.is_some() => (Role::Leader, vec![]),
-            Standing::Sound if status.leader.is_some() => (Role::Follower, vec![]),
-            Standing::Sound => (Role::Candidate, vec![]),
+            Readiness::InDoubt { waiting_for } => (Role::InDoubt, waiting_for),
+            Readiness::CatchingUp { waiting_for, .. } => (Role::CatchingUp, waiting_for),
+            Readiness::Sound if status.leading.is_some() => (Role::Leader, vec![]),
+            Readiness::Sound if status.leader.is_some() => (Role::Follower, vec![]),
+            Readiness::Sound => (Role::Candidate, vec![]),
             _ => (Role::InDoubt, vec![]),
         };
         ReplicaStatus {

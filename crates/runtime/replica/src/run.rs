@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use consensus::{Consensus, Standing};
+use consensus::{Consensus, Readiness};
 use host::Host;
 use ledger::Rules;
 use tokio::runtime::Handle;
@@ -41,9 +41,9 @@ pub async fn run<R: Rules>(
     let mut status = node.status.clone();
     let stopped = async {
         loop {
-            match &status.borrow_and_update().standing {
-                Standing::Stopped { reason } => return Error::Stopped { reason: reason.clone() },
-                Standing::Replaced => return Error::Replaced,
+            match &status.borrow_and_update().readiness {
+                Readiness::Stopped { reason } => return Error::Stopped { reason: reason.clone() },
+                Readiness::Replaced => return Error::Replaced,
                 _ => {}
             }
             if status.changed().await.is_err() {

@@ -2,8 +2,8 @@
 //! whether that disk can be believed.
 //!
 //! **The promise.** When a write completes, it is synced and the witness names it. When a store
-//! opens as [`Standing::Sound`], it holds every write that ever completed. In every other case
-//! (an empty, old or damaged disk, or a reboot) it opens [`Standing::InDoubt`], holding a consistent
+//! opens as [`Condition::Sound`], it holds every write that ever completed. In every other case
+//! (an empty, old or damaged disk, or a reboot) it opens [`Condition::InDoubt`], holding a consistent
 //! earlier state. After any failed write or sync, nothing completes successfully again.
 //!
 //! The store knows nothing of Raft's types or of ledgers: votes, entries and snapshots are bytes.
@@ -60,7 +60,7 @@ pub struct Floor {
 /// What opening a store found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recovery {
-    pub standing: Standing,
+    pub condition: Condition,
     /// What was damaged, for the operator. Whatever followed the damage has been set aside.
     pub damage: Option<String>,
     /// Whether an unfinished last write was dropped.
@@ -69,7 +69,7 @@ pub struct Recovery {
 
 /// Whether the disk is known to hold everything that this replica ever acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Condition {
     /// It is, and `floor` is the one last given to [`Store::vouch`].
     Sound { floor: Option<Floor> },
     /// It is not, and there is no witness until [`Store::vouch`] is called.

@@ -156,10 +156,10 @@ pub(crate) fn damaged(name: &str, chunk: u64) -> Error {
 
 /// A complete and synced file, which any number of snapshots may share. Cheap to clone.
 #[derive(Clone)]
-pub struct Part(Arc<(Chunks, Claim)>);
+pub struct Part(Arc<(Chunks, Hold)>);
 
 impl Part {
-    pub(crate) fn new(chunks: Chunks, claim: Claim) -> Self {
+    pub(crate) fn new(chunks: Chunks, claim: Hold) -> Self {
         Self(Arc::new((chunks, claim)))
     }
 
@@ -176,7 +176,7 @@ impl Part {
         &self.0.0
     }
 
-    pub(crate) fn claim(&self) -> &Claim {
+    pub(crate) fn claim(&self) -> &Hold {
         &self.0.1
     }
 }
@@ -224,14 +224,14 @@ impl Read for PartReader {
 }
 
 /// Keeps a part's file. Dropping it has the janitor remove the file, unless the store has stopped.
-pub(crate) struct Claim {
+pub(crate) struct Hold {
     pub(crate) number: u64,
     /// Weak, because the store holds the claims of its snapshot.
     pub(crate) shared: Weak<Shared>,
     pub(crate) janitor: Worker<Janitor>,
 }
 
-impl Drop for Claim {
+impl Drop for Hold {
     fn drop(&mut self) {
         let (shared, name) = (self.shared.clone(), name(self.number));
         self.janitor.submit(move |_| {
@@ -245,7 +245,7 @@ impl Drop for Claim {
 /// A part that is being written.
 pub(crate) struct PartWriter {
     pub(crate) chunks: Chunks,
-    claim: Claim,
+    claim: Hold,
     /// The file is synced up to here.
     synced: u64,
 }
@@ -257,7 +257,7 @@ impl PartWriter {
         let number = view.last_part;
         drop(view);
         let file = shared.folder.create(&name(number))?;
-        let claim = Claim { number, shared: Arc::downgrade(shared), janitor: janitor.clone() };
+        let claim = Hold { number, shared: Arc::downgrade(shared), janitor: janitor.clone() };
         Ok(Self { chunks: Chunks::empty(name(number), file, 0), claim, synced: 0 })
     }
 

@@ -19,7 +19,7 @@ use crate::shared::{Change, Shared, View};
 use crate::snapshot::{self, Checked};
 use crate::witness::{Testimony, Witness};
 use crate::writer::Writer;
-use crate::{Doubt, Error, Options, Recovery, Result, Standing, loss, part};
+use crate::{Condition, Doubt, Error, Options, Recovery, Result, loss, part};
 
 /// Snapshots of versions 1 and 2 were written under this name.
 const DRAFT_PREFIX: &str = "snapshot-draft-";
@@ -45,10 +45,10 @@ pub(crate) fn recover(
     let mut found = Found::survey(&*folder, testimony)?;
     let recovery = found.judge(testimony);
     let mut first_write = Vec::new();
-    match recovery.standing {
-        Standing::Sound { floor } => first_write.push(Change::Vouch(floor)),
-        Standing::InDoubt(Doubt::NoWitness) => witness.delete()?,
-        Standing::InDoubt(Doubt::OldDisk | Doubt::Damaged) => {
+    match recovery.condition {
+        Condition::Sound { floor } => first_write.push(Change::Vouch(floor)),
+        Condition::InDoubt(Doubt::NoWitness) => witness.delete()?,
+        Condition::InDoubt(Doubt::OldDisk | Doubt::Damaged) => {
             loss::note(&*folder)?;
             witness.delete()?;
         }
@@ -105,13 +105,13 @@ impl Found {
 
     fn judge(&self, testimony: Option<Testimony>) -> Recovery {
         let damage = self.damage();
-        let standing = match testimony {
-            _ if damage.is_some() => Standing::InDoubt(Doubt::Damaged),
-            None => Standing::InDoubt(Doubt::NoWitness),
-            Some(_) if !self.replay.holds_witnessed => Standing::InDoubt(Doubt::OldDisk),
-            Some(testimony) => Standing::Sound { floor: testimony.floor },
+        let condition = match testimony {
+            _ if damage.is_some() => Condition::InDoubt(Doubt::Damaged),
+            None => Condition::InDoubt(Doubt::NoWitness),
+            Some(_) if !self.replay.holds_witnessed => Condition::InDoubt(Doubt::OldDisk),
+            Some(testimony) => Condition::Sound { floor: testimony.floor },
         };
-        Recovery { standing, damage, torn_write: self.replay.ends_in_torn_write() }
+        Recovery { condition, damage, torn_write: self.replay.ends_in_torn_write() }
     }
 
     fn damage(&self) -> Option<String> {

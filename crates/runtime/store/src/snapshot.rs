@@ -12,7 +12,7 @@ use bytes::Bytes;
 use host::{Folder, Worker};
 
 use crate::janitor::Janitor;
-use crate::part::{Chunks, Claim, PartWriter, Summary};
+use crate::part::{Chunks, Hold, PartWriter, Summary};
 use crate::sealed::{Format, Unsealed, seal, unseal};
 use crate::shared::Shared;
 use crate::{Error, LogId, Packed, Part, Result, single_file};
@@ -159,7 +159,7 @@ impl Checked {
             Contents::Parts(parts) => {
                 let parts = parts.into_iter().map(|(number, chunks)| {
                     let (shared, janitor) = (Arc::downgrade(shared), janitor.clone());
-                    Part::new(chunks, Claim { number, shared, janitor })
+                    Part::new(chunks, Hold { number, shared, janitor })
                 });
                 Ok(Snapshot::new(self.header, parts.collect()))
             }

@@ -14,13 +14,15 @@ use wire::stream::{Answer, CALL_BYTES_MAX, Call, Dialect, Response};
 use wire::{Refusal, decode, encode};
 
 use crate::limits::GREETING_TIME_MAX;
-use crate::{Gateway, Seat, Upstream};
+use crate::{Gateway, Permit, Upstream};
 use session::Session;
 
 /// Serves `listener` for ever, over TLS if there is an `identity` to prove.
 pub async fn serve(gateway: Gateway, listener: Box<dyn Listener>, identity: Option<Identity>) -> ! {
     gateway
-        .accept(listener, |stream, seat| converse(gateway.clone(), stream, identity.clone(), seat))
+        .accept(listener, |stream, permit| {
+            converse(gateway.clone(), stream, identity.clone(), permit)
+        })
         .await
 }
 
@@ -28,11 +30,11 @@ async fn converse(
     gateway: Gateway,
     stream: Stream,
     identity: Option<Identity>,
-    seat: Seat,
+    permit: Permit,
 ) -> io::Result<()> {
     let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity)));
     let (upstream, dialect, reader, writer) = greeting.await??;
-    Session::new(gateway.0.host.clone(), upstream, dialect, reader, writer, seat).run().await
+    Session::new(gateway.0.host.clone(), upstream, dialect, reader, writer, permit).run().await
 }
 
 async fn greet(

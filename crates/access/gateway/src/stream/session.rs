@@ -22,7 +22,7 @@ use crate::limits::*;
 use crate::proofs::Courier;
 use crate::quota::Quota;
 use crate::unsent::Room;
-use crate::{Seat, Upstream};
+use crate::{Permit, Upstream};
 
 /// The most signatures that are checked together, and the most such batches at once.
 const BATCH_MAX: usize = 128;
@@ -57,7 +57,7 @@ pub(super) struct Session {
     dialect: Dialect,
     reader: FrameReader,
     writer: FrameWriter,
-    seat: Seat,
+    permit: Permit,
     /// Held for the large answers in `writer`.
     rooms: Vec<Room>,
     load: Load,
@@ -66,7 +66,7 @@ pub(super) struct Session {
     checking: FuturesOrdered<BoxFuture<'static, Checked>>,
     calls: FuturesUnordered<BoxFuture<'static, Answered>>,
     streams: Streams,
-    stream_seats: Arc<Semaphore>,
+    stream_permits: Arc<Semaphore>,
     courier: Option<Arc<Courier>>,
 }
 
@@ -77,10 +77,10 @@ impl Session {
         dialect: Dialect,
         reader: FrameReader,
         writer: FrameWriter,
-        seat: Seat,
+        permit: Permit,
     ) -> Self {
         let (load, checking, calls, streams, courier) = Default::default();
-        let stream_seats = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
+        let stream_permits = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
         Self {
             host,
             quota: Arc::new(upstream.quota()),
@@ -88,13 +88,13 @@ impl Session {
             dialect,
             reader,
             writer,
-            seat,
+            permit,
             rooms: vec![],
             load,
             checking,
             calls,
             streams,
-            stream_seats,
+            stream_permits,
             courier,
         }
     }
@@ -112,7 +112,7 @@ impl Session {
                     self.rooms.clear();
                     (active, unflushed) = (Instant::now(), false);
                 }
-                frame = async { self.seat.throttle.restored().await; self.reader.next().await }, if may_read => {
+                frame = async { self.permit.throttle.restored().await; self.reader.next().await }, if may_read => {
                     let Some(frame) = frame? else { return Ok(()) };
                     active = Instant::now();
                     self.read_ready(frame)?;
@@ -164,7 +164,7 @@ impl Session {
                 Err(refusal) => self.refuse(Call::id_in(&frame), refusal),
             }
             let more =
-                commands.len() < BATCH_MAX && self.may_read() && !self.seat.throttle.is_spent();
+                commands.len() < BATCH_MAX && self.may_read() && !self.permit.throttle.is_spent();
             next = if more { self.reader.buffered()? } else { None };
         }
         if !commands.is_empty() {
@@ -205,14 +205,14 @@ impl Session {
             }
             Request::Resume { topic, from } => self.open_feed(id, topic, Some(from))?,
             Request::Proofs { destination, lane, from } => {
-                self.seat.throttle.charge_junk(JUNK_COST);
-                let seat = self.stream_seat()?;
-                self.streams.add_proofs(id, upstream.proofs((destination, lane), from)?, seat)?;
+                self.permit.throttle.charge_junk(JUNK_COST);
+                let permit = self.stream_permit()?;
+                self.streams.add_proofs(id, upstream.proofs((destination, lane), from)?, permit)?;
             }
             Request::Records { after } => {
-                self.seat.throttle.charge_junk(JUNK_COST);
-                let seats = [self.stream_seat()?, upstream.record_connection()?];
-                self.streams.add_records(id, upstream.follower.records(after), seats)?;
+                self.permit.throttle.charge_junk(JUNK_COST);
+                let permits = [self.stream_permit()?, upstream.record_connection()?];
+                self.streams.add_records(id, upstream.follower.records(after), permits)?;
             }
             Request::Unsubscribe => self.streams.remove(id),
             Request::Mark
@@ -228,7 +228,7 @@ impl Session {
     }
 
     fn open_feed(&mut self, id: u64, topic: Topic, resume: Option<Resume>) -> Result<(), Refusal> {
-        self.seat.throttle.charge(SUBSCRIPTION_COST);
+        self.permit.throttle.charge(SUBSCRIPTION_COST);
         self.streams.add_feed(id, self.upstream.subscribe(topic, resume)?)
     }
 
@@ -242,10 +242,10 @@ impl Session {
         }
     }
 
-    fn stream_seat(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+    fn stream_permit(&self) -> Result<OwnedSemaphorePermit, Refusal> {
         let limit = CONNECTION_STREAMS_MAX as u64;
-        let seat = self.stream_seats.clone().try_acquire_owned();
-        seat.map_err(|_| Refusal::PastLimit { what: "streams".into(), limit })
+        let permit = self.stream_permits.clone().try_acquire_owned();
+        permit.map_err(|_| Refusal::PastLimit { what: "streams".into(), limit })
     }
 
     fn courier(&mut self) -> Result<Arc<Courier>, Refusal> {
@@ -305,7 +305,7 @@ impl Session {
     }
 
     fn refuse(&mut self, id: u64, refusal: Refusal) {
-        self.seat.charge_for(&refusal);
+        self.permit.charge_for(&refusal);
         self.answer(id, Response::Refused(refusal));
     }
 
@@ -315,7 +315,7 @@ impl Session {
 
     /// For views and feeds, which can be of any size.
     fn write_if_room(&mut self, id: u64, bytes: usize, encode: impl FnOnce(Dialect, &mut Vec<u8>)) {
-        match self.seat.room_for(bytes) {
+        match self.permit.room_for(bytes) {
             Ok(room) => {
                 self.rooms.extend(room);
                 self.write(id, encode);

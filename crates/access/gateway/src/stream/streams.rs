@@ -34,11 +34,11 @@ impl Subscriptions<Item> {
         &mut self,
         id: u64,
         reader: ProofReader,
-        seat: OwnedSemaphorePermit,
+        permit: OwnedSemaphorePermit,
     ) -> Result<(), Refusal> {
-        let proofs = stream::try_unfold((reader, seat), async |(mut reader, seat)| {
+        let proofs = stream::try_unfold((reader, permit), async |(mut reader, permit)| {
             let response = Response::Proof(Proof::clone(&*reader.next().await?));
-            Ok(Some((Item::Own(response.into()), (reader, seat))))
+            Ok(Some((Item::Own(response.into()), (reader, permit))))
         });
         self.add(id, proofs.boxed())
     }
@@ -47,15 +47,15 @@ impl Subscriptions<Item> {
         &mut self,
         id: u64,
         records: Records,
-        seats: [OwnedSemaphorePermit; 2],
+        permits: [OwnedSemaphorePermit; 2],
     ) -> Result<(), Refusal> {
-        let start = (records, Bytes::new(), seats);
-        let records = stream::try_unfold(start, async |(mut records, mut rest, seats)| {
+        let start = (records, Bytes::new(), permits);
+        let records = stream::try_unfold(start, async |(mut records, mut rest, permits)| {
             if rest.is_empty() {
                 (_, rest) = records.next_with_bytes().await.map_err(refusal_for)?;
             }
             let response = Response::next_part(&mut rest);
-            Ok(Some((Item::Own(response.into()), (records, rest, seats))))
+            Ok(Some((Item::Own(response.into()), (records, rest, permits))))
         });
         self.add(id, records.boxed())
     }

@@ -42,7 +42,7 @@ pub struct Cast {
     pub watch: Arc<Mutex<Watch>>,
 }
 
-struct Feed {
+struct Prices {
     scenario: Scenario,
     cast: Cast,
     markets: Vec<Walk>,
@@ -86,7 +86,7 @@ impl Oracle {
             let fresh = if stable { 1.0 } else { 2_000.0 / f64::from(listed.asset.id.0.max(1)) };
             (listed.asset.ledger, walk(listed.price, fresh, stable))
         };
-        let feed = Feed {
+        let feed = Prices {
             markets: markets.iter().map(market).collect(),
             assets: assets.iter().map(asset).collect(),
             breaches: breach_markets.iter().copied().zip(scenario.breaches()).collect(),
@@ -103,7 +103,7 @@ impl Oracle {
     }
 }
 
-impl Feed {
+impl Prices {
     async fn run(mut self, started: watch::Receiver<Option<Instant>>) {
         let start = loop {
             self.report(None);

@@ -9,9 +9,9 @@ use wire::{
 };
 
 use super::orders::Orders;
+use super::own_lien::Now;
 use super::pace::Popularity;
 use super::spread::Spread;
-use super::stake::Now;
 use super::trader::{Funds, Quotes, Standing, Trader};
 use crate::measure::{NEVER, Tally, Wait};
 
@@ -45,8 +45,8 @@ impl Crowd {
         self.fresh_links = before & !(1 << ledger.0) | u128::from(fresh) << ledger.0;
         if self.fresh_links > before {
             let now = self.moment();
-            let stakes = self.traders.iter_mut().flat_map(|it| &mut it.stakes);
-            stakes.for_each(|stake| stake.end_usable(now, &mut self.tally));
+            let own_liens = self.traders.iter_mut().flat_map(|it| &mut it.own_liens);
+            own_liens.for_each(|own_lien| own_lien.end_usable(now, &mut self.tally));
         }
     }
 
@@ -74,7 +74,7 @@ impl Crowd {
 
     /// How many locks, top-ups and releases are accepted and have not yet been seen through.
     pub fn waiting(&self) -> usize {
-        self.traders.iter().flat_map(|it| &it.stakes).map(|it| it.waiting()).sum()
+        self.traders.iter().flat_map(|it| &it.own_liens).map(|it| it.waiting()).sum()
     }
 
     /// Takes in the snapshot that starts one of a trader's feeds, or that replaces lost updates.
@@ -93,11 +93,11 @@ impl Crowd {
                 let own = &mut self.traders[trader];
                 own.reset(account);
                 for claim in &account.claims {
-                    own.stake(claim.lien, claim.asset);
+                    own.own_lien(claim.lien, claim.asset);
                 }
-                for stake in &mut own.stakes {
-                    let claim = account.claims.iter().find(|claim| claim.lien == stake.id);
-                    stake.snapshot(claim, now, &mut self.tally);
+                for own_lien in &mut own.own_liens {
+                    let claim = account.claims.iter().find(|claim| claim.lien == own_lien.id);
+                    own_lien.snapshot(claim, now, &mut self.tally);
                 }
             }
             _ => {}
@@ -110,13 +110,13 @@ impl Crowd {
         own.funds.retain(|funds| funds.ledger != ledger);
         let funds = |&Balance { asset, free }| Funds { ledger, asset, free };
         own.funds.extend(holdings.balances.iter().map(funds));
-        for stake in own.stakes.iter_mut().filter(|stake| stake.id.ledger == ledger) {
-            if !holdings.liens.iter().any(|lien| lien.id == stake.id) {
-                stake.vanished(now, &mut self.tally);
+        for own_lien in own.own_liens.iter_mut().filter(|own_lien| own_lien.id.ledger == ledger) {
+            if !holdings.liens.iter().any(|lien| lien.id == own_lien.id) {
+                own_lien.vanished(now, &mut self.tally);
             }
         }
         for lien in &holdings.liens {
-            own.stake(lien.id, lien.asset).shown(*lien, now, &mut self.tally);
+            own.own_lien(lien.id, lien.asset).shown(*lien, now, &mut self.tally);
         }
     }
 
@@ -135,15 +135,15 @@ impl Crowd {
             Event::Cash { cash, .. } => own.set_cash(*cash),
             Event::Claim { claim, change, amount, .. } => {
                 let added = if *change == ClaimChange::Locked { *amount } else { Amount::ZERO };
-                own.stake(claim.lien, claim.asset).claimed(claim, added, now, tally);
-                own.stakes.retain(|stake| !stake.is_over());
+                own.own_lien(claim.lien, claim.asset).claimed(claim, added, now, tally);
+                own.own_liens.retain(|own_lien| !own_lien.is_over());
             }
             Event::Balance { asset, free, .. } => {
                 own.funds.iter_mut().filter(|it| it.asset == *asset).for_each(|it| it.free = *free);
             }
             Event::Lien { lien, .. } => {
-                own.stake(lien.id, lien.asset).shown(*lien, now, tally);
-                own.stakes.retain(|stake| !stake.is_over());
+                own.own_lien(lien.id, lien.asset).shown(*lien, now, tally);
+                own.own_liens.retain(|own_lien| !own_lien.is_over());
             }
             Event::ReleaseRefused { lien, refusal, .. } => self.refused(trader, *lien, refusal),
             _ => {}

@@ -62,7 +62,7 @@ impl Liens {
     fn lock(&self, crowd: &mut Crowd, trader: usize) -> Option<Operation> {
         let own = &crowd.traders[trader];
         // Following one of its liens keeps new ones in the same shares as the old.
-        let like = own.stakes.get(crowd.random.random_range(0..own.stakes.len().max(1)));
+        let like = own.own_liens.get(crowd.random.random_range(0..own.own_liens.len().max(1)));
         let asset = like.map(|it| it.asset).or(own.funds.first().map(|it| it.asset))?;
         let (ledger, amount) = (own.locks_left > 0).then(|| spend(crowd, trader, asset))??;
         crowd.traders[trader].locks_left -= 1;
@@ -91,24 +91,24 @@ impl Liens {
         let (trader, lien) = self.passing.pop_front()?;
         let spare = crowd.standing(trader).spare();
         let own = &mut crowd.traders[trader];
-        let Some(stake) = own.known_stake(lien).filter(|it| it.lien.is_some()) else {
+        let Some(own_lien) = own.known_stake(lien).filter(|it| it.lien.is_some()) else {
             own.locks_left += 1;
             return None;
         };
-        let amount = stake.unasked();
-        if !stake.is_settled() || crowd.quotes.credit(stake.asset, amount) > spare {
+        let amount = own_lien.unasked();
+        if !own_lien.is_settled() || crowd.quotes.credit(own_lien.asset, amount) > spare {
             self.passing.push_back((trader, lien));
             return None;
         }
-        stake.await_release(amount, due);
+        own_lien.await_release(amount, due);
         own.locks_left += 1;
         Some((trader, lien.ledger, Action::Release { lien, amount: None }))
     }
 
     fn note_life(&self, crowd: &mut Crowd, trader: usize, lien: LienId, life: Span) {
         let expiry = crowd.heights[lien.ledger.index()].plus(self.protocol.heights_ceil(life));
-        if let Some(stake) = crowd.traders[trader].known_stake(lien) {
-            stake.expiry_asked = expiry.max(stake.expiry_asked);
+        if let Some(own_lien) = crowd.traders[trader].known_stake(lien) {
+            own_lien.expiry_asked = expiry.max(own_lien.expiry_asked);
         }
     }
 
@@ -130,13 +130,13 @@ impl Liens {
         let (code, unfinished) = match result {
             Ok(Ok(Done::Lien { lien })) => {
                 tally.count(Count::LienOpsAccepted, 1);
-                let stake = own.stake(lien.id, lien.asset);
+                let own_lien = own.own_lien(lien.id, lien.asset);
                 if let Action::Lock { .. } = sent {
-                    stake.passing = true;
+                    own_lien.passing = true;
                     self.passing.push_back((trader, lien.id));
                 }
                 if let Action::Lock { amount, .. } | Action::TopUp { amount, .. } = *sent {
-                    stake.await_credit(*lien, amount, home, now, tally);
+                    own_lien.await_credit(*lien, amount, home, now, tally);
                 }
                 return;
             }
@@ -153,7 +153,7 @@ impl Liens {
             Action::TopUp { .. } => Some(Wait::Credit),
             Action::Release { lien, .. } => own
                 .known_stake(lien)
-                .and_then(|stake| stake.forget_release(Some(home.due)))
+                .and_then(|own_lien| own_lien.forget_release(Some(home.due)))
                 .map(|_| Wait::Release),
             _ => None,
         };
@@ -168,16 +168,16 @@ fn release_some(crowd: &mut Crowd, trader: usize, due: Duration) -> Option<Opera
     let lien = lasting(crowd, trader)?;
     let amount = step(crowd, lien.asset);
     let spared = crowd.quotes.credit(lien.asset, amount) <= crowd.standing(trader).spare();
-    let stake = crowd.traders[trader].known_stake(lien.id)?;
-    (spared && amount.0 <= stake.unasked().0 / 2).then(|| {
-        stake.await_release(amount, due);
+    let own_lien = crowd.traders[trader].known_stake(lien.id)?;
+    (spared && amount.0 <= own_lien.unasked().0 / 2).then(|| {
+        own_lien.await_release(amount, due);
         (trader, lien.id.ledger, Action::Release { lien: lien.id, amount: Some(amount) })
     })
 }
 
 /// One of the trader's liens, preferring those that are not about to be released whole.
 fn lasting(crowd: &mut Crowd, trader: usize) -> Option<Lien> {
-    let settled = || crowd.traders[trader].stakes.iter().filter(|it| it.is_settled());
+    let settled = || crowd.traders[trader].own_liens.iter().filter(|it| it.is_settled());
     let lasting = settled().filter(|it| !it.passing);
     let place = crowd.random.random_range(0..lasting.clone().count().max(1));
     lasting.skip(place).chain(settled()).next()?.lien

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use wire::{Account, Amount, AssetId, Fill, LedgerId, LienId, Listings, Market, MarketId};
 use wire::{AssetPrice, MarketPrice, SecretKey, Side, Size};
 
-use super::stake::Stake;
+use super::own_lien::OwnLien;
 use crate::units::plain;
 
 /// A sensible trader keeps this share of its margin unused.
@@ -31,7 +31,7 @@ pub struct Trader {
     pub key: SecretKey,
     cash: f64,
     pub exposures: Vec<Exposure>,
-    pub stakes: Vec<Stake>,
+    pub own_liens: Vec<OwnLien>,
     /// Its free funds on each ledger that it uses.
     pub funds: Vec<Funds>,
     /// The numbers of its limit orders, oldest first. Some may be gone.
@@ -109,8 +109,8 @@ impl Standing {
 
 impl Trader {
     pub fn new(key: SecretKey, locks_left: u32) -> Self {
-        let (exposures, stakes, funds, orders) = Default::default();
-        Self { key, cash: 0.0, exposures, stakes, funds, orders, locks_left }
+        let (exposures, own_liens, funds, orders) = Default::default();
+        Self { key, cash: 0.0, exposures, own_liens, funds, orders, locks_left }
     }
 
     pub fn standing(&self, quotes: &Quotes) -> Standing {
@@ -122,7 +122,8 @@ impl Trader {
             unrealised += plain(it.size.wide()) * mark - it.cost;
             used += plain(worst.into()) * mark * plain(terms.initial_margin.wide());
         }
-        let credit: f64 = self.stakes.iter().map(|it| quotes.credit(it.asset, it.backing())).sum();
+        let credit: f64 =
+            self.own_liens.iter().map(|it| quotes.credit(it.asset, it.backing())).sum();
         Standing { backing: credit + self.cash + f64::min(unrealised, 0.0), used }
     }
 
@@ -158,17 +159,17 @@ impl Trader {
         }
     }
 
-    /// Its stake in a lien, new if it had none.
-    pub fn stake(&mut self, lien: LienId, asset: AssetId) -> &mut Stake {
-        let place = self.stakes.iter().position(|it| it.id == lien).unwrap_or_else(|| {
-            self.stakes.push(Stake::new(lien, asset));
-            self.stakes.len() - 1
+    /// Its record of a lien, new if it had none.
+    pub fn own_lien(&mut self, lien: LienId, asset: AssetId) -> &mut OwnLien {
+        let place = self.own_liens.iter().position(|it| it.id == lien).unwrap_or_else(|| {
+            self.own_liens.push(OwnLien::new(lien, asset));
+            self.own_liens.len() - 1
         });
-        &mut self.stakes[place]
+        &mut self.own_liens[place]
     }
 
-    pub fn known_stake(&mut self, lien: LienId) -> Option<&mut Stake> {
-        self.stakes.iter_mut().find(|it| it.id == lien)
+    pub fn known_stake(&mut self, lien: LienId) -> Option<&mut OwnLien> {
+        self.own_liens.iter_mut().find(|it| it.id == lien)
     }
 
     fn change(&mut self, market: MarketId, change: impl FnOnce(&mut Exposure)) {

@@ -192,8 +192,8 @@ impl<'a> Traffic<'a> {
             self.run_stretch(&stretch, &mut backlogs).await?;
         }
         self.settle().await?;
-        let stakes = self.crowd.traders.iter_mut().flat_map(|trader| &mut trader.stakes);
-        stakes.for_each(|stake| stake.give_up(&mut self.crowd.tally));
+        let own_liens = self.crowd.traders.iter_mut().flat_map(|trader| &mut trader.own_liens);
+        own_liens.for_each(|own_lien| own_lien.give_up(&mut self.crowd.tally));
         self.send_tally();
         Ok(())
     }

@@ -66,7 +66,7 @@ impl Venue {
         budget: &mut Budget,
     ) {
         let backs = self.accounts[id].holding(asset).is_some_and(|it| self.backs_new_risk(it));
-        if !backs || self.listings[asset].feed.in_doubt() {
+        if !backs || self.listings[asset].pricing.in_doubt() {
             return;
         }
         let standing = self.current_standing(id);

@@ -41,7 +41,8 @@ impl Venue {
         }
         let (part, asset) = (value.filter(|value| *value < owed), &self.listings[place.asset]);
         let paying = part.unwrap_or(owed);
-        let needed = amount_ceil(paying, asset.feed.price, asset.terms.conversion_fee).min(claimed);
+        let needed =
+            amount_ceil(paying, asset.pricing.price, asset.terms.conversion_fee).min(claimed);
         let amount = self.without_dust(place, part.map(|_| needed), needed, claimed)?;
 
         let mut plan = Plan::new(paying, SeizureReason::Chosen);

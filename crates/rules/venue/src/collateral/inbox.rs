@@ -103,7 +103,7 @@ impl Venue {
             return (Amount::ZERO, ReturnCause::UnlistedAsset);
         };
         let is_dust = |amount| {
-            is_new && asset.feed.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN
+            is_new && asset.pricing.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN
         };
         let fitting = added.min(asset.room());
         if is_new && self.accounts[place.account].claims >= ACCOUNT_CLAIMS_MAX {

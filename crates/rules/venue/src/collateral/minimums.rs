@@ -12,7 +12,7 @@ impl Venue {
     /// Minimums are powers of ten and only fall, so an asset needs three messages at most.
     pub(crate) fn lower_minimums(&mut self, context: &mut Context) {
         for listed in &mut self.listings.assets {
-            let Some(price) = listed.feed.known_price() else { continue };
+            let Some(price) = listed.pricing.known_price() else { continue };
             let most = amount_floor(MINIMUM_WORTH_MAX, price).max(Amount(1));
             if most < listed.supply.minimum_sent.unwrap_or(MINIMUM_BALANCE_USUAL) {
                 let (asset, amount) = (listed.terms.id, Amount(10u64.pow(most.0.ilog10())));

@@ -17,7 +17,7 @@ use crate::{CLAIM_VALUE_MIN, Venue};
 impl Venue {
     pub(crate) fn refill_outflows(&mut self, context: &mut Context, elapsed: Span) {
         for asset in &mut self.listings.assets {
-            if let Some(price) = asset.feed.known_price()
+            if let Some(price) = asset.pricing.known_price()
                 && asset.outflow.refill(self.now, elapsed, asset.pool, price)
             {
                 let (asset, size) = (asset.terms.id, asset.outflow.size);
@@ -93,7 +93,7 @@ impl Venue {
             return Err(Refusal::out_of_range("value"));
         }
         self.require_running()?;
-        listed.feed.require_usable(&listed.terms.name)?;
+        listed.pricing.require_usable(&listed.terms.name)?;
         let fund = self.reckon();
         self.require_priced_fund(&fund)?;
         check_backlog(context, ledger)?;
@@ -128,7 +128,7 @@ impl Venue {
     /// As much of `asset` as `value` buys. If the pool is short, debts are called in early.
     fn plan_payout(&mut self, to: Key, asset: AssetId, value: Usd) -> Result<Payout, Refusal> {
         let listed = &mut self.listings[asset];
-        let amount = amount_floor(value, listed.feed.price);
+        let amount = amount_floor(value, listed.pricing.price);
         let mut available = listed.pool;
         if Bug::PayoutFromUnconfirmedSeizure.planted() {
             available += listed.in_flight;

@@ -111,7 +111,7 @@ impl Venue {
         amount: Amount,
         claimed: Amount,
     ) -> Result<Amount, Refusal> {
-        let price = self.listings[place.asset].feed.known_price();
+        let price = self.listings[place.asset].pricing.known_price();
         let minimum = price.map_or(Amount::ZERO, |it| amount_ceil(CLAIM_VALUE_MIN, it, Rate::ZERO));
         if amount == claimed {
             Ok(amount)
@@ -154,7 +154,7 @@ impl Venue {
         let (asset, total) = (&self.listings[place.asset], holding[Phase::Backing].claimed);
         match asset.credit_low(total) - spare {
             kept if kept > Usd::ZERO => {
-                total - amount_ceil(kept, asset.feed.low(), asset.haircut())
+                total - amount_ceil(kept, asset.pricing.low(), asset.haircut())
             }
             _ => total,
         }

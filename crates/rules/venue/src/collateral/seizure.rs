@@ -98,9 +98,9 @@ impl Venue {
     ) -> Option<[impl Iterator<Item = (Place, Amount)>; 2]> {
         let asset = &self.listings[holding.asset];
         let ledger = asset.terms.ledger;
-        let (upper, _) = self.links.bound(ledger).upper.zip(asset.feed.known_price())?;
+        let (upper, _) = self.links.bound(ledger).upper.zip(asset.pricing.known_price())?;
         let [_, unlapsed, sure] = self.links.thresholds(Some(upper));
-        let end = match asset.feed.in_doubt() {
+        let end = match asset.pricing.in_doubt() {
             false => Height(u64::MAX),
             true if self.links.follows_outage() => return None,
             // A lapsed claim cannot wait for a better price.
@@ -114,7 +114,7 @@ impl Venue {
     fn priority(&self, place: Place) -> Priority {
         let upper = self.links.bound(place.ledger).upper.unwrap_or_default();
         let life = i128::from(place.expiry.0) - i128::from(upper.0);
-        let price_in_doubt = self.listings[place.asset].feed.in_doubt();
+        let price_in_doubt = self.listings[place.asset].pricing.in_doubt();
         Priority { price_in_doubt, may_have_expired: life <= 0, life }
     }
 
@@ -122,7 +122,7 @@ impl Venue {
     pub(super) fn add_to_plan(&self, plan: &mut Plan, place: Place, most: Amount) -> Amount {
         let Plan { reason, owed, .. } = *plan;
         let (asset, lien) = (place.asset, place.lien());
-        let price = self.listings[asset].feed.price;
+        let price = self.listings[asset].pricing.price;
         let conversion_fee = match reason {
             // The units go to a winner who wants them, so nothing is converted.
             SeizureReason::PoolShort => Rate::ZERO,

@@ -23,7 +23,7 @@ const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
 
 impl AssetState {
     fn default_cap(&self) -> Option<Amount> {
-        let worth = amount_floor(DEFAULT_CAP, self.feed.known_price()?);
+        let worth = amount_floor(DEFAULT_CAP, self.pricing.known_price()?);
         Some(worth.max(Amount(clamp_unsigned(HEADROOM * self.held()))).min(CAP_MAX))
     }
 }
@@ -118,7 +118,7 @@ impl Venue {
         let owed = self.current_standing(id).owes();
         let asset = &mut self.listings[asset];
         let fee = asset.terms.conversion_fee;
-        if let Some(price) = asset.feed.known_price().filter(|_| fee < Rate::ONE) {
+        if let Some(price) = asset.pricing.known_price().filter(|_| fee < Rate::ONE) {
             asset.supply.lose(claimed.min(amount_ceil(owed, price, fee)));
         }
     }

@@ -166,7 +166,7 @@ impl Venue {
     /// How much of `position` can go while the rest of the account loses nothing in this move.
     fn unhedged(&self, account: &Account, position: &NetPosition) -> Size {
         let (market, whole) = (&self.listings[position.market], magnitude(position.size));
-        let rise = market.mark().wide() - market.feed.before.wide();
+        let rise = market.mark().wide() - market.pricing.before.wide();
         let each = position.size.wide().signum() * rise;
         if each <= 0 {
             return whole;
@@ -179,12 +179,13 @@ impl Venue {
     /// What the move that is being swept adds to an account's solvency.
     fn gain_in_move(&self, account: &Account) -> Usd {
         let positions = account.positions().nets().map(|it| {
-            let feed = &self.listings[it.market].feed;
-            value_floor(it.size, feed.price) - value_floor(it.size, feed.before)
+            let pricing = &self.listings[it.market].pricing;
+            value_floor(it.size, pricing.price) - value_floor(it.size, pricing.before)
         });
         let claims = account.holdings.iter().filter(|it| !it.is_pending()).map(|it| {
             let (asset, amount) = (&self.listings[it.asset], it.live() + it.lapsed());
-            asset.fetch(amount) - worth_floor(amount, asset.feed.before, asset.terms.conversion_fee)
+            asset.fetch(amount)
+                - worth_floor(amount, asset.pricing.before, asset.terms.conversion_fee)
         });
         positions.chain(claims).sum()
     }

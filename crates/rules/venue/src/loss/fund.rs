@@ -222,7 +222,7 @@ impl Venue {
     fn survey_account(&mut self, id: AccountId) {
         let account = &self.accounts[id];
         let is_unsure = |asset: &AssetState| {
-            asset.feed.in_doubt() || !self.links.bound(asset.terms.ledger).fresh
+            asset.pricing.in_doubt() || !self.links.bound(asset.terms.ledger).fresh
         };
         if account.bad_debt.doubtful + account.bad_debt.unpriced > Usd::ZERO
             || account.holdings.iter().any(|it| is_unsure(&self.listings[it.asset]))
@@ -237,7 +237,7 @@ impl Venue {
         for asset in self.listings.assets.iter().filter(|it| it.claimed > Amount::ZERO) {
             let ledger = asset.terms.ledger;
             aim.ledgers |= u64::from(!self.links.bound(ledger).fresh) << (ledger.index() - 1);
-            aim.prices |= asset.feed.low() < asset.feed.price;
+            aim.prices |= asset.pricing.low() < asset.pricing.price;
         }
         if aim != self.fund.survey.aim {
             self.fund.survey = Survey { aim, ..Survey::default() };

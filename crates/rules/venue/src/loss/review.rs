@@ -11,7 +11,7 @@ use ledger::Context;
 use wire::{Event, Stamp, Usd};
 
 use super::liquidation::Need;
-use super::watch::Line;
+use super::watch::Threshold;
 use crate::Venue;
 use crate::budget::Budget;
 use crate::margin::Standing;
@@ -84,7 +84,7 @@ impl Venue {
         self.trouble.due = self.trouble.watched.len();
         let (before, round) = (self.touched.len(), &mut Budget::new(ROUND_FIRST_STEPS));
         if !self.sweep.is_searching() {
-            self.find_past(Line::Bankruptcy, 0..self.accounts.len(), usize::MAX);
+            self.find_past(Threshold::Bankruptcy, 0..self.accounts.len(), usize::MAX);
         }
         let bankrupt = self.touched.len() - before;
         if changed {
@@ -104,7 +104,8 @@ impl Venue {
             let count =
                 (budget.left().min(16) as u32 * ROUND_STRIDE).min(unseen).min(accounts - next);
             let before = self.touched.len();
-            let passed = self.find_past(Line::Breach, next..next + count, budget.left()) - next;
+            let passed =
+                self.find_past(Threshold::Breach, next..next + count, budget.left()) - next;
             budget.spend(passed.div_ceil(ROUND_STRIDE) as usize + self.touched.len() - before);
             self.trouble.unseen -= passed;
             self.trouble.next = (next + passed) % accounts;
@@ -112,7 +113,7 @@ impl Venue {
     }
 
     /// Touches up to `most` of the accounts `among` that are past `line`. Returns how far it got.
-    pub(super) fn find_past(&mut self, line: Line, among: Range<u32>, most: usize) -> u32 {
+    pub(super) fn find_past(&mut self, line: Threshold, among: Range<u32>, most: usize) -> u32 {
         let (end, mut found) = (among.end, 0);
         for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
             self.accounts.warm(batch, &self.listings);
@@ -126,7 +127,7 @@ impl Venue {
         end
     }
 
-    fn touch_if_past(&mut self, id: AccountId, line: Line) -> bool {
+    fn touch_if_past(&mut self, id: AccountId, line: Threshold) -> bool {
         let account = &self.accounts[id];
         let standing = self.last_standing(account);
         let slack = slack(id, account, &standing, line);
@@ -145,7 +146,7 @@ impl Venue {
         let parts = (account.positions().len() + account.holdings.len()) as i128;
         let rounding = Usd(parts * ROUNDING_ALLOWANCE);
         let gross = exposure.notional + exposure.maintenance + standing.fetch;
-        for line in [Line::Breach, Line::Bankruptcy] {
+        for line in [Threshold::Breach, Threshold::Bankruptcy] {
             let slack = slack(id, account, standing, line).map(|slack| slack - rounding);
             self.watch.arm(id, line, slack, gross + rounding);
         }
@@ -229,14 +230,14 @@ impl Venue {
 
 /// How far an account is above `line`, if a price could change that. One that owed more than it has
 /// stays below until it is reviewed, because every price changes the fund's loss on it.
-fn slack(id: AccountId, account: &Account, standing: &Standing, line: Line) -> Option<Usd> {
+fn slack(id: AccountId, account: &Account, standing: &Standing, line: Threshold) -> Option<Usd> {
     match line {
         _ if id == FUND || !account.follows_prices() => None,
-        Line::Bankruptcy if account.bankrupt || account.bad_debt.is_certain() => Some(Usd(-1)),
+        Threshold::Bankruptcy if account.bankrupt || account.bad_debt.is_certain() => Some(Usd(-1)),
         // No price can hurt an account that has no positions and owes nothing.
         _ if account.positions().is_empty() && standing.balance >= standing.overdue => None,
-        Line::Bankruptcy => Some(standing.solvency()),
-        Line::Breach if account.breached => None,
-        Line::Breach => Some(standing.equity() - standing.exposure.maintenance),
+        Threshold::Bankruptcy => Some(standing.solvency()),
+        Threshold::Breach if account.breached => None,
+        Threshold::Breach => Some(standing.equity() - standing.exposure.maintenance),
     }
 }

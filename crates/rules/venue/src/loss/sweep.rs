@@ -9,16 +9,16 @@ use ledger::Context;
 use wire::{Anchor, Event, FinePrice, MICRO, MarketId, Pause, Rate, Side, Size, Usd};
 
 use super::backstop::Closing;
-use super::watch::Line;
+use super::watch::Threshold;
 use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::math::gap;
 use crate::math::{FINE_UNIT, fine, fine_value_floor, magnitude, mul_div_floor, value_floor};
 use crate::state::account::{Account, AccountId, FUND};
 use crate::state::collections::Sorted;
-use crate::state::feed::Feed;
 use crate::state::holders::Place;
 use crate::state::listings::MarketState;
+use crate::state::pricing::Pricing;
 use crate::state::stake::NetPosition;
 
 /// The whole way from the anchors to the marks. It is fine enough to order accounts by micro-dollars.
@@ -102,14 +102,14 @@ impl Sweep {
 impl Venue {
     /// Notes that prices have just moved. After a large jump, the sweep does the search itself.
     pub(crate) fn begin_sweep(&mut self) {
-        let jumped = |feed: &Feed| {
-            let before = feed.before.wide();
-            before > 0 && gap(feed.before, feed.price).wide() * MICRO >= before * JUMP.wide()
+        let jumped = |pricing: &Pricing| {
+            let before = pricing.before.wide();
+            before > 0 && gap(pricing.before, pricing.price).wide() * MICRO >= before * JUMP.wide()
         };
         let accounts = u64::from(self.accounts.len());
-        let affected = match self.listings.assets.iter().any(|it| jumped(&it.feed)) {
+        let affected = match self.listings.assets.iter().any(|it| jumped(&it.pricing)) {
             true => accounts,
-            false => (self.listings.markets.iter().filter(|it| jumped(&it.feed)))
+            false => (self.listings.markets.iter().filter(|it| jumped(&it.pricing)))
                 .map(|it| it.holders.count())
                 .sum(),
         };
@@ -133,7 +133,7 @@ impl Venue {
     fn closable(&self, account: &Account) -> impl Iterator<Item = NetPosition> {
         account.positions().nets().filter(|position| {
             let market = &self.listings[position.market];
-            !market.feed.in_doubt() || market.is_moving()
+            !market.pricing.in_doubt() || market.is_moving()
         })
     }
 
@@ -158,7 +158,7 @@ impl Venue {
         self.sweep.unfinished = !(self.search(context, budget) && self.close_all(context, budget));
         if !self.sweep.unfinished && self.sweep.moved {
             self.listings.markets.iter_mut().for_each(|it| it.anchor = fine(it.mark()));
-            self.listings.feeds().for_each(|feed| feed.before = feed.price);
+            self.listings.pricings().for_each(|pricing| pricing.before = pricing.price);
             let recovering = std::mem::take(&mut self.sweep).recovering;
             recovering.keys().for_each(|id| self.touch(*id));
             self.review_touched(context);
@@ -175,7 +175,7 @@ impl Venue {
         {
             let end = self.accounts.len().min(next + (16 * VISITS_PER_STEP) as u32);
             let before = self.touched.len();
-            self.find_past(Line::Bankruptcy, next..end, usize::MAX);
+            self.find_past(Threshold::Bankruptcy, next..end, usize::MAX);
             budget.spend(16 + self.touched.len() - before);
             self.review_touched(context);
             self.sweep.search = (end < self.accounts.len()).then_some(end);

@@ -29,7 +29,7 @@ const GROUP: usize = 32;
 
 /// What an account must not be carried past unseen.
 #[derive(Clone, Copy)]
-pub(crate) enum Line {
+pub(crate) enum Threshold {
     Breach,
     Bankruptcy,
 }
@@ -151,7 +151,7 @@ impl Watch {
     }
 
     /// Those `among` some accounts whose slack above `line` may be used up, in order.
-    pub fn suspects(&mut self, line: Line, among: Range<u32>) -> Vec<AccountId> {
+    pub fn suspects(&mut self, line: Threshold, among: Range<u32>) -> Vec<AccountId> {
         self.alarms[line as usize].due(self.odometer, among)
     }
 
@@ -163,7 +163,7 @@ impl Watch {
 
     /// Leaves an account alone until prices could have cost it `slack`, or with `None`, until it
     /// is armed again.
-    pub fn arm(&mut self, id: AccountId, line: Line, slack: Option<Usd>, gross: Usd) {
+    pub fn arm(&mut self, id: AccountId, line: Threshold, slack: Option<Usd>, gross: Usd) {
         let tolerance = |slack: Usd| match slack > Usd::ZERO {
             true => clamp_unsigned(mul_div_floor(slack.0, WHOLE.into(), (gross + slack).0)),
             false => 0,

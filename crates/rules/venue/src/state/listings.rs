@@ -13,10 +13,10 @@ use wire::{
 use super::account::{AccountId, Accounts};
 use super::book::Book;
 use super::expiries::Expiries;
-use super::feed::Feed;
 use super::funding::Funding;
 use super::holders::Holders;
 use super::outflow::Outflow;
+use super::pricing::Pricing;
 use super::supply::Supply;
 use super::trades::Trades;
 use super::upgrade::{same, upgraded_trade};
@@ -40,7 +40,7 @@ pub(crate) struct Listings {
 pub(crate) struct MarketState {
     pub terms: Market,
     pub status: MarketStatus,
-    pub feed: Feed,
+    pub pricing: Pricing,
     /// The last price at which no bankrupt account had a position here. See `loss/sweep.rs`.
     pub anchor: FinePrice,
     pub funding: Funding,
@@ -56,7 +56,7 @@ pub(crate) struct MarketState {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AssetState {
     pub terms: Asset,
-    pub feed: Feed,
+    pub pricing: Pricing,
     pub claimed: Amount,
     /// The part of `claimed` that gives credit, as last announced.
     pub credited: Amount,
@@ -120,21 +120,21 @@ impl Listings {
         self.assets.get(asset.index()).ok_or(Refusal::UnknownAsset { asset })
     }
 
-    pub fn feeds(&mut self) -> impl Iterator<Item = &mut Feed> {
-        let markets = self.markets.iter_mut().map(|market| &mut market.feed);
-        markets.chain(self.assets.iter_mut().map(|asset| &mut asset.feed))
+    pub fn pricings(&mut self) -> impl Iterator<Item = &mut Pricing> {
+        let markets = self.markets.iter_mut().map(|market| &mut market.pricing);
+        markets.chain(self.assets.iter_mut().map(|asset| &mut asset.pricing))
     }
 
     /// The refusal for something that must wait until the price `of` a listing is back, if it is
     /// in doubt. It names the price, unless none is being reported.
     pub fn doubt_about(&self, of: Priced) -> Option<Refusal> {
         let (name, doubt) = match of {
-            Priced::Market { market } => (&self[market].terms.name, self[market].feed.doubt()?),
-            Priced::Asset { asset } => (&self[asset].terms.name, self[asset].feed.doubt()?),
+            Priced::Market { market } => (&self[market].terms.name, self[market].pricing.doubt()?),
+            Priced::Asset { asset } => (&self[asset].terms.name, self[asset].pricing.doubt()?),
         };
-        let markets = self.markets.iter().filter(|it| it.takes_reports()).map(|it| &it.feed);
-        let mut feeds = markets.chain(self.assets.iter().map(|it| &it.feed));
-        Some(match doubt == Doubt::Old && feeds.all(Feed::is_missing) {
+        let markets = self.markets.iter().filter(|it| it.takes_reports()).map(|it| &it.pricing);
+        let mut pricings = markets.chain(self.assets.iter().map(|it| &it.pricing));
+        Some(match doubt == Doubt::Old && pricings.all(Pricing::is_missing) {
             true => Refusal::PricesStale,
             false => Refusal::PriceInDoubt { name: name.clone(), doubt },
         })
@@ -146,7 +146,7 @@ impl MarketState {
         Self {
             terms: terms.clone(),
             status: MarketStatus::Open,
-            feed: Feed::default(),
+            pricing: Pricing::default(),
             anchor: FinePrice::default(),
             funding: Funding::default(),
             open_interest: Size::ZERO,
@@ -163,7 +163,7 @@ impl MarketState {
         Self {
             terms: old.terms.clone(),
             status: MarketStatus::Open,
-            feed: Feed::at(old.feed.price),
+            pricing: Pricing::at(old.feed.price),
             anchor: fine(old.feed.price),
             funding: Funding::upgraded(old, venue.now.since(venue.settlement.settled)),
             open_interest: old.open_interest,
@@ -175,20 +175,20 @@ impl MarketState {
     }
 
     pub fn mark(&self) -> Price {
-        self.feed.price
+        self.pricing.price
     }
 
     /// Whether anything may fill here, unless the venue is paused.
     #[inline]
     pub fn is_open(&self) -> bool {
-        !self.feed.in_doubt() && self.status != MarketStatus::Delisted
+        !self.pricing.in_doubt() && self.status != MarketStatus::Delisted
     }
 
     #[inline]
     pub fn require_open(&self) -> Result<(), Refusal> {
         match self.status {
             MarketStatus::Delisted => Err(Refusal::MarketDelisted),
-            _ => self.feed.require_usable(&self.terms.name),
+            _ => self.pricing.require_usable(&self.terms.name),
         }
     }
 
@@ -235,7 +235,7 @@ impl AssetState {
     pub fn new(terms: &Asset) -> Self {
         Self {
             terms: terms.clone(),
-            feed: Feed::default(),
+            pricing: Pricing::default(),
             claimed: Amount::ZERO,
             credited: Amount::ZERO,
             expiries: Expiries::default(),
@@ -249,7 +249,7 @@ impl AssetState {
     fn upgraded(old: &venue_v1::listings::AssetState) -> Self {
         Self {
             terms: old.terms.clone(),
-            feed: Feed::at(old.feed.price),
+            pricing: Pricing::at(old.feed.price),
             claimed: old.claimed,
             credited: old.credited,
             expiries: same(&old.expiries),
@@ -267,20 +267,20 @@ impl AssetState {
     /// The credit that `amount` gives.
     #[inline]
     pub fn credit(&self, amount: Amount) -> Usd {
-        worth_floor(amount, self.feed.price, self.haircut())
+        worth_floor(amount, self.pricing.price, self.haircut())
     }
 
     /// The credit that `amount` gives at the price's worse value.
     pub fn credit_low(&self, amount: Amount) -> Usd {
-        worth_floor(amount, self.feed.low(), self.haircut())
+        worth_floor(amount, self.pricing.low(), self.haircut())
     }
 
     /// What `amount`, less `discount`, would lose if the price took its worse value.
     #[inline]
     pub fn at_risk(&self, amount: Amount, discount: Rate) -> Usd {
         let worth = |price| worth_floor(amount, price, discount);
-        if self.feed.in_doubt() {
-            worth(self.feed.price) - worth(self.feed.low())
+        if self.pricing.in_doubt() {
+            worth(self.pricing.price) - worth(self.pricing.low())
         } else {
             Usd::ZERO
         }
@@ -289,20 +289,20 @@ impl AssetState {
     /// The cash that seizing `amount` raises.
     #[inline]
     pub fn fetch(&self, amount: Amount) -> Usd {
-        worth_floor(amount, self.feed.price, self.terms.conversion_fee)
+        worth_floor(amount, self.pricing.price, self.terms.conversion_fee)
     }
 
     /// What `amount` is worth in the pool.
     pub fn worth(&self, amount: Amount) -> Usd {
-        worth_floor(amount, self.feed.price, Rate::ZERO)
+        worth_floor(amount, self.pricing.price, Rate::ZERO)
     }
 
     /// What `amount` was last worth, rounded up, if that price is in doubt. An asset that never had
     /// a price gives no credit, and so holds nothing up.
     pub fn unpriced(&self, amount: Amount) -> Usd {
-        match self.feed.in_doubt() {
+        match self.pricing.in_doubt() {
             false => Usd::ZERO,
-            true => Usd(mul_div_ceil(amount.wide(), self.feed.price.wide(), MICRO)),
+            true => Usd(mul_div_ceil(amount.wide(), self.pricing.price.wide(), MICRO)),
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! An `account` has a `stake` in each market and a `holding` in each asset, which sum up its `orders`
 //! and `claims`. Among the `listings`, a market has a `book`, `stops`, `holders`, `trades` and `funding`, an
-//! asset has `expiries`, a `supply` and an `outflow`, and each has a price `feed`. The `links` bound
+//! asset has `expiries`, a `supply` and an `outflow`, and each has a price `pricing`. The `links` bound
 //! each ledger's height. The rest are containers.
 
 pub(crate) mod account;
@@ -11,7 +11,6 @@ pub(crate) mod calendar;
 pub(crate) mod claims;
 pub(crate) mod collections;
 pub(crate) mod expiries;
-pub(crate) mod feed;
 pub(crate) mod funding;
 mod guard;
 pub(crate) mod holders;
@@ -23,6 +22,7 @@ mod lookup;
 pub(crate) mod orders;
 pub(crate) mod outflow;
 mod positions;
+pub(crate) mod pricing;
 pub(crate) mod queue;
 pub(crate) mod stake;
 pub(crate) mod stops;

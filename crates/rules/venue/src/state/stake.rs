@@ -165,7 +165,7 @@ impl NetPosition {
         sum.notional += notional;
         sum.maintenance += share_ceil(notional, market.terms.maintenance_margin);
         sum.initial += share_ceil(notional, market.terms.initial_margin);
-        if market.feed.in_doubt() {
+        if market.pricing.in_doubt() {
             sum.unpriced += notional;
             sum.at_risk += value - self.worse_value(market);
         }
@@ -173,7 +173,8 @@ impl NetPosition {
 
     #[cold]
     fn worse_value(&self, market: &MarketState) -> Usd {
-        let price = if self.size > Size::ZERO { market.feed.low() } else { market.feed.high() };
+        let price =
+            if self.size > Size::ZERO { market.pricing.low() } else { market.pricing.high() };
         value_floor(self.size, price)
     }
 }

@@ -1,4 +1,4 @@
-//! The dialling side: a connection to each peer for each lane, kept open and redialled.
+//! The dialling side: a connection to each peer for each kind of traffic, kept open and redialled.
 //!
 //! A call is answered by the current holder of the seat, or fails. It is never sent twice.
 
@@ -29,16 +29,16 @@ const WRITE_BYTES_MAX: usize = 256 << 10;
 const REDIAL: Duration = Duration::from_millis(20);
 const REDIAL_IDLE: Duration = Duration::from_millis(250);
 
-/// Traffic on one lane never waits behind another's.
+/// Each kind has a connection of its own, and never waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub(crate) enum Traffic {
     /// Heartbeats, votes, notes and everything else that is small.
     Control,
     Log,
     Snapshot,
 }
 
-const LANES: [Lane; 3] = [Lane::Control, Lane::Log, Lane::Snapshot];
+const TRAFFIC: [Traffic; 3] = [Traffic::Control, Traffic::Log, Traffic::Snapshot];
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("the peer did not answer")]
@@ -51,7 +51,7 @@ struct Call {
 
 /// The channels to the other four seats.
 pub(crate) struct Peers {
-    channels: BTreeMap<Seat, [mpsc::Sender<Call>; LANES.len()]>,
+    channels: BTreeMap<Seat, [mpsc::Sender<Call>; TRAFFIC.len()]>,
 }
 
 impl Peers {
@@ -60,13 +60,13 @@ impl Peers {
         let mut tasks = JoinSet::new();
         let others = (0..SEATS as Seat).filter(|&seat| seat != roster.seat());
         let channels = others.map(|seat| {
-            let lanes = LANES.map(|lane| {
+            let kinds = TRAFFIC.map(|traffic| {
                 let (sender, calls) = mpsc::channel(QUEUE_CALLS_MAX);
-                let channel = Channel { host: host.clone(), roster: roster.clone(), seat, lane };
+                let channel = Channel { host: host.clone(), roster: roster.clone(), seat, traffic };
                 tasks.spawn(channel.run(calls));
                 sender
             });
-            (seat, lanes)
+            (seat, kinds)
         });
         (Self { channels: channels.collect() }, tasks)
     }
@@ -80,23 +80,23 @@ impl Peers {
     pub fn call(
         &self,
         seat: Seat,
-        lane: Lane,
+        traffic: Traffic,
         request: Request,
     ) -> impl Future<Output = Result<Response, NoAnswer>> + use<> {
         let (reply, answer) = oneshot::channel();
-        self.queue(seat, lane, Call { request, reply: Some(reply) });
+        self.queue(seat, traffic, Call { request, reply: Some(reply) });
         answer.map(|answer| answer.map_err(|_| NoAnswer))
     }
 
     /// Sends a request, and asks for no answer.
-    pub fn tell(&self, seat: Seat, lane: Lane, request: Request) {
-        self.queue(seat, lane, Call { request, reply: None });
+    pub fn tell(&self, seat: Seat, traffic: Traffic, request: Request) {
+        self.queue(seat, traffic, Call { request, reply: None });
     }
 
-    fn queue(&self, seat: Seat, lane: Lane, call: Call) {
-        if let Some(lanes) = self.channels.get(&seat) {
+    fn queue(&self, seat: Seat, traffic: Traffic, call: Call) {
+        if let Some(kinds) = self.channels.get(&seat) {
             // Dropping a call fails it.
-            drop(lanes[lane as usize].try_send(call));
+            drop(kinds[traffic as usize].try_send(call));
         }
     }
 }
@@ -107,7 +107,7 @@ struct Channel {
     host: host::Host,
     roster: Roster,
     seat: Seat,
-    lane: Lane,
+    traffic: Traffic,
 }
 
 impl Channel {
@@ -125,7 +125,7 @@ impl Channel {
             };
             let failure = error.to_string();
             let is_news = failure != last_failure || dialled.elapsed() > 2 * PATIENCE;
-            if is_news && self.lane == Lane::Control {
+            if is_news && self.traffic == Traffic::Control {
                 match error.kind() {
                     io::ErrorKind::Unsupported => {
                         tracing::error!(seat = self.seat, %error, "refused a peer")

@@ -1,6 +1,6 @@
 //! Requests and answers between replicas, over mutual TLS.
 //!
-//! Each replica dials each other one once for each [`Lane`]. A connection carries any number of
+//! Each replica dials each other one once for each [`Traffic`]. A connection carries any number of
 //! requests at once, and delivers them in order.
 
 mod channel;
@@ -9,7 +9,7 @@ mod server;
 
 use std::time::Duration;
 
-pub(crate) use channel::{Lane, NoAnswer, Peers};
+pub(crate) use channel::{NoAnswer, Peers, Traffic};
 pub(crate) use server::serve;
 
 /// Room for the largest block, and for the entries that may precede it in a request.

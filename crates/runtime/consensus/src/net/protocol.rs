@@ -13,7 +13,7 @@ use store::Manifest;
 use crate::endorsement::Endorsement;
 use crate::incarnation::{Incarnation, Incarnations};
 use crate::raft::{Ballot, Record, Types};
-use crate::rejoin::Report;
+use crate::rejoin::PeerState;
 use crate::shortcut::Offer;
 use crate::{Member, Position, SEATS, Seat, StateHash};
 
@@ -77,8 +77,8 @@ pub(crate) enum Request {
         id: u64,
         step: TransferStep,
     },
-    /// For a [`Response::Report`].
-    Report,
+    /// For a [`Response::PeerState`].
+    PeerState,
     /// Asks the leader to commit an entry, for a [`Response::Committed`].
     Floor,
     /// Asks the leader for a [`Response::ReadIndex`].
@@ -127,7 +127,7 @@ pub(crate) enum Response {
         last: Option<Position>,
     },
     Installed(Ballot),
-    Report(Report),
+    PeerState(PeerState),
     Committed(Position),
     ReadIndex(u64),
     Offer(Offer),

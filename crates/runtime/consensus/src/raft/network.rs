@@ -20,7 +20,7 @@ use store::Store;
 
 use super::{Snapshot, SnapshotFile, Types, Vote};
 use crate::net::protocol::{Append, Request, Response};
-use crate::net::{Lane, NoAnswer};
+use crate::net::{NoAnswer, Traffic};
 use crate::node::Node;
 use crate::{Member, Position, Seat, transfer};
 
@@ -35,10 +35,10 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    fn client(&self, seat: u64, holder: &Member, lane: Lane) -> Client {
+    fn client(&self, seat: u64, holder: &Member, traffic: Traffic) -> Client {
         // From here on nothing that an earlier holder of the seat says is counted.
         self.node.roster.learn(seat as Seat, holder);
-        Client { node: self.node.clone(), store: self.store.clone(), seat: seat as Seat, lane }
+        Client { node: self.node.clone(), store: self.store.clone(), seat: seat as Seat, traffic }
     }
 }
 
@@ -46,11 +46,11 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, seat: u64, holder: &Member) -> Client {
-        self.client(seat, holder, Lane::Log)
+        self.client(seat, holder, Traffic::Log)
     }
 
     async fn new_heartbeat_client(&mut self, seat: u64, holder: &Member) -> Client {
-        self.client(seat, holder, Lane::Control)
+        self.client(seat, holder, Traffic::Control)
     }
 }
 
@@ -58,7 +58,7 @@ pub(crate) struct Client {
     node: Arc<Node>,
     store: Store,
     seat: Seat,
-    lane: Lane,
+    traffic: Traffic,
 }
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
@@ -69,7 +69,7 @@ fn unreachable() -> Unreachable<Types> {
 
 impl Client {
     async fn canvass(&self, request: Request) -> RpcResult<VoteResponse<Types>> {
-        match self.node.peers.call(self.seat, Lane::Control, request).await {
+        match self.node.peers.call(self.seat, Traffic::Control, request).await {
             Ok(Response::Vote { ballot, granted, last }) if !self.node.roster.is_superseded() => {
                 Ok(VoteResponse::new(Vote::from(ballot), last.map(Position::raft), granted))
             }
@@ -79,7 +79,7 @@ impl Client {
 
     /// The purges that fall overdue from now on. Heartbeats hold none up.
     fn overdue_purges(&self) -> BoxStream<'static, u64> {
-        if self.lane != Lane::Log {
+        if self.traffic != Traffic::Log {
             return stream::pending().boxed();
         }
         let purges = stream::unfold(self.node.overdue_purge.subscribe(), async |mut purge| {
@@ -122,13 +122,13 @@ impl NetStreamAppend<Types> for Client {
                 // Past a stream's first request, an empty one only announces a commit. Its answer
                 // would say nothing new, and would be a quarter of all messages.
                 if std::mem::replace(&mut has_begun, true) && append.records.is_empty() {
-                    self.node.peers.tell(self.seat, self.lane, Request::Append(append));
+                    self.node.peers.tell(self.seat, self.traffic, Request::Append(append));
                     continue;
                 }
                 let bytes = append.payload_bytes();
                 window_bytes += bytes;
                 follows.push_back(append.previous.map(|it| it.index));
-                let call = self.node.peers.call(self.seat, self.lane, Request::Append(append));
+                let call = self.node.peers.call(self.seat, self.traffic, Request::Append(append));
                 window.push_back(call.map(move |answer| (bytes, answer)));
             }
             while let Poll::Ready(Some(through)) = overdue_purges.poll_next_unpin(context) {
@@ -182,7 +182,7 @@ impl NetTransferLeader<Types> for Client {
             to: *request.to_node_id(),
             last: request.last_log_id().copied().map(Position::from),
         };
-        let answer = self.node.peers.call(self.seat, Lane::Control, request).await;
+        let answer = self.node.peers.call(self.seat, Traffic::Control, request).await;
         answer.map(|_| Ok(())).map_err(|_| unreachable().into())
     }
 }

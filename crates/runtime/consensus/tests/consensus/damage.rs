@@ -1,6 +1,6 @@
 //! Replicas that know that their disks have lost writes do not outvote those writes.
 
-use tidewater_consensus::{Seat, Standing, override_doubt, skip_terms};
+use tidewater_consensus::{Readiness, Seat, override_doubt, skip_terms};
 
 use crate::group::{ALL, FOLDER, Group, others};
 
@@ -55,8 +55,8 @@ async fn a_majority_of_damaged_logs_waits_through_reboots_and_keeps_the_files() 
             start_all(&mut group).await;
             group.assert_leaderless(&ALL).await;
             assert_eq!(
-                group.standing(0),
-                Standing::InDoubt { waiting_for: (1..damaged).collect() }
+                group.readiness(0),
+                Readiness::InDoubt { waiting_for: (1..damaged).collect() }
             );
             for (seat, file) in (0..).zip(&files) {
                 assert_eq!(group.consensus(seat).loss().unwrap()[0], format!("damaged-{file}"));
@@ -77,7 +77,7 @@ async fn so_does_a_majority_that_lacks_only_its_last_write() {
     ALL.into_iter().for_each(|seat| drop(flip_a_bit_of(&group, seat, "transfer 9")));
     start_all(&mut group).await;
     group.assert_leaderless(&ALL).await;
-    assert_eq!(group.standing(0), Standing::InDoubt { waiting_for: others(&[0]) });
+    assert_eq!(group.readiness(0), Readiness::InDoubt { waiting_for: others(&[0]) });
 }
 
 #[tokio::test(start_paused = true)]

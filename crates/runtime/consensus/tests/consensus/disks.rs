@@ -1,7 +1,7 @@
 //! Founding, and coming back with a disk that is old, empty, damaged or failing.
 
 use host::simulated::{DiskFault, DiskImage};
-use tidewater_consensus::{Standing, Tuning, override_doubt, skip_terms};
+use tidewater_consensus::{Readiness, Tuning, override_doubt, skip_terms};
 use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, fill, ms, others, short_log};
@@ -13,7 +13,7 @@ async fn empty_disks_never_found_a_group() {
         group.start(seat).await;
     }
     group.assert_leaderless(&ALL).await;
-    assert_eq!(ALL.map(|seat| group.standing(seat)), [const { Standing::Unfounded }; 5]);
+    assert_eq!(ALL.map(|seat| group.readiness(seat)), [const { Readiness::Unfounded }; 5]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -74,7 +74,7 @@ async fn another_replicas_folder_is_an_old_disk() {
     ALL.into_iter().for_each(|seat| group.kill(seat));
     group.machines.swap(0, 1);
     group.start(0).await;
-    group.until("it doubts", |it| matches!(it.standing(0), Standing::InDoubt { .. })).await;
+    group.until("it doubts", |it| matches!(it.readiness(0), Readiness::InDoubt { .. })).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -220,7 +220,7 @@ async fn a_cold_start_waits_for_the_fifth_and_says_so() {
         group.start(seat).await;
     }
     group.assert_leaderless(&others(&[3])).await;
-    assert_eq!(group.standing(0), Standing::InDoubt { waiting_for: vec![3] });
+    assert_eq!(group.readiness(0), Readiness::InDoubt { waiting_for: vec![3] });
     group.start(3).await;
     group.settle(&["first"]).await;
 }
@@ -238,7 +238,7 @@ async fn an_override_lets_three_go_on_but_does_not_outlive_a_restart() {
     group.kill(0);
     hosts[0] = group.start(0).await;
     group.assert_leaderless(&[0, 1, 2]).await;
-    assert_eq!(group.standing(0), Standing::InDoubt { waiting_for: vec![3, 4] });
+    assert_eq!(group.readiness(0), Readiness::InDoubt { waiting_for: vec![3, 4] });
     hosts.iter().for_each(|host| assert!(override_doubt(host, FOLDER.as_ref()).unwrap()));
     group.commit("second").await;
     group.settle(&["first", "second"]).await;
@@ -257,7 +257,7 @@ async fn a_majority_of_empty_disks_waits_for_an_override_and_then_skips_terms() 
             hosts.push(group.start(seat).await);
         }
         group.assert_leaderless(&ALL).await;
-        assert_eq!(group.standing(4), Standing::InDoubt { waiting_for: (0..lost).collect() });
+        assert_eq!(group.readiness(4), Readiness::InDoubt { waiting_for: (0..lost).collect() });
         hosts.iter().for_each(|host| assert!(override_doubt(host, FOLDER.as_ref()).unwrap()));
         group.settle(&["first"]).await;
         assert!(group.status(4).term > 1_000_000);
@@ -389,7 +389,7 @@ async fn a_full_disk_stops_its_replica_and_acknowledges_nothing() {
     group.machine(c).fail_disk_after(0, DiskFault::Full);
     group.propose(a, "second");
     sleep(ms(1000)).await;
-    let Standing::Stopped { reason } = group.standing(c) else { panic!("{:?}", group.status(c)) };
+    let Readiness::Stopped { reason } = group.readiness(c) else { panic!("{:?}", group.status(c)) };
     assert!(reason.starts_with("disk_full"), "{reason}");
     assert!(!group.holds(a, "second") && !group.holds(b, "second"));
 
@@ -424,7 +424,7 @@ async fn a_witness_does_not_vouch_for_a_folder_after_its_replica_has_run_elsewhe
             group.start(seat).await;
         }
         group.assert_leaderless(&[c, d, e]).await;
-        assert_eq!(group.standing(c), Standing::InDoubt { waiting_for: others(&[c, d, e]) });
+        assert_eq!(group.readiness(c), Readiness::InDoubt { waiting_for: others(&[c, d, e]) });
         for seat in [a, b] {
             group.start(seat).await;
         }

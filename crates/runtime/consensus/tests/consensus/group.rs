@@ -8,7 +8,7 @@ use host::Host;
 use host::simulated::{DiskImage, Machine, World};
 use host::tls::Identity;
 use tidewater_consensus::{self as consensus, Config, Consensus, Member, Note};
-use tidewater_consensus::{Seat, Standing, Status, Tuning};
+use tidewater_consensus::{Readiness, Seat, Status, Tuning};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -161,8 +161,8 @@ impl Group {
         self.consensus(seat).status().borrow().clone()
     }
 
-    pub fn standing(&self, seat: Seat) -> Standing {
-        self.status(seat).standing
+    pub fn readiness(&self, seat: Seat) -> Readiness {
+        self.status(seat).readiness
     }
 
     pub fn blocks(&self, seat: Seat) -> Vec<String> {

@@ -1,6 +1,6 @@
 //! A seat passes to a new machine, with a new address and key.
 
-use tidewater_consensus::{Seat, Standing};
+use tidewater_consensus::{Readiness, Seat};
 use tokio::time::sleep;
 
 use crate::group::{ALL, Group, Replica, holder, ms, others};
@@ -27,7 +27,7 @@ async fn a_newcomer_cannot_seat_itself() {
     let [a, b, ..] = group.cast().await;
     let predecessor = start_successor(&mut group, b).await.unwrap();
     sleep(ms(5000)).await;
-    assert_eq!(group.standing(b), Standing::InDoubt { waiting_for: others(&[b]) });
+    assert_eq!(group.readiness(b), Readiness::InDoubt { waiting_for: others(&[b]) });
     assert_eq!(group.consensus(a).members()[usize::from(b)], holder(b, 0).1);
     assert!(predecessor.consensus.status().borrow().is_sound());
 }
@@ -41,8 +41,8 @@ async fn a_replaced_leader_stops_and_its_successor_votes() {
     decide(&group, a);
     group.settle(&["first"]).await;
     let mut status = predecessor.consensus.status();
-    let stopped = Standing::Replaced;
-    group.until("the old holder stops", |_| status.borrow().standing == stopped).await;
+    let stopped = Readiness::Replaced;
+    group.until("the old holder stops", |_| status.borrow().readiness == stopped).await;
     assert!(!status.borrow_and_update().is_sound());
 
     group.kill(b);
@@ -55,12 +55,12 @@ async fn a_replaced_leader_stops_and_its_successor_votes() {
 async fn a_replaced_holder_stays_stopped_even_with_no_peer_to_remind_it() {
     let mut group = Group::new(5).await;
     let [_, b, ..] = group.cast().await;
-    let stopped = Standing::Replaced;
+    let stopped = Readiness::Replaced;
     decide(&group, b);
-    group.until("the old holder stops", |group| group.standing(b) == stopped).await;
+    group.until("the old holder stops", |group| group.readiness(b) == stopped).await;
     ALL.into_iter().for_each(|seat| group.power_off(seat));
     group.start(b).await;
-    group.until("it stops again", |group| group.standing(b) == stopped).await;
+    group.until("it stops again", |group| group.readiness(b) == stopped).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -121,11 +121,11 @@ async fn a_holder_that_alone_knows_it_is_replaced_tells_the_others_before_it_sto
     let predecessor = start_successor(&mut group, a).await.unwrap();
     let status = predecessor.consensus.status();
     sleep(ms(60_000)).await;
-    assert_eq!(status.borrow().standing, Standing::Starting);
+    assert_eq!(status.borrow().readiness, Readiness::Starting);
     for seat in others(&[a]) {
         group.start(seat).await;
     }
     group.commit("second").await;
     group.settle(&["first", "second"]).await;
-    group.until("it stops", |_| status.borrow().standing == Standing::Replaced).await;
+    group.until("it stops", |_| status.borrow().readiness == Readiness::Replaced).await;
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use host::simulated::DiskImage;
-use tidewater_consensus::{Position, Seat, Standing, Tuning};
+use tidewater_consensus::{Position, Readiness, Seat, Tuning};
 use tokio::time::sleep;
 
 use crate::group::{ALL, Group, ms};
@@ -17,8 +17,8 @@ async fn patient_group() -> (Group, [Seat; 5]) {
 }
 
 fn floor(group: &Group, seat: Seat) -> Option<Position> {
-    match group.standing(seat) {
-        Standing::CatchingUp { floor, .. } => Some(floor),
+    match group.readiness(seat) {
+        Readiness::CatchingUp { floor, .. } => Some(floor),
         _ => None,
     }
 }
@@ -95,7 +95,7 @@ async fn an_earlier_disk_with_more_writes_does_not_pass_the_witness() {
     group.assert_leaderless(&[c, d, e]).await;
     let mut absent = vec![a, b];
     absent.sort();
-    assert_eq!(group.standing(e), Standing::InDoubt { waiting_for: absent });
+    assert_eq!(group.readiness(e), Readiness::InDoubt { waiting_for: absent });
     group.heal();
     group.settle(&blocks).await;
 }

@@ -31,8 +31,8 @@ pub struct Inboxes {
 struct Inbox {
     source: LedgerId,
     proposed: LightClient,
-    urgent: Lane,
-    ordinary: Lane,
+    urgent: LaneQueue,
+    ordinary: LaneQueue,
     /// The last certificate whose signatures were good. A backlog's runs share one.
     last_good: Option<CheckedProof>,
     /// Whether all that is queued may wait for a block that is cut for another reason.
@@ -42,7 +42,7 @@ struct Inbox {
 }
 
 #[derive(Default)]
-struct Lane {
+struct LaneQueue {
     waiting: VecDeque<Waiting>,
     steps: usize,
     bytes: usize,
@@ -164,8 +164,8 @@ impl Inbox {
         Self {
             source: link.peer(),
             proposed: link.inbox().clone(),
-            urgent: Lane::default(),
-            ordinary: Lane::default(),
+            urgent: LaneQueue::default(),
+            ordinary: LaneQueue::default(),
             last_good: None,
             can_wait: false,
             taken_by: 0,
@@ -184,7 +184,7 @@ impl Inbox {
         }
     }
 
-    fn lane_of(&mut self, proof: &Proof) -> &mut Lane {
+    fn lane_of(&mut self, proof: &Proof) -> &mut LaneQueue {
         let is_urgent = proof.run.lane == URGENT_LANE || hands_over(proof);
         if is_urgent { &mut self.urgent } else { &mut self.ordinary }
     }
@@ -219,7 +219,7 @@ impl Inbox {
     }
 }
 
-impl Lane {
+impl LaneQueue {
     fn push(&mut self, proof: Waiting) {
         self.steps += proof.steps;
         self.bytes += proof.bytes;

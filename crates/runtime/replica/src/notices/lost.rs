@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::Client;
-use consensus::Standing;
+use consensus::Readiness;
 use link::Signers;
 use tokio::time::{sleep, timeout};
 use wire::{KEYS, QUORUM};
@@ -29,8 +29,8 @@ pub async fn find_peers(node: Arc<Node>) {
         if timeout(LOST_AFTER, status.wait_for(|status| status.leader.is_some())).await.is_err() {
             // A doubted disk may know only retired keys, so three peers' word comes before a notice.
             // Fewer may be replaced replicas that are as lost as this one.
-            let has_peers = matches!(&node.status.borrow().standing,
-                Standing::InDoubt { waiting_for } if KEYS - 1 - waiting_for.len() >= QUORUM);
+            let has_peers = matches!(&node.status.borrow().readiness,
+                Readiness::InDoubt { waiting_for } if KEYS - 1 - waiting_for.len() >= QUORUM);
             if !has_peers && let Some(known) = latest_signers(&node).await {
                 let own = &client.ledgers()[node.config.ledger.index()];
                 node.seat(&own.announced_replicas(known).await);

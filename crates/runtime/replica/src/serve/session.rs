@@ -256,9 +256,9 @@ impl Session {
         if self.by_call.contains_key(&reply.call) {
             return reply.refuse(Refusal::invalid("a subscription already has this call's id"));
         }
-        match streams::Seat::take(reply.clone()) {
-            Ok(seat) => {
-                let handle = self.streams.spawn(async move { seat.reply().refuse(stream.await) });
+        match streams::StreamPermit::take(reply.clone()) {
+            Ok(permit) => {
+                let handle = self.streams.spawn(async move { permit.reply().refuse(stream.await) });
                 self.by_call.insert(reply.call, handle);
             }
             Err(refusal) => reply.refuse(refusal),

@@ -15,9 +15,9 @@ use crate::limits::STREAMS_MAX;
 use crate::records::{Bookmark, SummaryBookmark};
 
 /// One stream's place within the limit, until it is dropped.
-pub struct Seat(Reply);
+pub struct StreamPermit(Reply);
 
-impl Seat {
+impl StreamPermit {
     pub fn take(reply: Reply) -> Result<Self, Refusal> {
         if !reply.connection.streams.take(1) {
             return Err(Refusal::PastLimit { what: "streams".into(), limit: STREAMS_MAX as u64 });
@@ -30,7 +30,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for StreamPermit {
     fn drop(&mut self) {
         self.0.connection.streams.give_back(1);
     }

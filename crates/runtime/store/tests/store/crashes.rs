@@ -74,7 +74,7 @@ async fn no_crash_loses_a_completed_change_or_looks_like_damage() {
             let run = async {
                 let (store, recovery) = try_open(&machine).await?;
                 assert_eq!(recovery.damage, None, "seed {seed}");
-                assert!(!witnessed || recovery.standing == SOUND, "seed {seed}: {recovery:?}");
+                assert!(!witnessed || recovery.condition == SOUND, "seed {seed}: {recovery:?}");
                 torn_writes += u32::from(recovery.torn_write);
                 let held = Model::of(&store).await?;
                 assert!(held == completed || held == attempted, "seed {seed}: {held:?}");

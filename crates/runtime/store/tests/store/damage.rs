@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use host::Random;
 use host::simulated::{DiskImage, Machine};
-use tidewater_store::{Doubt, Recovery, Standing, Store};
+use tidewater_store::{Condition, Doubt, Recovery, Store};
 
 use crate::rig::*;
 
@@ -40,7 +40,7 @@ async fn heals(machine: &Machine, store: Store) {
     store.purge(id(2, 30)).await.unwrap();
     append(&store, entries(2, 31..33)).await.unwrap();
     let (store, recovery) = open(machine).await;
-    assert_eq!(recovery, Recovery { standing: SOUND, damage: None, torn_write: false });
+    assert_eq!(recovery, Recovery { condition: SOUND, damage: None, torn_write: false });
     assert_eq!(read_all(&store).await, entries(2, 31..33));
 }
 
@@ -62,7 +62,7 @@ async fn a_flip_in_any_byte_is_harmless_or_puts_the_store_in_doubt() {
             machine.flip_bit(&path, byte * 8 + byte % 8);
             let (store, recovery) = open(&machine).await;
             let whole = holds_everything(&store).await;
-            assert!(whole || recovery.standing != SOUND, "byte {byte} of {path:?} went unnoticed");
+            assert!(whole || recovery.condition != SOUND, "byte {byte} of {path:?} went unnoticed");
             noticed += u32::from(!whole);
             heals(&machine, store).await;
         }
@@ -115,7 +115,7 @@ async fn losing_any_needed_file_puts_the_store_in_doubt() {
         if image.remove(path).is_some() && !path.to_str().unwrap().contains("blank") {
             machine.restore_disk(&image);
             let (store, recovery) = open(&machine).await;
-            assert!(!holds_everything(&store).await && recovery.standing != SOUND, "{path:?}");
+            assert!(!holds_everything(&store).await && recovery.condition != SOUND, "{path:?}");
             heals(&machine, store).await;
         }
     }
@@ -126,7 +126,7 @@ async fn a_damaged_snapshot_is_set_aside_and_the_vote_is_kept() {
     let machine = used_machine().await;
     machine.flip_bit("data/snapshot-part-000000000002".as_ref(), 5 * 8);
     let (store, recovery) = open(&machine).await;
-    assert_eq!(recovery.standing, Standing::InDoubt(Doubt::Damaged));
+    assert_eq!(recovery.condition, Condition::InDoubt(Doubt::Damaged));
     assert_eq!(recovery.damage.unwrap(), "chunk 0 of snapshot-part-000000000002 is damaged");
     assert_eq!((store.last(), store.vote().unwrap()), (None, b"vote".to_vec()));
     let names = file_names(&machine).into_iter().filter(|name| name.contains("snapshot"));
@@ -142,7 +142,7 @@ async fn a_flip_under_a_running_store_stops_it_instead_of_being_served() {
     machine.flip_bit(&path, offset as u64 * 8);
     assert_eq!(store.read(17..18, 1000).await.unwrap_err().code(), "disk_damaged");
     assert_eq!(store.failed().await.code(), "disk_damaged");
-    assert_eq!(open(&machine).await.1.standing, Standing::InDoubt(Doubt::Damaged));
+    assert_eq!(open(&machine).await.1.condition, Condition::InDoubt(Doubt::Damaged));
 }
 
 #[tokio::test(start_paused = true)]

@@ -68,7 +68,7 @@ async fn version_1_is_read() {
     witness_folder.replace("witness", &hex::decode(WITNESS).unwrap()).unwrap();
     let (store, recovery) = open(&machine).await;
     let floor = Some(Floor { term: 3, log_id: Some(id(2, 5)) });
-    assert_eq!(recovery.standing, tidewater_store::Standing::Sound { floor });
+    assert_eq!(recovery.condition, tidewater_store::Condition::Sound { floor });
     assert_eq!(read_all(&store).await, [Entry { id: id(2, 5), payload: "block".into() }]);
     assert_eq!((store.vote().unwrap(), snapshot_bytes(&store)), (b"vote".into(), b"state".into()));
 }

@@ -24,7 +24,7 @@ async fn a_real_folder_is_locked_and_comes_back_as_it_was_left() {
 
     let (store, recovery) = open().await.unwrap();
     host.disk.remove_witness_folder(folder.path()).unwrap();
-    assert_eq!((recovery.standing, recovery.damage, recovery.torn_write), (SOUND, None, false));
+    assert_eq!((recovery.condition, recovery.damage, recovery.torn_write), (SOUND, None, false));
     assert_eq!(store.vote().unwrap(), b"term 2");
     assert_eq!((store.purged(), store.last()), (Some(id(1, 19)), Some(id(2, 32))));
     assert_eq!(read_all(&store).await, [entries(1, 20..30), entries(2, 30..33)].concat());
@@ -77,7 +77,7 @@ async fn compaction_keeps_the_disk_bounded() {
         assert!(bytes < 12_000, "{bytes} bytes after round {round}");
     }
     let (store, recovery) = open(&machine).await;
-    assert_eq!((recovery.standing, recovery.torn_write), (SOUND, false));
+    assert_eq!((recovery.condition, recovery.torn_write), (SOUND, false));
     assert_eq!(read_all(&store).await, entries(1, 1996..2000));
 }
 
@@ -113,7 +113,7 @@ async fn a_full_disk_or_a_failed_sync_stops_acknowledgements_for_good() {
         assert_eq!(store.failed().await.code(), code);
 
         let (store, recovery) = open(&machine).await;
-        assert_eq!(recovery.standing, SOUND);
+        assert_eq!(recovery.condition, SOUND);
         let held = read_all(&store).await;
         assert_eq!(held[..3], entries(1, 0..3));
         machine.power_off();

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use host::simulated::{Machine, World};
 use tidewater_store::{
-    Entry, Header, LogId, Options, Part, Recovery, Result, Snapshot, Standing, Store,
+    Condition, Entry, Header, LogId, Options, Part, Recovery, Result, Snapshot, Store,
 };
 
-pub const SOUND: Standing = Standing::Sound { floor: None };
+pub const SOUND: Condition = Condition::Sound { floor: None };
 /// Small enough that a few entries fill a segment, and most reads go to the disk.
 pub const TINY: Options =
     Options { segment_bytes_min: 512, segment_bytes_max: 1024, cache_bytes: 200 };

@@ -1,6 +1,6 @@
 //! Snapshots that share parts, and copies of them.
 
-use tidewater_store::{Doubt, Snapshot, SnapshotCopy, Standing, Store};
+use tidewater_store::{Condition, Doubt, Snapshot, SnapshotCopy, Store};
 
 use crate::rig::*;
 
@@ -102,6 +102,6 @@ async fn an_intact_part_of_another_snapshot_is_damage() {
     image.extend(there.disk_image().remove_entry::<std::path::Path>(path));
     here.restore_disk(&image);
     let (_, recovery) = open(&here).await;
-    assert_eq!(recovery.standing, Standing::InDoubt(Doubt::Damaged));
+    assert_eq!(recovery.condition, Condition::InDoubt(Doubt::Damaged));
     assert_eq!(recovery.damage.unwrap(), "snapshot-part-000000000001 belongs to another snapshot");
 }

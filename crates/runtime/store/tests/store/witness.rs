@@ -1,27 +1,27 @@
 //! Telling a current disk from an old one.
 
 use host::simulated::DiskImage;
-use tidewater_store::{Doubt, Floor, Standing};
+use tidewater_store::{Condition, Doubt, Floor};
 
 use crate::rig::*;
 
-const NO_WITNESS: Standing = Standing::InDoubt(Doubt::NoWitness);
-const OLD_DISK: Standing = Standing::InDoubt(Doubt::OldDisk);
+const NO_WITNESS: Condition = Condition::InDoubt(Doubt::NoWitness);
+const OLD_DISK: Condition = Condition::InDoubt(Doubt::OldDisk);
 
 #[tokio::test(start_paused = true)]
 async fn a_store_stays_in_doubt_until_it_is_vouched_for_and_then_keeps_its_floor() {
     let machine = machine(1);
     let (store, recovery) = open(&machine).await;
-    assert_eq!(recovery.standing, NO_WITNESS);
+    assert_eq!(recovery.condition, NO_WITNESS);
     store.save_vote(vec![7]).await.unwrap();
 
     let (store, recovery) = open(&machine).await;
-    assert_eq!(recovery.standing, NO_WITNESS);
+    assert_eq!(recovery.condition, NO_WITNESS);
     store.vouch(Some(Floor { term: 7, log_id: Some(id(6, 40)) })).await.unwrap();
     let floor = Some(Floor { term: 7, log_id: Some(id(6, 30)) });
     store.vouch(floor).await.unwrap();
     for _restart in 0..2 {
-        assert_eq!(open(&machine).await.1.standing, Standing::Sound { floor });
+        assert_eq!(open(&machine).await.1.condition, Condition::Sound { floor });
     }
 }
 
@@ -31,7 +31,7 @@ async fn a_reboot_keeps_the_log_but_not_the_witness() {
     append(&found(&machine).await, entries(1, 0..3)).await.unwrap();
     machine.power_off();
     let (store, recovery) = open(&machine).await;
-    assert_eq!((recovery.standing, read_all(&store).await), (NO_WITNESS, entries(1, 0..3)));
+    assert_eq!((recovery.condition, read_all(&store).await), (NO_WITNESS, entries(1, 0..3)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -47,7 +47,7 @@ async fn a_disk_that_lacks_only_an_entry_a_vote_a_snapshot_or_a_start_is_old() {
             _ => drop(open(&machine).await),
         }
         machine.restore_disk(&backup);
-        assert_eq!(open(&machine).await.1.standing, OLD_DISK, "case {missing}");
+        assert_eq!(open(&machine).await.1.condition, OLD_DISK, "case {missing}");
     }
 }
 
@@ -57,9 +57,9 @@ async fn doubt_is_not_undone_by_putting_the_right_disk_back() {
     found(&machine).await;
     let current = machine.disk_image();
     machine.restore_disk(&DiskImage::new());
-    assert_eq!(open(&machine).await.1.standing, OLD_DISK);
+    assert_eq!(open(&machine).await.1.condition, OLD_DISK);
     machine.restore_disk(&current);
-    assert_eq!(open(&machine).await.1.standing, NO_WITNESS);
+    assert_eq!(open(&machine).await.1.condition, NO_WITNESS);
 }
 
 #[tokio::test(start_paused = true)]
@@ -70,5 +70,5 @@ async fn an_earlier_disk_with_more_writes_and_even_the_same_ones_is_old() {
     machine.restore_disk(&DiskImage::new());
     append_each(&found(&machine).await, entries(1, 0..2)).await;
     machine.restore_disk(&earlier);
-    assert_eq!(open(&machine).await.1.standing, OLD_DISK);
+    assert_eq!(open(&machine).await.1.condition, OLD_DISK);
 }

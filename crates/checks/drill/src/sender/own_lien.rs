@@ -27,7 +27,7 @@ impl Now {
     }
 }
 
-pub struct Stake {
+pub struct OwnLien {
     pub id: LienId,
     pub asset: AssetId,
     /// The lien at its home ledger, while it lives.
@@ -63,7 +63,7 @@ struct Early {
     usable: Option<Duration>,
 }
 
-impl Stake {
+impl OwnLien {
     pub fn new(id: LienId, asset: AssetId) -> Self {
         Self {
             id,
@@ -266,27 +266,27 @@ mod tests {
 
     #[test]
     fn a_top_up_ends_with_its_own_credit_whether_that_comes_before_its_receipt_or_after() {
-        let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.claimed(&claim(100), Amount(100), at(20), tally);
-        stake.await_credit(lien(100, 0), Amount(100), due(0), at(25), tally);
-        stake.shown(lien(100, 40), at(26), tally);
-        stake.await_credit(lien(130, 40), Amount(30), due(5), at(27), tally);
-        stake.claimed(&claim(60), Amount::ZERO, at(30), tally);
-        assert_eq!(stake.waiting(), 1);
-        stake.claimed(&claim(90), Amount(30), at(75), tally);
+        let (mut own_lien, tally) = (OwnLien::new(ID, ASSET), &mut Tally::default());
+        own_lien.claimed(&claim(100), Amount(100), at(20), tally);
+        own_lien.await_credit(lien(100, 0), Amount(100), due(0), at(25), tally);
+        own_lien.shown(lien(100, 40), at(26), tally);
+        own_lien.await_credit(lien(130, 40), Amount(30), due(5), at(27), tally);
+        own_lien.claimed(&claim(60), Amount::ZERO, at(30), tally);
+        assert_eq!(own_lien.waiting(), 1);
+        own_lien.claimed(&claim(90), Amount(30), at(75), tally);
         assert_eq!(waits(tally, Wait::Credit), [Some(us(20)), Some(us(70))]);
     }
 
     #[test]
     fn a_lock_behind_a_stale_link_ends_when_the_link_is_fresh() {
         let stale = |micros| Now { fresh_links: 0, ..at(micros) };
-        let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.await_credit(lien(100, 0), Amount(100), due(0), stale(1), tally);
-        stake.claimed(&claim(100), Amount(100), stale(10), tally);
-        stake.claimed(&claim(130), Amount(30), stale(20), tally);
-        stake.await_credit(lien(130, 0), Amount(30), due(15), stale(21), tally);
+        let (mut own_lien, tally) = (OwnLien::new(ID, ASSET), &mut Tally::default());
+        own_lien.await_credit(lien(100, 0), Amount(100), due(0), stale(1), tally);
+        own_lien.claimed(&claim(100), Amount(100), stale(10), tally);
+        own_lien.claimed(&claim(130), Amount(30), stale(20), tally);
+        own_lien.await_credit(lien(130, 0), Amount(30), due(15), stale(21), tally);
         assert_eq!(waits(tally, Wait::Credit), [None, None]);
-        stake.end_usable(at(200), tally);
+        own_lien.end_usable(at(200), tally);
         assert_eq!(waits(tally, Wait::Credit), [Some(us(185)), Some(us(200))]);
     }
 
@@ -294,33 +294,33 @@ mod tests {
     fn a_lock_whose_claim_never_backs_new_risk_never_ends() {
         let expiring = Claim { stage: Stage::Expiring, ..claim(100) };
         for claim in [expiring, Claim { credit: Usd::ZERO, ..claim(100) }] {
-            let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-            stake.await_credit(lien(100, 0), Amount(100), due(0), at(1), tally);
-            stake.claimed(&claim, Amount(100), at(10), tally);
-            stake.give_up(tally);
+            let (mut own_lien, tally) = (OwnLien::new(ID, ASSET), &mut Tally::default());
+            own_lien.await_credit(lien(100, 0), Amount(100), due(0), at(1), tally);
+            own_lien.claimed(&claim, Amount(100), at(10), tally);
+            own_lien.give_up(tally);
             assert_eq!(waits(tally, Wait::Credit), [Some(NEVER); 2]);
         }
     }
 
     #[test]
     fn a_snapshot_ends_only_the_top_ups_that_it_shows() {
-        let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.await_credit(lien(100, 0), Amount(100), due(0), at(1), tally);
-        stake.await_credit(lien(130, 0), Amount(30), due(2), at(3), tally);
-        stake.snapshot(Some(&claim(100)), at(50), tally);
-        stake.give_up(tally);
+        let (mut own_lien, tally) = (OwnLien::new(ID, ASSET), &mut Tally::default());
+        own_lien.await_credit(lien(100, 0), Amount(100), due(0), at(1), tally);
+        own_lien.await_credit(lien(130, 0), Amount(30), due(2), at(3), tally);
+        own_lien.snapshot(Some(&claim(100)), at(50), tally);
+        own_lien.give_up(tally);
         assert_eq!(waits(tally, Wait::Credit), [Some(us(50)), Some(NEVER)]);
     }
 
     #[test]
     fn a_release_ends_when_its_funds_are_free_or_never() {
-        let (mut stake, tally) = (Stake::new(ID, ASSET), &mut Tally::default());
-        stake.shown(lien(100, 0), at(0), tally);
-        stake.await_release(Amount(10), us(1));
-        stake.await_release(Amount(20), us(2));
-        stake.claimed(&claim(70), Amount::ZERO, at(10), tally);
-        stake.shown(lien(100, 10), at(41), tally);
-        stake.give_up(tally);
+        let (mut own_lien, tally) = (OwnLien::new(ID, ASSET), &mut Tally::default());
+        own_lien.shown(lien(100, 0), at(0), tally);
+        own_lien.await_release(Amount(10), us(1));
+        own_lien.await_release(Amount(20), us(2));
+        own_lien.claimed(&claim(70), Amount::ZERO, at(10), tally);
+        own_lien.shown(lien(100, 10), at(41), tally);
+        own_lien.give_up(tally);
         assert_eq!(waits(tally, Wait::Release), [Some(us(40)), Some(NEVER)]);
         assert_eq!(tally.get(Count::LienOpsAccepted), 1);
     }

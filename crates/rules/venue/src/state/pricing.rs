@@ -14,7 +14,7 @@ const SPREAD_MAX: Rate = Rate(10_000);
 
 /// The price of one market or asset.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Feed {
+pub(crate) struct Pricing {
     /// The price in force: the last accepted, except that it stands still while the venue is
     /// paused. Zero until a majority has reported.
     pub price: Price,
@@ -37,13 +37,13 @@ pub(crate) struct Report {
     pub stamp: Stamp,
 }
 
-impl Default for Feed {
+impl Default for Pricing {
     fn default() -> Self {
         Self::at(Price::ZERO)
     }
 }
 
-impl Feed {
+impl Pricing {
     /// A price that is too old until a majority reports.
     pub fn at(price: Price) -> Self {
         Self {

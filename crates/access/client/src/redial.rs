@@ -12,7 +12,7 @@ use wire::{Refusal, Role, Span};
 use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
 use crate::finder::{Dialer, Finder};
-use crate::lateness::{Stake, earlier_follower, mark_gap};
+use crate::lateness::{MoveCost, earlier_follower, mark_gap};
 use crate::{Connection, Endpoint};
 
 /// How often a replica's connection is looked at, and the least gap between surveys.
@@ -37,9 +37,9 @@ const LAG_WITH_FEEDS_MAX: Span = Span::seconds(2);
 /// A follower is left once it has been found behind this many times in a row.
 const STRIKES_MAX: u32 = 3;
 
-/// Where a line leads.
+/// What it dials.
 #[derive(Clone)]
-pub(crate) enum Route {
+pub(crate) enum Access {
     Replicas(Arc<Finder>, Wanted),
     Gateway(Endpoint),
 }
@@ -52,25 +52,25 @@ pub(crate) enum Wanted {
     Survivor,
 }
 
-pub(crate) struct Line {
+pub(crate) struct Redialer {
     state: Arc<State>,
     keeper: OnceLock<AbortOnDropHandle<()>>,
 }
 
 struct State {
     dialer: Dialer,
-    route: Route,
+    access: Access,
     connection: watch::Sender<Option<Connection>>,
     clock: LedgerClock,
     gateway_trouble: Mutex<Option<String>>,
 }
 
-impl Line {
-    pub fn new(dialer: Dialer, route: Route) -> Self {
+impl Redialer {
+    pub fn new(dialer: Dialer, access: Access) -> Self {
         let state = State {
             clock: LedgerClock::new(dialer.host.clock.clone()),
             dialer,
-            route,
+            access,
             connection: watch::Sender::new(None),
             gateway_trouble: Mutex::default(),
         };
@@ -81,8 +81,8 @@ impl Line {
         &self.state.dialer
     }
 
-    pub fn route(&self) -> &Route {
-        &self.state.route
+    pub fn access(&self) -> &Access {
+        &self.state.access
     }
 
     /// The open connection, however long it takes to have one.
@@ -102,13 +102,13 @@ impl Line {
 
     /// Whether `refusal` is about the server rather than the request. If so, looks for a better one.
     pub fn reroute(&self, connection: &Connection, refusal: &Refusal) -> bool {
-        match (refusal, self.route()) {
-            (Refusal::NotLeader { .. }, Route::Replicas(_, Wanted::Leader))
+        match (refusal, self.access()) {
+            (Refusal::NotLeader { .. }, Access::Replicas(_, Wanted::Leader))
             | (
                 Refusal::Unavailable { .. },
-                Route::Replicas(_, Wanted::Follower | Wanted::Survivor),
+                Access::Replicas(_, Wanted::Follower | Wanted::Survivor),
             ) => connection.close(),
-            (Refusal::Unavailable { .. }, Route::Replicas(finder, _)) => finder.survey(),
+            (Refusal::Unavailable { .. }, Access::Replicas(finder, _)) => finder.survey(),
             (Refusal::NotLeader { .. } | Refusal::Unavailable { .. }, _) => {}
             _ => return false,
         }
@@ -120,9 +120,9 @@ impl Line {
     }
 
     pub fn trouble(&self) -> String {
-        match self.route() {
-            Route::Replicas(finder, _) => finder.trouble(),
-            Route::Gateway(Endpoint { address, .. }) => {
+        match self.access() {
+            Access::Replicas(finder, _) => finder.trouble(),
+            Access::Gateway(Endpoint { address, .. }) => {
                 let trouble = self.state.gateway_trouble.lock().clone();
                 trouble.unwrap_or_else(|| format!("the gateway at {address} has no answer from it"))
             }
@@ -135,10 +135,10 @@ impl State {
         let mut backoff = Backoff::default();
         loop {
             let began = Instant::now();
-            match &self.route {
-                Route::Replicas(finder, Wanted::Leader) => self.stay_with_leader(finder).await,
-                Route::Replicas(finder, wanted) => self.stay_with_follower(finder, *wanted).await,
-                Route::Gateway(gateway) => self.stay_with_gateway(gateway).await,
+            match &self.access {
+                Access::Replicas(finder, Wanted::Leader) => self.stay_with_leader(finder).await,
+                Access::Replicas(finder, wanted) => self.stay_with_follower(finder, *wanted).await,
+                Access::Gateway(gateway) => self.stay_with_gateway(gateway).await,
             }
             self.hang_up();
             match began.elapsed() < CALLS_QUIET {
@@ -194,7 +194,7 @@ impl State {
             seat = tokio::select! {
                 () = self.stay_with(&endpoint, finder) => return finder.doubt(seat),
                 () = outpaced(finder, seat, || activity().feeds) => return,
-                earlier = earlier_follower(finder, seat, || Stake::of_feeds(activity())) => earlier,
+                earlier = earlier_follower(finder, seat, || MoveCost::of_feeds(activity())) => earlier,
             };
             self.hang_up();
         }
