@@ -59,13 +59,6 @@ pub struct Outcome {
     pub counts: BTreeMap<String, u64>,
 }
 
-impl Outcome {
-    /// What the audit found, as opposed to a panic or a failure to recover.
-    pub fn broken_promise(&self) -> Option<&str> {
-        Some(self.failure.as_ref()?.split_once(logbook::AUDIT_FOUND)?.1.trim_start())
-    }
-}
-
 /// Runs one seed on this thread, which must not be inside a tokio runtime.
 pub fn run(seed: u64) -> Outcome {
     let world = World::stepped(seed);

@@ -11,8 +11,6 @@ use host::simulated::World;
 use parking_lot::Mutex;
 use wire::*;
 
-pub(crate) const AUDIT_FOUND: &str = "the audit found";
-
 pub(crate) type Seat = (LedgerId, ReplicaId);
 
 /// Cheap to clone.
@@ -91,7 +89,7 @@ impl Logbook {
 
     fn judge(&self, report: &Report) {
         if let Some(violation) = report.violations.first() {
-            self.fail(format_args!("{AUDIT_FOUND} {violation}"));
+            self.fail(format_args!("the audit found {violation}"));
         }
     }
 

@@ -1,7 +1,6 @@
 //! What owners, issuers and operators ask of a collateral ledger. Each checks first, then changes.
 
 use ledger::{Context, Gate};
-use planted::Bug;
 use wire::{
     Action, Amount, Asset, AssetId, Basis, Command, Done, Event, Height, Key, LIEN_LIFE_MAX,
     LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span, Usd, Version,
@@ -221,9 +220,6 @@ impl Collateral {
             _ => Message::ReleaseRequested { lien: id, owner, amount, deadline, seize_max },
         };
         context.send(LedgerId::VENUE, request);
-        if Bug::ReleaseWithoutProof.planted() {
-            self.take_from(context, lien, amount.unwrap_or(lien.remaining), LienChange::Released);
-        }
         Ok(())
     }
 

@@ -1,7 +1,6 @@
 //! What the venue has proven. It is trusted only up to what a lien or its own pool holds.
 
 use ledger::Context;
-use planted::Bug;
 use wire::{Amount, Event, LedgerId, LienChange, LienId, Message, Version};
 
 use crate::Collateral;
@@ -11,9 +10,6 @@ impl Collateral {
         match *message {
             Message::Seize { seizure, lien, amount } => {
                 let executed = self.seize(context, lien, amount);
-                if Bug::SeizureRunTwice.planted() {
-                    self.seize(context, lien, amount);
-                }
                 context.send(LedgerId::VENUE, Message::SeizureResult { seizure, executed });
             }
             Message::Drop { lien, amount } => {

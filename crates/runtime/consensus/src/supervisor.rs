@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use host::Listener;
 use openraft::async_runtime::WatchReceiver;
-use planted::Bug;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -202,7 +201,6 @@ async fn settle_floor(service: &Service, disk: store::Condition) -> io::Result<O
             service.set_floor(floor.and_then(|floor| floor.last));
             Ok(floor)
         }
-        store::Condition::InDoubt(_) if Bug::NoRejoinRule.planted() => Ok(None),
         store::Condition::InDoubt(doubt) => {
             tracing::info!(%doubt, "in doubt");
             let (floor, ()) =

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use planted::Bug;
 use tokio::sync::mpsc::{Receiver, UnboundedSender};
 use wire::{ReplicaId, Stamp};
 
@@ -37,10 +36,6 @@ impl Routes {
             }
             Progress::Hashed(own) => _ = self.sign.send(sign::News::Fingerprint(own)),
             Progress::Clogged => _ = self.lead.send(lead::News::Clogged),
-            Progress::Uncommitted(block) if Bug::SignBeforeCommit.planted() => {
-                _ = self.sign.send(sign::News::Block(block));
-            }
-            Progress::Uncommitted(block) => _ = self.lead.send(lead::News::Uncommitted(block)),
         }
     }
 

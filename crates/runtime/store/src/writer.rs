@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use host::Worker;
-use planted::Bug;
 
 use crate::Result;
 use crate::batch::{Batch, Mark, Record, State};
@@ -122,9 +121,7 @@ impl Writer {
         let segment = self.segment();
         let (bytes, mark) = batch.finish(segment.salt, self.mark);
         segment.file.write_at(self.offset, &bytes)?;
-        if !Bug::NoSync.planted() {
-            segment.file.sync()?;
-        }
+        segment.file.sync()?;
         self.offset += bytes.len() as u64;
         self.mark = mark;
         Ok(())

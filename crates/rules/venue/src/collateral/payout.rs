@@ -1,7 +1,6 @@
 //! Payouts. They come only from what is proven to be in the pool, and share any deficit.
 
 use ledger::Context;
-use planted::Bug;
 use wire::{
     Amount, AssetId, CashReason, Done, Event, Key, Message, Outcome, Payout, PayoutId, Rate,
     Refusal, Span, Usd,
@@ -129,10 +128,7 @@ impl Venue {
     fn plan_payout(&mut self, to: Key, asset: AssetId, value: Usd) -> Result<Payout, Refusal> {
         let listed = &mut self.listings[asset];
         let amount = amount_floor(value, listed.pricing.price);
-        let mut available = listed.pool;
-        if Bug::PayoutFromUnconfirmedSeizure.planted() {
-            available += listed.in_flight;
-        }
+        let available = listed.pool;
         let may_leave = listed.outflow.allows(amount.min(listed.pool));
         if amount > available || available == Amount::ZERO {
             self.calls.call_in(asset, amount.max(Amount(1)));
@@ -157,12 +153,8 @@ impl Venue {
     ) -> Done {
         let Payout { id, to, asset, amount, value, cut } = payout;
         let listed = &mut self.listings[asset];
-        let pooled = match Bug::PayoutFromUnconfirmedSeizure.planted() {
-            true => amount.min(listed.pool),
-            false => amount,
-        };
-        listed.pool -= pooled;
-        listed.outflow.tokens -= pooled;
+        listed.pool -= amount;
+        listed.outflow.tokens -= amount;
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
         self.repairs.count_payout(listed.terms.ledger, to, asset, amount);
         self.counts.last_payout += 1;

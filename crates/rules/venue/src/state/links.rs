@@ -7,7 +7,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use planted::Bug;
 use wire::{Bound, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
 
 /// How long after an outage liquidation waits for top-ups, and a lapse for prices. It is cut to a
@@ -75,10 +74,7 @@ impl Links {
     /// counts as part of its outage, so the grace runs only from the end of that.
     pub fn advance(&mut self, context: &mut Context, elapsed: Span, was_held: bool) {
         for peer in &context.peers {
-            let mut bound = peer.bound;
-            if Bug::CreditFromLastSeenHeight.planted() {
-                bound.upper = bound.upper.map(|_| bound.proven);
-            }
+            let bound = peer.bound;
             let link = &mut self.links[peer.ledger.index() - 1];
             let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
             link.upper_on_arrival = run_on.max(bound.upper);
@@ -174,7 +170,7 @@ impl Links {
 
     /// Whether claims on `ledger` may back new risk.
     pub fn backs_new_risk(&self, ledger: LedgerId) -> bool {
-        self.bound(ledger).fresh || Bug::NewRiskOnStaleLink.planted()
+        self.bound(ledger).fresh
     }
 
     /// For each phase but the last, the least expiry that is still in it or an earlier one.

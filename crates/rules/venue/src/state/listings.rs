@@ -3,7 +3,6 @@
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use planted::Bug;
 use table::in_parallel;
 use wire::{
     Amount, Asset, AssetId, Doubt, FeeTier, FinePrice, MICRO, Market, MarketId, MarketStatus,
@@ -261,7 +260,7 @@ impl AssetState {
     }
 
     pub fn haircut(&self) -> Rate {
-        if Bug::CreditWithoutHaircut.planted() { Rate::ZERO } else { self.terms.haircut }
+        self.terms.haircut
     }
 
     /// The credit that `amount` gives.

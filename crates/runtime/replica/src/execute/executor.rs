@@ -40,8 +40,6 @@ pub struct Executor<R> {
     pub exports: Exports<R>,
     /// Told whenever rows are left to copy.
     pub rows_wait: Arc<Notify>,
-    /// For planted bugs only: the state after the log's last entry, committed or not.
-    ahead: Option<State<R>>,
 }
 
 #[derive(Clone)]
@@ -63,7 +61,6 @@ impl<R: Rules> Executor<R> {
             outputs,
             exports: Exports::new(),
             rows_wait,
-            ahead: None,
         }
     }
 
@@ -134,19 +131,6 @@ impl<R: Rules> Executor<R> {
         if self.cutter.work(ledger, is_time_up) | self.exports.work(ledger, is_time_up) {
             self.rows_wait.notify_one();
         }
-    }
-
-    /// The planted bugs that speak of a block as soon as it is in this replica's log.
-    pub fn execute_uncommitted(&mut self, position: Position, bytes: Bytes) {
-        let follows = |state: &State<R>| state.ledger.last().number + 1 == position.index;
-        let same_term = |state: &State<R>| state.ledger.last().term == position.term;
-        let base = self.state.clone().filter(follows).or(self.ahead.take().filter(follows));
-        let Some(mut state) = base.filter(same_term) else { return };
-        let (entry, block) = wire::LogEntry::read(bytes).expect("a leader logs only blocks");
-        let block = CheckedBlock::check(block, state.ledger.links());
-        let executed = Arc::new(state.apply(position, entry.block(), &block, &self.host));
-        (self.outputs.publish)(Progress::Uncommitted(executed));
-        self.ahead = Some(state);
     }
 }
 

@@ -8,7 +8,6 @@ use consensus::{Cuts, Entry, Preview, Saved, StateMachine};
 use futures::future::BoxFuture;
 use host::{Host, Worker};
 use ledger::Rules;
-use planted::Bug;
 use tokio::sync::Semaphore;
 
 use super::executor::{Committed, Executor};
@@ -148,13 +147,7 @@ impl<R: Rules> StateMachine for Machine<R> {
     }
 
     fn preview(&self) -> Preview {
-        let (rechecks, executor) = (self.rechecks.clone(), self.executor.clone());
-        Box::new(move |position, bytes| {
-            rechecks.preview(position, bytes);
-            if Bug::AcknowledgeBeforeCommit.planted() || Bug::SignBeforeCommit.planted() {
-                let bytes = bytes.clone();
-                executor.submit(move |executor| executor.execute_uncommitted(position, bytes));
-            }
-        })
+        let rechecks = self.rechecks.clone();
+        Box::new(move |position, bytes| rechecks.preview(position, bytes))
     }
 }

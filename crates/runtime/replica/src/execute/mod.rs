@@ -96,8 +96,6 @@ pub enum Progress {
     Hashed(Fingerprint),
     /// Execution has to wait for those who hold its blocks, such as a slow disk for the records.
     Clogged,
-    /// For planted bugs only.
-    Uncommitted(Arc<Executed>),
 }
 
 /// What is kept about past blocks. Snapshots must stay in step with it.

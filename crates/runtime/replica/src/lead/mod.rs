@@ -45,8 +45,6 @@ pub enum News {
     Executed(Arc<Executed>),
     /// Execution has to wait for those who hear of its blocks, such as a slow disk for the records.
     Clogged,
-    /// For a planted bug only.
-    Uncommitted(Arc<Executed>),
     Handover(Box<Certificate>),
     Clock {
         term: u64,

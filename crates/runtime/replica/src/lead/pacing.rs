@@ -4,7 +4,6 @@
 //! a `pace` apart, and never while the last raise is uncommitted, so a ledger cannot race through a
 //! seizure window after a stall. Times are boot-time microseconds.
 
-use planted::Bug;
 use wire::{Height, Span, Stamp};
 
 use super::clock::LedgerClock;
@@ -46,10 +45,9 @@ impl Pacing {
 
     /// The stamp and height of a block that is proposed `now`.
     pub fn next(&mut self, now: u64) -> (Stamp, Height) {
-        if let Some(due) = self.raise_due().filter(|due| now >= *due) {
+        if self.raise_due().is_some_and(|due| now >= due) {
             self.height = self.height.plus(1);
-            let at = if Bug::HeightsBurstAfterStall.planted() { due } else { now };
-            self.raise = Raise::Proposed { at };
+            self.raise = Raise::Proposed { at: now };
         }
         (self.stamp(now), self.height)
     }

@@ -268,12 +268,6 @@ impl Term {
                 self.governor.committed(now);
             }
             News::Executed(block) if block.head.block.term == self.number => self.finish(&block),
-            News::Uncommitted(block) if block.head.block.term == self.number => {
-                let ahead = block.head.block.number - self.head.block.number;
-                if let Some(flight) = self.flights.get_mut(ahead as usize - 1) {
-                    send_receipts(std::mem::take(&mut flight.replies), &block);
-                }
-            }
             News::Clogged if self.node.now() >= self.stay_until => {
                 self.stay_until = self.node.now() + TENURE_MIN;
                 self.hand_over(None, "this replica cannot keep up");

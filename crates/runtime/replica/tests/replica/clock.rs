@@ -36,6 +36,20 @@ async fn an_idle_ledger_cuts_one_block_a_pace() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn heights_keep_their_pace_after_a_slow_commit_in_one_term() {
+    let (group, logs) = crate::snapshots::ledger_holding("log").await;
+    pass(500).await;
+    logs.iter().for_each(|log| log.release());
+    pass(1_000).await;
+    let records = group.records().await;
+    assert_paced(&records);
+    let longest = records.windows(2).max_by_key(|it| it[1].block.stamp.since(it[0].block.stamp));
+    let [before, after] = longest.unwrap() else { unreachable!() };
+    assert!(after.block.stamp.since(before.block.stamp) > Span::millis(300));
+    assert_eq!(before.term, after.term);
+}
+
+#[tokio::test(start_paused = true)]
 async fn heights_resume_at_their_pace_after_a_stall() {
     let group = Group::home().await;
     pass(1_000).await;

@@ -12,6 +12,7 @@ use wire::*;
 
 use crate::group::{Group, next};
 use crate::notebook::{RECEIVED, add, counter, send_ordinary, send_urgent};
+use crate::snapshots::ledger_holding;
 use crate::{HOME, VENUE, alice, pass, until};
 
 async fn pair() -> (Group, Group) {
@@ -106,6 +107,24 @@ async fn forged_early_and_repeated_proofs_stay_out_of_the_log() {
     has_received(&venue, 1_500).await;
     let logged = venue.records().await.into_iter().flat_map(|record| record.block.proofs);
     assert_eq!(logged.collect::<Vec<_>>(), [first, second]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_signed_before_its_block_is_synced() {
+    let (home, logs) = ledger_holding("log").await;
+    let request = Request::Proofs { destination: VENUE, lane: 0, from: Cursor::default() };
+    let mut stream = home.subscribe(home.leader().await, request).await;
+    let mut proven = std::pin::pin!(async {
+        while !matches!(next(&mut stream).await, Response::Proof(it) if it.run.end() == 1) {}
+    });
+    let key = alice();
+    let watching = async {
+        let early = tokio::time::timeout(Duration::from_millis(150), &mut proven).await;
+        assert!(early.is_err(), "a message was proven while no disk had it");
+        logs.iter().for_each(|log| log.release());
+        proven.await
+    };
+    tokio::join!(home.run(&key, send_urgent(1)), watching);
 }
 
 /// A proof for each of `count` blocks, with one message each, as a path that lags would hold them.

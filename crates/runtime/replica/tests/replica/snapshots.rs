@@ -17,7 +17,7 @@ const USUAL_MAX: Duration = Duration::from_millis(25);
 const COMMANDS: u64 = 600;
 
 /// A ledger that is due a snapshot every few dozen commands, with one thread held on each replica.
-async fn ledger_holding(thread: &'static str) -> (Group, Vec<Held>) {
+pub async fn ledger_holding(thread: &'static str) -> (Group, Vec<Held>) {
     let options = crate::frequent_snapshots();
     let mut group = Group::start(&World::new(3), HOME, options).await;
     let held: Vec<_> = group.seats.iter_mut().map(|seat| Held::restart(seat, thread)).collect();
