@@ -20,6 +20,10 @@ The tests that run a restarted twin compared events and the venue's state, but n
 | Restaging is charged by expiries | As strict. It has exact values for one expiry and for 6,400 |
 | A flood's blocks hold at most 45 commands, where they held 220 to 250 | It follows the governor. The lower bound is now only a total |
 | Sixteen cuts, summaries' start, `Delivered`, the gateway's log and guards, Python's keeper | As strict, or stricter |
+| A newer format of cut | It had stopped trying the newest cut, when the chain grew. It tries both again |
+| Two of the senders' turns, and shedding with jobs four times slower | As strict. The orders are still exact, and the bounds are the same |
+| A spare relay's messages are 10 ms apart, not 5 | As strict. It still requires a run each 20 ms |
+| A busy leader is replaced within 150 ms, not 100 | Looser, with the detector itself. The 450 ms tests are unchanged, and the stalls to survive are longer |
 | The checker's proof delays | Stricter. Five kinds of fault lost their time to recover |
 | The simulator | It has more kinds of action, so a seed that once failed no longer makes the same run |
 | Drills | No scenario or bound changed. Their audit now runs at a lower priority, which leaves a full machine's replicas more time |

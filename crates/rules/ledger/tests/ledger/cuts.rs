@@ -50,9 +50,11 @@ fn a_cut_with_any_bit_flipped_or_cut_short_is_refused() {
 
 #[test]
 fn a_newer_format_is_not_taken_for_damage() {
-    let (_, mut cuts) = chain();
-    cuts[9][0] = 4;
-    assert_eq!(load(&cuts), Err(Unsupported));
+    for newer in [9, CUTS - 1] {
+        let (_, mut cuts) = chain();
+        cuts[newer][0] = 4;
+        assert_eq!(load(&cuts), Err(Unsupported));
+    }
 }
 
 #[test]
