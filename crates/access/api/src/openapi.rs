@@ -46,6 +46,10 @@ pub fn complete(declared: utoipa::openapi::OpenApi) -> Value {
         }
     }
 
+    // A fault may have a refusal's code, as when a path names a ledger that has no id.
+    let cause = &mut document["components"]["schemas"]["Cause"];
+    *cause = json!({"anyOf": cause["oneOf"].take()});
+
     // Every refusal is written with its message, which its type does not show.
     let refusal = &mut document["components"]["schemas"]["Refusal"];
     refusal["required"] = json!(["code", "message"]);
