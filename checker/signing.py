@@ -34,6 +34,10 @@ def _choice(**cases: Encoder) -> Encoder:
     return lambda value: bytes([list(cases).index(value["type"])]) + cases[value["type"]](value)
 
 
+def _for_operators(value: Json) -> bytes:
+    raise ValueError(f"only the `tidewater` command encodes {value['type']}")
+
+
 def _span(text: str) -> bytes:
     return _U64(span(text))
 
@@ -72,12 +76,16 @@ _INSTRUCTION = _choice(
     cancel=_fields(order=_order_ref),
     cancel_all=_fields(market=_optional(_U16)),
 )
+_UPKEEP = {
+    "lock": _fields(asset=_U16, amount=_AMOUNT, life=_span),
+    "top_up": _fields(lien=_lien, amount=_AMOUNT, life=_optional(_span)),
+    "extend": _fields(lien=_lien, life=_span),
+}
+_KEEPER_TERMS = _fields(key=_HEX, life=_span, lien_life_max=_span, budget=_AMOUNT)
 _ACTION = _choice(
     mint=_fields(asset=_U16, grants=_list(_fields(to=_HEX, amount=_AMOUNT))),
     transfer=_fields(asset=_U16, to=_HEX, amount=_AMOUNT),
-    lock=_fields(asset=_U16, amount=_AMOUNT, life=_span),
-    top_up=_fields(lien=_lien, amount=_AMOUNT, life=_optional(_span)),
-    extend=_fields(lien=_lien, life=_span),
+    **_UPKEEP,
     release=_fields(lien=_lien, amount=_optional(_AMOUNT)),
     fund_pool=_fields(asset=_U16, amount=_AMOUNT),
     trade=_fields(account=_optional(_HEX), instructions=_list(_INSTRUCTION)),
@@ -88,6 +96,14 @@ _ACTION = _choice(
         markets=_list(_fields(market=_U16, price=_AMOUNT)),
         assets=_list(_fields(asset=_U16, price=_AMOUNT)),
     ),
+    operate=_for_operators,
+    propose=_for_operators,
+    release_with_limits=_fields(
+        lien=_lien, amount=_optional(_AMOUNT), seize_max=_optional(_USD), within=_optional(_span)
+    ),
+    pay_debt=_fields(lien=_lien, value=_optional(_USD)),
+    approve_keeper=_fields(asset=_U16, terms=_optional(_KEEPER_TERMS)),
+    keep=_fields(owner=_HEX, upkeep=_choice(**_UPKEEP)),
 )
 _COMMAND = _fields(
     deployment=_HEX, ledger=_U16, signer=_HEX, request=_HEX, deadline=_U64, action=_ACTION
