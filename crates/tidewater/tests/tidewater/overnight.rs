@@ -52,6 +52,8 @@ async fn run_replica(site: &Site, process: Process, mut stop: watch::Receiver<()
 
 /// Two traders with two hours left on their liens, opposite positions, and a resting order.
 async fn trade_yesterday(site: &Site, client: &Client) -> Vec<client::Trader> {
+    // A lock that is proven before its asset's first price is returned.
+    becomes(true, async || client.venue().listings().await.unwrap().value.assets[0].fresh).await;
     let mut traders = vec![];
     for name in ["long", "short"] {
         let (trader, amount) = (client.trader(SecretKey::from_phrase(name)), Amount::whole(1_000));
