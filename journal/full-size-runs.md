@@ -43,3 +43,11 @@ Short blocks and a pure model looked enough to tune the governor. At full size o
 
 `python -m checker --seed 1` is clean at full size on `7536b88`, timed: 37,202 commands, 38,298 reads and 41 faults, beside 40,000 orders/s.
 Away from faults, the slowest proof of a lock took 455 ms. It has not been extended to the new rules, and only accepts them.
+
+## After the window
+
+`004afd4` has [the window](window.md), [cheaper execution](cheaper-execution.md), [another allocator](allocator.md) and [feeds that move together](moving-feeds.md).
+Run alternately with ebb9798 on a slow host, its lock p99 was 217, 99 and 97 ms against 659, 375 and 379, and it served every order. Worst against worst that is 0.329,
+and pair by pair 0.33, 0.26 and 0.26. The suspect named above was a small part: all five replicas queued alike, because the machine was full.
+
+Still to try: a connection with 22,500 feeds waits 0.65 to 2.6 s before it leaves a late follower, a rule that prices a move at 8 µs a feed. That price may have fallen since moves began to share one replay.

@@ -98,8 +98,8 @@ impl Lead {
     }
 }
 
-/// Waits for a follower that is steadily earlier than `seat`, and that can take over whatever is at
-/// `move_cost` without a snapshot.
+/// Waits for a follower that is steadily earlier than `seat`, and that can take over
+/// without a snapshot.
 pub(crate) async fn earlier_follower(
     finder: &Finder,
     seat: usize,

@@ -2,7 +2,7 @@
 //!
 //! An `account` has a `stake` in each market and a `holding` in each asset, which sum up its `orders`
 //! and `claims`. Among the `listings`, a market has a `book`, `stops`, `holders`, `trades` and `funding`, an
-//! asset has `expiries`, a `supply` and an `outflow`, and each has a price `pricing`. The `links` bound
+//! asset has `expiries`, a `supply` and an `outflow`, and each has its `pricing`. The `links` bound
 //! each ledger's height. The rest are containers.
 
 pub(crate) mod account;
