@@ -51,3 +51,5 @@ Run alternately with ebb9798 on a slow host, its lock p99 was 217, 99 and 97 ms 
 and pair by pair 0.33, 0.26 and 0.26. The suspect named above was a small part: all five replicas queued alike, because the machine was full.
 
 Still to try: a connection with 22,500 feeds waits 0.65 to 2.6 s before it leaves a late follower, a rule that prices a move at 8 µs a feed. That price may have fallen since moves began to share one replay.
+
+`python -m checker --seed 1` is clean at full size on that code too, timed: 18,729 commands, 20,753 reads and 41 faults, beside 38,000 orders/s. Away from faults, the slowest proof of a lock took 964 ms.
