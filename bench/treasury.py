@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
 """Times a treasurer's commands for an owner with 50,000 liens and 200,000 fills.
 
-    bench/treasury.py target/release/tidewater [--liens N] [--fills N]
+    bench/treasury.py target/release/tidewater [--liens N] [--fills N] [--full]
 
+With --full, the cluster also holds the 180,000 traders of `tidewater load`.
 It needs the Python client. Each command must succeed, and what it prints is checked.
 """
 
 import argparse
 import asyncio
 import json
+import re
 import subprocess
 import tempfile
 import time
@@ -19,6 +21,7 @@ from tidewater import AsyncClient, SecretKey, orders
 
 BATCH = 100
 IN_FLIGHT = 64
+ORDER_VALUE_MIN = 10
 
 
 async def repeat(count: int, call: Callable[[], Awaitable[object]]) -> None:
@@ -31,16 +34,20 @@ async def repeat(count: int, call: Callable[[], Awaitable[object]]) -> None:
     await asyncio.gather(*(work() for _ in range(IN_FLIGHT)))
 
 
-async def fill_history(url: str, folder: Path, liens: int, fills: int) -> None:
-    """The owner's liens hold 2 SALT each. It buys and sells, and ends with a debt of fees."""
+async def fill_history(url: str, folder: Path, liens: int, fills: int) -> str:
+    """Gives the owner liens of 2 SALT each and a debt of fees, and returns its last lien."""
     keys = [SecretKey.read(folder / name) for name in ("trader.key", "other.key")]
     async with AsyncClient(url, keys[0]) as owner, AsyncClient(url, keys[1]) as other:
         await other.wait_for_credit(await other.lock("SALT", 1_000_000, "24h"))
         await repeat(liens - 1, lambda: owner.lock("SALT", 2, "2h"))
-        await owner.wait_for_credit(await owner.lock("SALT", 2, "2h"))
+        last = await owner.lock("SALT", 2, "2h")
+        await owner.wait_for_credit(last)
         market = (await owner.listings()).markets[0]
+        assert market.mark
+        lot, tick = market.market.lot, market.market.tick
+        price = market.mark // tick * tick
+        size = lot * (ORDER_VALUE_MIN // (lot * price) + 1)
         for turn in range(fills // BATCH):
-            size, price = market.market.lot, market.mark
             await other.order(orders.place(0, "buy" if turn % 2 else "sell", size * BATCH, price))
             take = orders.place(0, "sell" if turn % 2 else "buy", size, price)
             left = BATCH
@@ -48,6 +55,7 @@ async def fill_history(url: str, folder: Path, liens: int, fills: int) -> None:
                 refusals = [it.refusal for it in await owner.trade(*[take] * left) if it.refusal]
                 assert all(it.retryable for it in refusals), refusals[0]
                 left = len(refusals)
+        return str(last.id)
 
 
 def measure(program: str, folder: Path, url: str, liens: int, fills: int) -> None:
@@ -65,7 +73,7 @@ def measure(program: str, folder: Path, url: str, liens: int, fills: int) -> Non
     )
     for key in (owner, other):
         run(f"faucet SALT 1000000 --to {key}")
-    asyncio.run(fill_history(url, folder, liens, fills))
+    lien = asyncio.run(fill_history(url, folder, liens, fills))
 
     run("collateral", f" {liens} ", "collateral")
     run("extend --all --life 3h", f"Extended {liens} ", "extend --all")
@@ -73,16 +81,17 @@ def measure(program: str, folder: Path, url: str, liens: int, fills: int) -> Non
     keep = f"keeper run {owner} --key keeper.key --once"
     run(keep, f"Renewed {liens} ", "keeper, renewing all")
     run(keep, "", "keeper, with nothing to do")
-    run("pay-debt 1-2 1", "Paid $1 ", "pay-debt")
+    run(f"pay-debt {lien} 1", "Paid $1 ", "pay-debt")
+    first = re.findall(r"Seizure (\d+) ", run("explain"))[0]
     now = time.time_ns() // 1_000
     run("statement", ",balance,", "statement")
     run(f"statement --from {now}", ",opening,", "statement, from now")
     run("statement --collateral", ",closing,", "statement --collateral")
     run(f"statement --collateral --from {now}", ",opening,", "statement --collateral, from now")
-    run("proof list", "seizure 1,", "proof list")
+    run("proof list", f"seizure {first},", "proof list")
     run("release --all", "Released ", "release --all")
     run("explain", "Seizure ", "explain, the latest")
-    run("explain 1", "Seizure 1 ", "explain, the first")
+    run(f"explain {first}", f"Seizure {first} ", "explain, the first")
 
 
 def main() -> None:
@@ -90,10 +99,16 @@ def main() -> None:
     parser.add_argument("program", type=lambda it: str(Path(it).resolve()))
     parser.add_argument("--liens", type=int, default=50_000)
     parser.add_argument("--fills", type=int, default=200_000)
+    parser.add_argument("--full", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         folder, program = Path(name), options.program
-        start = [program, "up", "--json", "--ledgers", "1", "--no-maker", "--no-oracle"]
+        start = [program, "up", "--json", "--no-maker", "--no-oracle"]
+        if options.full:
+            load = [program, "load", "--duration", "3s", "--data", "tidewater-data"]
+            subprocess.run(load, cwd=folder, stdout=subprocess.DEVNULL, check=True)
+        else:
+            start += ["--ledgers", "1"]
         with subprocess.Popen(start, cwd=folder, stdout=subprocess.PIPE, text=True) as up:
             assert up.stdout
             url = json.loads(up.stdout.readline())["http"]
