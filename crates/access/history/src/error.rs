@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use rusqlite::ErrorCode;
-use wire::{DeploymentId, Refusal, Usd};
+use wire::{DeploymentId, LedgerId, Refusal, Usd};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -15,6 +15,11 @@ pub enum Error {
     InUse(PathBuf),
     #[error("this history is of deployment {0}; give the gateway another data folder")]
     OtherDeployment(DeploymentId),
+    #[error(
+        "this history covers ledger {0}, which the deployment file lacks; \
+         bring the file up to date with `tidewater operator refresh`"
+    )]
+    UnknownLedger(LedgerId),
     #[error("this history has format {0}, which this version cannot read")]
     OtherFormat(u32),
     #[error("the history is damaged: {0}; replace its folder with a backup, or with an empty one")]

@@ -1,7 +1,6 @@
 //! What both kinds of statement share: one account's entries, oldest first, turned into CSV.
 
 use std::io;
-use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use wire::{Key, Stamp};
@@ -93,5 +92,5 @@ impl<Line: Default + Serialize> Sheet<Line> {
 }
 
 pub(crate) fn time(stamp: Stamp) -> String {
-    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(stamp.0)).to_string()
+    stamp.to_string()
 }

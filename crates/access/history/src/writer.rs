@@ -60,6 +60,9 @@ impl Writer {
         }
         let known: u16 =
             database.query_row("SELECT count(*) FROM ledgers", [], |row| row.get(0))?;
+        if usize::from(known) > deployment.ledgers.len() {
+            return Err(Error::UnknownLedger(LedgerId(known - 1)));
+        }
         let mut added = deployment.ledger_ids().skip(deployment.founders().max(known.into()));
         added.try_for_each(|ledger| Progress::default().save(&database, ledger))?;
         let (index, log) = recover(&database, deployment)?;

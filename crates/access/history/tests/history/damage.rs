@@ -50,3 +50,14 @@ fn a_damaged_entry_is_named_and_other_traders_are_still_served() {
     assert!(matches!(page(ADA), Err(Error::Damaged(why)) if why == "entry 1 fails its checksum"));
     assert_eq!(page(BOB).unwrap().items[0].stamp, Stamp(1_000_000));
 }
+
+#[test]
+fn a_history_does_not_open_with_a_file_that_lacks_one_of_its_ledgers() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(Writer::open(folder.path(), &deployment(2)).unwrap());
+    let mut older = deployment(2);
+    older.ledgers.pop();
+    let error = Writer::open(folder.path(), &older).err().unwrap().to_string();
+    assert!(error.contains("ledger 1") && error.contains("operator refresh"), "{error}");
+    assert!(Writer::open(folder.path(), &deployment(2)).is_ok());
+}

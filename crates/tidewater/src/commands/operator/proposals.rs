@@ -1,7 +1,6 @@
 //! An operator command's way from its first signature to its ledger.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
 
 use cluster::keys;
 use operations::files;
@@ -157,12 +156,7 @@ fn show(
 ) -> Outcome {
     let command = &proposal.signed().command;
     let (ledger, signers) = (&deployment.ledger(command.ledger)?.name, proposal.signers());
-    let mut until = String::new();
-    let deadline =
-        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(command.deadline.0));
-    if std::fmt::write(&mut until, format_args!("{deadline}")).is_err() {
-        until = "beyond the year 9999".to_owned();
-    }
+    let until = format!("{:.0}", command.deadline);
     let mut next = match QUORUM.saturating_sub(signers.len()) {
         0 => format!("Run it with `tidewater operator submit {}`.", path.display()),
         1 => "It needs one more signature.".to_owned(),

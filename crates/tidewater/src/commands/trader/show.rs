@@ -1,7 +1,5 @@
 //! Accounts and liens as text. Numbers are exact: nothing is rounded for display.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use client::{InFlight, LienWhereabouts, Whereabouts};
 use wire::*;
 
@@ -14,7 +12,7 @@ pub fn percent(rate: Rate) -> String {
 }
 
 pub fn time(stamp: Stamp) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(stamp.0)).to_string()
+    format!("{stamp:.0}")
 }
 
 /// A duration's two largest units, which is never more than the whole.
