@@ -245,11 +245,14 @@ impl Chain {
         if last.is_none() {
             self.forgotten_through = record.effects.previous;
         }
-        let (last, last_seen) = last.unwrap_or((info, at));
-        if is_restore_between(last.term, info.term) {
-            self.restores.push((last, info));
-            out.report.restores.push(out.place(self.ledger, last.number));
+        // A backup may hold no block at all, and its restore then keeps only the founding.
+        let founding = (record.effects.previous == 0).then(BlockInfo::default);
+        let kept = last.map(|(last, _)| last).or(founding);
+        if let Some(kept) = kept.filter(|kept| is_restore_between(kept.term, info.term)) {
+            self.restores.push((kept, info));
+            out.report.restores.push(out.place(self.ledger, kept.number));
         }
+        let (last, last_seen) = last.unwrap_or((info, at));
         self.check_time(last, info, out);
         self.blocks.push_back(Summary { info, seen: at.max(last_seen), echo: None, fingerprint });
         Some(record)

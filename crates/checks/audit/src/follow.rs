@@ -20,7 +20,6 @@ use wire::stream::Consistency;
 use wire::*;
 
 use crate::chain::{info, is_restore_between, leads_on, precedes};
-use crate::observation::GONE;
 use crate::{Moment, Observation, Reading};
 
 const READERS_PER_LEDGER: usize = 2;
@@ -57,6 +56,8 @@ pub enum Start {
     After(BlockInfo),
     /// At its present state.
     Now,
+    /// Nowhere: an earlier audit found it retired and switched off.
+    Gone,
     /// It is not asked for anything.
     Never,
 }
@@ -74,9 +75,11 @@ pub async fn follow(
     if starts[LedgerId::VENUE.index()] != Start::Never {
         let venue = client.venue().overview().await?;
         require_every_ledger(client, &venue)?;
-        let retired = |(it, _): &(&Ledger, _)| venue.value.has_retired(it.id());
+        let retired = |(it, start): &(&Ledger, &mut Start)| {
+            **start != Start::Never && venue.value.has_retired(it.id())
+        };
         for (ledger, start) in client.ledgers().iter().zip(&mut starts).filter(retired) {
-            if *start == Start::After(GONE) || ledger.overview().await.is_err() {
+            if *start == Start::Gone || ledger.overview().await.is_err() {
                 *start = Start::Never;
                 _ = sink.send(Observation::Gone { ledger: ledger.id() }).await;
             }
@@ -87,13 +90,10 @@ pub async fn follow(
         Progress::start(ledger, *start, &sink).await.map(|progress| (ledger.id(), progress))
     };
     let progress = try_join_all(starts.map(start)).await?.into_iter().collect();
-    let mut follower = Follower { host, client, sink, progress, stopped: false };
+    let mut follower = Follower { host, client, sink, progress, retired: vec![], stopped: false };
     let mut stop = pin!(stop.fuse());
-    while let Some(restored) = follower.keep_up(&mut stop).await? {
-        let ledger = &client.ledgers()[restored.index()];
-        tracing::warn!("{} was restored, so the audit goes on from its state", ledger.name());
-        let progress = Progress::start(ledger, Start::Now, &follower.sink).await?;
-        follower.progress.insert(restored, progress);
+    while let Some(interruption) = follower.keep_up(&mut stop).await? {
+        follower.go_on_after(interruption).await?;
     }
     follower.read_views().await?;
     follower.complete().await
@@ -122,7 +122,16 @@ struct Follower<'a> {
     client: &'a Client,
     sink: Sender<Observation>,
     progress: BTreeMap<LedgerId, Progress>,
+    /// The ledgers that the venue has retired, as it last said.
+    retired: Vec<LedgerId>,
     stopped: bool,
+}
+
+/// Why a ledger's records do not go on.
+enum Interruption {
+    Restored(LedgerId),
+    /// It is retired, and has been switched off.
+    Gone(LedgerId),
 }
 
 /// How far one ledger has been read.
@@ -159,7 +168,8 @@ async fn last_before_records(
     let last = match start {
         Start::Founding => BlockInfo::default(),
         Start::After(last) => last,
-        Start::Now | Start::Never => return Ok(None),
+        // A ledger that was gone is followed again if a restore has undone its retirement.
+        Start::Now | Start::Gone | Start::Never => return Ok(None),
     };
     if is_undone(last, overview) {
         return Ok(None);
@@ -206,11 +216,29 @@ impl<'a> Follower<'a> {
         self.progress.get_mut(&ledger).expect("only followed ledgers are read")
     }
 
-    /// Reads until it has stopped and reached the present, or returns a ledger that was restored.
+    async fn go_on_after(&mut self, interruption: Interruption) -> Result<()> {
+        match interruption {
+            Interruption::Restored(id) => {
+                let ledger = &self.client.ledgers()[id.index()];
+                tracing::warn!(
+                    "{} was restored, so the audit goes on from its state",
+                    ledger.name()
+                );
+                self.progress.insert(id, Progress::start(ledger, Start::Now, &self.sink).await?);
+            }
+            Interruption::Gone(ledger) => {
+                self.progress.remove(&ledger);
+                self.send(Observation::Gone { ledger }).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads until it has stopped and reached the present, or is interrupted.
     async fn keep_up(
         &mut self,
         mut stop: impl Future<Output = ()> + Unpin,
-    ) -> Result<Option<LedgerId>> {
+    ) -> Result<Option<Interruption>> {
         let ledgers = self.ledgers();
         let readers = ledgers.iter().flat_map(|ledger| {
             let after = self.progress[&ledger.id()].newest.number;
@@ -225,8 +253,10 @@ impl<'a> Follower<'a> {
         self.progress.values_mut().for_each(|progress| progress.moved = Instant::now());
         let is_present = |it: &Progress| it.newest.number >= it.present.number;
         while !(self.sink.is_closed() || self.stopped && self.progress.values().all(is_present)) {
-            let restored = tokio::select! {
-                Some((ledger, record)) = readers.next() => self.read(ledger, record).await?,
+            let interruption = tokio::select! {
+                Some((ledger, record)) = readers.next() => {
+                    self.read(ledger, record).await?.map(Interruption::Restored)
+                }
                 Some((ledger, head)) = heads.next() => self.watch(ledger, head)?,
                 Some(probe) = probes.next() => {
                     self.send(probe).await;
@@ -237,8 +267,8 @@ impl<'a> Follower<'a> {
                     None
                 }
             };
-            if restored.is_some() {
-                return Ok(restored);
+            if interruption.is_some() {
+                return Ok(interruption);
             }
         }
         Ok(None)
@@ -266,14 +296,22 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Returns a ledger whose `head` shows that it was restored. An audit that is still following
-    /// waits through an outage, and one that is only finishing does not.
-    fn watch(&mut self, id: LedgerId, head: Option<Overview>) -> Result<Option<LedgerId>> {
+    /// Sees from a ledger's `head` whether it was restored or is gone. An audit that is still
+    /// following waits through an outage, and one that is only finishing does not.
+    fn watch(&mut self, id: LedgerId, head: Option<Overview>) -> Result<Option<Interruption>> {
         head.iter().try_for_each(|head| require_every_ledger(self.client, head))?;
+        match &head {
+            Some(At { value, .. }) if id == LedgerId::VENUE => {
+                self.retired =
+                    value.links.iter().filter(|it| it.retired).map(|it| it.peer).collect()
+            }
+            None if self.retired.contains(&id) => return Ok(Some(Interruption::Gone(id))),
+            _ => {}
+        }
         let (ledger, stopped) = (&self.client.ledgers()[id.index()], self.stopped);
         let Progress { newest, moved, .. } = self.of(id);
         if head.is_some_and(|head| is_undone(*newest, &head)) {
-            return Ok(Some(id));
+            return Ok(Some(Interruption::Restored(id)));
         }
         if moved.elapsed() >= SILENCE_MAX {
             let error = stuck(ledger, *newest);

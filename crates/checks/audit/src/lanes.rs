@@ -265,6 +265,11 @@ impl Lanes {
         unread.for_each(|(_, lane)| lane.waiting.clear());
     }
 
+    /// A ledger that was thought to be gone may come back.
+    pub fn take_up(&mut self, ledger: LedgerId) {
+        self.gone.remove(&ledger);
+    }
+
     pub fn is_gone(&self, ledger: LedgerId) -> bool {
         self.gone.contains(&ledger)
     }
@@ -300,24 +305,26 @@ impl Lanes {
         out: &mut Findings,
     ) {
         use Message::{CountPayouts, CountSeizures, LowerMinimum, ReleaseRefused};
-        let moves_money = |sent: &&Sent| {
+        let moves_money = |message: &Message| {
             !matches!(
-                sent.message,
+                message,
                 ReleaseRefused { .. } | LowerMinimum { .. } | CountSeizures | CountPayouts
             )
         };
         let is_heard = |peer| record.block.version == Version::V1 || !self.end(source, peer).silent;
+        // A seizure's result is queued even on a frozen link, since no statement can say it.
+        let is_result = |message: &Message| matches!(message, Message::SeizureResult { .. });
         // A repair carries unacknowledged results to its new lane, even if that freezes at once.
         let is_repair = |event: &Event| matches!(event, Event::Operated { operation } if matches!(**operation, Operation::RepairLink { .. }));
-        let is_carried = |sent: &Sent| {
-            matches!(sent.message, Message::SeizureResult { .. })
-                && !is_heard(sent.destination)
-                && record.effects.events.iter().any(is_repair)
+        let is_compared = |&(to, message): &(LedgerId, &Message)| {
+            let may_be_carried =
+                is_result(message) && !is_heard(to) && record.effects.events.iter().any(is_repair);
+            moves_money(message) && !may_be_carried
         };
-        let sent = record.effects.sent.iter().filter(moves_money).filter(|it| !is_carried(it));
-        let mut sent: Vec<_> = sent.map(|it| (it.destination, &it.message)).collect();
-        let due = due.iter().filter(|(to, _)| is_heard(*to));
-        let mut due: Vec<_> = due.map(|(to, message)| (*to, message)).collect();
+        let sent = record.effects.sent.iter().map(|it| (it.destination, &it.message));
+        let mut sent: Vec<_> = sent.filter(is_compared).collect();
+        let due = due.iter().filter(|(to, message)| is_heard(*to) || is_result(message));
+        let mut due: Vec<_> = due.map(|(to, message)| (*to, message)).filter(is_compared).collect();
         // What a statement has the venue send again may come in any order.
         if due != sent
             && record.effects.events.iter().any(|it| matches!(it, Event::Restated { .. }))

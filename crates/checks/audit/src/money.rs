@@ -62,6 +62,7 @@ impl Money {
 
     /// Forgets a ledger, whose exported state is about to come.
     pub fn restart(&mut self, deployment: &Deployment, ledger: LedgerId) {
+        self.lanes.take_up(ledger);
         match ledger.index().checked_sub(1) {
             None => self.venue = Venue::new(deployment),
             Some(place) => self.collateral[place] = Collateral::new(deployment, ledger),

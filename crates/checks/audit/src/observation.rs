@@ -32,8 +32,9 @@ pub enum Observation {
     Gone { ledger: LedgerId },
 }
 
-/// Stands for the last block of a ledger that is gone, and comes after any that it signed for.
-pub(crate) const GONE: BlockInfo =
+/// A ledger whose records are not read counts as exported after this block, which comes after any
+/// that it will ever sign for.
+pub(crate) const NEVER: BlockInfo =
     BlockInfo { number: u64::MAX, term: 0, stamp: Stamp(0), height: Height(0) };
 
 /// A command and its receipt, reduced to what the audit needs.
@@ -93,7 +94,7 @@ impl Observation {
             Self::Acknowledged(ack) => (ack.ledger, ack.block),
             Self::Read(reading) => (reading.ledger, reading.at.number),
             Self::State { ledger, at, .. } => (*ledger, at.number),
-            Self::Gone { ledger } => (*ledger, GONE.number),
+            Self::Gone { ledger } => (*ledger, NEVER.number),
             Self::Signed(checkpoint) => (checkpoint.source, checkpoint.block),
         }
     }

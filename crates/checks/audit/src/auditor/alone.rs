@@ -4,25 +4,24 @@
 use wire::*;
 
 use super::{Auditor, Followed};
-
-/// A ledger that is not followed counts as exported after every block that it will ever have.
-const NEVER: u64 = u64::MAX;
+use crate::observation::NEVER;
 
 impl Followed {
+    /// Whether its records are read. They are not if it was left out, or is gone.
     pub(super) fn is_watched(&self) -> bool {
-        self.executed != NEVER
+        self.executed != NEVER.number
     }
 
     pub(super) fn unwatch(&mut self) {
-        self.chain.restart(BlockInfo { number: NEVER, ..BlockInfo::default() });
-        self.executed = NEVER;
+        self.chain.restart(NEVER);
+        (self.executed, self.queue) = (NEVER.number, Default::default());
     }
 }
 
 impl Auditor {
     /// An auditor that needs nothing of any ledger but `own`.
     pub fn of_one(deployment: &Deployment, own: LedgerId) -> Self {
-        let mut auditor = Self::new(deployment);
+        let mut auditor = Self { only: Some(own), ..Self::new(deployment) };
         let others = auditor.ledgers.iter_mut().filter(|it| it.chain.ledger() != own);
         others.for_each(Followed::unwatch);
         if let Ok(keys) = deployment.first_keys(LedgerId::VENUE, own) {
@@ -33,8 +32,11 @@ impl Auditor {
 
     /// The one ledger that it follows, unless it follows all.
     pub fn only(&self) -> Option<LedgerId> {
-        let watched = self.ledgers.iter().find(|it| it.is_watched())?.chain.ledger();
-        self.ledgers.iter().any(|it| !it.is_watched()).then_some(watched)
+        self.only
+    }
+
+    pub(super) fn leaves_out(&self, ledger: LedgerId) -> bool {
+        self.only.is_some_and(|own| own != ledger)
     }
 
     /// Learns what the missing records would have told: a peer's keys, and what it has applied.
@@ -57,7 +59,8 @@ impl Auditor {
     }
 
     pub(super) fn learn_keys(&mut self, peer: LedgerId, keys: KeySet) {
-        if let Some(peer) = self.ledgers.get_mut(peer.index()).filter(|it| !it.is_watched()) {
+        let is_left_out = self.leaves_out(peer);
+        if let Some(peer) = self.ledgers.get_mut(peer.index()).filter(|_| is_left_out) {
             peer.signers.learn(keys);
         }
     }

@@ -4,7 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Auditor;
-use crate::observation::GONE;
 use crate::report::{Findings, require};
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,9 +33,7 @@ impl Membership {
 impl Auditor {
     /// Goes on without the records of a ledger that is gone.
     pub(super) fn give_up(&mut self, id: LedgerId) {
-        let ledger = &mut self.ledgers[id.index()];
-        ledger.chain.restart(GONE);
-        (ledger.executed, ledger.queue) = (GONE.number, Default::default());
+        self.ledgers[id.index()].unwatch();
         self.money.iter_mut().for_each(|money| money.lanes.give_up(id));
         self.findings.report.gone.push(self.findings.name(id));
         self.advance();

@@ -27,6 +27,8 @@ pub struct Auditor {
     deployment: Deployment,
     protocol: Protocol,
     ledgers: Vec<Followed>,
+    /// The one ledger that is audited, if the others were left out by choice.
+    only: Option<LedgerId>,
     /// Absent if some ledger's first records are missing.
     money: Option<Money>,
     findings: Findings,
@@ -85,6 +87,7 @@ impl Auditor {
             deployment: deployment.clone(),
             protocol: deployment.protocol,
             ledgers: deployment.ledger_ids().map(|id| Followed::new(deployment, id)).collect(),
+            only: None,
             money: Some(Money::new(deployment)),
             findings: Findings::new(deployment.ledgers.iter().map(|it| it.name.clone()).collect()),
             causes: vec![],
@@ -101,7 +104,8 @@ impl Auditor {
     pub fn starts(&self) -> Vec<Start> {
         let start = |it: &Followed| match it.is_watched() {
             true => it.chain.newest().map_or(Start::Founding, Start::After),
-            false => Start::Never,
+            false if self.leaves_out(it.chain.ledger()) => Start::Never,
+            false => Start::Gone,
         };
         self.ledgers.iter().map(start).collect()
     }
@@ -111,15 +115,18 @@ impl Auditor {
     pub fn observe(&mut self, observation: Observation) -> &[SeizureCause] {
         self.causes.clear();
         let (id, block) = observation.place();
+        let is_left_out = self.leaves_out(id);
         match (self.ledgers.get_mut(id.index()), observation) {
             (None, _) => self
                 .findings
                 .at(id, block)
                 .violate(Check::MalformedRecord, "there is no such ledger"),
-            (Some(ledger), _) if !ledger.is_watched() => {}
+            (Some(_), _) if is_left_out => {}
             (Some(_), Observation::State { at, page, .. }) => self.import(id, at, &page),
             (Some(_), Observation::Gone { .. }) => self.give_up(id),
-            (Some(ledger), _) if ledger.importing.is_some() => self.findings.count().unchecked += 1,
+            (Some(ledger), _) if ledger.importing.is_some() || !ledger.is_watched() => {
+                self.findings.count().unchecked += 1
+            }
             (Some(ledger), Observation::Record { at, encoded, .. }) => {
                 if let Some(record) = ledger.chain.receive(block, &encoded, at, &mut self.findings)
                 {

@@ -54,17 +54,20 @@ impl Auditor {
 
     /// `deployment` may list ledgers that were added since the model was saved.
     pub(crate) fn resume(deployment: &Deployment, Model(mut ledgers, mut money): Model) -> Self {
-        let is_alone = !ledgers.iter().all(Followed::is_watched);
+        let is_left_out =
+            |it: &Followed| !it.is_watched() && !money.lanes.is_gone(it.chain.ledger());
+        let watched = ledgers.iter().find(|it| it.is_watched()).map(|it| it.chain.ledger());
+        let only = watched.filter(|_| ledgers.iter().any(is_left_out));
         for id in deployment.ledger_ids().skip(ledgers.len()) {
             ledgers.push(Followed::new(deployment, id));
-            if is_alone {
+            if only.is_some() {
                 ledgers[id.index()].unwatch();
             }
             money.add(deployment, id);
         }
         let waiting = ledgers.iter_mut().flat_map(|ledger| &mut ledger.queue);
         waiting.for_each(|(_, seen)| *seen = Moment::default());
-        Self { ledgers, money: Some(money), ..Self::new(deployment) }
+        Self { ledgers, only, money: Some(money), ..Self::new(deployment) }
     }
 
     /// Takes a page of an exported state.

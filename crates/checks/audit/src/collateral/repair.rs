@@ -29,11 +29,13 @@ impl Collateral {
             amount: Amount(stock.pool.0 as u64),
         });
         let end = Message::StatementEnd { height: self.height };
-        // An empty pool need not be stated, and the results that are sent again are not kept.
+        // An empty pool need not be stated, and what is carried over from the old lane is not kept.
         let counts = |message: &Message| {
             !matches!(
                 message,
-                Message::StatedPool { amount: Amount::ZERO, .. } | Message::SeizureResult { .. }
+                Message::StatedPool { amount: Amount::ZERO, .. }
+                    | Message::SeizureResult { .. }
+                    | Message::CountSeizures
             )
         };
         let due = liens.chain(totals).chain(pools).chain([end]).filter(counts);

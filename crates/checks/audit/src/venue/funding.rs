@@ -131,8 +131,10 @@ impl Venue {
         seen
     }
 
-    /// Adds a block's time to the markets that are open, and notices one that does not pay.
-    pub(super) fn accrue(&mut self, passed: Span, out: &mut Findings) {
+    /// Adds a block's time to the markets that are open, and notices one that does not pay. That
+    /// is due once its prices have moved, before any payment and before any command.
+    pub(super) fn accrue(&mut self, out: &mut Findings) {
+        let Some(passed) = self.block.unaccrued.take() else { return };
         if self.is_v1() || self.block.follows_outage || self.sweep.pause == Some(Pause::Restored) {
             return;
         }

@@ -34,6 +34,7 @@ impl Venue {
             ..Self::new(deployment)
         };
         venue.world.refine_funding();
+        venue.repairs.uncounted = deployment.peers_of(LedgerId::VENUE).collect();
         venue.orders.untold = Untold { below: OrderId(u64::MAX), reserved };
         let pools: Map<AssetId, Wide> = pools;
         pools.into_iter().for_each(|(asset, units)| venue.stocks.of_mut(asset).pool = units);

@@ -25,6 +25,7 @@ impl Venue {
         }
         self.take_version(&block.record.block);
         self.pass_time(passed, out);
+        self.block.unaccrued = Some(passed);
         self.reports.start_block(stamp);
         self.takeovers.start_block(stamp, self.world.terms.settlement_interval);
         block.operations().for_each(|operation| self.repairs.operate(operation));

@@ -148,6 +148,8 @@ struct Open {
     /// Whether the block began a settlement.
     settles: bool,
     follows_outage: bool,
+    /// The time since the last block, until it has been added to the markets' funding.
+    unaccrued: Option<Span>,
     /// The accounts that were short already when its sweep began, and that it has deleveraged.
     began_short: BTreeSet<Key>,
     /// Whether it ended a pause.
@@ -223,7 +225,7 @@ impl Venue {
                 self.apply(event, &all[place + 1..], out);
             }
         }
-        self.accrue(passed, out);
+        self.accrue(out);
         self.watch_lapses(out);
         if !self.is_v1() {
             self.watch_deficit(out);
@@ -279,6 +281,7 @@ impl Venue {
     fn apply(&mut self, event: &Event, later: &[Event], out: &mut Findings) {
         match *event {
             Event::Operated { ref operation } => {
+                self.accrue(out);
                 let asked = take_first(&mut self.block.operations, |asked| *asked == **operation);
                 require!(out, asked.is_some(), Unauthorised, "no operator asked for {operation:?}");
                 self.operate(operation);
@@ -305,6 +308,7 @@ impl Venue {
             }
             Event::Fill { account, ref fill } => self.fill(account, fill, out),
             Event::Funding { market, rate, per_lot, per_contract, open } => {
+                self.accrue(out);
                 match per_contract.zip(open) {
                     Some(paid) => self.charge_contracts(market, rate, paid, out),
                     None => {

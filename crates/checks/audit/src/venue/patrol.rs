@@ -145,7 +145,8 @@ impl Venue {
         let can_pay = || owes() && book.claims.iter().any(|claim| self.is_seizable(claim));
         let due = match duty {
             Duty::SeizeInBreach => now.is_in_breach(book, -book.rounding()) && can_pay(),
-            Duty::SeizeAtSettlement => can_pay(),
+            // The round runs before the block's stops and commands, which may have made the debt.
+            Duty::SeizeAtSettlement => book.changed_in < self.now.number && can_pay(),
             Duty::SeizeForPool(asset, wanted) => {
                 let backs =
                     |it: &Held| it.asset == asset && now.credit(it, Counting::Backing) > ZERO;

@@ -117,7 +117,8 @@ impl Venue {
                 Named(priced)
             );
             if let Priced::Market { market } = priced {
-                self.sweep.leave(market, old, ZERO);
+                // A market's first price is also its first anchor.
+                self.sweep.leave(market, if old == Price::ZERO { price } else { old }, ZERO);
                 self.note_premium(market);
             }
         }

@@ -2,6 +2,7 @@
 
 mod doctored;
 mod extremes;
+mod false_alarms;
 mod honest;
 mod membership;
 mod minimums;

@@ -2,11 +2,11 @@
 
 use fixtures::{Solo, deployment, key, key_set, saved};
 use ledger::{Ledger, Recorder};
-use tidewater_audit::{Auditor, Check, Observation, saved};
+use tidewater_audit::{Auditor, Check, Observation, Start, saved};
 use venue::Versioned;
 use wire::*;
 
-use crate::tape::change;
+use crate::tape::{Tape, change};
 use crate::world::*;
 
 const DAY: Span = Span::hours(24);
@@ -190,16 +190,72 @@ fn the_audit_catches_credit_on_a_ledger_that_is_retired_or_was_never_added() {
     }
 }
 
-#[test]
-fn the_audit_goes_on_without_a_retired_ledger_that_is_gone() {
+fn retired() -> World {
     let mut world = World::found(Span::hours(1));
     open_positions(&mut world);
     world.marks[0] = Price::whole(90);
     world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
     world.pass(12);
-    world.tape.records.retain(|(ledger, ..)| *ledger != SECOND);
-    world.tape.told = vec![Observation::Gone { ledger: SECOND }];
-    let report = world.tape.audit();
+    world
+}
+
+/// What an audit sees once `SECOND` has been switched off.
+fn without_second(world: &World) -> Tape {
+    let mut tape = world.tape.clone();
+    tape.records.retain(|(ledger, ..)| *ledger != SECOND);
+    tape.told = vec![Observation::Gone { ledger: SECOND }];
+    tape
+}
+
+#[test]
+fn the_audit_goes_on_without_a_retired_ledger_that_is_gone() {
+    let report = without_second(&retired()).audit();
     assert_eq!((report.violations, report.awaited), (vec![], vec![]));
     assert_eq!((report.gone, report.partial), (vec!["ledger2".to_owned()], vec![]));
+}
+
+#[test]
+fn the_other_ledgers_are_still_compared_with_the_venue_once_one_is_gone() {
+    let mut world = retired();
+    let backup = world.back_up(FIRST);
+    world.lock(&trader("dee"), DOLLARS, 5_000, DAY);
+    world.pass(3);
+    world.restore(&backup);
+    let report = without_second(&world).audit();
+    assert_eq!((report.unrepaired, report.only), (vec!["ledger1".to_owned()], None));
+}
+
+#[test]
+fn keys_that_change_after_a_ledger_is_gone_raise_no_alarm() {
+    let mut world = retired();
+    world.restore(&world.back_up(FIRST));
+    world.repair(FIRST, Usd::ZERO);
+    world.collateral[0].key_ring.extend((0..KEYS).map(|seat| key("rotated", FIRST, seat)));
+    world.operate(FIRST, Operation::RotateKeys { keys: key_set("rotated", FIRST) }).unwrap();
+    world.pass(5);
+    let report = without_second(&world).audit_from(&world.export(FIRST));
+    assert_eq!((&report.violations, report.is_whole()), (&vec![], true));
+}
+
+#[test]
+fn a_saved_state_tells_a_ledger_that_is_gone_from_one_that_was_left_out() {
+    let tape = without_second(&retired());
+    let resumed = |mut auditor: Auditor| {
+        tape.observations().into_iter().for_each(|it| _ = auditor.observe(it));
+        let state = saved::state(&auditor, &tape.deployment).unwrap().unwrap();
+        let auditor = saved::resume(&state[..], &tape.deployment).unwrap();
+        (auditor.only(), auditor.starts()[SECOND.index()])
+    };
+    assert_eq!(resumed(Auditor::new(&tape.deployment)), (None, Start::Gone));
+    assert_eq!(resumed(Auditor::of_one(&tape.deployment, VENUE)), (Some(VENUE), Start::Never));
+}
+
+#[test]
+fn a_ledger_that_was_gone_is_compared_again_if_its_state_comes() {
+    let mut world = retired();
+    let mut observations = without_second(&world).observations();
+    world.operate(SECOND, Operation::SuspendLink { peer: VENUE }).unwrap();
+    observations.extend(world.export(SECOND));
+    let report = crate::tape::audit(&world.tape.deployment, observations);
+    assert_eq!((report.violations, report.unrepaired), (vec![], vec!["ledger2".to_owned()]));
 }

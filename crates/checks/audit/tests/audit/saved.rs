@@ -125,3 +125,26 @@ fn a_record_and_a_state_of_the_last_release_open() {
     assert!(rest.is_whole());
     assert_eq!((rest.violations, rest.coverage.fills, rest.coverage.views), (vec![], 6, 12));
 }
+
+/// Version 1 kept no totals, so a later repair's statement has none of its seizures.
+#[test]
+fn a_state_of_version_1_does_not_count_a_seizure_from_before_the_upgrade() {
+    let (deployment, observations) = load(include_bytes!("../fixtures/0.1.0.audit")).unwrap();
+    let state = include_bytes!("../fixtures/0.1.0.state");
+    let mut auditor = saved::resume(&state[..], &deployment).unwrap();
+    observations.iter().for_each(|it| _ = auditor.observe(it.clone()));
+    let state = saved::state(&auditor, &deployment).unwrap().unwrap();
+
+    let events = observations.iter().flat_map(|it| match it {
+        Observation::Record { encoded, .. } => decode::<Record>(encoded).unwrap().effects.events,
+        _ => vec![],
+    });
+    let totals = Vec::from_iter(events.filter_map(|event| match event {
+        Event::SeizureSettled { account, seizure, executed: true } => {
+            Some(encode(&(account, seizure.asset, seizure.amount, Amount::ZERO)))
+        }
+        _ => None,
+    }));
+    let is_saved = |total: &Vec<u8>| state.windows(total.len()).any(|it| it == total);
+    assert!(!totals.is_empty() && !totals.iter().any(is_saved));
+}

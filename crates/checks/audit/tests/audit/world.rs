@@ -59,6 +59,13 @@ impl World {
     }
 
     pub fn found_with(version: Version, change: impl FnOnce(&mut Deployment)) -> Self {
+        let mut world = Self::unstarted(version, change);
+        world.pass(3);
+        world
+    }
+
+    /// Before any block.
+    pub fn unstarted(version: Version, change: impl FnOnce(&mut Deployment)) -> Self {
         let mut deployment = deployment(2);
         deployment.protocol.seizure_window = Span::seconds(4);
         deployment.venue.price_age_max = Span::seconds(2);
@@ -89,7 +96,6 @@ impl World {
         // No two clocks agree, and nothing may depend on that.
         world.collateral[0].now.stamp.0 -= Span::hours(30).0;
         world.collateral[1].now.stamp.0 += Span::hours(7).0;
-        world.pass(3);
         world
     }
 
@@ -123,6 +129,16 @@ impl World {
     pub fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) {
         let block = Block { allowance: self.allowance, ..self.venue.block(proofs, commands) };
         commit(&mut self.venue, block, &mut self.moment, &mut self.tape);
+    }
+
+    pub fn commit_at(&mut self, ledger: LedgerId, proofs: Vec<Proof>, commands: Vec<Signed>) {
+        match ledger {
+            VENUE => self.commit_at_venue(proofs, commands),
+            _ => {
+                let solo = &mut self.collateral[ledger.index() - 1];
+                commit(solo, solo.block(proofs, commands), &mut self.moment, &mut self.tape)
+            }
+        }
     }
 
     /// From now on, `ledger` runs the current rules.
@@ -230,13 +246,7 @@ impl World {
 
     /// Commits commands of one ledger in a block of their own, and gives the last one's outcome.
     pub fn submit(&mut self, commands: Vec<Signed>) -> Outcome {
-        match commands[0].command.ledger {
-            VENUE => self.commit_at_venue(vec![], commands),
-            ledger => {
-                let solo = &mut self.collateral[ledger.index() - 1];
-                commit(solo, solo.block(vec![], commands), &mut self.moment, &mut self.tape)
-            }
-        }
+        self.commit_at(commands[0].command.ledger, vec![], commands);
         self.tape.records.last().unwrap().2.effects.receipts.last().unwrap().outcome.clone()
     }
 

@@ -89,7 +89,7 @@ fn one_that_charges_ten_times_the_funding() {
     catches(
         &world,
         Check::WrongFunding,
-        "pays for 1m 30s, and was open for 8s 900ms",
+        "pays for 1m 30s, and was open for 9s",
         |tape| change!(tape, VENUE, Event::Funding { open: Some(open), .. } => open.0 *= 10),
     );
 }

@@ -168,7 +168,11 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     let collateral = format!("collateral {}", bob.key());
     becomes(true, async || shell.run(&collateral).await.status.success()).await;
     assert_eq!(web.send("GET", "/ready", "").await.0, 200);
-    assert_eq!(shell.json("audit").await["gone"], serde_json::json!(["mossgate"]));
+    for _ in 0..2 {
+        let report = shell.json("audit --state audit.state").await;
+        assert_eq!(report["gone"], serde_json::json!(["mossgate"]));
+        assert!(report["only"].is_null());
+    }
 }
 
 #[tokio::test]

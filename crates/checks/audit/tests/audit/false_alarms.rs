@@ -1,0 +1,124 @@
+//! Honest histories in which two things meet in one block, or at an edge. None may raise an alarm.
+
+use fixtures::Solo;
+use tidewater_audit::{Check, Place};
+use wire::*;
+
+use crate::world::*;
+
+const NO_LIMIT: Usd = Usd::whole(1_000_000);
+
+/// "long" has bought 100 contracts at 100 from "short", on 1,100 dollars.
+fn long_and_short(mut world: World) -> World {
+    world.lock(&trader("long"), DOLLARS, 1_100, Span::hours(1));
+    world.lock(&trader("short"), COINS, 5_000, Span::hours(1));
+    world.pass(2);
+    world.trade(&trader("long"), &trader("short"), 100);
+    world
+}
+
+fn next_settlement(world: &World) -> Stamp {
+    match world.venue.ledger.query(&Query::Listings) {
+        Ok(View::Listings(listings)) => listings.next_settlement,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn last_events(world: &World) -> &[Event] {
+    &world.tape.records.last().unwrap().2.effects.events
+}
+
+#[test]
+fn a_fill_makes_a_debt_after_the_round_of_its_settlements_block() {
+    let mut world = World::found(Span::seconds(9));
+    let [buyer, seller] = ["buyer", "seller"].map(trader);
+    [&buyer, &seller].iter().for_each(|it| _ = world.lock(it, DOLLARS, 5_000, Span::hours(1)));
+    while world.venue.now.stamp.after(Span::millis(100)) < next_settlement(&world) {
+        world.pass(1);
+    }
+    let order = |side| {
+        NewOrder::new(MARKET, side, Size::whole(10), OrderKind::Limit { price: Price::whole(100) })
+    };
+    world.place(&seller, order(Side::Sell)).unwrap();
+    world.venue.now.stamp = next_settlement(&world);
+    world.place(&buyer, order(Side::Buy)).unwrap();
+    assert!(last_events(&world).contains(&Event::Settlement { finished: true }));
+    assert!(last_events(&world).iter().any(|it| matches!(it, Event::Fill { .. })));
+    world.pass(30);
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn a_first_price_comes_in_a_block_that_pays_funding() {
+    let mut world =
+        World::unstarted(Version::CURRENT, |it| it.venue.settlement_interval = Span::seconds(1));
+    world.reporting = false;
+    world.pass(20);
+    world.reporting = true;
+    world.pass(1);
+    assert!(last_events(&world).iter().any(|it| matches!(it, Event::Funding { .. })));
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn a_long_block_pays_for_its_own_time() {
+    let mut world = World::found(Span::seconds(9));
+    let stale_after = world.tape.deployment.protocol.stale_after;
+    let long = Span(stale_after.0 - Span::millis(100).0);
+    while world.venue.now.stamp.after(long) < next_settlement(&world) {
+        world.pass(1);
+    }
+    // The time of this block counts too, since the halt comes after it.
+    let status = |status| Operation::SetMarketStatus { market: MARKET, status };
+    world.venue.now.stamp = world.venue.now.stamp.after(Span::millis(50));
+    world.operate(VENUE, status(MarketStatus::Halted)).unwrap();
+    world.operate(VENUE, status(MarketStatus::Open)).unwrap();
+    world.venue.now.stamp = world.venue.now.stamp.after(long);
+    world.pass(1);
+    assert!(last_events(&world).iter().any(|it| matches!(it, Event::Funding { .. })));
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn a_seizure_runs_in_the_block_that_freezes_its_link() {
+    let mut world = long_and_short(World::found(Span::hours(1)));
+    (world.marks[0], world.relayed[0]) = (Price::whole(92), (false, true));
+    world.pass(1);
+    let mut proofs = world.venue.proofs_for(&world.collateral[0], URGENT_LANE);
+    world.operate(VENUE, Operation::SuspendLink { peer: FIRST }).unwrap();
+    world.pass(1);
+    proofs.extend(world.venue.proofs_for(&world.collateral[0], URGENT_LANE));
+    world.commit_at(FIRST, proofs, vec![]);
+    assert!(last_events(&world).iter().any(|it| matches!(it, Event::Frozen { .. })));
+    let mut unanswered = world.tape.clone();
+    let sent = unanswered.of(FIRST).next_back().unwrap().effects.sent.pop().unwrap();
+    assert!(matches!(sent.message, Message::SeizureResult { executed: true, .. }));
+    assert!(unanswered.audit().counts.contains_key(&Check::WrongMessages));
+
+    world.relayed[0] = (true, true);
+    world.repair(FIRST, NO_LIMIT);
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn a_ledger_is_restored_from_a_backup_that_has_no_block() {
+    let mut world = long_and_short(World::found(Span::hours(1)));
+    let founding = Solo::found(&world.tape.deployment, FIRST);
+    world.restore(&Backup::Collateral(founding.into()));
+    world.repair(FIRST, NO_LIMIT);
+    let report = world.tape.audit();
+    assert_eq!((&report.violations, report.is_whole()), (&vec![], true));
+    assert_eq!(report.restores, [Place { ledger: "ledger1".into(), block: 0 }]);
+}
+
+#[test]
+fn a_ledger_is_restored_from_a_backup_of_version_1() {
+    let mut world = long_and_short(World::found_with(Version::V1, |_| {}));
+    let backup = world.back_up(FIRST);
+    [VENUE, FIRST, SECOND].into_iter().for_each(|ledger| world.upgrade(ledger));
+    world.pass(5);
+    world.restore(&backup);
+    world.repair(FIRST, NO_LIMIT);
+    let report = world.tape.audit();
+    assert_eq!((&report.violations, report.is_whole()), (&vec![], true));
+}
