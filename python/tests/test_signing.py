@@ -1,4 +1,5 @@
 import json
+import os
 from datetime import timedelta
 from decimal import Decimal
 
@@ -57,3 +58,26 @@ def test_a_key_file_reads_however_it_was_saved_but_only_if_private(tmp_path):
     path.chmod(0o644)
     with pytest.raises(PermissionError, match="chmod 600"):
         SecretKey.read(path)
+
+
+def test_a_key_in_place_of_its_file_is_not_printed():
+    secret = "5e" * 32
+    with pytest.raises(ValueError, match="name of its file") as refused:
+        SecretKey.read(secret)
+    assert secret not in str(refused.value)
+
+
+def test_a_key_file_is_synced_with_its_folder_or_not_left_at_all(tmp_path, monkeypatch):
+    path, synced = tmp_path / "trader.key", []
+
+    def fail(descriptor):
+        raise OSError("the disk is full")
+
+    monkeypatch.setattr(os, "fsync", fail)
+    with pytest.raises(OSError, match="full"):
+        SecretKey.generate().write(path)
+    assert list(tmp_path.iterdir()) == []
+
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    SecretKey.generate().write(path)
+    assert synced == [path.stat().st_ino, tmp_path.stat().st_ino]

@@ -78,9 +78,12 @@ impl From<cluster::Error> for Failure {
     fn from(error: cluster::Error) -> Self {
         use cluster::Error::*;
         match error {
-            BadConfig { .. } | BadPlan(_) | BadKey(_) | KeyExposed(_) | KeyExists(_) => {
-                Self::bad_input(error.code(), error)
-            }
+            BadConfig { .. }
+            | BadPlan(_)
+            | BadKey(_)
+            | KeyForFileName
+            | KeyExposed(_)
+            | KeyExists(_) => Self::bad_input(error.code(), error),
             _ => Self::new(error.code(), error),
         }
     }

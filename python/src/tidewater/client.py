@@ -7,9 +7,7 @@ import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from decimal import Decimal
-from pathlib import Path
 from ssl import SSLContext
-from tempfile import TemporaryDirectory
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -17,6 +15,7 @@ from . import feeds, models, risk, treasury
 from .directory import Directory
 from .encoding import lien_parts
 from .errors import FalseAnswer, LockReturned, OutcomeUnknown, Refused, Unreachable
+from .files import whole_file
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey
 from .orders import reference
@@ -307,10 +306,8 @@ class AsyncClient:
     ) -> None:
         """Writes a statement of any size to a file, which appears only once it is whole."""
         route, period = self._path(account), (since, until)
-        with TemporaryDirectory(dir=Path(path).parent) as folder:
-            with (part := Path(folder, "part")).open("wb") as out:
-                await write_statement(self._transport, route, collateral, period, out, on_gap)
-            part.replace(path)
+        with whole_file(path, mode=0o666, replace=True) as out:
+            await write_statement(self._transport, route, collateral, period, out, on_gap)
 
     async def history(
         self,

@@ -1,6 +1,7 @@
 """Secret keys, in the same files that the `tidewater` command uses."""
 
 import os
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -11,6 +12,7 @@ from nacl.signing import SigningKey
 
 from .authenticator import authenticator, mac_key
 from .encoding import signing_bytes
+from .files import whole_file
 from .values import Json
 
 REPLICAS = 5
@@ -36,6 +38,8 @@ class SecretKey:
     def read(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a key file, unless other users could have read it too."""
         file = Path(path)
+        if re.fullmatch(r"\s*[0-9a-fA-F]{64}\s*", str(file)) and not file.exists():
+            raise ValueError("a key was given where the name of its file is needed")
         if os.name == "posix" and file.stat().st_mode & 0o077:
             raise PermissionError(f"other users can read {file}; run: chmod 600 {file}")
         try:
@@ -45,9 +49,8 @@ class SecretKey:
 
     def write(self, path: str | os.PathLike[str]) -> None:
         """Saves the key for its owner alone. It never replaces a file."""
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            print(bytes(self._key).hex(), file=file, flush=True)
-            os.fsync(file.fileno())
+        with whole_file(path, mode=0o600, replace=False) as file:
+            file.write(f"{bytes(self._key).hex()}\n".encode())
 
     def sign(self, command: Json, identities: Sequence[str] = ()) -> Json:
         """The body of `POST /v1/commands`.

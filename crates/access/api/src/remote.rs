@@ -139,7 +139,9 @@ fn read_roots(path: &Path) -> Result<RootCerts, RemoteError> {
     let pem = std::fs::read(path).map_err(|why| unusable(&why))?;
     let mut roots = vec![];
     for item in parse_pem(&pem) {
-        if let PemItem::Certificate(certificate) = item.map_err(|why| unusable(&why))? {
+        // The parser's own errors quote the file, which may be a key.
+        let item = item.map_err(|_| unusable(&"it is not in PEM, or is damaged"))?;
+        if let PemItem::Certificate(certificate) = item {
             roots.push(certificate);
         }
     }

@@ -15,7 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
@@ -34,9 +34,15 @@ impl Tls {
         let unusable = |path: &Path, why: &dyn std::fmt::Display| {
             io::Error::other(format!("{}: {why}", path.display()))
         };
+        // The parser's own errors quote the file, which may be the key.
+        let unreadable = |path: &Path, what: &str, error| match error {
+            pem::Error::Io(error) => unusable(path, &error),
+            _ => unusable(path, &format_args!("it holds no {what} in PEM, or a damaged one")),
+        };
         let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
-        let certificates = certificates.map_err(|why| unusable(chain, &why))?;
-        let secret = PrivateKeyDer::from_pem_file(key).map_err(|why| unusable(key, &why))?;
+        let certificates = certificates.map_err(|why| unreadable(chain, "certificate", why))?;
+        let secret =
+            PrivateKeyDer::from_pem_file(key).map_err(|why| unreadable(key, "private key", why))?;
         let config = ServerConfig::builder_with_provider(Arc::new(cryptography()))
             .with_safe_default_protocol_versions()
             .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));

@@ -15,6 +15,8 @@ pub enum Error {
     BadPlan(wire::Refusal),
     #[error("{} is not a key file, which holds 64 hex digits and nothing else", .0.display())]
     BadKey(PathBuf),
+    #[error("a key was given where the name of its file is needed")]
+    KeyForFileName,
     #[error("other users can reach the key in {0}; run `chmod 600 {0}`")]
     KeyExposed(String),
     #[error("{} already exists, and a key is never overwritten; choose another file", .0.display())]
@@ -37,7 +39,7 @@ impl Error {
         match self {
             Error::Io { .. } => "io",
             Error::BadConfig { .. } | Error::BadPlan(_) => "bad_config",
-            Error::BadKey(_) => "bad_key",
+            Error::BadKey(_) | Error::KeyForFileName => "bad_key",
             Error::KeyExposed(_) => "key_exposed",
             Error::KeyExists(_) => "key_exists",
             Error::FolderNotEmpty(_) => "folder_not_empty",

@@ -1,54 +1,64 @@
 //! Key files: a secret seed as 64 hex digits, which only its owner may read.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use wire::{Key, SecretKey};
 
-use crate::{Error, Result};
+use crate::{Error, Result, files};
 
 /// More of a file than this is not read, since it cannot be a key.
 const KEY_FILE_BYTES_MAX: u64 = 1_024;
 
+/// Draws a new key.
+pub fn generate() -> SecretKey {
+    SecretKey::from_seed(host::Random::from_system().bytes())
+}
+
 /// Draws a new key and saves it at `path`, which must not exist yet.
 pub fn create(path: &Path) -> Result<SecretKey> {
-    let key = SecretKey::from_seed(host::Random::from_system().bytes());
+    let key = generate();
     write(path, &key).map(|()| key)
 }
 
-/// Saves `key` durably at `path`, which must not exist yet. Missing folders are made private.
+/// Saves `key` whole and durably at `path`, which must not exist yet. Missing folders are made
+/// private.
 pub fn write(path: &Path, key: &SecretKey) -> Result<()> {
-    let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(folder)
-        .map_err(Error::io("create", folder))?;
-    let mut file = match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-            Err(Error::KeyExists(path.into()))
-        }
-        opened => opened.map_err(Error::io("create", path)),
-    }?;
-    file.write_all(format!("{}\n", hex::encode(key.seed())).as_bytes())
-        .and_then(|()| file.sync_all())
-        .and_then(|()| File::open(folder)?.sync_all())
-        .map_err(Error::io("write", path))
+    let (folder, text) = (files::parent(path), format!("{}\n", hex::encode(key.seed())));
+    host::create_durably(folder, 0o700).map_err(Error::io("create", folder))?;
+    files::write_new(path, text.as_bytes(), 0o600).map_err(|error| match error.kind() {
+        ErrorKind::AlreadyExists => Error::KeyExists(path.into()),
+        _ => Error::io("write", path)(error),
+    })
+}
+
+/// Whether `text` has a line like a key file's, or a private key in PEM.
+pub fn holds_secret(text: &str) -> bool {
+    text.contains("PRIVATE KEY-----") || text.lines().any(|line| parse(line).is_some())
+}
+
+/// Refuses a key that was given in place of its file's name, which other errors would print.
+pub fn require_file_name(path: &Path) -> Result<()> {
+    let is_key = holds_secret(&path.to_string_lossy()) && !path.exists();
+    if is_key { Err(Error::KeyForFileName) } else { Ok(()) }
+}
+
+fn parse(text: &str) -> Option<[u8; 32]> {
+    hex::FromHex::from_hex(text.trim_start_matches('\u{feff}').trim()).ok()
 }
 
 /// Reads a key, unless other users could have read it too.
 pub fn read(path: &Path) -> Result<SecretKey> {
+    require_file_name(path)?;
     let file = File::open(path).map_err(Error::io("read the key", path))?;
     let mode = file.metadata().map_err(Error::io("read the key", path))?.mode();
     let mut bytes = vec![];
     file.take(KEY_FILE_BYTES_MAX)
         .read_to_end(&mut bytes)
         .map_err(Error::io("read the key", path))?;
-    let text = String::from_utf8_lossy(&bytes);
-    let seed = hex::FromHex::from_hex(text.trim_start_matches('\u{feff}').trim());
-    let seed = seed.map_err(|_| Error::BadKey(path.to_owned()))?;
+    let seed = parse(&String::from_utf8_lossy(&bytes)).ok_or_else(|| Error::BadKey(path.into()))?;
     if mode & 0o077 != 0 {
         return Err(Error::KeyExposed(path.display().to_string()));
     }

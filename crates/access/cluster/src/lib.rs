@@ -5,6 +5,7 @@
 
 mod child;
 mod error;
+pub mod files;
 pub mod keys;
 mod plan;
 mod ports;
@@ -13,7 +14,8 @@ mod supervisor;
 
 pub use child::die_with_supervisor;
 pub use error::{Error, Result};
+pub use files::{bad_config, read_config};
 pub use plan::{Plan, ledger_name};
 pub use ports::GatewayAddresses;
-pub use site::{Site, bad_config, read_config, read_deployment};
+pub use site::{Site, read_deployment};
 pub use supervisor::{Cluster, Process, REPLACED};

@@ -9,41 +9,22 @@
 //! ```
 
 use std::fs::{self, File};
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use wire::{Deployment, KEYS, LedgerId, ReplicaId, SecretKey};
 
-use crate::{Error, GatewayAddresses, Process, Result, keys};
+use crate::{Error, GatewayAddresses, Process, Result, bad_config, files, keys, read_config};
 
 const DEPLOYMENT: &str = "deployment.toml";
 /// The deployment file's name until the founding is complete.
 const DRAFT: &str = "deployment.toml.draft";
 const GATEWAY: &str = "gateway.toml";
 const SUBFOLDERS: [&str; 3] = ["keys", "data", "logs"];
-/// The largest deployment is about a megabyte.
-const CONFIG_BYTES_MAX: u64 = 8 << 20;
 
 /// Reads and checks a deployment file.
 pub fn read_deployment(path: &Path) -> Result<Deployment> {
     Deployment::from_toml(&read_config(path)?).map_err(bad_config(path))
-}
-
-/// Reads a text file of at most 8 MiB.
-pub fn read_config(path: &Path) -> Result<String> {
-    let mut bytes = vec![];
-    let file = File::open(path).map_err(Error::io("read", path))?;
-    file.take(CONFIG_BYTES_MAX + 1).read_to_end(&mut bytes).map_err(Error::io("read", path))?;
-    if bytes.len() as u64 > CONFIG_BYTES_MAX {
-        return Err(bad_config(path)("it is larger than the limit of 8 MiB"));
-    }
-    String::from_utf8(bytes).map_err(|_| bad_config(path)("it is not UTF-8 text; save it as UTF-8"))
-}
-
-/// For `map_err`: says which file is wrong.
-pub fn bad_config<E: ToString>(path: &Path) -> impl FnOnce(E) -> Error {
-    move |cause| Error::BadConfig { path: path.to_owned(), cause: cause.to_string() }
 }
 
 /// Where keys are, by name, which is known before the deployment is.
@@ -161,7 +142,7 @@ impl Site {
     pub fn set_gateway(&self, addresses: &GatewayAddresses) -> Result<()> {
         let path = self.folder.join(GATEWAY);
         let text = toml::to_string(addresses).expect("two strings have a TOML form");
-        fs::write(&path, text).map_err(Error::io("write", &path))
+        files::write_over(&path, text.as_bytes()).map_err(Error::io("write", &path))
     }
 
     pub(crate) fn ledger_name(&self, ledger: LedgerId) -> &str {
@@ -190,13 +171,14 @@ impl Site {
         }
         fs::write(&draft, self.deployment.to_toml())
             .and_then(|()| File::open(&draft)?.sync_all())
+            .and_then(|()| files::sync_name(&draft))
             .map_err(Error::io("write", &draft))
     }
 
     pub(crate) fn finish_founding(&self) -> Result<()> {
         let path = self.deployment_path();
         fs::rename(self.draft_path(), &path)
-            .and_then(|()| File::open(&self.folder)?.sync_all())
+            .and_then(|()| files::sync_name(&path))
             .map_err(Error::io("write", &path))
     }
 

@@ -54,7 +54,7 @@ impl Cluster {
     /// Founds a deployment in an empty or new `folder`. `program` is the `tidewater` binary.
     /// Nothing runs yet.
     pub fn found(folder: &Path, plan: &Plan, program: &Path) -> Result<Self> {
-        fs::create_dir_all(folder).map_err(Error::io("create", folder))?;
+        crate::files::create_folder(folder)?;
         let lock = lock(folder)?;
         let cluster = Self::new(plan.draw_up(folder)?, program, lock);
         let site = &cluster.site;

@@ -4,13 +4,14 @@
 //! stopped, and proved by executing it. A restore marks the copy by skipping terms, so the ledger
 //! that starts from it knows that it may have lost blocks, and signs nothing until it is repaired.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
-use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, Read};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
+use consensus::FileKind;
 use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules, TERMS_SKIPPED_BY_RESTORE};
 use serde::Serialize;
@@ -21,12 +22,13 @@ use crate::{Error, Result, files};
 
 /// A running replica may retire a file in the middle of a copy, which then looks damaged.
 const ATTEMPTS: u32 = 3;
+/// Large writes suit a disk that is across a network.
+const WRITE_BYTES: usize = 1 << 20;
 /// How long each replica has to say whether it leads.
 const STATUS_WAIT: Duration = Duration::from_secs(2);
 /// Begins the name of the folder in which a copy is made.
 const STAGING: &str = ".copy-";
-/// Without this file a folder holds no ledger, so a restore moves it into place last. Its name
-/// begins those of its parts.
+/// Without this file a folder holds no ledger, so a restore moves it into place last.
 const SNAPSHOT: &str = "snapshot";
 
 /// A copy of a data folder under a temporary name, and the state that it leads to.
@@ -42,7 +44,7 @@ pub async fn take<R: Rules>(
     backup: &Path,
 ) -> Result<BlockInfo> {
     files::require_absent(backup)?;
-    let beside = files::parent(backup);
+    let beside = cluster::files::parent(backup);
     let mut copy = Copy::<R>::make(of, data, beside).await;
     for _ in 1..ATTEMPTS {
         if matches!(copy, Err(Error::BadBackup { .. })) {
@@ -51,7 +53,7 @@ pub async fn take<R: Rules>(
     }
     let Copy { folder, state } = copy?;
     fs::rename(folder.path(), backup)
-        .and_then(|()| File::open(beside)?.sync_all())
+        .and_then(|()| cluster::files::sync_name(backup))
         .map_err(cluster::Error::io("write", backup))?;
     drop(folder.keep());
     Ok(*state.last())
@@ -136,7 +138,9 @@ impl<R: Rules> Copy<R> {
         let folder =
             tempfile::Builder::new().prefix(STAGING).permissions(private).tempdir_in(parent);
         let folder = folder.map_err(cluster::Error::io("write in", parent))?;
-        copy_files(source, folder.path()).map_err(cluster::Error::io("copy", source))?;
+        Source::read(source)
+            .and_then(|it| it.write(folder.path()))
+            .map_err(cluster::Error::io("copy", source))?;
 
         let host = Host::real();
         let contents = consensus::read_folder(&host, folder.path()).await;
@@ -173,18 +177,43 @@ fn move_files(source: &Path, destination: &Path) -> io::Result<()> {
     })
 }
 
-/// Copies the log before the snapshot, so the snapshot is at least as new as the log says.
-fn copy_files(source: &Path, destination: &Path) -> io::Result<()> {
-    // With that mark, whoever restored the copy would leave too soon when replaced in its turn.
-    copy_some(source, destination, |name| {
-        !name.starts_with(SNAPSHOT) && name != consensus::RETIRED
-    })?;
-    copy_some(source, destination, |name| name.starts_with(SNAPSHOT))
+/// The files that hold a folder's ledger, and no others, since the folder may hold keys too.
+///
+/// A running replica removes or reuses a file every few seconds, and a copy may be slow to write.
+/// So the log is in memory, and the snapshot is open, before anything is written.
+struct Source(Vec<(OsString, Box<dyn Read>)>);
+
+impl Source {
+    /// Reads the log first, so that the snapshot is at least as new as the log says.
+    fn read(folder: &Path) -> io::Result<Self> {
+        let is_snapshot = |name: &str| FileKind::of(name) == Some(FileKind::Snapshot);
+        let is_kept = |name: &str| FileKind::of(name).is_some() || name == consensus::ROSTER_FILE;
+        let mut source = Self(vec![]);
+        for (name, mut file) in open_all(folder, |name| is_kept(name) && !is_snapshot(name))? {
+            let mut bytes = vec![];
+            file.read_to_end(&mut bytes)?;
+            source.0.push((name, Box::new(io::Cursor::new(bytes))));
+        }
+        for (name, file) in open_all(folder, is_snapshot)? {
+            source.0.push((name, Box::new(file)));
+        }
+        Ok(source)
+    }
+
+    fn write(self, folder: &Path) -> io::Result<()> {
+        self.0.into_iter().try_for_each(|(name, mut contents)| {
+            let path = folder.join(name);
+            let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+            let mut copy = io::BufWriter::with_capacity(WRITE_BYTES, file);
+            io::copy(&mut contents, &mut copy)?;
+            copy.into_inner()?.sync_all()
+        })
+    }
 }
 
-/// Opens the files before it copies any, since a running replica removes one every few seconds.
-fn copy_some(source: &Path, destination: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<()> {
-    let mut entries = fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()?;
+/// In order of name, but for any that are removed meanwhile.
+fn open_all(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<(OsString, File)>> {
+    let mut entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
     entries.retain(|entry| wanted(&entry.file_name().to_string_lossy()));
     entries.sort_by_key(fs::DirEntry::file_name);
     let mut files = Vec::new();
@@ -194,11 +223,28 @@ fn copy_some(source: &Path, destination: &Path, wanted: impl Fn(&str) -> bool) -
             opened => files.push((entry.file_name(), opened?)),
         }
     }
-    for (name, mut file) in files {
-        let mut copy = File::create(destination.join(name))?;
-        copy.set_permissions(file.metadata()?.permissions())?;
-        io::copy(&mut file, &mut copy)?;
-        copy.sync_all()?;
+    Ok(files)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_holds_the_ledger_as_it_was_read_and_nothing_else() {
+        let [data, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let kept = ["holders", "log-000000000007", "snapshot", "snapshot-part-000000000003"];
+        let others = ["identity.key", "snapshot.key", "blank-6", "damaged-snapshot", "retired"];
+        for name in kept.iter().chain(&others) {
+            fs::write(data.path().join(name), name).unwrap();
+        }
+        let source = Source::read(data.path()).unwrap();
+        fs::write(data.path().join(kept[1]), "reused for a later segment").unwrap();
+        fs::remove_file(data.path().join(kept[3])).unwrap();
+        source.write(copy.path()).unwrap();
+
+        let copied = open_all(copy.path(), |_| true).unwrap().into_iter();
+        let copied = Vec::from_iter(copied.map(|(_, file)| io::read_to_string(file).unwrap()));
+        assert_eq!(copied, kept);
     }
-    Ok(())
 }

@@ -1,10 +1,12 @@
 //! A replica's card: the public halves of the keys on its machine, and where to find it.
 
+use std::path::Path;
+
 use cluster::keys;
 use serde::{Deserialize, Serialize};
 use wire::{Key, KeySet, LedgerView, Operation, Refusal, ReplicaId, ReplicaInfo};
 
-use crate::{Error, Result};
+use crate::{Error, Result, files};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -15,19 +17,29 @@ pub struct Card {
 }
 
 impl Card {
-    /// Makes a new replica's keys in `folder`. It listens on `port` and the two after it.
-    pub fn for_new_replica(folder: &keys::Folder, host: &str, port: u16) -> Result<Self> {
+    /// Makes a new replica's keys in `folder`, and writes its card to `out`. It listens on `port`
+    /// and the two after it.
+    pub fn for_new_replica(
+        folder: &keys::Folder,
+        host: &str,
+        port: u16,
+        out: &Path,
+    ) -> Result<Self> {
         let [peer_address, client_address, metrics_address] = addresses(host, port)?;
-        let identity = keys::create(&folder.identity_path())?.public();
+        let secrets = [folder.identity_path(), folder.link_path()].map(|it| (it, keys::generate()));
+        let [identity, link_key] = secrets.each_ref().map(|(_, key)| key.public());
         let replica =
             ReplicaInfo { identity, peer_address, client_address, metrics_address, generation: 0 };
-        Ok(Self { link_key: keys::create(&folder.link_path())?.public(), replica })
+        let card = Self { link_key, replica };
+        files::create_with_keys(out, &card, &secrets).map(|()| card)
     }
 
-    /// Adds a link key to the `folder` of one of `replicas`. Its earlier keys stay.
+    /// Adds a link key to the `folder` of one of `replicas`, and writes its card to `out`. Its
+    /// earlier keys stay.
     pub fn with_new_link_key<'a>(
         folder: &keys::Folder,
         replicas: impl IntoIterator<Item = &'a ReplicaInfo>,
+        out: &Path,
     ) -> Result<Self> {
         let identity = keys::read(&folder.identity_path())?.public();
         let replica = replicas.into_iter().find(|replica| replica.identity == identity);
@@ -37,7 +49,9 @@ impl Card {
         })?;
         let mut paths = (1..).map(|number| folder.0.join(format!("link-{number}.key")));
         let path = paths.find(|path| !path.exists()).expect("some number is free");
-        Ok(Self { link_key: keys::create(&path)?.public(), replica })
+        let key = keys::generate();
+        let card = Self { link_key: key.public(), replica };
+        files::create_with_keys(out, &card, &[(path, key)]).map(|()| card)
     }
 
     /// The operation that gives `seat` to this card's replica.

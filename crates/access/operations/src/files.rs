@@ -1,13 +1,12 @@
 //! The public files that parties exchange. Each is written whole or not at all.
 
-use std::fs::{File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 
+use cluster::{files, keys};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
+use wire::SecretKey;
 
 use crate::{Error, Result};
 
@@ -33,39 +32,31 @@ pub fn require_absent(path: &Path) -> Result<()> {
 /// Writes a file that must not exist yet.
 pub fn create(path: &Path, text: &str) -> Result<()> {
     require_absent(path)?;
-    write(path, text, |draft| draft.persist_noclobber(path))
+    Ok(files::write_new(path, text.as_bytes(), 0o644).map_err(cluster::Error::io("write", path))?)
 }
 
-/// Writes what `make` returns as TOML. `make` may create keys, so it runs only once the file is
-/// known to be new and writable.
-pub fn create_with<T: Serialize>(path: &Path, make: impl FnOnce() -> Result<T>) -> Result<T> {
+/// Writes `value` as TOML, to a file that must not exist yet.
+pub fn create_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    create(path, &toml::to_string(value).expect("every field has a TOML form"))
+}
+
+/// Saves new `secrets`, and then the public `value` that names them. If any of that fails, it
+/// removes the keys that it saved, so that the same command can be run again.
+pub fn create_with_keys(
+    path: &Path,
+    value: &impl Serialize,
+    secrets: &[(PathBuf, SecretKey)],
+) -> Result<()> {
     require_absent(path)?;
-    tempfile::tempfile_in(parent(path)).map_err(cluster::Error::io("write", path))?;
-    let value = make()?;
-    create(path, &toml::to_string(&value).expect("every field has a TOML form"))?;
-    Ok(value)
+    let mut saved = vec![];
+    let written = secrets
+        .iter()
+        .try_for_each(|(file, key)| keys::write(file, key).map(|()| saved.push(file)))
+        .map_err(Error::from)
+        .and_then(|()| create_toml(path, value));
+    written.inspect_err(|_| saved.iter().for_each(|file| drop(fs::remove_file(file))))
 }
 
 pub fn replace(path: &Path, text: &str) -> Result<()> {
-    write(path, text, |draft| draft.persist(path))
-}
-
-fn write(
-    path: &Path,
-    text: &str,
-    publish: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
-) -> Result<()> {
-    let attempt = || -> io::Result<()> {
-        let mut draft = NamedTempFile::new_in(parent(path))?;
-        draft.as_file().set_permissions(Permissions::from_mode(0o644))?;
-        draft.write_all(text.as_bytes())?;
-        draft.as_file().sync_all()?;
-        publish(draft)?;
-        File::open(parent(path))?.sync_all()
-    };
-    Ok(attempt().map_err(cluster::Error::io("write", path))?)
-}
-
-pub(crate) fn parent(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    Ok(files::write_over(path, text.as_bytes()).map_err(cluster::Error::io("write", path))?)
 }

@@ -36,10 +36,10 @@ pub use error::{Refusal, StartError};
 pub use folder::{Contents, found, override_doubt, read_folder, skip_terms};
 pub use handle::{Consensus, Note};
 pub use machine::{Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine};
-pub use memo::RETIRED;
+pub use memo::{FILE as ROSTER_FILE, RETIRED};
 pub use net::protocol::VERSION;
 pub use status::{Progress, Readiness, Status};
-pub use store::{Packed, Packer};
+pub use store::{FileKind, Packed, Packer};
 
 /// The largest block that may be proposed.
 pub const BLOCK_BYTES_MAX: usize = 8 << 20;

@@ -18,7 +18,8 @@ use crate::node::Node;
 use crate::raft::{decode, encode};
 use crate::{Config, Member, SEATS, Seat};
 
-const FILE: &str = "holders";
+/// The roster's file in a data folder.
+pub const FILE: &str = "holders";
 /// Present once a majority has recorded that this replica is replaced. It is true of this replica
 /// alone, so a copy of the folder must leave it out.
 pub const RETIRED: &str = "retired";

@@ -22,6 +22,7 @@ pub use clock::Clock;
 pub use disk::{Disk, File, Folder, FolderLock};
 pub use net::{Duplex, Listener, Net, Stream};
 pub use random::Random;
+pub use real::create_durably;
 pub use throttle::Throttle;
 pub use work::{Executor, Job, Pending, Priority, Threads, Worker};
 

@@ -37,6 +37,29 @@ pub use packed::{Packed, Packer};
 pub use part::{Part, PartReader};
 pub use snapshot::{Header, Manifest, Snapshot};
 
+/// The kinds of file that hold a store's contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    /// It may be written to, and is reused for a later part of the log once it is purged.
+    Log,
+    /// It is replaced or removed, but never changed.
+    Snapshot,
+    /// It says that the folder has lost writes.
+    LossNote,
+}
+
+impl FileKind {
+    /// `None` for spare and set-aside files, and for any that are not the store's.
+    pub fn of(name: &str) -> Option<Self> {
+        match name {
+            snapshot::NAME => Some(Self::Snapshot),
+            loss::NOTE => Some(Self::LossNote),
+            _ if part::number_in(name).is_some() => Some(Self::Snapshot),
+            _ => segment::Segment::number_in(name).map(|_| Self::Log),
+        }
+    }
+}
+
 /// An entry's place in the log, ordered by term and then by index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct LogId {

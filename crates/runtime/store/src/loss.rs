@@ -7,7 +7,7 @@ use std::io;
 
 use host::Folder;
 
-const NOTE: &str = "lost-data";
+pub(crate) const NOTE: &str = "lost-data";
 const SET_ASIDE_PREFIX: &str = "damaged-";
 
 /// The files that were set aside, if the folder has the note.

@@ -93,7 +93,8 @@ impl Audit {
         let (auditor, writer) = checking.await.map_err(io::Error::other)?;
         let ended = followed.map_err(unfollowed).and_then(|()| {
             let Some(writer) = writer? else { return Ok(state.keep(&auditor)?) };
-            Ok(writer.finish()?.get_ref().sync_all()?)
+            writer.finish()?.get_ref().sync_all()?;
+            Ok(self.save.as_deref().map_or(Ok(()), cluster::files::sync_name)?)
         });
         Ok(conclude(auditor, ended))
     }
@@ -175,7 +176,8 @@ impl State {
         let mut file = File::create(&draft)?;
         file.write_all(&bytes)?;
         file.sync_all()?;
-        std::fs::rename(draft, path)
+        std::fs::rename(draft, path)?;
+        cluster::files::sync_name(path)
     }
 }
 

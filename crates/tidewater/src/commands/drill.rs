@@ -1,15 +1,15 @@
 //! `tidewater drill`.
 
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
+use cluster::{files, keys};
 use drill::scenario::Source;
 
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::rehearsal::Rehearsal;
 
-const SCENARIO_BYTES_MAX: u64 = 1 << 20;
+const SCENARIO_MIB_MAX: u64 = 1;
 
 /// Run a scenario on real processes, audit every promise, and report what held
 #[derive(clap::Args)]
@@ -51,7 +51,8 @@ impl Drill {
         let bad = |cause: String| {
             Failure::bad_input("bad_scenario", format!("{}: {cause}", file.display()))
         };
-        let source = self.rehearsal.source(read(file).map_err(bad)?);
+        let text = files::read_public(file, SCENARIO_MIB_MAX).map_err(|it| bad(it.to_string()))?;
+        let source = self.rehearsal.source(text);
         let scenario = source.read().map_err(|error| bad(error.to_string()))?;
         if self.check {
             let outline = scenario.to_string();
@@ -68,6 +69,11 @@ impl Drill {
             let unwritable = |error| {
                 Failure::bad_input("io", format!("cannot write {}: {error}", plot.display()))
             };
+            let is_key = plot.is_file()
+                && std::fs::read_to_string(plot).is_ok_and(|it| keys::holds_secret(&it));
+            if is_key {
+                return Err(cluster::Error::KeyExists(plot.to_owned()).into());
+            }
             std::fs::File::options().create(true).append(true).open(plot).map_err(unwritable)?;
         }
         let report = self.rehearsal.conduct(source, self.untimed).await?;
@@ -77,15 +83,4 @@ impl Drill {
         }
         crate::rehearsal::show(&report, output)
     }
-}
-
-fn read(file: &Path) -> Result<String, String> {
-    let mut bytes = vec![];
-    std::fs::File::open(file)
-        .and_then(|file| file.take(SCENARIO_BYTES_MAX + 1).read_to_end(&mut bytes))
-        .map_err(|error| error.to_string())?;
-    if bytes.len() as u64 > SCENARIO_BYTES_MAX {
-        return Err("it is larger than the limit of 1 MiB".into());
-    }
-    String::from_utf8(bytes).map_err(|_| "it is not UTF-8 text; save it as UTF-8".into())
 }

@@ -55,6 +55,7 @@ impl Gateway {
         let (deployment, host, stop) = (self.deployment.read()?, Host::real(), stop_requested()?);
         let (tls, identity) = (self.tls()?, self.identity()?);
         let folder = self.data.as_deref().filter(|_| self.history);
+        folder.map(cluster::files::create_folder).transpose()?;
         let writer = folder.map(|folder| history::Writer::open(folder, &deployment)).transpose()?;
         let gateway = gateway::Gateway::new(host.clone(), deployment);
         if let Some(address) = &self.stream {

@@ -121,8 +121,7 @@ impl Init {
         match self.step {
             Step::Replica { keys, host, port, out } => {
                 let folder = keys::Folder(keys);
-                let card =
-                    files::create_with(&out, || Card::for_new_replica(&folder, &host, port))?;
+                let card = Card::for_new_replica(&folder, &host, port, &out)?;
                 let (keys, out) = (folder.0.display(), out.display());
                 output.show(&card, format!("The secret keys stay in {keys}. Share {out}."))
             }
@@ -169,11 +168,11 @@ impl Init {
 
 impl Party {
     fn write(self, venue: Option<VenueCharter>, assets: Vec<Asset>, output: Output) -> Outcome {
-        let charter = files::create_with(&self.out, || {
-            let ledger = founding::ledger(&self.name, &read_cards(&self.cards)?, self.operators)?;
-            let charter = Charter { venue, ledger, assets };
-            charter.check().map(|()| charter)
-        })?;
+        files::require_absent(&self.out)?;
+        let ledger = founding::ledger(&self.name, &read_cards(&self.cards)?, self.operators)?;
+        let charter = Charter { venue, ledger, assets };
+        charter.check()?;
+        files::create_toml(&self.out, &charter)?;
         let out = self.out.display();
         output.show(&charter, format!("Wrote {out}. Look over its terms, and then share it."))
     }

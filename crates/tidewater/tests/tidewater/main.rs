@@ -16,6 +16,7 @@ mod proof_vectors;
 mod relay_operators;
 mod relays;
 mod risk;
+mod secrets;
 mod services;
 mod shell;
 mod up;

@@ -19,7 +19,7 @@ pub(crate) struct FileSystem;
 impl Disk for FileSystem {
     fn folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
         let path = std::path::absolute(path)?;
-        about(&path, "create", create_durably(&path))?;
+        about(&path, "create", create_durably(&path, 0o700))?;
         Ok(Arc::new(Directory(path)))
     }
 
@@ -46,10 +46,12 @@ fn about<T>(path: &Path, verb: &str, result: io::Result<T>) -> io::Result<T> {
     result.map_err(|error| explain(error, format_args!("{verb} {}", path.display())))
 }
 
-fn create_durably(path: &Path) -> io::Result<()> {
+/// Makes a folder, and any that are missing above it, with `mode`. They outlast a power cut.
+pub fn create_durably(path: &Path, mode: u32) -> io::Result<()> {
+    let path = &std::path::absolute(path)?;
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_durably(parent)?;
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    create_durably(parent, mode)?;
+    DirBuilder::new().recursive(true).mode(mode).create(path)?;
     fs::File::open(parent)?.sync_all()
 }
 

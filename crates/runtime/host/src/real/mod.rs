@@ -6,6 +6,8 @@ mod net;
 mod threads;
 mod tls;
 
+pub use disk::create_durably;
+
 pub(crate) use clock::SystemClock;
 pub(crate) use disk::FileSystem;
 pub(crate) use net::Tcp;

@@ -1,6 +1,5 @@
 //! Looking into a frozen link, planning its repair, and reading what that found.
 
-use std::fs;
 use std::path::PathBuf;
 
 use client::Client;
@@ -148,7 +147,7 @@ impl PlanRepair {
         let (cards, ends) = (read_cards(&self.cards)?, self.link.ends().await?);
         let halves = repair::plan(&ends, &cards, self.cash_max)?;
         let (at_stake, limit) = (repair::cash_at_stake(&ends).await?, self.cash_max);
-        fs::create_dir_all(&self.out).map_err(cluster::Error::io("create", &self.out))?;
+        cluster::files::create_folder(&self.out)?;
         let mut text =
             format!("It would move at most ${at_stake} of cash, and may move ${limit}.\n");
         if at_stake > limit {

@@ -65,7 +65,7 @@ impl NewLinkKey {
     pub fn run(self, output: Output) -> Outcome {
         let (deployment, folder) = (self.deployment.read()?, keys::Folder(self.keys));
         let replicas = deployment.ledgers.iter().flat_map(|ledger| &ledger.replicas);
-        let card = files::create_with(&self.out, || Card::with_new_link_key(&folder, replicas))?;
+        let card = Card::with_new_link_key(&folder, replicas, &self.out)?;
         output.show(
             &card,
             format!("The new link key is {}. Share {}.", card.link_key, self.out.display()),

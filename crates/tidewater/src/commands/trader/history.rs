@@ -2,15 +2,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
 use history::{Entry, LIENS_MAX, PAGE_MAX, Page, Period, ProofFile, Proven};
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use wire::{Amount, Asset, Event, KEYS, Key, KeySet, LienId, Message, Refusal, Stamp};
+use wire::{Amount, Asset, Event, KEYS, Key, KeySet, LienId, Message, Stamp};
 
 use super::KeyFile;
 use crate::api_address::ApiAddress;
@@ -19,7 +18,7 @@ use crate::output::{Output, print, table};
 use crate::target::DeploymentFile;
 
 /// A proof file is a few kilobytes, and one more for each change of keys.
-const PROOF_BYTES_MAX: u64 = 8 << 20;
+const PROOF_MIB_MAX: u64 = 8;
 
 /// How many lists of receipts are read at once. The HTTP client keeps this many connections open.
 const CONNECTIONS: usize = 3;
@@ -290,13 +289,8 @@ fn read_proof(path: &Path) -> Outcome<ProofFile> {
     let unusable = |why: &dyn std::fmt::Display| {
         Failure::bad_input("bad_proof_file", format!("{}: {why}", path.display()))
     };
-    let mut text = vec![];
-    File::open(path)
-        .and_then(|file| file.take(PROOF_BYTES_MAX + 1).read_to_end(&mut text))
-        .map_err(|why| unusable(&why))?;
-    Refusal::unless_within("bytes", text.len(), PROOF_BYTES_MAX as usize)
-        .and_then(|()| api::parse(&text))
-        .map_err(|why| unusable(&why))
+    let text = cluster::files::read_public(path, PROOF_MIB_MAX).map_err(|why| unusable(&why))?;
+    api::parse(text.as_bytes()).map_err(|why| unusable(&why))
 }
 
 /// An asset that is not among `assets`, having been listed later, goes by its number.

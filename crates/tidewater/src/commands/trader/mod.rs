@@ -34,7 +34,7 @@ const READ_WAIT: Duration = Duration::from_secs(3);
 pub struct KeyFile {
     /// The file with your secret key
     #[arg(id = "key", long = "key", value_name = "FILE", display_order = 700)]
-    #[arg(env = "TIDEWATER_KEY", default_value = "trader.key")]
+    #[arg(env = "TIDEWATER_KEY", hide_env_values = true, default_value = "trader.key")]
     path: PathBuf,
 }
 
@@ -49,6 +49,7 @@ pub struct Signer {
 
 impl KeyFile {
     fn read(&self) -> Outcome<SecretKey> {
+        cluster::keys::require_file_name(&self.path)?;
         if !self.path.exists() {
             let path = self.path.display();
             let advice = "make one with `tidewater keys new`, or name yours with --key";
