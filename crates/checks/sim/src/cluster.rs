@@ -27,6 +27,8 @@ pub(crate) enum Job {
     Replaced,
     /// A replica that has been started for a seat which the ledger has yet to give it.
     Successor(Seat, u64),
+    /// The process of a replica that has been started on another machine since. It may stop.
+    LeftRunning,
     Relay,
     Hostile,
     /// Traders, the price reporter and the operators.
@@ -129,7 +131,7 @@ impl Cluster {
             if let Some(reason) = stopped {
                 let name = node.process.machine.name();
                 tracing::info!("{name} stopped: {reason}");
-                if !node.may_stop {
+                if !node.may_stop && node.job != Job::LeftRunning {
                     self.logbook.fail(format_args!("{name} stopped for no reason: {reason}"));
                 }
             }

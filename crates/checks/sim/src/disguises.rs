@@ -1,5 +1,5 @@
 //! Faults that look like health: a stale folder whose witness is intact, a state that has gone wrong
-//! in memory, and a replaced machine that still answers.
+//! in memory, a replaced machine that still answers, and a seat that has two processes.
 //!
 //! They are drawn apart from the [nemesis](crate::nemesis), and keep to its limit on spoiled disks.
 
@@ -28,6 +28,7 @@ enum Disguise {
     MovedFolder,
     WrongState,
     Impostor,
+    TwoProcesses,
 }
 
 /// A fault that has begun. Its ledger's replicas are listed with the victim first.
@@ -41,12 +42,20 @@ enum Underway {
     Wrong {
         victim: usize,
     },
+    /// The victim has started on a new machine, and `old` is the process that it left running.
+    Doubled {
+        replicas: Vec<usize>,
+        old: usize,
+        cuts: Vec<(Machine, Machine)>,
+    },
 }
 
 pub(crate) struct Disguises {
     random: Random,
     next_at: Duration,
     underway: Option<Underway>,
+    /// Whether this seed gives seats two processes, in place of the other faults.
+    doubles: bool,
     /// One replaced machine of a ledger may lie. Three could mislead a client with an old file.
     infiltrated: Vec<LedgerId>,
 }
@@ -56,8 +65,11 @@ impl Disguises {
         memory::reset();
         let random = Random::from_seed(seed.rotate_left(16));
         let first = Duration::from_millis(random.range(1_200..4_000));
-        let next_at = if random.one_in(2) && !setup.has_restores { first } else { Duration::MAX };
-        Self { random, next_at, underway: None, infiltrated: vec![] }
+        let has_others = random.one_in(2);
+        let doubles = !has_others && random.one_in(2);
+        let next_at =
+            if (has_others || doubles) && !setup.has_restores { first } else { Duration::MAX };
+        Self { random, next_at, underway: None, doubles, infiltrated: vec![] }
     }
 
     /// Called once a tick.
@@ -94,7 +106,11 @@ impl Disguises {
         let (victim, node) = (replicas[0], &mut cluster.nodes[replicas[0]]);
         (node.disk_spoiled, node.is_disguised) = (true, true);
         let machine = node.process.machine.clone();
-        self.underway = Some(if self.random.one_in(2) {
+        self.underway = Some(if self.doubles {
+            announce(cluster, Disguise::TwoProcesses, &machine);
+            self.next_at = cluster.world.now() + Duration::from_millis(self.random.range(1..400));
+            Underway::Doubled { replicas, old: leave_running(cluster, victim), cuts: Vec::new() }
+        } else if self.random.one_in(2) {
             node.holds.into_iter().for_each(|(seat, _)| cluster.logbook.allow_divergence(seat));
             announce(cluster, Disguise::WrongState, &machine);
             memory::flip(machine.name(), self.random.u64());
@@ -116,6 +132,22 @@ impl Disguises {
                 let node = &mut cluster.nodes[victim];
                 memory::flip(node.process.machine.name(), 0);
                 unmask(node);
+            }
+            Underway::Doubled { replicas, old, cuts } if cuts.is_empty() => {
+                let machine = |node: &usize| cluster.nodes[*node].process.machine.clone();
+                let (new_side, old_side) = (&replicas[..3], [old, replicas[3], replicas[4]]);
+                let across = new_side.iter().flat_map(|a| old_side.map(|b| [(*a, b), (b, *a)]));
+                let cuts =
+                    Vec::from_iter(across.flatten().map(|(a, b)| (machine(&a), machine(&b))));
+                cuts.iter().for_each(|(from, to)| cluster.world.cut(from, to));
+                self.underway = Some(Underway::Doubled { replicas, old, cuts });
+            }
+            Underway::Doubled { replicas, old, cuts } => {
+                cuts.iter().for_each(|(from, to)| cluster.world.mend(from, to));
+                let process = &mut cluster.nodes[old].process;
+                let idle = |_| std::future::pending().boxed_local();
+                *process = Process::new(process.machine.clone(), Box::new(idle));
+                unmask(&mut cluster.nodes[replicas[0]]);
             }
             Underway::Moved { replicas, home, are_others_away: false } => {
                 self.next_at = now + OTHERS_AWAY;
@@ -153,6 +185,21 @@ impl Disguises {
         };
         cluster.nodes[node].process = Process::new(machine, Box::new(program));
     }
+}
+
+/// Moves a replica to a new machine with an empty disk. Returns the node of the process that it leaves.
+fn leave_running(cluster: &mut Cluster, victim: usize) -> usize {
+    let node = &mut cluster.nodes[victim];
+    let old = node.process.machine.clone();
+    let new = cluster.world.machine(old.name());
+    new.set_wall_error(old.wall_error());
+    new.set_step_time(crate::setup::step_time(cluster.setup.seed, old.name()));
+    cluster.world.reroute(&old, &new);
+    let moved = node.process.copy_to(new);
+    let mut left = Node::new(Job::LeftRunning, std::mem::replace(&mut node.process, moved));
+    left.back_at = std::mem::take(&mut node.back_at);
+    cluster.nodes.push(left);
+    cluster.nodes.len() - 1
 }
 
 fn announce(cluster: &Cluster, disguise: Disguise, machine: &Machine) {

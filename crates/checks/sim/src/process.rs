@@ -3,6 +3,7 @@
 //! That is what makes faults honest: a crash drops every task at once, wherever it was, and a pause
 //! holds every task and timer while the rest of the world goes on.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -21,7 +22,7 @@ pub(crate) type Program = Box<dyn Fn(Host) -> LocalBoxFuture<'static, String>>;
 
 pub(crate) struct Process {
     pub(crate) machine: Machine,
-    program: Program,
+    program: Rc<Program>,
     run: Option<Run>,
     pub(crate) paused: bool,
 }
@@ -35,7 +36,12 @@ struct Run {
 
 impl Process {
     pub(crate) fn new(machine: Machine, program: Program) -> Self {
-        Self { machine, program, run: None, paused: false }
+        Self { machine, program: Rc::new(program), run: None, paused: false }
+    }
+
+    /// The same program on another machine, not yet started.
+    pub(crate) fn copy_to(&self, machine: Machine) -> Self {
+        Self { machine, program: self.program.clone(), run: None, paused: false }
     }
 
     pub(crate) fn is_up(&self) -> bool {

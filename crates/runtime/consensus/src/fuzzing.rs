@@ -57,6 +57,7 @@ pub fn examples() -> Vec<Vec<u8>> {
             version: SameVersion,
             group: "group".into(),
             seat: 1,
+            claim: Some(Default::default()),
             members,
             incarnations: Default::default(),
         }),

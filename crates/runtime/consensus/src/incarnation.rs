@@ -1,12 +1,20 @@
-//! Exposes a disk that is old although its witness vouches for it.
+//! Gives each seat one vote, however many folders and processes it has had.
 //!
-//! A witness speaks for one folder in one place. If the replica then runs from another folder, as
-//! another user, in a container or on another machine, the first witness never hears of it. But the
-//! replica starts in doubt there, and before it takes part it has three peers record a new
-//! [`Incarnation`] of its seat. Any majority that includes the replica includes one of those three,
-//! and every connection begins with a greeting that lists the incarnations. So the first folder
-//! learns that it is out of date before its vote or its acknowledgement can count.
+//! A witness speaks for one folder in one place, and nothing stops the process that runs there when
+//! another is started elsewhere. But the other starts in doubt, and before it asks for a floor it has
+//! three peers record a new [`Incarnation`] of its seat. Any majority that includes the old process
+//! includes one of those three, and they *fence* it without its help:
+//!
+//! - Every greeting names the incarnation that its sender *claims*, and no request or answer counts
+//!   unless that is the latest one known.
+//! - A replica greets again before it sends anything else after recording news. So a candidate or a
+//!   leader hears of the news before it counts that replica.
+//! - A candidate's [`Tally`] is void once it holds the vote of a fenced process.
+//!
+//! What a leader counted before it heard lies below the new floor. `tests/consensus/model.rs` checks
+//! the rule, and that it needs each of its parts.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,10 +26,14 @@ use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::rejoin::RETRY;
+use crate::roster::Roster;
+use crate::service::Service;
 use crate::{SEATS, Seat, folder};
 
 /// Any two of a replica's four peers include one of these.
 const RECORDERS: usize = 3;
+/// One peer may still have an old address for the seat, and an override has only two.
+const DIALLERS: usize = 2;
 
 /// One unbroken history of a seat's disk. Each rejoin begins a higher one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,30 +47,45 @@ pub(crate) struct Incarnation {
 /// The latest that is known of each seat.
 pub(crate) type Incarnations = [Incarnation; SEATS];
 
+/// The incarnation that a process speaks for. One that is in doubt has none until it begins one.
+pub(crate) type Claim = Option<Incarnation>;
+
 /// Begins a new incarnation, and waits until it is on this replica's disk and three others.
-pub(crate) async fn begin(node: &Node) -> io::Result<()> {
+pub(crate) async fn begin(service: &Service) -> io::Result<()> {
+    let node = &*service.node;
     let (roster, seat) = (&node.roster, node.config.seat);
+    // Two processes would otherwise take the seat from each other for as long as both ran.
+    if service.was_superseded {
+        tracing::info!("waiting for peers to dial this process, in case another holds its seat");
+        service.dialled_by(DIALLERS).await;
+    }
     loop {
         // The clock puts it above an earlier attempt that only an absent peer has recorded.
         let after_latest = roster.incarnation(seat).number.saturating_add(1);
         let number = after_latest.max(node.host.clock.wall_micros());
         let new = Incarnation { number, nonce: node.host.random.u64() };
         roster.learn_incarnation(seat, new);
-        // A peer may lose its disk after its answer, and rejoin before the other two have heard.
-        // One that does so after the second round learns it from them.
-        round(node, new).await?;
-        round(node, new).await?;
-        if roster.incarnation(seat) == new {
-            roster.become_incarnation(new).await;
-            return Ok(());
+        roster.claim(Some(new));
+        // A peer may be replaced by a process that rejoins before the other two have heard. One that
+        // does so after the second round learns it from them.
+        let rounds = async {
+            round(node).await?;
+            round(node).await
+        };
+        tokio::select! {
+            biased;
+            () = roster.fenced(seat, Some(new)) => continue,
+            recorded = rounds => recorded?,
         }
+        roster.become_incarnation(new).await;
+        return Ok(());
     }
 }
 
-/// Waits until enough peers have recorded `new`. An override makes do with one fewer.
-async fn round(node: &Node, new: Incarnation) -> io::Result<()> {
+/// Waits until enough peers have recorded this replica's claim. An override makes do with one fewer.
+async fn round(node: &Node) -> io::Result<()> {
     let mut asking: FuturesUnordered<_> =
-        node.peers.seats().map(|seat| have_recorded(node, seat, new)).collect();
+        node.peers.seats().map(|seat| have_recorded(node, seat)).collect();
     for _ in 1..RECORDERS {
         asking.next().await;
     }
@@ -66,12 +93,35 @@ async fn round(node: &Node, new: Incarnation) -> io::Result<()> {
     Ok(())
 }
 
-/// The answer also teaches this replica the incarnations that its lost disk had recorded.
-async fn have_recorded(node: &Node, peer: Seat, new: Incarnation) {
-    loop {
-        match node.peers.call(peer, Traffic::Control, Request::Record(new)).await {
-            Ok(Response::Recorded(all)) => return node.roster.learn_incarnations(&all),
-            _ => sleep(RETRY).await,
+/// The greeting before the answer also teaches this replica what its lost disk had recorded.
+async fn have_recorded(node: &Node, peer: Seat) {
+    let ask = || node.peers.call(peer, Traffic::Control, Request::Record);
+    while !matches!(ask().await, Ok(Response::Done)) {
+        sleep(RETRY).await;
+    }
+}
+
+/// Whose votes this replica has counted in its latest candidacy. Raft cannot take one back.
+#[derive(Default)]
+pub(crate) struct Tally {
+    term: u64,
+    voters: BTreeMap<Seat, Incarnation>,
+}
+
+impl Tally {
+    /// Adds a vote in `term`, and tells whether it may count. It may not once any voter is fenced,
+    /// since that voter's successor can vote in the same term.
+    pub fn add(&mut self, roster: &Roster, term: u64, seat: Seat, voter: Incarnation) -> bool {
+        if term > self.term {
+            *self = Self { term, voters: BTreeMap::new() };
         }
+        let is_latest =
+            |(seat, voter): (&Seat, &Incarnation)| roster.is_latest(*seat, Some(*voter));
+        let counts =
+            term == self.term && self.voters.iter().chain([(&seat, &voter)]).all(is_latest);
+        if counts {
+            self.voters.entry(seat).or_insert(voter);
+        }
+        counts
     }
 }

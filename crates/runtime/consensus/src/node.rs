@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::election::Detector;
 use crate::endorsement::Endorsements;
+use crate::incarnation::Tally;
 use crate::memo::Memo;
 use crate::net::Peers;
 use crate::role::Role;
@@ -23,6 +24,7 @@ pub(crate) struct Node {
     pub peers: Peers,
     pub role: Arc<Role>,
     pub detector: Detector,
+    pub tally: Mutex<Tally>,
     pub notes: mpsc::Sender<Note>,
     /// Writes this replica's own cuts.
     pub snapshots: Worker<()>,
@@ -57,6 +59,7 @@ impl Node {
             peers,
             role: Arc::new(Role::new(config.seat)),
             detector: Detector::new(&config, host.random.clone()),
+            tally: Mutex::default(),
             notes,
             snapshots: host.worker("snapshot", ()),
             transfers: host.worker("transfer", ()),

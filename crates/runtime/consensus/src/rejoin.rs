@@ -6,6 +6,7 @@
 //! 1. an entry proposed at its request, and committed in that same term by three other replicas; or
 //! 2. two successive rounds of reports from all four others, none of which restarted in between.
 //!
+//! It takes either only after it has [fenced](crate::incarnation) any earlier process of its seat.
 //! It then acknowledges entries, but votes for nobody below the floor, and does not stand until its
 //! own log has reached it. `docs/replication.md` gives the trace that breaks each simpler rule.
 
@@ -18,8 +19,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use store::Store;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::incarnation::{self, Incarnations};
 use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
@@ -65,6 +68,8 @@ pub(crate) struct PeerState {
     /// Whether its configuration or disk names the asker as the holder of its seat. Until all four
     /// do, a restart could make them listen to the asker's predecessor again.
     pub knows_asker: bool,
+    /// Those that its disk names, so that it has fenced all earlier ones for good.
+    pub incarnations: Incarnations,
 }
 
 type Round = BTreeMap<Seat, PeerState>;
@@ -114,10 +119,14 @@ async fn from_reports(service: &Service, is_restored: bool) -> Result<Floor, Vec
         let missing: Vec<_> = node.peers.seats().filter(|seat| !held(seat)).collect();
         if missing.is_empty() { Ok(()) } else { Err(missing) }
     };
+    // Each reporter speaks for its whole seat only once all have fenced that seat's other processes.
+    let known = node.roster.incarnations();
     let first = round(node).await;
-    require(&|seat| first.get(seat).is_some_and(|report| report.knows_asker))?;
+    require(&|seat| first.get(seat).is_some_and(|it| it.knows_asker))?;
+    require(&|seat| first[seat].incarnations == known)?;
     let second = round(node).await;
     require(&|seat| second.get(seat).is_some_and(|report| report.start == first[seat].start))?;
+    require(&|seat| node.roster.is_latest(*seat, Some(known[usize::from(*seat)])))?;
     require_survivors(service, &second)?;
     let floor = highest(&second);
     Ok(if is_restored { skip_past_survivors(floor, &second) } else { floor })
@@ -167,24 +176,39 @@ async fn from_reports_or_override(service: &Service) -> io::Result<Result<Floor,
     Ok(outcome)
 }
 
-/// Waits for a floor from either source.
-pub(crate) async fn find_floor(service: &Service) -> io::Result<Floor> {
+/// Begins an incarnation, and then waits for a floor from either source. Gives `None` if another
+/// process takes the seat meanwhile.
+pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
     let node = &service.node;
     node.role.stand(Readiness::InDoubt { waiting_for: node.peers.seats().collect() });
+    let has_begun = watch::Sender::new(false);
+    let under_a_leader = async {
+        incarnation::begin(service).await?;
+        has_begun.send_replace(true);
+        tokio::select! {
+            biased;
+            () = node.roster.superseded() => Ok(None),
+            floor = from_leader(node) => Ok(Some(floor)),
+        }
+    };
+    // Until the incarnation has begun, this only keeps the status true.
     let cold_start = async {
+        let mut begun = has_begun.subscribe();
         loop {
-            node.role.stand(match from_reports_or_override(service).await? {
-                Ok(floor) if floor.last.or(folder::last(&service.store)).is_some() => {
-                    return Ok(floor);
+            let counts = *begun.borrow_and_update();
+            match from_reports_or_override(service).await? {
+                Ok(floor) if floor.last.or(folder::last(&service.store)).is_none() => {
+                    node.role.stand(Readiness::Unfounded);
                 }
-                Ok(_) => Readiness::Unfounded,
-                Err(waiting_for) => Readiness::InDoubt { waiting_for },
-            });
-            sleep(RETRY).await;
+                Ok(floor) if counts => return Ok(Some(floor)),
+                Ok(_) => {}
+                Err(waiting_for) => node.role.stand(Readiness::InDoubt { waiting_for }),
+            }
+            drop(timeout(RETRY, begun.changed()).await);
         }
     };
     tokio::select! {
-        floor = from_leader(node) => Ok(floor),
+        floor = under_a_leader => floor,
         floor = cold_start => floor,
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use host::tls::{Identity, PublicKey};
 use tokio::sync::watch;
 
-use crate::incarnation::{Incarnation, Incarnations};
+use crate::incarnation::{Claim, Incarnation, Incarnations};
 use crate::memo::Memo;
 use crate::net::protocol::{Hello, SameVersion};
 use crate::{Config, Member, SEATS, Seat};
@@ -22,6 +22,8 @@ pub(crate) struct Roster {
     known: watch::Sender<Memo>,
     /// As much of that as is on disk or in the configuration.
     recorded: watch::Sender<Memo>,
+    /// What peers are told. It changes before `recorded` does.
+    greeting: watch::Sender<Hello>,
     /// The seats that have said that this replica's own belongs to another.
     aware: watch::Sender<BTreeSet<Seat>>,
 }
@@ -34,7 +36,15 @@ impl Roster {
             }
         }
         let [known, recorded] = [(); 2].map(|()| watch::Sender::new(recalled.clone()));
-        Self { known, recorded, aware: watch::Sender::default(), config }
+        let greeting = watch::Sender::new(Hello {
+            version: SameVersion,
+            group: config.group.clone(),
+            seat: config.seat,
+            claim: None,
+            members: recalled.members,
+            incarnations: recalled.incarnations,
+        });
+        Self { known, recorded, greeting, aware: watch::Sender::default(), config }
     }
 
     pub fn seat(&self) -> Seat {
@@ -62,6 +72,9 @@ impl Roster {
     }
 
     pub fn set_recorded(&self, memo: Memo) {
+        self.greeting.send_modify(|hello| {
+            (hello.members, hello.incarnations) = (memo.members.clone(), memo.incarnations);
+        });
         self.recorded.send_replace(memo);
     }
 
@@ -69,13 +82,6 @@ impl Roster {
     pub async fn all_recorded(&self) {
         let known = self.known.borrow().clone();
         drop(self.recorded.subscribe().wait_for(|recorded| recorded.covers(&known)).await);
-    }
-
-    /// Waits until a greeting would name a later holder of this replica's own seat than it does now.
-    pub async fn own_seat_passes(&self) {
-        let own = |memo: &Memo| memo.members[usize::from(self.seat())].generation;
-        let before = own(&self.recorded());
-        drop(self.recorded.subscribe().wait_for(|memo| own(memo) > before).await);
     }
 
     /// Waits until a majority has recorded that this replica is replaced.
@@ -111,15 +117,31 @@ impl Roster {
         self.known.borrow().incarnations[usize::from(seat)]
     }
 
+    pub fn incarnations(&self) -> Incarnations {
+        self.known.borrow().incarnations
+    }
+
+    /// Whether a process that makes this claim speaks for `seat`.
+    pub fn is_latest(&self, seat: Seat, claim: Claim) -> bool {
+        claim == Some(self.incarnation(seat))
+    }
+
+    /// Waits until it does not.
+    pub async fn fenced(&self, seat: Seat, claim: Claim) {
+        let is_fenced = |known: &Memo| claim != Some(known.incarnations[usize::from(seat)]);
+        drop(self.watch().wait_for(is_fenced).await);
+    }
+
+    /// Sets the incarnation that this process speaks for.
+    pub fn claim(&self, claim: Claim) {
+        self.greeting.send_modify(|hello| hello.claim = claim);
+    }
+
     pub fn learn_incarnation(&self, seat: Seat, incarnation: Incarnation) {
         self.known.send_if_modified(|known| {
             let latest = &mut known.incarnations[usize::from(seat)];
             std::mem::replace(latest, incarnation.max(*latest)) < incarnation
         });
-    }
-
-    pub fn learn_incarnations(&self, all: &Incarnations) {
-        (0..).zip(all).for_each(|(seat, incarnation)| self.learn_incarnation(seat, *incarnation));
     }
 
     /// Makes this folder that of `incarnation`, and waits until that is recorded.
@@ -145,10 +167,8 @@ impl Roster {
         }
     }
 
-    pub fn hello(&self) -> Hello {
-        let (group, Memo { members, incarnations, .. }) =
-            (self.config.group.clone(), self.recorded());
-        Hello { version: SameVersion, group, seat: self.seat(), members, incarnations }
+    pub fn greetings(&self) -> Greetings {
+        Greetings(self.greeting.subscribe())
     }
 
     /// Checks the greeting of whoever proved `key`, and learns from it.
@@ -158,7 +178,9 @@ impl Roster {
         }
         self.confirm(hello.seat, key)?;
         (0..).zip(&hello.members).for_each(|(seat, member)| self.learn(seat, member));
-        self.learn_incarnations(&hello.incarnations);
+        let incarnations =
+            (0..).zip(hello.incarnations).chain(hello.claim.map(|it| (hello.seat, it)));
+        incarnations.for_each(|(seat, incarnation)| self.learn_incarnation(seat, incarnation));
         let own = usize::from(self.seat());
         if hello.members[own].generation > self.config.members[own].generation {
             self.aware.send_if_modified(|seats| seats.insert(hello.seat));
@@ -167,6 +189,26 @@ impl Roster {
     }
 }
 
-fn denied(why: String) -> io::Error {
+/// The greetings for one connection.
+pub(crate) struct Greetings(watch::Receiver<Hello>);
+
+impl Greetings {
+    pub fn current(&mut self) -> Box<Hello> {
+        Box::new(self.0.borrow_and_update().clone())
+    }
+
+    /// The greeting, if it has changed since it was last taken. It must precede any other frame.
+    pub fn news(&mut self) -> Option<Box<Hello>> {
+        self.0.has_changed().is_ok_and(|changed| changed).then(|| self.current())
+    }
+
+    /// Waits until it has changed.
+    pub async fn next(&mut self) -> Box<Hello> {
+        self.0.changed().await.expect("each connection holds the roster");
+        self.current()
+    }
+}
+
+pub(crate) fn denied(why: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, why)
 }

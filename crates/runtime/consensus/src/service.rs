@@ -1,6 +1,6 @@
 //! Answers the requests of peers, and guards Raft from those that the rejoin rule forbids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -8,9 +8,10 @@ use bytes::Bytes;
 use openraft::raft::{TransferLeaderRequest, VoteResponse};
 use parking_lot::Mutex;
 use store::Store;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::incarnation::Claim;
 use crate::net::protocol::{Append, Candidacy, Request, Response, TransferStep};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
@@ -22,6 +23,7 @@ use crate::{Member, Note, Position, Seat, election, folder, leader, reads, short
 pub(crate) struct Caller {
     pub seat: Seat,
     pub generation: u64,
+    pub claim: Claim,
 }
 
 /// One start of a replica: it lasts from opening the disk to closing it.
@@ -34,13 +36,22 @@ pub(crate) struct Service {
     pub offers: shortcut::Offers,
     /// Set off when the snapshot is found to hold entries that the group has given up.
     pub given_up: Notify,
+    /// Whether its folder was known to be of an earlier incarnation when it began.
+    pub was_superseded: bool,
+    /// The seats that have dialled it.
+    callers: watch::Sender<BTreeSet<Seat>>,
     start: u64,
     floor: Mutex<Option<Position>>,
     inbox: transfer::Inbox,
 }
 
 impl Service {
-    pub fn new(node: Arc<Node>, store: Store, holders: BTreeMap<u64, Member>) -> Self {
+    pub fn new(
+        node: Arc<Node>,
+        store: Store,
+        holders: BTreeMap<u64, Member>,
+        was_superseded: bool,
+    ) -> Self {
         holders.iter().for_each(|(&seat, holder)| node.roster.learn(seat as Seat, holder));
         *node.loss.lock() = store.loss().or(folder::last(&store).is_none().then(Vec::new));
         Self {
@@ -48,6 +59,8 @@ impl Service {
             began: Instant::now(),
             offers: shortcut::Offers::default(),
             given_up: Notify::new(),
+            was_superseded,
+            callers: watch::Sender::default(),
             node,
             store,
             raft: OnceLock::new(),
@@ -65,6 +78,15 @@ impl Service {
         *self.floor.lock() = floor;
     }
 
+    pub fn note_caller(&self, seat: Seat) {
+        self.callers.send_if_modified(|seats| seats.insert(seat));
+    }
+
+    /// Waits until this many peers have reached this process at its seat's address.
+    pub async fn dialled_by(&self, peers: usize) {
+        drop(self.callers.subscribe().wait_for(|seats| seats.len() >= peers).await);
+    }
+
     pub fn note(&self, from: Seat, bytes: Bytes) {
         // Notes are a best effort, so a reader that falls behind loses some.
         drop(self.node.notes.try_send(Note { from, bytes }));
@@ -73,10 +95,9 @@ impl Service {
     pub async fn answer(&self, caller: Caller, request: Request) -> Response {
         let roster = &self.node.roster;
         let response = match (request, self.raft.get().filter(|_| !roster.is_superseded())) {
-            (Request::Record(incarnation), _) => {
-                roster.learn_incarnation(caller.seat, incarnation);
+            (Request::Record, _) => {
                 roster.all_recorded().await;
-                Some(Response::Recorded(roster.recorded().incarnations))
+                Some(Response::Done)
             }
             (Request::PeerState, _) => self.report(caller).ok().map(Response::PeerState),
             (Request::Offer { held }, _) => {
@@ -85,7 +106,9 @@ impl Service {
             (Request::Piece { last, number }, _) => {
                 shortcut::piece(self, caller.seat, last, number).await
             }
-            (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _) | (_, None) => None,
+            (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)
+            | (Request::Hello(_), _)
+            | (_, None) => None,
             (request, Some(_)) if self.shows_given_up(&request) => {
                 self.given_up.notify_one();
                 None
@@ -108,7 +131,10 @@ impl Service {
             }
             (Request::ReadIndex, Some(raft)) => reads::confirm(raft).await.map(Response::ReadIndex),
         };
-        response.unwrap_or(Response::Declined)
+        // If the caller was fenced meanwhile, a report may have left out what it is about to count.
+        response
+            .filter(|_| roster.is_latest(caller.seat, caller.claim))
+            .unwrap_or(Response::Declined)
     }
 
     /// Whether a leader from after an override or a restore has an entry in a place that this
@@ -183,20 +209,23 @@ impl Service {
         raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Response::Done)
     }
 
-    /// Source 1 of a floor. The caller takes no part in Raft, so three others commit the entry.
+    /// Source 1 of a floor. The caller takes no part in Raft, and its greeting has fenced any other
+    /// process of its seat, so three others commit the entry.
     async fn commit_floor(&self, raft: &Raft, caller: Caller) -> Option<Response> {
         let term = self.node.role.won()?;
         if leader::committed_generation(raft, caller.seat).await < Some(caller.generation) {
             return None;
         }
         let position = Position::from(raft.write_blank().await.ok()?.log_id);
+        // The caller must hear of every fence that those three have told of.
+        self.node.roster.all_recorded().await;
         // A later leader may be the one that committed it, which proves nothing about later terms.
         let vote = Ballot::from(raft.with_raft_state(|state| *state.vote_ref()).await.ok()?);
         (position.term == term && vote.term == term).then_some(Response::Committed(position))
     }
 
     fn report(&self, caller: Caller) -> io::Result<PeerState> {
-        let recorded = &self.node.roster.recorded().members[usize::from(caller.seat)];
+        let recorded = self.node.roster.recorded();
         // Nothing leaves a replica before the store has it, synced or not.
         Ok(PeerState {
             start: self.start,
@@ -205,7 +234,8 @@ impl Service {
             has_lost_writes: self.store.loss().is_some(),
             sound: self.node.role.status().is_sound(),
             applied_term: self.node.role.applied_term(),
-            knows_asker: recorded.generation >= caller.generation,
+            knows_asker: recorded.members[usize::from(caller.seat)].generation >= caller.generation,
+            incarnations: recorded.incarnations,
         })
     }
 }

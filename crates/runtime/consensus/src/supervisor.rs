@@ -20,7 +20,7 @@ use crate::raft::{self, Log, Network, Raft, SharedMachine, State, WrongState};
 use crate::rejoin::{self, Floor};
 use crate::service::Service;
 use crate::{Position, Preview, Progress, Readiness};
-use crate::{election, folder, incarnation, leader, net, reads, shortcut};
+use crate::{election, folder, leader, net, reads, shortcut};
 
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
 const FLOOR_HEAD_START: Duration = Duration::from_millis(500);
@@ -38,7 +38,7 @@ pub(crate) struct Supervisor {
 enum End {
     /// Opening the disk again sets the damage aside.
     Heal(String),
-    /// A peer knows that this replica has run from another folder since it ran from this one.
+    /// A peer knows that this seat has run from another folder since this one last rejoined.
     Superseded,
     Rebuild,
     /// The snapshot holds entries that an override or a restore gave up.
@@ -71,9 +71,13 @@ impl Supervisor {
     /// Runs until it is stopped or cannot go on, and then frees the folder and the port.
     pub async fn run(mut self, mut listener: Box<dyn Listener>, mut opened: Opened) {
         let node = self.node.clone();
+        let mut was_superseded = node.roster.recorded().is_superseded(node.config.seat);
         let last = loop {
             let Opened { store, condition, holders, .. } = opened;
-            let service = Arc::new(Service::new(node.clone(), store.clone(), holders));
+            let is_sound = matches!(condition, store::Condition::Sound { .. });
+            node.roster.claim(node.roster.recorded().own.filter(|_| is_sound));
+            let service =
+                Arc::new(Service::new(node.clone(), store.clone(), holders, was_superseded));
             let stop = self.stop.clone();
             let end = tokio::select! {
                 biased;
@@ -86,6 +90,7 @@ impl Supervisor {
                 () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
                 end = self.take_part(&service, condition) => end.unwrap_or_else(End::from),
             };
+            was_superseded = node.roster.is_superseded();
             match self.reopen(&service, end).await {
                 Ok(reopened) => opened = reopened,
                 Err(last) => break last,
@@ -192,7 +197,7 @@ impl Supervisor {
     }
 }
 
-/// The floor that this start is bound by, made binding.
+/// The floor that this start is bound by, made binding. It means nothing to a superseded replica.
 async fn settle_floor(service: &Service, disk: store::Condition) -> io::Result<Option<Floor>> {
     match disk {
         store::Condition::Sound { floor } => {
@@ -203,10 +208,11 @@ async fn settle_floor(service: &Service, disk: store::Condition) -> io::Result<O
         }
         store::Condition::InDoubt(doubt) => {
             tracing::info!(%doubt, "in doubt");
-            let (floor, ()) =
-                tokio::try_join!(rejoin::find_floor(service), incarnation::begin(&service.node))?;
-            rejoin::adopt(service, floor).await?;
-            Ok(Some(floor))
+            let floor = rejoin::find_floor(service).await?;
+            if let Some(floor) = floor {
+                rejoin::adopt(service, floor).await?;
+            }
+            Ok(floor)
         }
     }
 }

@@ -1,14 +1,16 @@
 //! The dialling side: a connection to each peer for each kind of traffic, kept open and redialled.
 //!
-//! A call is answered by the current holder of the seat, or fails. It is never sent twice.
+//! A call is answered by the latest incarnation of the seat's current holder, or fails. It is never sent twice.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
 use futures::FutureExt;
+use futures::future::Fuse;
 use host::frame::{self, FrameReader, FrameWriter};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -18,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::protocol::{Request, Response, ServerFrame};
 use super::{FRAME_BYTES_MAX, PATIENCE};
 use crate::raft::{decode, encode};
-use crate::roster::Roster;
+use crate::roster::{Greetings, Roster, denied};
 use crate::{Member, SEATS, Seat};
 
 /// Calls that may wait for one connection. More fail at once.
@@ -119,8 +121,6 @@ impl Channel {
             let Err(error) = tokio::select! {
                 biased;
                 () = self.roster.replaced(self.seat, holder.generation) => continue,
-                // A new connection's greeting is how the peer hears of it.
-                () = self.roster.own_seat_passes() => continue,
                 failed = self.converse(&holder, first.take(), &mut calls) => failed,
             };
             let failure = error.to_string();
@@ -152,11 +152,12 @@ impl Channel {
         };
         let (reader, mut writer) =
             frame::split(timeout(PATIENCE, connect).await??, FRAME_BYTES_MAX);
-        writer.send(&encode(&self.roster.hello())).await?;
+        let mut greetings = self.roster.greetings();
+        writer.send(&encode(&greetings.current())).await?;
         let unanswered = Unanswered::default();
         tokio::select! {
             biased;
-            failed = write_calls(writer, first, calls, &unanswered) => failed,
+            failed = write_calls(writer, greetings, first, calls, &unanswered) => failed,
             failed = self.read_answers(holder, reader, &unanswered) => failed,
         }
     }
@@ -168,11 +169,16 @@ impl Channel {
         unanswered: &Unanswered,
     ) -> io::Result<Infallible> {
         let mut heard = Instant::now();
-        let mut check = std::pin::pin!(sleep_until(heard + PATIENCE));
+        let mut check = pin!(sleep_until(heard + PATIENCE));
+        let (mut claim, mut fenced) = (None, pin!(Fuse::terminated()));
+        // Dialling again finds the latest process, if the address leads there by now.
+        let stale =
+            || denied("its process has yet to rejoin, or another has taken its seat".into());
         loop {
             let frame = tokio::select! {
                 biased;
                 frame = reader.next() => frame?.ok_or(io::ErrorKind::UnexpectedEof)?,
+                () = &mut fenced => return Err(stale()),
                 () = &mut check => {
                     if heard.elapsed() >= PATIENCE {
                         return Err(io::ErrorKind::TimedOut.into());
@@ -183,7 +189,14 @@ impl Channel {
             };
             heard = Instant::now();
             match decode(&frame)? {
-                ServerFrame::Hello(hello) => self.roster.greeted(&hello, holder.key)?,
+                ServerFrame::Hello(hello) => {
+                    self.roster.greeted(&hello, holder.key)?;
+                    claim = hello.claim;
+                    fenced.set(self.roster.fenced(self.seat, claim).fuse());
+                }
+                ServerFrame::Answer(..) if !self.roster.is_latest(self.seat, claim) => {
+                    return Err(stale());
+                }
                 ServerFrame::Answer(id, response) => {
                     self.roster.confirm(self.seat, holder.key)?;
                     if let Some(reply) = unanswered.lock().remove(&id) {
@@ -197,6 +210,7 @@ impl Channel {
 
 async fn write_calls(
     mut writer: FrameWriter,
+    mut greetings: Greetings,
     mut next: Option<Call>,
     calls: &mut mpsc::Receiver<Call>,
     unanswered: &Unanswered,
@@ -205,8 +219,17 @@ async fn write_calls(
     loop {
         let call = match next.take() {
             Some(call) => call,
-            None => calls.recv().await.ok_or(io::ErrorKind::BrokenPipe)?,
+            None => tokio::select! {
+                biased;
+                call = calls.recv() => call.ok_or(io::ErrorKind::BrokenPipe)?,
+                hello = greetings.next() => Call { request: Request::Hello(hello), reply: None },
+            },
         };
+        if !matches!(call.request, Request::Hello(_))
+            && let Some(hello) = greetings.news()
+        {
+            writer.queue(&encode(&(None::<u64>, Request::Hello(hello))));
+        }
         let id = call.reply.map(|reply| {
             last_id += 1;
             unanswered.lock().insert(last_id, reply);

@@ -1,7 +1,8 @@
 //! What replicas say to each other.
 //!
 //! A client's first frame is a [`Hello`], and each later one a [`Request`] behind the id that its
-//! answer is to carry, if it wants one. A server's frames are [`ServerFrame`]s.
+//! answer is to carry, if it wants one. A server's frames are [`ServerFrame`]s. Either side greets
+//! again whenever its greeting changes, before it sends anything else.
 
 use std::io;
 
@@ -11,7 +12,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHi
 use store::Manifest;
 
 use crate::endorsement::Endorsement;
-use crate::incarnation::{Incarnation, Incarnations};
+use crate::incarnation::{Claim, Incarnations};
 use crate::raft::{Ballot, Record, Types};
 use crate::rejoin::PeerState;
 use crate::shortcut::Offer;
@@ -52,6 +53,7 @@ pub(crate) struct Hello {
     pub version: SameVersion,
     pub group: String,
     pub seat: Seat,
+    pub claim: Claim,
     pub members: [Member; SEATS],
     pub incarnations: Incarnations,
 }
@@ -100,8 +102,10 @@ pub(crate) enum Request {
         last: Position,
         number: u64,
     },
-    /// The sender is rejoining as this incarnation. For a [`Response::Recorded`].
-    Record(Incarnation),
+    /// For a [`Response::Done`] once the sender's claim is on the receiver's disk.
+    Record,
+    /// Gets no answer.
+    Hello(Box<Hello>),
     /// From a busy leader, which promises another soon unless this is the last. Gets no answer.
     Pulse {
         is_last: bool,
@@ -132,7 +136,6 @@ pub(crate) enum Response {
     ReadIndex(u64),
     Offer(Offer),
     Piece(Bytes),
-    Recorded(Incarnations),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -1,4 +1,6 @@
 //! The listening side: admits the holders of the seats, and passes their requests on in order.
+//!
+//! A fenced process stays connected, so that it hears why, and all that it asks is declined.
 
 use std::io;
 use std::sync::Arc;
@@ -13,10 +15,11 @@ use tokio::io::BufReader;
 use tokio::task::{JoinSet, coop};
 use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 
-use super::protocol::{Hello, Request, ServerFrame};
+use super::protocol::{Hello, Request, Response, ServerFrame};
 use super::{FRAME_BYTES_MAX, KEEPALIVE, PATIENCE};
 use crate::endorsement::hear;
 use crate::raft::{decode, encode};
+use crate::roster::Greetings;
 use crate::service::{Caller, Service};
 
 /// Handshakes under way at once. A newcomer displaces the oldest, so that strangers who connect
@@ -31,6 +34,7 @@ struct Connection {
     key: PublicKey,
     reader: FrameReader,
     writer: FrameWriter,
+    greetings: Greetings,
 }
 
 /// Serves until dropped, which closes every connection.
@@ -69,7 +73,8 @@ async fn admit(stream: Stream, service: Arc<Service>) -> io::Result<Connection> 
     let key = key.ok_or(io::ErrorKind::PermissionDenied)?;
     let (mut reader, mut writer) = frame::split(stream, FRAME_BYTES_MAX);
     // Even to a stranger: this is how a replaced replica finds out. It holds nothing secret.
-    writer.send(&encode(&ServerFrame::Hello(Box::new(roster.hello())))).await?;
+    let mut greetings = roster.greetings();
+    writer.send(&encode(&ServerFrame::Hello(greetings.current()))).await?;
     if !roster.members().iter().any(|member| member.key == key) {
         writer.close().await?;
         // Hanging up at once could reset the connection before the greeting is read.
@@ -78,8 +83,10 @@ async fn admit(stream: Stream, service: Arc<Service>) -> io::Result<Connection> 
     }
     let hello: Hello = decode(&reader.next().await?.ok_or(io::ErrorKind::UnexpectedEof)?)?;
     roster.greeted(&hello, key)?;
-    let caller = Caller { seat: hello.seat, generation: roster.holder(hello.seat).generation };
-    Ok(Connection { caller, key, reader, writer })
+    let Hello { seat, claim, .. } = hello;
+    service.note_caller(seat);
+    let caller = Caller { seat, generation: roster.holder(seat).generation, claim };
+    Ok(Connection { caller, key, reader, writer, greetings })
 }
 
 impl Connection {
@@ -87,11 +94,13 @@ impl Connection {
         if let Err(error) = self.answer_requests(&service).await {
             tracing::debug!(seat = self.caller.seat, %error, "a peer's connection failed");
         }
-        service.node.detector.hung_up(self.caller.seat);
+        if service.node.roster.is_latest(self.caller.seat, self.caller.claim) {
+            service.node.detector.hung_up(self.caller.seat);
+        }
     }
 
     async fn answer_requests(&mut self, service: &Service) -> io::Result<()> {
-        let (caller, roster) = (self.caller, &service.node.roster);
+        let roster = &service.node.roster;
         let mut answering = FuturesUnordered::new();
         // All connections tick together, so that an idle replica wakes once for them.
         let mut keepalive = interval_at(service.began, KEEPALIVE);
@@ -102,17 +111,25 @@ impl Connection {
                 Some(answer) = answering.next() => {
                     let mut next = Some(answer);
                     while let Some((id, response)) = next {
-                        if let Some(id) = id { self.writer.queue(&encode(&ServerFrame::Answer(id, response))); }
+                        self.queue_answer(id, response);
                         next = answering.next().now_or_never().flatten();
                     }
                 }
                 _ = keepalive.tick() => {
-                    self.writer.queue(&encode(&ServerFrame::Hello(Box::new(roster.hello()))));
+                    self.writer.queue(&encode(&ServerFrame::Hello(self.greetings.current())));
                 }
                 frame = self.reader.next() => {
                     let Some(frame) = frame? else { return Ok(()) };
+                    let caller = self.caller;
                     roster.confirm(caller.seat, self.key)?;
                     match decode::<(Option<u64>, Request)>(&frame)? {
+                        (_, Request::Hello(hello)) => {
+                            roster.greeted(&hello, self.key)?;
+                            self.caller.claim = hello.claim;
+                        }
+                        (id, _) if !roster.is_latest(caller.seat, caller.claim) => {
+                            self.queue_answer(id, Response::Declined);
+                        }
                         (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
                         (_, Request::Cut { position, hash, endorsement }) => {
                             hear(&service.node, caller.seat, position, hash, endorsement);
@@ -126,12 +143,22 @@ impl Connection {
                             service.answer(caller, request).map(move |response| (id, response)),
                         )),
                     }
-                    continue;
+                }
+                hello = self.greetings.next() => {
+                    self.writer.queue(&encode(&ServerFrame::Hello(hello)));
                 }
             }
             if self.writer.queued_bytes() > 0 {
                 self.writer.flush().await?;
             }
         }
+    }
+
+    fn queue_answer(&mut self, id: Option<u64>, response: Response) {
+        let Some(id) = id else { return };
+        if let Some(hello) = self.greetings.news() {
+            self.writer.queue(&encode(&ServerFrame::Hello(hello)));
+        }
+        self.writer.queue(&encode(&ServerFrame::Answer(id, response)));
     }
 }

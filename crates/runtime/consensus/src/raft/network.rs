@@ -69,8 +69,16 @@ fn unreachable() -> Unreachable<Types> {
 
 impl Client {
     async fn canvass(&self, request: Request) -> RpcResult<VoteResponse<Types>> {
-        match self.node.peers.call(self.seat, Traffic::Control, request).await {
-            Ok(Response::Vote { ballot, granted, last }) if !self.node.roster.is_superseded() => {
+        let Node { roster, peers, tally, .. } = &*self.node;
+        let (is_binding, voter) =
+            (matches!(request, Request::Vote(_)), roster.incarnation(self.seat));
+        match peers.call(self.seat, Traffic::Control, request).await {
+            Ok(Response::Vote { ballot, granted: true, .. })
+                if is_binding && !tally.lock().add(roster, ballot.term, self.seat, voter) =>
+            {
+                Err(unreachable().into())
+            }
+            Ok(Response::Vote { ballot, granted, last }) if !roster.is_superseded() => {
                 Ok(VoteResponse::new(Vote::from(ballot), last.map(Position::raft), granted))
             }
             _ => Err(unreachable().into()),

@@ -8,6 +8,8 @@ mod group;
 mod laggards;
 mod list;
 mod lying;
+mod model;
+mod moving;
 mod replacing;
 mod replicating;
 mod storms;

@@ -97,6 +97,12 @@ impl World {
         self.wires.lock().mend(from.id(), to.id());
     }
 
+    /// Points the addresses of `from` at `to`, as a change of a host name does. Connections that are
+    /// open stay so, and `from` can still dial out.
+    pub fn reroute(&self, from: &Machine, to: &Machine) {
+        self.wires.lock().reroute(from.id(), to.id());
+    }
+
     /// Spares a machine the network's delay, so that it sees what happens as it happens.
     pub fn wire_directly(&self, machine: &Machine) {
         self.wires.lock().undelayed.insert(machine.id());

@@ -55,7 +55,8 @@ impl Listener for Port {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<(Stream, String)>> {
         Box::pin(poll_fn(|context| {
             let Ok(mut wires) = self.process.wires() else { return Poll::Pending };
-            let accepted = wires.poll_accept(&self.address, context.waker());
+            let accepted =
+                wires.poll_accept(self.process.machine.id(), &self.address, context.waker());
             accepted.map(|(end, from)| Ok((self.process.stream(end), from)))
         }))
     }
@@ -68,7 +69,7 @@ impl Listener for Port {
 impl Drop for Port {
     fn drop(&mut self) {
         if let Ok(mut wires) = self.process.wires() {
-            wires.stop_listening(&self.address);
+            wires.stop_listening(self.process.machine.id(), &self.address);
         }
     }
 }

@@ -40,9 +40,6 @@ struct End {
 
 #[derive(Default)]
 struct Port {
-    /// Remembered after it stops listening, because only that machine can refuse a connection.
-    machine: MachineId,
-    listening: bool,
     backlog: VecDeque<(EndId, String)>,
     acceptor: Option<Waker>,
 }
@@ -54,7 +51,11 @@ pub(super) struct Wires {
     now: Duration,
     powered: Vec<bool>,
     cuts: BTreeSet<(MachineId, MachineId)>,
-    ports: BTreeMap<String, Port>,
+    /// Where each address leads. That outlasts listening, because only that machine can refuse a connection.
+    routes: BTreeMap<String, MachineId>,
+    /// The machines whose addresses lead elsewhere, whatever they listen on.
+    unrouted: BTreeSet<MachineId>,
+    ports: BTreeMap<(MachineId, String), Port>,
     ends: BTreeMap<EndId, End>,
     next_end: EndId,
     arrivals: BinaryHeap<Reverse<(Duration, EndId)>>,
@@ -75,6 +76,8 @@ impl Wires {
             now: Duration::ZERO,
             powered: Vec::new(),
             cuts: BTreeSet::new(),
+            routes: BTreeMap::new(),
+            unrouted: BTreeSet::new(),
             ports: BTreeMap::new(),
             ends: BTreeMap::new(),
             next_end: 0,
@@ -153,26 +156,42 @@ impl Wires {
     /// Returns the address, with a port chosen in place of 0.
     pub(super) fn listen(&mut self, machine: MachineId, address: &str) -> io::Result<String> {
         let address = match address.strip_suffix(":0") {
-            Some(host) => format!("{host}:{}", 40_000 + self.ports.len()),
+            Some(host) => format!("{host}:{}", 40_000 + self.routes.len()),
             None => address.to_owned(),
         };
-        let port = self.ports.entry(address.clone()).or_default();
-        if port.listening {
+        let is_routed = !self.unrouted.contains(&machine);
+        let owner = self.routes.get(&address).filter(|_| is_routed).unwrap_or(&machine);
+        if self.ports.contains_key(&(*owner, address.clone())) {
             let why = format!("cannot listen on {address}: it is in use");
             return Err(io::Error::new(ErrorKind::AddrInUse, why));
         }
-        *port = Port { machine, listening: true, ..Port::default() };
+        self.ports.insert((machine, address.clone()), Port::default());
+        if is_routed {
+            self.routes.insert(address.clone(), machine);
+        }
         Ok(address)
     }
 
-    pub(super) fn stop_listening(&mut self, address: &str) {
-        let Some(port) = self.ports.get_mut(address) else { return };
-        port.listening = false;
-        std::mem::take(&mut port.backlog).into_iter().for_each(|(end, _)| self.close(end));
+    pub(super) fn reroute(&mut self, from: MachineId, to: MachineId) {
+        self.unrouted.insert(from);
+        self.unrouted.remove(&to);
+        self.routes.values_mut().filter(|it| **it == from).for_each(|it| *it = to);
+        self.connecting.drain(..).for_each(Waker::wake);
     }
 
-    pub(super) fn poll_accept(&mut self, address: &str, waker: &Waker) -> Poll<(EndId, String)> {
-        let port = self.ports.get_mut(address).expect("a listener has a port");
+    pub(super) fn stop_listening(&mut self, machine: MachineId, address: &str) {
+        let Some(port) = self.ports.remove(&(machine, address.to_owned())) else { return };
+        port.backlog.into_iter().for_each(|(end, _)| self.close(end));
+    }
+
+    pub(super) fn poll_accept(
+        &mut self,
+        machine: MachineId,
+        address: &str,
+        waker: &Waker,
+    ) -> Poll<(EndId, String)> {
+        let port =
+            self.ports.get_mut(&(machine, address.to_owned())).expect("a listener has a port");
         port.acceptor = Some(waker.clone());
         port.backlog.pop_front().map_or(Poll::Pending, Poll::Ready)
     }
@@ -183,19 +202,20 @@ impl Wires {
         address: &str,
         waker: &Waker,
     ) -> Poll<io::Result<EndId>> {
-        let owner = self.ports.get(address).map(|port| port.machine);
+        let owner = self.routes.get(address).copied();
         if owner.is_some_and(|peer| !self.passes(machine, peer) || !self.passes(peer, machine)) {
             self.connecting.push(waker.clone());
             return Poll::Pending;
         }
-        let Some(port) = self.ports.get_mut(address).filter(|port| port.listening) else {
+        let port = owner.and_then(|peer| self.ports.get_mut(&(peer, address.to_owned())));
+        let Some((peer, port)) = owner.zip(port) else {
             let why = format!("cannot connect to {address}: connection refused");
             return Poll::Ready(Err(io::Error::new(ErrorKind::ConnectionRefused, why)));
         };
         let end = self.next_end;
         self.next_end += 2;
-        self.ends.insert(end, End::new(machine, port.machine));
-        self.ends.insert(end ^ 1, End::new(port.machine, machine));
+        self.ends.insert(end, End::new(machine, peer));
+        self.ends.insert(end ^ 1, End::new(peer, machine));
         port.backlog.push_back((end ^ 1, format!("{name}:{}", 1024 + end / 2 % 60_000)));
         wake(&mut port.acceptor);
         Poll::Ready(Ok(end))
@@ -278,9 +298,7 @@ impl Wires {
     }
 
     pub(super) fn close_all(&mut self, machine: MachineId) {
-        for port in self.ports.values_mut().filter(|port| port.machine == machine) {
-            *port = Port { machine, ..Port::default() };
-        }
+        self.ports.retain(|(owner, _), _| *owner != machine);
         let ends = self.ends.iter().filter(|(_, end)| end.machine == machine).map(|(id, _)| *id);
         ends.collect::<Vec<_>>().into_iter().for_each(|id| self.close(id));
     }
