@@ -171,7 +171,8 @@ async fn last_before_records(
         // A ledger that was gone is followed again if a restore has undone its retirement.
         Start::Now | Start::Gone | Start::Never => return Ok(None),
     };
-    if is_undone(last, overview) {
+    let is_restored_since = overview.value.restores.iter().any(|it| last.stamp < it.stamp);
+    if is_undone(last, overview) || is_restored_since && !still_has(ledger, last).await? {
         return Ok(None);
     }
     let next = timeout(SILENCE_MAX, ledger.records(last.number).next()).await;
@@ -182,6 +183,17 @@ async fn last_before_records(
         {
             Ok(None)
         }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Whether a restore kept this very block. It may have kept another of the same number.
+async fn still_has(ledger: &Ledger, block: BlockInfo) -> Result<bool> {
+    let Some(before) = block.number.checked_sub(1) else { return Ok(true) };
+    let record = timeout(SILENCE_MAX, ledger.records(before).next()).await;
+    match record.map_err(|_| stuck(ledger, block))? {
+        Ok(record) => Ok(info(&record) == block),
+        Err(client::Error::Refused(Refusal::RecordsGone { .. })) => Ok(false),
         Err(error) => Err(error.into()),
     }
 }
@@ -280,15 +292,21 @@ impl<'a> Follower<'a> {
         id: LedgerId,
         read: client::Result<(Record, Bytes)>,
     ) -> Result<Option<LedgerId>> {
-        let newest = self.progress[&id].newest;
+        let (ledger, newest) = (&self.client.ledgers()[id.index()], self.progress[&id].newest);
         match read {
             Ok(read) if leads_on(newest, &read.0) => {
+                // Only where the term changes can a record be of another history.
+                let may_fork = read.0.number > newest.number
+                    && (read.0.term < newest.term || is_restore_between(newest.term, read.0.term));
+                if may_fork && !still_has(ledger, newest).await? {
+                    return Ok(Some(id));
+                }
                 self.take(id, read).await;
                 Ok(None)
             }
             Ok(_) => Ok(Some(id)),
             Err(error) => {
-                let overview = self.client.ledgers()[id.index()].overview().await?;
+                let overview = ledger.overview().await?;
                 let restored = is_undone(newest, &overview)
                     || is_restore_between(newest.term, overview.at.term);
                 if restored { Ok(Some(id)) } else { Err(error.into()) }

@@ -7,6 +7,7 @@ use audit::saved::{Reader, Writer};
 use wire::*;
 
 use crate::harness::*;
+use crate::operating::disasters::{back_up, destroy_disks, restore_and_start};
 
 /// The saved record, with one micro-dollar added to the cash of each fill.
 fn doctored(saved: &[u8]) -> Vec<u8> {
@@ -78,4 +79,28 @@ async fn an_audit_starts_from_the_state_that_three_replicas_give() {
     let next = rig.shell.json("audit --state state").await;
     assert_eq!((&next["states"], &next["coverage"]["fills"]), (&serde_json::json!([]), &2.into()));
     rig.finish().await;
+}
+
+/// The second restore keeps a block with the number that the audit has reached, and it is another block.
+#[tokio::test]
+async fn an_audit_goes_on_after_a_later_backup_replaces_an_earlier_one() {
+    let mut rig = Rig::start().await;
+    assert!(rig.verdict().await.is_clean());
+    let (shell, backup) = (&rig.shell, rig.shell.path().join("backup"));
+    back_up(&rig, SALTMARSH).await;
+    fs::rename(&backup, backup.with_extension("early")).unwrap();
+    let ann = rig.funded("ann", 1_000).await;
+    for _ in 0..400 {
+        ann.transfer(SALT, ann.key(), Amount(1)).await.unwrap();
+    }
+    back_up(&rig, SALTMARSH).await;
+    fs::rename(&backup, backup.with_extension("late")).unwrap();
+    for which in ["early", "late"] {
+        destroy_disks(&rig, SALTMARSH);
+        fs::rename(backup.with_extension(which), &backup).unwrap();
+        restore_and_start(&rig, SALTMARSH).await;
+        fs::remove_dir_all(&backup).unwrap();
+        becomes(true, async || rig.ledger(SALTMARSH).overview().await.is_ok()).await;
+        shell.fails("audit --state state", 1, "awaiting_repair").await;
+    }
 }

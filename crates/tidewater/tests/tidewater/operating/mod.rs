@@ -1,7 +1,7 @@
 //! The operator's procedures. Each test runs the shell blocks of one section of the docs, as written.
 
 mod changes;
-mod disasters;
+pub mod disasters;
 mod founding;
 mod maintenance;
 mod membership;
