@@ -160,11 +160,11 @@ def test_lost_answers_never_make_a_command_run_twice(cluster, lossy):
     eventually(lambda: [it.free for it in direct.collateral().free] == [70])
 
 
-def test_a_deadline_too_far_is_a_refusal_only_if_no_copy_is_left(cluster):
+def test_a_deadline_too_far_is_no_refusal_since_a_copy_can_run_later(cluster):
     key, _ = cluster.trader()
     early = cluster.client(key, deadline="1h")
     action = {"type": "approve_agent", "agent": SecretKey.generate().public, "life": None}
-    with pytest.raises(Refused, match="deadline_too_far"):
+    with pytest.raises(OutcomeUnknown, match="deadline_too_far"):
         early.execute(0, action)
     with pytest.raises(OutcomeUnknown, match="deadline_too_far"):
         early.resend(early.sign(0, action))

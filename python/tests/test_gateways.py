@@ -239,3 +239,74 @@ def test_a_slow_statement_is_waited_for_and_a_broken_one_is_fetched_again(gatewa
     with Client(gateway.url, KEY) as client:
         client.save_statement(tmp_path / "statement.csv")
     assert ((tmp_path / "statement.csv").read_text(), len(gateway.asked)) == ("kind\n", 2)
+
+
+def collateral(*errors, liens=()):
+    """The venue answers, and each collateral ledger does unless it has an error or is "gone"."""
+    at = {"number": 1, "term": 1, "stamp": 1, "height": 1}
+    reads = [{"at": at, "error": None}]
+    reads += [{"at": None if it else at, "error": None if it == "gone" else it} for it in errors]
+    ledgers = [{"ledger": id, "name": str(id), **it} for id, it in enumerate(reads)]
+    lists = {name: [] for name in ("free", "payouts", "keepers", "totals")}
+    return {"margin": None, "ledgers": ledgers, "liens": list(liens), **lists}
+
+
+def lien(id, hours):
+    amounts = dict.fromkeys(("locked", "remaining", "seized", "dropped"), "1")
+    own = {"id": id, "owner": KEY.public, "asset": 0, "expiry": 1, **amounts}
+    unknown = dict.fromkeys(("claim", "link_fresh", "renew_within", "in_flight"))
+    return {"id": id, "asset": 0, "lien": own, "time_left": f"{hours}h", **unknown}
+
+
+def test_an_answer_without_a_ledger_is_taken_only_if_no_gateway_has_a_whole_one(start_gateway):
+    first, second = start_gateway(), start_gateway()
+    first.answers[ACCOUNT + "/collateral"] = collateral("silent")
+    for error in (None, "also silent"):
+        second.answers[ACCOUNT + "/collateral"] = collateral(error)
+        with Client([first.url, second.url], KEY) as client:
+            assert client.collateral().ledgers[1].error == error
+
+
+def test_fills_never_come_from_a_gateway_that_cannot_hear_the_venue(start_gateway):
+    first, second = start_gateway(), start_gateway()
+    path, page = ACCOUNT + "/fills?limit=1000", {"items": [], "next": None, "coverage": []}
+    first.answers[path] = 200, {"tidewater-history-only": "true"}, json.dumps(page).encode()
+    second.answers[path] = page
+    with Client([first.url, second.url], KEY) as client:
+        assert (list(client.fills()), second.asked) == ([], [path])
+    with Client(first.url, KEY, patience=0) as client, pytest.raises(Unreachable):
+        list(client.fills())
+
+
+def test_liens_are_extended_on_every_ledger_that_answers(gateway):
+    gateway.answers["/v1/commands"] = {"done": {"lien": lien("1-1", 9)["lien"]}}
+    with Client(gateway.url, KEY) as client:
+        gateway.answers[ACCOUNT + "/collateral"] = collateral(None, "gone", liens=[lien("1-1", 1)])
+        assert list(client.extend_all("9h").done) == ["1-1"]
+        gateway.answers[ACCOUNT + "/collateral"] = collateral(None, "dark", liens=[lien("1-1", 1)])
+        with pytest.raises(Unreachable, match="dark"):
+            client.extend_all("9h")
+    assert [it["action"]["lien"] for it in gateway.commands] == ["1-1"] * 2
+
+
+def test_each_release_is_answered_before_the_next_is_sent(gateway):
+    liens, seen = [lien(f"1-{it}", 50 - it) for it in range(20)], []
+
+    def release():
+        time.sleep(0.01)
+        seen.append(len(gateway.commands))
+        return {"done": {"amount": "1", "seizures": []}}
+
+    gateway.answers |= {ACCOUNT + "/collateral": collateral(None, liens=liens)}
+    gateway.answers["/v1/commands"] = release
+    with Client(gateway.url, KEY) as client:
+        client.release_all()
+    assert [it["action"]["lien"] for it in gateway.commands] == [it["id"] for it in liens[::-1]]
+    assert seen == list(range(1, 21))
+
+
+def test_a_gateways_own_refusal_of_a_resend_settles_nothing(gateway):
+    refusal = {"error": {"code": "other_site"}, "retry": "no"}
+    gateway.answers["/v1/commands"] = 403, {}, json.dumps(refusal).encode()
+    with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
+        client.resend(client.sign(0, {"type": "approve_agent", "agent": BOB, "life": None}))

@@ -129,12 +129,18 @@ class AsyncClient:
     async def extend_all(
         self, life: Duration, asset: str | int | None = None
     ) -> treasury.Outcomes[models.Lien]:
-        """Extends every lien, or those on one asset, unless it already lasts longer."""
+        """Extends every lien, or those on one asset, unless it already lasts longer.
+
+        If a ledger does not answer, this extends the others' liens and then raises `Unreachable`.
+        """
         held = None if asset is None else await self._directory.held_asset(asset)
         collateral, outcomes = await self.collateral(), treasury.Outcomes[models.Lien]()
-        homes = [held.ledger] if held else range(1, len(collateral.ledgers))
-        liens = treasury.select(collateral, held.id if held else None, homes)
+        liens = [it.id for it in treasury.select(collateral, held.id if held else None) if it.lien]
         await outcomes.add(liens, lambda lien: self.extend(lien, life))
+        homes = [held.ledger] if held else range(1, len(collateral.ledgers))
+        if errors := treasury.errors_of(collateral, homes):
+            done = f"{len(outcomes.done)} on other ledgers were, and {len(outcomes.failed)} failed"
+            raise Unreachable(f"{errors[0]}. Its liens were not extended; {done}")
         return outcomes
 
     async def release_all(
@@ -144,8 +150,11 @@ class AsyncClient:
         if self._key and self._acts_for not in (None, self._key.public):
             raise ValueError("only the owner's own key can release its liens")
         wanted = None if asset is None else (await self.asset(asset)).id
+        collateral = await self.collateral()
+        if errors := treasury.errors_of(collateral, [VENUE]):
+            raise Unreachable(f"{errors[0]}, so nothing was sent")
         return await treasury.release_each(
-            treasury.select(await self.collateral(), wanted, [VENUE]),
+            [it.id for it in treasury.select(collateral, wanted)],
             None if seize_max is None else Decimal(decimal_text(seize_max)),
             self.release,
         )
@@ -266,8 +275,7 @@ class AsyncClient:
 
     async def collateral(self, account: str | None = None) -> models.Collateral:
         """Where the collateral is: free, locked, claimed or in flight."""
-        answer = await self._transport.json(self._path(account) + "/collateral", "liens")
-        return models.Collateral.model_validate(answer)
+        return await self._transport.call(self._path(account) + "/collateral", treasury.read)
 
     async def explain(
         self, seizure: int | None = None, *, breach: int | None = None, account: str | None = None
@@ -364,7 +372,8 @@ class AsyncClient:
         """By when they ended, last first. With `traded`, only those that had a fill."""
         query = {**await self._filter(market, since, until), "traded": str(traded).lower()}
         path, parse = self._path(account) + "/orders/finished", models.OrderReport.model_validate
-        async for item in Pages(self._transport, path, query, parse).items(on_gap):
+        pages = Pages(self._transport, path, query, parse, must_be_current=True)
+        async for item in pages.items(on_gap):
             yield item
 
     async def fills(
@@ -378,7 +387,8 @@ class AsyncClient:
     ) -> AsyncGenerator[models.PastFill, None]:
         """Newest first, from those of every command that has been acknowledged."""
         path, query = self._path(account) + "/fills", await self._filter(market, since, until)
-        async for item in Pages(self._transport, path, query, past_fill).items(on_gap):
+        pages = Pages(self._transport, path, query, past_fill, must_be_current=True)
+        async for item in pages.items(on_gap):
             yield item
 
     async def candles(
@@ -511,16 +521,22 @@ class AsyncClient:
 
     async def _settle(self, signed: Json, is_only_copy: bool) -> Json:
         try:
-            done: Json = (await self._transport.json("/v1/commands", "done", signed))["done"]
+            answer = await self._transport.call(
+                "/v1/commands",
+                lambda _, response: read_json(response, "done"),
+                signed,
+                is_first=is_only_copy,
+            )
+            done: Json = answer["done"]
             return done
         except Unreachable as error:
             raise OutcomeUnknown(signed, error) from error
         except Refused as refusal:
             if refusal.code.startswith("deadline"):
                 self._clocks.clear()
-            # A deadline comes within range as time passes, and any other copy can then run.
-            may_yet_run = refusal.code == "deadline_too_far" and not is_only_copy
-            if may_yet_run or refusal.code == "outcome_forgotten" or isinstance(refusal, Unsettled):
+            # A deadline comes within range as time passes, and a proxy may have kept a copy.
+            may_run = refusal.code in ("deadline_too_far", "outcome_forgotten")
+            if may_run or isinstance(refusal, Unsettled):
                 raise OutcomeUnknown(signed, refusal) from refusal
             raise
 

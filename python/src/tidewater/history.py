@@ -8,7 +8,7 @@ import aiohttp
 
 from .errors import HistoryIncomplete, Unreachable
 from .models import Gap, HistoryItem, PastFill, Recorded
-from .transport import Transport, read_json
+from .transport import Incomplete, Transport, read_json
 from .values import Json, Time, stamp
 
 OnGap = Callable[[Gap], object]
@@ -20,6 +20,7 @@ KINDS_ON_EVERY_LEDGER = (None, "lien", "payout")
 STATEMENT_SILENCE_SECONDS = 300.0
 """A statement may wait its turn behind large ones, and asking again would start the wait anew."""
 GAPS_HEADER = "tidewater-history-gaps"
+STORED_ONLY_HEADER = "tidewater-history-only"
 
 
 def refuse_gap(gap: Gap) -> None:
@@ -47,7 +48,10 @@ class Pages(Generic[Item]):
         query: Json,
         parse: Callable[[Json], Item],
         gateway: str | None = None,
+        *,
+        must_be_current: bool = False,
     ) -> None:
+        self._must_be_current = must_be_current
         self._transport, self._path, self._gateway = transport, path, gateway
         self._query, self._parse = query, parse
         self._before: int | None = None
@@ -70,7 +74,7 @@ class Pages(Generic[Item]):
         query = {"limit": limit, **self._query, "before": self._before}
         given = {name: value for name, value in query.items() if value is not None}
         path = f"{self._path}?{urlencode(given)}"
-        page = await self._transport.call(path, self._read, gateway=self._gateway)
+        self._gateway, page = await self._transport.call(path, self._read, gateway=self._gateway)
         self._before, self.is_finished = page["next"], page["next"] is None
         if self._gaps is None:
             is_venues = self._query.get("kind", "fill") not in KINDS_ON_EVERY_LEDGER
@@ -91,10 +95,13 @@ class Pages(Generic[Item]):
         self._gaps = [it for it in gaps if it not in taken]
         return taken
 
-    async def _read(self, gateway: str, response: aiohttp.ClientResponse) -> Json:
+    async def _read(self, gateway: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
         page = await read_json(response, "items")
-        self._gateway = gateway
-        return page
+        if response.headers.get(STORED_ONLY_HEADER) != "true":
+            return gateway, page
+        if self._must_be_current:
+            raise Unreachable("it cannot hear the venue, so its list may be short")
+        raise Incomplete((gateway, page))
 
 
 async def write_statement(

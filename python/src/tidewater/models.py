@@ -385,6 +385,8 @@ class LedgerRead(Model):
     ledger: int
     name: str
     at: BlockInfo | None
+    error: str | None = None
+    """Why it was not read. A ledger that is retired and switched off has neither this nor `at`."""
 
 
 class Keeper(Model):

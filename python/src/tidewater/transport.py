@@ -47,6 +47,14 @@ class Unsettled(Refused):
     """An answer about one copy of a request, when an earlier copy went unanswered."""
 
 
+class Incomplete(Unreachable):
+    """An answer that lacks what a silent ledger knows. Another gateway may have a whole one."""
+
+    def __init__(self, value: Any) -> None:
+        super().__init__("it cannot hear a ledger")
+        self.value = value
+
+
 class Transport:
     def __init__(self, urls: Sequence[str], patience: float, tls: SSLContext | None) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
@@ -101,13 +109,16 @@ class Transport:
         *,
         gateway: str | None = None,
         silence: float = ATTEMPT_SECONDS,
+        is_first: bool = True,
     ) -> Value:
         """GETs `path`, or POSTs `body` to it, at any gateway unless one is named.
 
-        Every route is safe to call twice.
+        Every route is safe to call twice. An `Incomplete` answer is taken only once every other
+        gateway has been tried. Unless this copy `is_first`, only a block's refusal is final.
         """
         give_up, waits = time.monotonic() + self.patience, pauses()
-        method, is_first = "GET" if body is None else "POST", True
+        method = "GET" if body is None else "POST"
+        untried, incomplete = {gateway} if gateway else set(self._urls), None
         while True:
             url, session = gateway or self.url, self.session
             try:
@@ -119,11 +130,17 @@ class Transport:
                         return await read(url, response)
                     _raise_problem(response.status, await response.read(), is_first)
             except (aiohttp.ClientError, TimeoutError, Unreachable) as error:
-                if time.monotonic() >= give_up:
+                self.leave(url)
+                untried.discard(url)
+                incomplete = error if isinstance(error, Incomplete) else incomplete
+                is_late = time.monotonic() >= give_up
+                if incomplete and (is_late or not untried):
+                    value: Value = incomplete.value
+                    return value
+                if is_late:
                     cause = str(error) or "it did not answer"
                     raise Unreachable(f"{url}: {cause}") from error
             is_first = False
-            self.leave(url)
             await asyncio.sleep(next(waits))
 
 

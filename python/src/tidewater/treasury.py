@@ -1,7 +1,6 @@
 """A treasurer's results, and commands for many liens at once."""
 
 import asyncio
-from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
@@ -9,9 +8,12 @@ from decimal import Decimal
 from functools import partial
 from typing import Generic, TypeVar
 
+import aiohttp
+
 from .errors import Refused, TidewaterError, Unreachable
-from .models import Collateral, Model, Released, Seizure
-from .values import Json, millionths
+from .models import Collateral, LienWhereabouts, Model, Released, Seizure
+from .transport import Incomplete, read_json
+from .values import Json
 
 IN_FLIGHT_MAX = 64
 NOTHING_TO_DO = ("expiry_not_later", "margin_short", "below_minimum", "unknown_lien")
@@ -62,15 +64,25 @@ class Outcomes(Generic[Value]):
                     if not (isinstance(error, Refused) and error.code in NOTHING_TO_DO):
                         self.failed[lien] = error
 
-        await asyncio.gather(*(work() for _ in range(IN_FLIGHT_MAX)))
+        await asyncio.gather(*(work() for _ in liens[:IN_FLIGHT_MAX]))
 
 
-def select(collateral: Collateral, asset: int | None, ledgers: Sequence[int]) -> list[str]:
-    """The liens on one asset or on all, soonest to expire first. Each of `ledgers` must be up."""
-    if silent := [it.name for it in collateral.ledgers if it.ledger in ledgers and not it.at]:
-        raise Unreachable(f"{silent[0]} did not answer, so nothing was sent")
+async def read(_: str, response: aiohttp.ClientResponse) -> Collateral:
+    collateral = Collateral.model_validate(await read_json(response, "liens"))
+    if any(it.error for it in collateral.ledgers):
+        raise Incomplete(collateral)
+    return collateral
+
+
+def errors_of(collateral: Collateral, ledgers: Sequence[int]) -> list[str]:
+    """Why some of `ledgers` were not read. One that is retired and switched off has no error."""
+    return [it.error for it in collateral.ledgers if it.ledger in ledgers and it.error]
+
+
+def select(collateral: Collateral, asset: int | None) -> list[LienWhereabouts]:
+    """The liens on one asset or on all, soonest to expire first."""
     liens = [it for it in collateral.liens if asset in (None, it.asset)]
-    return [it.id for it in sorted(liens, key=lambda it: it.time_left or timedelta())]
+    return sorted(liens, key=lambda it: it.time_left or timedelta())
 
 
 async def release_each(
@@ -78,18 +90,15 @@ async def release_each(
     seize_max: Decimal | None,
     release: Callable[..., Awaitable[Released]],
 ) -> Outcomes[Released]:
-    """With `seize_max`, one at a time until the debt is paid. The rest then share what is left."""
-    outcomes, rest = Outcomes[Released](), deque(liens)
-    left, owes = seize_max, True
-    while left is not None and owes and rest:
-        await outcomes.add([lien := rest.popleft()], partial(release, seize_max=left))
-        if (done := outcomes.done.get(lien)) is not None:
+    """One at a time, since requests that are sent together reach the venue in any order."""
+    outcomes, left = Outcomes[Released](), seize_max
+    for place, lien in enumerate(liens):
+        await outcomes.add([lien], partial(release, seize_max=left))
+        error = outcomes.failed.get(lien)
+        if error and not isinstance(error, Refused):
+            unsent = Unreachable(f"it was not sent, since {lien} had no answer")
+            outcomes.failed |= dict.fromkeys(liens[place + 1 :], unsent)
+            break
+        if left is not None and (done := outcomes.done.get(lien)) is not None:
             left = max(left - sum(it.value for it in done.seizures), Decimal(0))
-            owes = bool(done.seizures)
-        elif isinstance(error := outcomes.failed.get(lien), Refused):
-            owes = error.code != "seizure_too_large"
-        elif error:
-            left, owes = Decimal(0), False
-    share = left and Decimal(millionths(left) // max(len(rest), 1)).scaleb(-6)
-    await outcomes.add(rest, partial(release, seize_max=share))
     return outcomes

@@ -1,9 +1,13 @@
 //! The routes' way into the history: on threads that may block, a few short reads at a time.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::FromRef;
+use axum::extract::{FromRef, Request, State};
+use axum::http::HeaderValue;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, IntoResponseParts, Response, ResponseParts};
 use gateway::Gateway;
 use gateway::limits::PATIENCE;
 use history::History;
@@ -13,12 +17,22 @@ use wire::stream::Consistency::Linearizable;
 use wire::{BlockInfo, Key, LedgerId, Query, Refusal};
 
 use crate::problem::{Fault, Problem};
+use crate::statement::HISTORY_ONLY_HEADER;
 
 /// Pages and pieces of statements that are read at once. Others wait their turn, in order.
 const READS_MAX: usize = 8;
 /// Longer than an election, and shorter than the 5 s that clients wait for a first byte.
 pub const VENUE_WAIT: Duration = Duration::from_secs(3);
 const CATCH_UP_POLL: Duration = Duration::from_millis(5);
+
+/// How far an answer from the history goes. In a response, it is a header.
+#[derive(Clone, Copy, PartialEq)]
+#[must_use]
+pub enum Reach {
+    Current,
+    /// A ledger was silent, so whatever it has done since the last block stored is missing.
+    StoredOnly,
+}
 
 #[derive(Clone)]
 pub struct Archive {
@@ -56,15 +70,22 @@ impl Archive {
         }
     }
 
-    /// Waits until the history has all that the venue has done. If the venue is silent it gives up,
-    /// and returns false.
-    pub async fn catch_up(&self) -> Result<bool, Problem> {
+    /// Waits until the history has all that the venue has done, unless the venue is silent.
+    pub async fn catch_up(&self) -> Result<Reach, Problem> {
         self.history()?;
         // Only the block of the answer matters, and this is about the cheapest to give.
         let query = Query::Margin { account: Key([0xff; 32]) };
         let answer = timeout(VENUE_WAIT, self.gateway.venue().query_shared(query, Linearizable));
-        let Ok(answer) = answer.await else { return Ok(false) };
-        self.reach(answer?.at).await.map(|()| true)
+        let Ok(answer) = answer.await else { return Ok(Reach::StoredOnly) };
+        self.reach(answer?.at).await.map(|()| Reach::Current)
+    }
+
+    /// For an answer that may have changed since the last block stored.
+    pub fn require_current(&self, reach: Reach) -> Result<(), Refusal> {
+        match reach {
+            Reach::Current => Ok(()),
+            Reach::StoredOnly => Err(self.gateway.venue().silent()),
+        }
     }
 
     pub async fn read<T: Send + 'static>(
@@ -87,4 +108,20 @@ impl FromRef<Archive> for Gateway {
     fn from_ref(archive: &Archive) -> Self {
         archive.gateway.clone()
     }
+}
+
+impl IntoResponseParts for Reach {
+    type Error = Infallible;
+
+    fn into_response_parts(self, mut parts: ResponseParts) -> Result<ResponseParts, Infallible> {
+        let value = if self == Reach::StoredOnly { "true" } else { "false" };
+        parts.headers_mut().insert(HISTORY_ONLY_HEADER, HeaderValue::from_static(value));
+        Ok(parts)
+    }
+}
+
+/// Marks the answers of routes that wait for no ledger.
+pub async fn mark_reach(State(gateway): State<Gateway>, request: Request, next: Next) -> Response {
+    let reach = if gateway.hears_all().await { Reach::Current } else { Reach::StoredOnly };
+    (reach, next.run(request).await).into_response()
 }

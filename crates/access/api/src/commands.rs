@@ -55,6 +55,7 @@ async fn deployment(State(gateway): State<Gateway>) -> Json<Deployment> {
 #[utoipa::path(get, path = "/v1/ledgers/{ledger}/clock", params(("ledger" = String, Path, description = "Its id or its name")), responses((status = OK, body = Clock)))]
 async fn clock(State(gateway): State<Gateway>, LedgerPath(ledger): LedgerPath) -> Answer<Clock> {
     let upstream = gateway.upstream(ledger)?;
+    upstream.require_heard()?;
     Ok(Json(Clock { now: upstream.now().await?, identities: upstream.identities().to_vec() }))
 }
 

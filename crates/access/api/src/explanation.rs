@@ -41,7 +41,10 @@ async fn explanation(
         (_, Some(block)) => Incident::Breach { block },
         _ => Incident::Latest,
     };
-    archive.catch_up().await?;
+    let reach = archive.catch_up().await?;
     let found = archive.read(move |history| history.explain(account, incident)).await?;
+    if found.is_none() || seizure.or(breach).is_none() {
+        archive.require_current(reach)?;
+    }
     Ok(Json(found.ok_or(Fault::NothingToExplain)?))
 }

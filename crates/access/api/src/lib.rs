@@ -51,9 +51,10 @@ use crate::problem::{Fault, Problem};
 /// Every route. Without a `history`, those that need one say so.
 pub fn router(gateway: Gateway, history: Option<History>, risk: RiskDesk, sites: Sites) -> Router {
     let of_history = lists::routes()
+        .merge(markets::routes())
+        .layer(from_fn_with_state(gateway.clone(), archive::mark_reach))
         .merge(statement::routes())
         .merge(orders::routes())
-        .merge(markets::routes())
         .merge(explanation::routes());
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())

@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 use wire::stream::Consistency::Linearizable;
 use wire::*;
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Reach};
 use crate::extract::{Params, Path};
 use crate::market_path::{InMarket, MarketQuery};
 use crate::problem::{Answer, Fault, Problem, unexpected_view};
@@ -51,16 +51,18 @@ impl Archive {
         self.read(move |history| list(history, paging)).await.map(Json)
     }
 
-    /// The same, with a first page that takes in every command acknowledged before it.
+    /// The same, with a first page that takes in every command acknowledged before it, or is marked.
     pub async fn current_page<T: Send + 'static>(
         &self,
         paging: Paging,
         list: impl FnOnce(&History, Paging) -> Result<Page<T>, history::Error> + Send + 'static,
-    ) -> Answer<Page<T>> {
-        if paging.check()?.before.is_none() {
-            self.catch_up().await?;
+    ) -> Result<(Reach, Json<Page<T>>), Problem> {
+        let is_first = paging.check()?.before.is_none();
+        let reach = if is_first { self.catch_up().await? } else { Reach::Current };
+        if reach == Reach::StoredOnly {
+            self.gateway.require_any_heard()?;
         }
-        self.page(paging, list).await
+        Ok((reach, self.page(paging, list).await?))
     }
 }
 

@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 use wire::stream::Consistency::Linearizable;
 use wire::*;
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Reach};
 use crate::extract::{Params, Path};
 use crate::market_path::{InMarket, MarketQuery};
 use crate::pages::page;
@@ -68,9 +68,15 @@ async fn order(
     Path((account, name)): Path<(Key, String)>,
 ) -> Answer<OrderReport> {
     let name: OrderRef = name.parse().map_err(Problem::malformed)?;
-    let venue_answers = archive.catch_up().await?;
+    let reach = archive.catch_up().await?;
     let mut report = archive.read(move |history| history.order(account, name)).await?;
-    if venue_answers && report.is_none_or(|report| report.status == OrderStatus::Unknown) {
+    // An order that has ended stays so, but a newer one may have taken its client id.
+    let has_ended =
+        |it: OrderReport| matches!(it.status, OrderStatus::Filled | OrderStatus::Cancelled);
+    if !(matches!(name, OrderRef::Id(_)) && report.is_some_and(has_ended)) {
+        archive.require_current(reach)?;
+    }
+    if report.is_none_or(|report| report.status == OrderStatus::Unknown) {
         let named = |all: &[OpenOrder]| {
             Ok((all.iter().find(|open| open.is_named(name)).copied().into_iter().collect(), ()))
         };
@@ -109,7 +115,7 @@ async fn finished_orders(
     Params(period): Params<Period>,
     Params(Traded { traded }): Params<Traded>,
     Params(paging): Params<Paging>,
-) -> Answer<Page<OrderReport>> {
+) -> Result<(Reach, Json<Page<OrderReport>>), Problem> {
     let (period, traded) = (period.check()?, traded.unwrap_or(false));
     let list = move |history: &history::History, paging| {
         history.finished_orders(account, market, period, traded, paging)
@@ -127,7 +133,7 @@ async fn fills(
     MarketQuery(market): MarketQuery,
     Params(period): Params<Period>,
     Params(paging): Params<Paging>,
-) -> Answer<Page<Entry>> {
+) -> Result<(Reach, Json<Page<Entry>>), Problem> {
     let filter = Filter { kind: Some(Kind::Fill), market, period: period.check()? };
     archive
         .current_page(paging, move |history, paging| history.account(account, filter, paging))

@@ -3,6 +3,7 @@
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use gateway::HistoryStatus;
@@ -23,6 +24,7 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(40);
 pub struct Remote {
     agent: Agent,
     url: String,
+    was_stored_only: AtomicBool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,13 +83,24 @@ impl Remote {
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
+            .timeout_resolve(Some(CONNECT_TIME_MAX))
             .timeout_connect(Some(CONNECT_TIME_MAX))
+            .timeout_per_read(Some(ANSWER_TIME_MAX))
             .timeout_recv_response(Some(ANSWER_TIME_MAX));
-        Ok(Self { agent: config.build().into(), url: url.to_owned() })
+        Ok(Self {
+            agent: config.build().into(),
+            url: url.to_owned(),
+            was_stored_only: false.into(),
+        })
     }
 
     pub fn json<T: DeserializeOwned>(&self, route: &str) -> Result<T, RemoteError> {
         self.parse(self.get(route)?)
+    }
+
+    /// Whether any answer so far was given while a ledger was silent, and so may lack its latest blocks.
+    pub fn was_stored_only(&self) -> bool {
+        self.was_stored_only.load(Ordering::Relaxed)
     }
 
     /// How the gateway's history of each ledger is doing, if it keeps one.
@@ -103,7 +116,7 @@ impl Remote {
         let gaps = header(GAPS_HEADER).and_then(|gaps| gaps.parse().ok());
         Ok(RemoteStatement {
             gaps: gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?,
-            history_only: header(HISTORY_ONLY_HEADER) == Some("true"),
+            history_only: self.was_stored_only(),
             csv: Box::new(response.into_body().into_reader()),
         })
     }
@@ -115,6 +128,8 @@ impl Remote {
             .call()
             .map_err(|why| self.unreachable(why))?;
         if response.status().is_success() {
+            let mark = response.headers().get(HISTORY_ONLY_HEADER);
+            self.was_stored_only.fetch_or(mark.is_some_and(|it| it == "true"), Ordering::Relaxed);
             return Ok(response);
         }
         let Problem { error: Cause { code, message } } = self.parse(response)?;

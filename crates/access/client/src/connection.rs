@@ -101,19 +101,17 @@ impl Connection {
 
     /// Sends `request` at once. The answer is `None` if the connection ends first.
     pub fn call(&self, request: &Request) -> impl Future<Output = Option<Response>> + use<> {
-        self.call_encoded(encode(request).into())
+        let answer = self.call_encoded(encode(request).into());
+        async { answer.await.ok() }
     }
 
-    pub(crate) fn call_encoded(
-        &self,
-        request: Bytes,
-    ) -> impl Future<Output = Option<Response>> + use<> {
+    pub(crate) fn call_encoded(&self, request: Bytes) -> oneshot::Receiver<Response> {
         let (sender, answer) = oneshot::channel();
         match Refusal::unless_within("bytes", request.len() + size_of::<u64>(), CALL_BYTES_MAX) {
             Ok(()) => self.send(Outgoing::Call(self.new_id(), request, sender)),
             Err(refusal) => drop(sender.send(Response::Refused(refusal))),
         }
-        async { answer.await.ok() }
+        answer
     }
 
     /// Sends a request that has many responses. They carry `tag`.
@@ -139,6 +137,11 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.0.shared.closed.is_cancelled()
+    }
+
+    /// Whether both are clones of one connection.
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 
     /// Waits until the connection has ended.

@@ -27,6 +27,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// What to tell someone on whose behalf the call was made.
+    pub fn into_refusal(self) -> Refusal {
+        match self {
+            Error::Refused(refusal) => refusal,
+            other => Refusal::unavailable(other),
+        }
+    }
+
     /// The stable name, such as `margin_short` or `unreachable`.
     pub fn code(&self) -> &'static str {
         match self {

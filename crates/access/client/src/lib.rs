@@ -33,6 +33,7 @@ mod lanes;
 mod lateness;
 mod ledger;
 mod names;
+mod outbox;
 mod proofs;
 mod queries;
 mod quorum;
@@ -41,6 +42,7 @@ mod redial;
 mod replicas;
 mod resumable;
 mod roster;
+mod stages;
 mod survey;
 mod totals;
 mod trader;
@@ -66,6 +68,7 @@ pub use ledger::Ledger;
 pub use proofs::Proofs;
 pub use queries::At;
 pub use records::{Records, Summaries, Summary};
+pub use stages::{LedgerStage, ListedLedger, list_ledgers};
 pub use survey::{
     LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, is_stuck, survey,
 };
@@ -88,7 +91,8 @@ pub struct Options {
     pub clock_skew_max: Span,
     /// How long one call keeps trying. Beyond `deadline`, a resend learns whether the command ran.
     pub patience: Duration,
-    /// Whether to back off and resend when a ledger sheds load, or to return that refusal.
+    /// Whether to back off and resend when a ledger sheds load, or to return that refusal. An order
+    /// is never resent behind a cancel that its signer has submitted since.
     pub resend_when_overloaded: bool,
 }
 
@@ -127,8 +131,12 @@ impl Client {
     ) -> Self {
         let deployment = deployment.into();
         let directory = Arc::new(directory::Directory::new(deployment.clone()));
+        let unsent: Vec<Arc<unsent::Unsent>> =
+            deployment.ledger_ids().map(|_| Arc::default()).collect();
         let connect = |options: Options| -> Arc<[Ledger]> {
-            let ledger = |id| Ledger::new(&host, &directory, id, options.clone());
+            let ledger = |id: LedgerId| {
+                Ledger::new(&host, &directory, id, options.clone(), unsent[id.index()].clone())
+            };
             deployment.ledger_ids().map(ledger).collect()
         };
         let direct = connect(Options { gateway: None, ..options.clone() });

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
 
+use crate::stages::not_in_file;
 use crate::{At, Client, Endpoint, Ledger, Result};
 
 /// Every replica and link of a deployment.
@@ -111,7 +112,7 @@ impl LinkState {
 /// Asks every replica and ledger at once, and waits at most `within` for them.
 pub async fn survey(client: &Client, within: Duration) -> Survey {
     let asked = join_all(client.ledgers().iter().map(|ledger| survey_ledger(ledger, within))).await;
-    let (ledgers, views): (Vec<_>, Vec<_>) = asked.into_iter().unzip();
+    let (mut ledgers, views): (Vec<_>, Vec<_>) = asked.into_iter().unzip();
     let link =
         |from: LedgerId, to| views[from.index()].as_deref().and_then(|view| link_to(view, to));
     let links: Vec<_> = (client.ledgers().iter().skip(1))
@@ -124,7 +125,10 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
         LinkState::Fresh => views[link.ledger.index()].is_some(),
         state => state == LinkState::Retired,
     };
-    let healthy = links.iter().all(is_sound);
+    let unreachable = not_in_file(client.deployment(), views[0].as_deref());
+    let healthy = links.iter().all(is_sound) && unreachable.iter().all(|it| it.error.is_none());
+    let unasked = |reading| LedgerSurvey { reading, leader: None, replicas: vec![] };
+    ledgers.extend(unreachable.into_iter().map(unasked));
     Survey { deployment: client.deployment().id, healthy, ledgers, links }
 }
 

@@ -1,5 +1,6 @@
 //! What one key can do, with each action sent to the ledger that it belongs on.
 
+use tokio::time::Instant;
 use wire::*;
 
 use crate::{AccountFollower, Client, Error, Result};
@@ -37,6 +38,7 @@ impl Trader {
     }
 
     /// Acts for `account`: trades as its agent, and locks, tops up and extends as its keeper.
+    /// What only an owner can do is then refused, so that it never touches this key's own funds.
     pub fn as_agent_of(self, account: Key) -> Self {
         Self { principal: Some(account), ..self }
     }
@@ -52,6 +54,7 @@ impl Trader {
 
     /// Runs any action on its ledger. A release is asked for at the venue, which answers at once.
     pub async fn execute(&self, action: Action) -> Result<Done> {
+        let called = Instant::now();
         let ledger = match action {
             Action::Mint { asset, .. }
             | Action::Transfer { asset, .. }
@@ -69,7 +72,20 @@ impl Trader {
             } => self.client.ledger(lien.ledger)?,
             _ => self.client.venue(),
         };
-        ledger.execute(&self.key, action).await
+        ledger.execute_as_of(called, &self.key, action).await
+    }
+
+    /// Refuses what would act on this key's own account, when it stands for another.
+    fn require_owner(&self) -> Result<()> {
+        let account = self.key();
+        let cause =
+            format_args!("this key acts for {account}, and only that account's own may do this");
+        Ok(Refusal::unless(account == self.key.public(), cause)?)
+    }
+
+    async fn execute_as_owner(&self, action: Action) -> Result<Done> {
+        self.require_owner()?;
+        self.execute(action).await
     }
 
     /// As the asset's issuer, creates `amount` for `to`.
@@ -78,7 +94,7 @@ impl Trader {
     }
 
     pub async fn transfer(&self, asset: AssetId, to: Key, amount: Amount) -> Result<()> {
-        self.execute(Action::Transfer { asset, to, amount }).await.map(drop)
+        self.execute_as_owner(Action::Transfer { asset, to, amount }).await.map(drop)
     }
 
     /// Locks free funds. Their credit follows when a relay has carried the proof to the venue.
@@ -107,7 +123,7 @@ impl Trader {
         seize_max: Option<Usd>,
     ) -> Result<Released> {
         match self
-            .execute(Action::ReleaseWithLimits { lien, amount, seize_max, within: None })
+            .execute_as_owner(Action::ReleaseWithLimits { lien, amount, seize_max, within: None })
             .await?
         {
             Done::Released { amount, seizures, .. } => Ok(Released { amount, seizures }),
@@ -124,6 +140,7 @@ impl Trader {
         seize_max: Option<Usd>,
         within: Option<Span>,
     ) -> Result<()> {
+        self.require_owner()?;
         let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
         self.client.ledger(lien.ledger)?.execute(&self.key, action).await.map(drop)
     }
@@ -131,7 +148,7 @@ impl Trader {
     /// Pays what the account owes, or at most `value` of it, from `lien`. Returns the seizure, and
     /// what is still owed.
     pub async fn pay_debt(&self, lien: LienId, value: Option<Usd>) -> Result<(Seizure, Usd)> {
-        match self.execute(Action::PayDebt { lien, value }).await? {
+        match self.execute_as_owner(Action::PayDebt { lien, value }).await? {
             Done::DebtPaid { seizure, owed } => Ok((seizure, owed)),
             _ => Err(UNEXPECTED),
         }
@@ -139,17 +156,17 @@ impl Trader {
 
     /// Replaces the keeper of this key's `asset`, or with `None` stops it at once.
     pub async fn approve_keeper(&self, asset: AssetId, terms: Option<KeeperTerms>) -> Result<()> {
-        self.execute(Action::ApproveKeeper { asset, terms }).await.map(drop)
+        self.execute_as_owner(Action::ApproveKeeper { asset, terms }).await.map(drop)
     }
 
     /// Gives free funds to the venue's insurance fund.
     pub async fn fund_pool(&self, asset: AssetId, amount: Amount) -> Result<()> {
-        self.execute(Action::FundPool { asset, amount }).await.map(drop)
+        self.execute_as_owner(Action::FundPool { asset, amount }).await.map(drop)
     }
 
     /// Takes `value` of cash out as `asset`, accepting a cut of at most `cut_max`.
     pub async fn payout(&self, asset: AssetId, value: Usd, cut_max: Rate) -> Result<Payout> {
-        match self.execute(Action::Payout { asset, value, cut_max }).await? {
+        match self.execute_as_owner(Action::Payout { asset, value, cut_max }).await? {
             Done::Payout { payout } => Ok(payout),
             _ => Err(UNEXPECTED),
         }
@@ -203,7 +220,7 @@ impl Trader {
 
     /// Lets `agent` trade for `life`, or with `None` stops it at once.
     pub async fn approve_agent(&self, agent: Key, life: Option<Span>) -> Result<()> {
-        self.execute(Action::ApproveAgent { agent, life }).await.map(drop)
+        self.execute_as_owner(Action::ApproveAgent { agent, life }).await.map(drop)
     }
 
     pub async fn account(&self) -> Result<Account> {

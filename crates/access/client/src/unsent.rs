@@ -1,11 +1,9 @@
-//! The commands that this client made, and of which no copy can be in any log, but for the one that
-//! a single call may be sending.
+//! What this client knows of the copies of each command that has no receipt.
 //!
-//! Of any other command an earlier copy may have run, sent by another call or an earlier process.
-//! Forgetting a command is therefore always safe.
+//! Of a command that is not listed, a copy may have been sent by an earlier process. Forgetting that
+//! a command is unsent is therefore always safe.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use parking_lot::Mutex;
 use wire::{Command, RequestId, Stamp};
@@ -13,35 +11,73 @@ use wire::{Command, RequestId, Stamp};
 /// Past this, the command with the earliest deadline is forgotten.
 const COMMANDS_MAX: usize = 1 << 17;
 
-/// With whether a call is sending each.
+/// Shared by all of a client's handles on one ledger.
 #[derive(Default)]
-pub(crate) struct Unsent(Mutex<BTreeMap<(Stamp, RequestId), bool>>);
+pub(crate) struct Unsent(Mutex<BTreeMap<(Stamp, RequestId), State>>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// This client made it, and no copy can be in any log.
+    Unsent,
+    /// The same, but for the copies that a single call is sending.
+    Sending,
+    /// This client has sent a copy that may be in a log.
+    InDoubt,
+}
+
+/// What is known of a command's copies, apart from those of the call that has just ended.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum OtherCopies {
+    None,
+    /// It was made elsewhere.
+    Unknown,
+    MayHaveRun,
+}
 
 impl Unsent {
     pub fn add(&self, command: &Command) {
-        let mut commands = self.0.lock();
-        commands.insert((command.deadline, command.request), false);
-        if commands.len() > COMMANDS_MAX {
-            commands.pop_first();
-        }
+        self.change(command, |_| Some(State::Unsent));
     }
 
     /// A call is about to send `command`.
     pub fn begin(&self, command: &Command) {
-        if let Entry::Occupied(mut entry) = self.0.lock().entry((command.deadline, command.request))
-            && entry.insert(true)
-        {
-            entry.remove();
-        }
+        self.change(command, |state| {
+            state.map(|it| if it == State::Unsent { State::Sending } else { State::InDoubt })
+        });
     }
 
-    /// That call is over. Says whether its copies were the only ones. If none of them entered a log
-    /// and the command may be sent again, it `stays`.
-    pub fn end(&self, command: &Command, stays: bool) -> bool {
-        match self.0.lock().entry((command.deadline, command.request)) {
-            Entry::Occupied(mut entry) if stays => entry.insert(false),
-            Entry::Occupied(entry) => entry.remove(),
-            Entry::Vacant(_) => false,
+    /// That call has a receipt, or nobody can send the command again.
+    pub fn forget(&self, command: &Command) -> OtherCopies {
+        self.change(command, |_| None)
+    }
+
+    /// That call is over, and none of its copies entered a log.
+    pub fn left_nothing(&self, command: &Command) -> OtherCopies {
+        self.change(command, |state| {
+            state.map(|it| if it == State::Sending { State::Unsent } else { it })
+        })
+    }
+
+    /// A copy may have entered a log.
+    pub fn doubt(&self, command: &Command) -> OtherCopies {
+        self.change(command, |_| Some(State::InDoubt))
+    }
+
+    fn change(
+        &self,
+        command: &Command,
+        next: impl FnOnce(Option<State>) -> Option<State>,
+    ) -> OtherCopies {
+        let (mut commands, key) = (self.0.lock(), (command.deadline, command.request));
+        let before = commands.remove(&key);
+        commands.extend(next(before).map(|state| (key, state)));
+        if commands.len() > COMMANDS_MAX {
+            commands.pop_first();
+        }
+        match before {
+            Some(State::Unsent | State::Sending) => OtherCopies::None,
+            Some(State::InDoubt) => OtherCopies::MayHaveRun,
+            None => OtherCopies::Unknown,
         }
     }
 }

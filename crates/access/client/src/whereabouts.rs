@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
 
+use crate::stages::not_in_file;
 use crate::survey::{link_to, read};
 use crate::{AssetTotals, Client, Ledger, Reading};
 
@@ -47,7 +48,7 @@ pub struct LienWhereabouts {
     pub link_fresh: Option<bool>,
     /// The least time before it expires.
     pub time_left: Option<Span>,
-    /// How long it will go on backing new risk unless it is extended.
+    /// How long it will go on backing new risk, by the expiry that has been proven to the venue.
     pub renew_within: Option<Span>,
     pub in_flight: Option<InFlight>,
 }
@@ -66,7 +67,8 @@ pub struct InFlight {
 }
 
 /// Reads the collateral ledgers and then the venue, and waits at most `within` each time. A retired
-/// ledger that is silent has no `error`, since it may be switched off for good.
+/// ledger that is silent has no `error`, since it may be switched off for good. One that is not in
+/// the deployment file has an `error`, and only the venue's side of its liens.
 pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whereabouts {
     let (venue, homes) = (client.venue(), &client.ledgers()[1..]);
     let ask = async |home| {
@@ -75,22 +77,26 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
             answer = ask_home(venue, home, account, within) => answer,
             at = found_retired(venue, home) => {
                 let reading = |of: &Ledger, at| Reading { ledger: of.id(), name: of.name().into(), at, error: None };
-                let (holdings, locks, payouts) = Default::default();
-                Home { reading: reading(home, None), holdings, locks, payouts, venue: reading(venue, Some(at)) }
+                Home::unread(reading(home, None), reading(venue, Some(at)))
             }
         }
     };
-    let at_homes = join_all(homes.iter().map(ask)).await;
+    let mut at_homes = join_all(homes.iter().map(ask)).await;
     // The venue comes second, so that a lock which its ledger no longer lists is in the claim.
     // If it has just been silent, it is not waited for again.
     let silence = at_homes.iter().map(|it| &it.venue).max_by_key(|it| it.at.is_some());
-    let ((_, overview), (reading, at_venue)) = match silence.filter(|it| it.at.is_none()) {
+    let ((listing, overview), (reading, at_venue)) = match silence.filter(|it| it.at.is_none()) {
         Some(silence) => ((silence.clone(), None), (silence.clone(), None)),
         None => {
             let overview = read(venue, within, venue.overview());
             join(overview, read(venue, within, venue.account(account))).await
         }
     };
+    // Without the overview, a ledger that is not in the file would be left out unnoticed.
+    let (reading, at_venue) =
+        if overview.is_some() { (reading, at_venue) } else { (listing, None) };
+    let unreachable = not_in_file(client.deployment(), overview.as_deref());
+    at_homes.extend(unreachable.into_iter().map(|it| Home::unread(it, reading.clone())));
     let margin = at_venue.as_ref().map(|account| account.margin);
     let (free, liens, payouts, keepers, totals) = Default::default();
     let mut all = Whereabouts {
@@ -103,7 +109,7 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
         keepers,
         totals,
     };
-    for Home { reading, holdings, locks, payouts, .. } in at_homes {
+    for Home { reading, holdings, locks, payouts, is_frozen, .. } in at_homes {
         let link = overview.as_deref().and_then(|view| link_to(view, reading.ledger));
         let locks = unapplied(locks, link);
         let sides = Sides {
@@ -114,6 +120,7 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
             bound: link.and_then(|link| link.bound),
             account: at_venue.as_deref(),
             locks: locks.as_deref(),
+            is_frozen: is_frozen || link.is_some_and(|it| it.frozen.is_some() || it.restating),
         };
         all.liens.extend(sides.liens());
         let Holdings { balances, keepers, .. } = holdings.unwrap_or_default();
@@ -142,8 +149,16 @@ struct Home {
     holdings: Option<Holdings>,
     locks: Option<Vec<Queued>>,
     payouts: Vec<PayoutInFlight>,
+    /// Whether its own end of the link is frozen.
+    is_frozen: bool,
     /// Whether the venue answered the question about payouts.
     venue: Reading,
+}
+
+impl Home {
+    fn unread(reading: Reading, venue: Reading) -> Self {
+        Self { reading, holdings: None, locks: None, payouts: vec![], is_frozen: false, venue }
+    }
 }
 
 async fn ask_home(venue: &Ledger, home: &Ledger, account: Key, within: Duration) -> Home {
@@ -155,13 +170,19 @@ async fn ask_home(venue: &Ledger, home: &Ledger, account: Key, within: Duration)
     )
     .await;
     let link = overview.as_deref().and_then(|view| link_to(view, LedgerId::VENUE));
-    let payouts = unapplied(payouts, link).into_iter().flatten().filter_map(|it| match it {
+    // Without the ledger's word, none that the venue lists is known to have been paid.
+    let payouts = match link {
+        Some(_) => unapplied(payouts, link),
+        None => payouts.map(|sent| sent.into_iter().map(|it| it.message).collect()),
+    };
+    let payouts = payouts.into_iter().flatten().filter_map(|it| match it {
         Message::Payout { payout: id, asset, amount, .. } => {
             Some(PayoutInFlight { id, asset, amount })
         }
         _ => None,
     });
-    Home { reading, holdings, locks, payouts: payouts.collect(), venue: at_venue }
+    let is_frozen = link.is_some_and(|it| it.frozen.is_some());
+    Home { reading, holdings, locks, payouts: payouts.collect(), is_frozen, venue: at_venue }
 }
 
 /// The messages that their receiver has not applied, by its own account of the link.
@@ -183,6 +204,8 @@ struct Sides<'a> {
     account: Option<&'a Account>,
     /// The trader's locks that the venue has not applied.
     locks: Option<&'a [Message]>,
+    /// Whether either end of the link waits for a repair.
+    is_frozen: bool,
 }
 
 /// What they said of one lien.
@@ -223,7 +246,20 @@ impl Sides<'_> {
         let (id, asset, expiry) =
             lien.map(|lien| (lien.id, lien.asset, lien.expiry)).or(claimed)?;
         let upper = self.bound.and_then(|bound| bound.upper);
-        let backing_ends = Height(expiry.0.saturating_sub(self.protocol.backing_window()));
+        let proven_expiry = claim.map_or(expiry, |claim| claim.expiry);
+        let backing_ends = Height(proven_expiry.0.saturating_sub(self.protocol.backing_window()));
+        let renew_within = match claim.map(|claim| claim.stage) {
+            Some(Stage::Expiring | Stage::Lapsed) => Some(Span(0)),
+            _ => self
+                .account
+                .and(upper.or(self.height))
+                .map(|now| self.seconds_between(now, backing_ends)),
+        };
+        // A frozen link queues no lock, and its repair claims all that is left of each lien.
+        let locking = match self.is_frozen {
+            true => Amount(unclaimed(parts).saturating_sub(parts.seizing.0)),
+            false => parts.locking,
+        };
         Some(LienWhereabouts {
             id,
             asset,
@@ -232,8 +268,12 @@ impl Sides<'_> {
             claim,
             link_fresh: self.bound.map(|bound| bound.fresh),
             time_left: self.height.or(upper).map(|now| self.seconds_between(now, expiry)),
-            renew_within: upper.or(self.height).map(|now| self.seconds_between(now, backing_ends)),
-            in_flight: self.holdings.and(self.account).and(self.locks).map(|_| in_flight(parts)),
+            renew_within,
+            in_flight: self
+                .holdings
+                .and(self.account)
+                .and(self.locks)
+                .map(|_| in_flight(Parts { locking, ..parts })),
         })
     }
 
@@ -242,10 +282,13 @@ impl Sides<'_> {
     }
 }
 
+fn unclaimed(Parts { lien, claim, .. }: Parts) -> u64 {
+    lien.map_or(0, |lien| lien.remaining.0.saturating_sub(claim.map_or(0, |it| it.amount.0)))
+}
+
 /// What remains of a lien is its claim plus the locks, seizures and drops not yet applied.
-fn in_flight(Parts { lien, claim, seizing, locking }: Parts) -> InFlight {
-    let unclaimed =
-        lien.map_or(0, |lien| lien.remaining.0.saturating_sub(claim.map_or(0, |it| it.amount.0)));
+fn in_flight(parts @ Parts { lien, claim, seizing, locking }: Parts) -> InFlight {
+    let unclaimed = unclaimed(parts);
     let locking = locking.min(Amount(unclaimed));
     InFlight {
         seizing,
@@ -264,6 +307,10 @@ mod tests {
     /// At height 1,000, of 1,200 locked: the venue is seizing 50, has released 30, and has not yet heard of a top-up
     /// of 200 that also extended the lien.
     fn seen_by(home: bool, venue: bool) -> LienWhereabouts {
+        seen_on_link(home, venue, false)
+    }
+
+    fn seen_on_link(home: bool, venue: bool, is_frozen: bool) -> LienWhereabouts {
         let (asset, whole, none) = (AssetId(0), Amount::whole(1_200), Amount::ZERO);
         let lien = Lien {
             id: ID,
@@ -297,7 +344,8 @@ mod tests {
         let (owner, expiry) = (lien.owner, lien.expiry);
         let locks = [Message::Locked { lien: ID, owner, asset, added: Amount::whole(200), expiry }];
         let sides = Sides {
-            locks: (home && venue).then_some(&locks),
+            locks: (home && venue).then_some(if is_frozen { &[] } else { &locks }),
+            is_frozen,
             ledger: ID.ledger,
             protocol: Protocol::default(),
             height: home.then_some(Height(1_000)),
@@ -319,7 +367,18 @@ mod tests {
         let expected = InFlight { seizing, locking, releasing, extension: true };
         assert_eq!(lien.in_flight, Some(expected));
         assert_eq!(lien.time_left, Some(Span::hours(2)));
-        assert_eq!(lien.renew_within, Some(Span::seconds(75 * 60 - 1)));
+    }
+
+    #[test]
+    fn an_extension_puts_off_renewal_only_once_it_is_proven() {
+        assert_eq!(seen_by(true, true).renew_within, Some(Span::seconds(15 * 60 - 1)));
+        assert_eq!(seen_by(true, false).renew_within, None);
+    }
+
+    #[test]
+    fn on_a_frozen_link_what_is_unclaimed_waits_to_be_claimed() {
+        let InFlight { locking, releasing, .. } = seen_on_link(true, true, true).in_flight.unwrap();
+        assert_eq!((locking, releasing), (Amount::whole(230), Amount::ZERO));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{At, Client, Ledger};
+use client::{At, Client, Ledger, LedgerStage, ListedLedger};
 use futures::future::{join, join_all, join3, join4};
 use serde::Serialize;
 use tokio::time::timeout;
@@ -146,10 +146,21 @@ impl Facts {
         findings
     }
 
+    /// Every collateral ledger, or none if the venue did not answer.
+    fn stages(&self) -> Vec<ListedLedger> {
+        let holds = self.risk.as_deref().zip(self.listings.as_ref());
+        let list = |venue: &LedgerView| client::list_ledgers(&self.deployment, venue, holds);
+        self.ledgers[0].view.as_ref().map(|venue| list(venue)).unwrap_or_default()
+    }
+
+    fn stage(&self, home: LedgerId) -> Option<LedgerStage> {
+        self.stages().into_iter().find(|it| it.id == home).map(|it| it.stage)
+    }
+
     fn unlisted_ledgers(&self) -> Option<Finding> {
-        let added =
-            self.ledgers[0].view.as_ref()?.added.get(self.deployment.added_links.len()..)?;
-        let names = listed(&Vec::from_iter(added.iter().map(|it| it.info.name.as_str())))?;
+        let stages = self.stages();
+        let added = stages.iter().filter(|it| it.stage == LedgerStage::NotInFile);
+        let names = listed(&Vec::from_iter(added.map(|it| it.name.as_str())))?;
         Some(Finding::warning(
             "deployment_outdated",
             format!("the venue has added {names} since this deployment file was written"),
@@ -159,7 +170,7 @@ impl Facts {
 
     /// Whether the venue answers and has no link with `home`, as after a restore from before it joined.
     fn is_forgotten(&self, home: LedgerId) -> bool {
-        self.ledgers[0].view.is_some() && self.link(LedgerId::VENUE, home).is_none()
+        self.stage(home) == Some(LedgerStage::NotAtVenue)
     }
 
     fn forgotten_ledgers(&self) -> Option<Finding> {
@@ -175,30 +186,12 @@ impl Facts {
 
     /// Whether `home` is retired and the venue has nothing left there, so that it may be switched off.
     fn has_left(&self, home: LedgerId) -> bool {
-        self.link(LedgerId::VENUE, home).is_some_and(|link| link.retired)
-            && self.left_on(home).is_none()
+        self.stage(home) == Some(LedgerStage::Gone)
     }
 
     /// What the venue claims on `home`, holds in its pools, or has yet to tell it.
     fn left_on(&self, home: LedgerId) -> Option<String> {
-        let (risk, listings) = self.risk.as_ref().zip(self.listings.as_ref())?;
-        let mut left = vec![];
-        for (held, listed) in
-            risk.assets.iter().zip(&listings.assets).filter(|it| it.1.asset.ledger == home)
-        {
-            let parts = [
-                (held.claimed + held.seizures_in_flight, "claimed"),
-                (held.pool, "in the pool"),
-                (held.deposits_waiting, "waiting for a higher supply cap"),
-            ];
-            let parts = parts.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
-            left.extend(
-                parts.map(|(amount, place)| format!("{amount} {} {place}", listed.asset.name)),
-            );
-        }
-        if let waiting @ 1.. = self.link(LedgerId::VENUE, home)?.backlog() {
-            left.push(format!("{waiting} messages to deliver"));
-        }
+        let LedgerStage::Retiring { left } = self.stage(home)? else { return None };
         listed(&left)
     }
 

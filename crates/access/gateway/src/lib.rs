@@ -73,8 +73,11 @@ impl Gateway {
         };
         let leaders = Client::with_options(host.clone(), deployment, options);
         let (followers, metrics) = (leaders.followers(), Arc::new(Metrics::default()));
+        let protocol = &leaders.deployment().protocol;
         let upstreams = (leaders.ledgers().iter().zip(followers.ledgers()))
-            .map(|(leader, follower)| Arc::new(Upstream::new(leader, follower, metrics.clone())))
+            .map(|(leader, follower)| {
+                Arc::new(Upstream::new(leader, follower, protocol, metrics.clone()))
+            })
             .collect();
         let (surveys, permits) =
             (Recent::new(SURVEY_KEPT), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
@@ -134,15 +137,36 @@ impl Gateway {
 
     /// Succeeds if every ledger answers a linearizable read, but for any that are retired.
     pub async fn ready(&self) -> Result<(), Refusal> {
-        let venue = self.0.followers.venue().overview().await.map_err(Refusal::unavailable)?.value;
-        let needed = self.0.upstreams.iter().filter(|it| !venue.has_retired(it.leader.id()));
-        try_join_all(needed.map(|upstream| upstream.ready())).await.map(drop)
+        let needed = self.needed().await?;
+        try_join_all(needed.into_iter().map(|upstream| upstream.overview())).await.map(drop)
     }
 
-    /// One trader's collateral, on every ledger that answers.
+    /// Whether it has lately heard from every ledger, but for any that are retired.
+    pub async fn hears_all(&self) -> bool {
+        let is_heard = |upstream: &Arc<Upstream>| upstream.require_heard().is_ok();
+        self.0.upstreams.iter().all(is_heard)
+            || is_heard(self.venue())
+                && self.needed().await.is_ok_and(|it| it.into_iter().all(is_heard))
+    }
+
+    /// Fails if it hears no ledger at all, which most likely means that it is cut off itself.
+    pub fn require_any_heard(&self) -> Result<(), Refusal> {
+        let is_any_heard = self.0.upstreams.iter().any(|it| it.require_heard().is_ok());
+        if is_any_heard { Ok(()) } else { Err(self.venue().silent()) }
+    }
+
+    /// The ledgers that the venue has not retired.
+    async fn needed(&self) -> Result<Vec<&Arc<Upstream>>, Refusal> {
+        let venue = self.venue().overview().await?;
+        Ok(self.0.upstreams.iter().filter(|it| !venue.has_retired(it.leader.id())).collect())
+    }
+
+    /// One trader's collateral, on every ledger that answers. It fails if none does.
     pub async fn whereabouts(&self, account: Key) -> Result<Whereabouts, Refusal> {
         let _turn = upstream::turn(&self.0.whereabouts).await?;
-        Ok(client::whereabouts(&self.0.followers, account, SURVEY_TIME).await)
+        let found = client::whereabouts(&self.0.followers, account, SURVEY_TIME).await;
+        let is_any_heard = found.ledgers.iter().any(|it| it.at.is_some());
+        if is_any_heard { Ok(found) } else { Err(self.venue().silent()) }
     }
 
     /// How its history of each ledger is doing, if it keeps one.

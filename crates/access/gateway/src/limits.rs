@@ -17,6 +17,9 @@ pub const LARGE_ANSWER_GRACE: Duration = Duration::from_secs(5);
 
 /// How long a call keeps trying through a failover before the client is told to resend.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// A ledger counts as silent once it has gone unheard for its `stale_after` and this long besides,
+/// which leaves time for an election and for finding another follower.
+pub const SILENCE_GRACE: Duration = Duration::from_secs(3);
 /// Unanswered commands on one connection. Further calls wait.
 pub const CONNECTION_COMMAND_BYTES_MAX: usize = 1 << 20;
 /// Unanswered orders and cancels for one ledger, over all connections. Both are well below what a

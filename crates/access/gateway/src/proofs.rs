@@ -19,7 +19,7 @@ use wire::*;
 
 use crate::Upstream;
 use crate::sharing::{Held, Live, Recent};
-use crate::upstream::{refusal_for, refusal_in};
+use crate::upstream::refusal_in;
 
 /// A relay further behind than this many proofs catches up on a stream of its own.
 const PROOFS_KEPT: usize = 16;
@@ -114,7 +114,7 @@ impl ProofReader {
         let proof = loop {
             let own = OptionFuture::from(self.catching_up.as_mut().map(|(own, _)| own.next()));
             tokio::select! {
-                Some(proof) = own => break Arc::new(proof.map_err(refusal_for)?),
+                Some(proof) = own => break Arc::new(proof.map_err(client::Error::into_refusal)?),
                 shared = self.shared.recv() => match shared {
                     Ok(proof) if continues(self.cursor, &proof) => {
                         self.catching_up = None;

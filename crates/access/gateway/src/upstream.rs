@@ -40,6 +40,9 @@ pub struct Upstream {
     relay_connections: Arc<Semaphore>,
     record_connections: Arc<Semaphore>,
     pulse: watch::Receiver<Option<Pulse>>,
+    started: Instant,
+    /// How long the ledger may go unheard before clients are sent elsewhere.
+    pub(crate) silence_max: Duration,
     _listening: AbortOnDropHandle<()>,
 }
 
@@ -51,7 +54,12 @@ struct Pulse {
 }
 
 impl Upstream {
-    pub(crate) fn new(leader: &Ledger, follower: &Ledger, metrics: Arc<Metrics>) -> Self {
+    pub(crate) fn new(
+        leader: &Ledger,
+        follower: &Ledger,
+        protocol: &Protocol,
+        metrics: Arc<Metrics>,
+    ) -> Self {
         let (pulses, pulse) = watch::channel(None);
         let executed = of_ledger(&metrics.executed, leader.name());
         Self {
@@ -71,6 +79,8 @@ impl Upstream {
                 executed,
             ))),
             pulse,
+            started: Instant::now(),
+            silence_max: Duration::from(protocol.stale_after) + SILENCE_GRACE,
             metrics,
         }
     }
@@ -90,12 +100,9 @@ impl Upstream {
     ) -> Result<Receipt, Refusal> {
         let _room = quota.take(command.command().action.reduces_risk(), bytes)?;
         let start = Instant::now();
-        let response = self.leader.forward(&Request::submit(command.into_signed())).await;
+        let receipt = self.leader.forward_command(command.into_signed()).await;
         self.metrics.commands.observe(start.elapsed().as_secs_f64());
-        match response {
-            Response::Receipt(receipt) => Ok(receipt),
-            other => Err(refusal_in(other)),
-        }
+        receipt
     }
 
     /// Asks a follower, in turn with all other callers. Poll it to its end or drop it: while it is
@@ -134,9 +141,19 @@ impl Upstream {
         }
     }
 
-    pub(crate) async fn ready(&self) -> Result<(), Refusal> {
+    /// A linearizable read that is not waited for long.
+    pub(crate) async fn overview(&self) -> Result<Box<LedgerView>, Refusal> {
         let read = timeout(SURVEY_TIME, self.query(Query::Ledger, Consistency::Linearizable)).await;
-        read.map_err(|_| self.silent())?.map(drop)
+        match read.map_err(|_| self.silent())??.value {
+            View::Ledger(overview) => Ok(overview),
+            _ => Err(misfit()),
+        }
+    }
+
+    /// Fails if no new block has been heard of for longer than a change of leader takes.
+    pub fn require_heard(&self) -> Result<(), Refusal> {
+        let since = self.pulse.borrow().as_ref().map_or(self.started, |pulse| pulse.since);
+        if since.elapsed() < self.silence_max { Ok(()) } else { Err(self.silent()) }
     }
 
     /// An estimate of the ledger's clock, for choosing deadlines.
@@ -171,8 +188,9 @@ impl Upstream {
         self.record_connections.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)
     }
 
-    fn silent(&self) -> Refusal {
-        Refusal::unavailable(format_args!("{} does not answer", self.leader.name()))
+    /// The refusal that sends a client to another gateway.
+    pub fn silent(&self) -> Refusal {
+        Refusal::unavailable(format_args!("this gateway cannot hear {}", self.leader.name()))
     }
 
     async fn pulse(&self) -> Pulse {
@@ -209,14 +227,10 @@ pub(crate) async fn turn(turns: &Semaphore) -> Result<SemaphorePermit<'_>, Refus
 pub(crate) fn refusal_in(response: Response) -> Refusal {
     match response {
         Response::Refused(refusal) => refusal,
-        _ => Refusal::unavailable("a replica's answer did not fit the question"),
+        _ => misfit(),
     }
 }
 
-/// What a client is told when a stream from the ledger fails.
-pub(crate) fn refusal_for(error: client::Error) -> Refusal {
-    match error {
-        client::Error::Refused(refusal) => refusal,
-        other => Refusal::unavailable(other),
-    }
+fn misfit() -> Refusal {
+    Refusal::unavailable("a replica's answer did not fit the question")
 }

@@ -69,6 +69,7 @@ fn ledger_cells(LedgerSurvey { reading, leader, replicas }: &LedgerSurvey) -> [S
         or_dash(reading.at.filter(|_| reading.ledger != LedgerId::VENUE).map(|at| at.height)),
         match replicas.len() {
             KEYS => format!("{serving} of {KEYS}"),
+            0 => "not in the deployment file".to_owned(),
             _ => "not seen through a gateway".to_owned(),
         },
     ]
@@ -95,7 +96,8 @@ fn backlog((messages, oldest_ms): (u64, u64)) -> String {
 fn notes(ledger: &LedgerSurvey) -> Vec<String> {
     let name = &ledger.reading.name;
     if ledger.replicas.iter().all(|replica| replica.status.is_none()) {
-        return ledger.replicas.first().and_then(trouble).into_iter().collect();
+        let note = ledger.replicas.first().map_or(ledger.reading.error.clone(), trouble);
+        return note.into_iter().collect();
     }
     let note =
         |it: &ReplicaSurvey| Some(format!("{name} replica {}: {}", it.replica, trouble(it)?));

@@ -1,7 +1,7 @@
 //! What a caller is told about a command is never more than is known.
 
 use futures::future::{join_all, try_join_all};
-use tidewater_client::{Error, Ledger, Options};
+use tidewater_client::{Client, Error, Ledger, Options};
 use tokio::time::{Instant, sleep};
 use wire::*;
 
@@ -255,4 +255,107 @@ async fn each_of_many_calls_in_flight_gets_its_own_answer() {
     };
     let receipts = try_join_all((0..20_000).map(numbered)).await.unwrap();
     assert!(receipts.iter().eq(replicas.script().receipts.values()));
+}
+
+fn numbered(number: u64) -> Action {
+    Action::ApproveAgent { agent: Key::FUND, life: Some(Span(number)) }
+}
+
+/// The number of each copy that a leader was sent.
+fn arrivals(replicas: &Scripted) -> Vec<u64> {
+    let number = |it: &Signed| match it.command.action {
+        Action::ApproveAgent { life: Some(Span(number)), .. } => number,
+        _ => u64::MAX,
+    };
+    replicas.script().copies.iter().map(number).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn commands_arrive_in_order_from_a_cold_start() {
+    let replicas = Scripted::start().await;
+    let (venue, key) = (replicas.connect(Options::default()), trader());
+    try_join_all((0..200).map(|it| venue.execute(&key, numbered(it)))).await.unwrap();
+    assert_eq!(arrivals(&replicas), Vec::from_iter(0..200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn commands_are_resent_in_order_and_ahead_of_those_made_during_the_election() {
+    let replicas = Scripted::start().await;
+    let (venue, key) = (replicas.connect(Options::default()), trader());
+    venue.now().await.unwrap();
+    replicas.script().moods[0] = Mood::CutOff;
+    let send = async |number: u64| {
+        sleep(number as u32 * MS).await;
+        let signed = venue.sign(&key, numbered(number)).await.unwrap();
+        venue.forward_command(signed).await
+    };
+    let (sent, ()) = tokio::join!(try_join_all((0..400).map(send)), async {
+        sleep(100 * MS).await;
+        replicas.kill(0);
+        sleep(200 * MS).await;
+        replicas.elect(1);
+    });
+    sent.unwrap();
+    assert_eq!(arrivals(&replicas), Vec::from_iter(0..400));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shed_order_is_not_resent_behind_its_cancel() {
+    let replicas = Scripted::start().await;
+    let (venue, key) = (replicas.connect(Options::default()), trader());
+    let instructions = vec![Instruction::CancelAll { market: None }];
+    let cancel = Action::Trade { account: None, instructions };
+    replicas.script().refusals = vec![Refusal::Overloaded];
+    let done = join_all([ACTION, cancel].map(|action| venue.execute(&key, action))).await;
+    assert_eq!(done, [Err(Refusal::Overloaded.into()), Ok(Done::Accepted)]);
+    assert_eq!(replicas.script().copies.len(), 2);
+}
+
+/// A client whose gateway is the replica in seat 4.
+fn with_gateway(replicas: &Scripted) -> Client {
+    let gateway = Some((&replicas.deployment.ledgers[0].replicas[4]).into());
+    replicas.client(Options { gateway, ..Options::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_a_copy_may_have_run_no_handle_says_otherwise() {
+    let replicas = Scripted::start().await;
+    let client = with_gateway(&replicas);
+    let (signed, direct) = (client.venue().sign(&trader(), ACTION).await.unwrap(), client.direct());
+    let code = async |by: &Ledger| by.submit(signed.clone()).await.unwrap_err().code();
+    replicas.kill(4);
+    replicas.script().moods[0] = Mood::Mute;
+    assert_eq!([code(direct.venue()).await, code(client.venue()).await], ["outcome_unknown"; 2]);
+    replicas.script().moods[0] = Mood::Well;
+    replicas.script().refusals = vec![Refusal::invalid("a newer release refuses this")];
+    assert_eq!(code(direct.venue()).await, "outcome_unknown");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_may_keep_a_command_whose_deadline_is_too_far() {
+    let replicas = Scripted::start().await;
+    replicas.elect(4);
+    replicas.script().refusals = vec![Refusal::DeadlineTooFar { limit: DEADLINE_MAX }];
+    let done = with_gateway(&replicas).venue().execute(&trader(), ACTION).await;
+    assert_eq!(done.unwrap_err().code(), "outcome_unknown");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_never_acts_on_its_own_account_in_place_of_its_principals() {
+    let replicas = Scripted::start().await;
+    let agent = replicas.client(Options::default()).trader(trader()).as_agent_of(Key::FUND);
+    let (asset, amount, lien) = (AssetId(0), Amount::whole(1), "1-1".parse().unwrap());
+    for refused in [
+        agent.transfer(asset, Key::FUND, amount).await,
+        agent.fund_pool(asset, amount).await,
+        agent.approve_agent(Key::FUND, None).await,
+        agent.approve_keeper(asset, None).await,
+        agent.payout(asset, Usd::whole(1), Rate::ZERO).await.map(drop),
+        agent.pay_debt(lien, None).await.map(drop),
+        agent.release(lien, None).await.map(drop),
+        agent.release_at_home(lien, None, None, None).await,
+    ] {
+        assert_eq!(refused.unwrap_err().code(), "invalid");
+    }
+    assert_eq!(replicas.script().copies, []);
 }

@@ -2,5 +2,6 @@
 
 mod commands;
 mod failover;
+mod ledgers;
 mod scripted;
 mod streams;

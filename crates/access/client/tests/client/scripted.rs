@@ -44,6 +44,8 @@ pub struct Script {
     /// Every copy of a command that a leader was sent.
     pub copies: Vec<Signed>,
     pub receipts: BTreeMap<RequestId, Receipt>,
+    /// The ledgers that the venue has added since its founding.
+    pub added: Vec<AddedLedger>,
     pub status_questions: usize,
     /// The newest block. Each has one record and one feed update, whose sequence is its number.
     pub block: u64,
@@ -87,8 +89,12 @@ impl Scripted {
     }
 
     pub fn connect(&self, options: Options) -> Ledger {
+        self.client(options).venue().clone()
+    }
+
+    pub fn client(&self, options: Options) -> Client {
         let host = self.world.machine("client").start();
-        Client::with_options(host, self.deployment.clone(), options).venue().clone()
+        Client::with_options(host, self.deployment.clone(), options)
     }
 
     pub fn elect(&self, seat: usize) {
@@ -183,10 +189,16 @@ impl Scripted {
                 Some(script.run(request.into_command()?, now))
                     .filter(|_| script.moods[seat] != Mood::Mute)?
             }
+            Request::Query { query: Query::Account { .. }, .. } => {
+                Response::View { at, view: View::Account(Box::default()) }
+            }
+            Request::Query { query: Query::Unacknowledged { .. }, .. } => {
+                Response::View { at, view: View::Unacknowledged(vec![]) }
+            }
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;
                 let view = LedgerView {
-                    added: vec![],
+                    added: script.added.clone(),
                     replicas: lie.map_or_else(|| script.roster.clone(), |(_, listed)| listed),
                     operators,
                     links: vec![],

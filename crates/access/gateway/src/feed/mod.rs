@@ -24,7 +24,6 @@ use crate::Upstream;
 use crate::limits::{SNAPSHOT_KEPT, TOPICS_MAX};
 use crate::metrics::Counted;
 use crate::sharing::{Held, Live, Recent};
-use crate::upstream::refusal_for;
 
 /// One ledger's topics that have readers.
 pub(crate) struct Topics {
@@ -120,7 +119,7 @@ impl Upstream {
                     let step = Step::new(at, &Response::Update { sequence: 0, at, events });
                     log.send_modify(|log| log.push(step));
                 }
-                Ok(Err(error)) => return log.send_modify(|log| log.end(refusal_for(error))),
+                Ok(Err(error)) => return log.send_modify(|log| log.end(error.into_refusal())),
                 Err(_) => _ = log.send_if_modified(|log| log.trim(Instant::now())),
             }
         }

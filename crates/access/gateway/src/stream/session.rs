@@ -182,6 +182,7 @@ impl Session {
                 return Err(Refusal::invalid("Hello comes once, and first"));
             }
             Request::Status => {
+                upstream.require_heard()?;
                 self.call(
                     id,
                     Share::Query,

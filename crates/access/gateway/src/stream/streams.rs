@@ -10,7 +10,6 @@ use wire::stream::Response;
 use wire::{Proof, Refusal};
 
 use crate::proofs::ProofReader;
-use crate::upstream::refusal_for;
 use crate::{Step, Subscriber, Subscriptions};
 
 /// One answer of a subscription.
@@ -52,7 +51,7 @@ impl Subscriptions<Item> {
         let start = (records, Bytes::new(), permits);
         let records = stream::try_unfold(start, async |(mut records, mut rest, permits)| {
             if rest.is_empty() {
-                (_, rest) = records.next_with_bytes().await.map_err(refusal_for)?;
+                (_, rest) = records.next_with_bytes().await.map_err(client::Error::into_refusal)?;
             }
             let response = Response::next_part(&mut rest);
             Ok(Some((Item::Own(response.into()), (records, rest, permits))))

@@ -238,6 +238,7 @@ fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
     let (lists, gaps): (Vec<_>, Vec<_>) = lists.into_iter().flatten().unzip();
     let (mut receipts, gaps) = (lists.concat(), gaps.into_iter().max().unwrap_or(0));
     warn_of(gaps, "receipts may be missing");
+    warn_of_silence(remote);
     receipts.sort_by_key(|it| Reverse(it.id));
     Ok(receipts)
 }
@@ -251,6 +252,7 @@ pub(super) fn read_list<T: DeserializeOwned>(
 ) -> Outcome<Vec<T>> {
     let (items, gaps) = read_pages(remote, route, query, most)?;
     warn_of(gaps, "some may be missing");
+    warn_of_silence(remote);
     Ok(items)
 }
 
@@ -277,6 +279,12 @@ fn read_pages<T: DeserializeOwned>(
 
 fn broke_off(cause: impl std::fmt::Display) -> Failure {
     Failure::new("incomplete", format!("the statement broke off ({cause}); see the gateway's log"))
+}
+
+fn warn_of_silence(remote: &Remote) {
+    if remote.was_stored_only() {
+        eprintln!("warning: this gateway cannot hear a ledger, so the newest may be missing");
+    }
 }
 
 fn warn_of(gaps: usize, effect: &str) {

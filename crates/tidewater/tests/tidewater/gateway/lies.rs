@@ -153,7 +153,9 @@ async fn a_clock_that_is_far_ahead_gets_nothing_signed() {
     let cancel = format!("cancel --all --gateway {}", liar.address);
     rig.shell.fails(&cancel, 1, "clock_ahead").await;
     assert_eq!(*liar.commands.lock().unwrap(), []);
-    rig.shell.fails(&format!("{cancel} --clock-skew-max 31days"), 1, "deadline_too_far").await;
+    // The liar keeps that command, and can have it run once its deadline is within range.
+    let trusting = format!("{cancel} --clock-skew-max 31days");
+    assert!(rig.shell.fails(&trusting, 4, "outcome_unknown").await.contains("cannot run yet"));
 }
 
 #[tokio::test]

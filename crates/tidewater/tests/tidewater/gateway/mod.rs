@@ -8,6 +8,7 @@ mod lies;
 mod orders;
 mod relaying;
 mod released;
+mod silence;
 mod stream;
 mod tls;
 mod treasury;

@@ -207,3 +207,33 @@ async fn a_set_of_feeds_may_be_larger_than_one_connection_takes() {
     assert_eq!(tag, last);
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn no_cancel_overtakes_its_order_at_a_new_gateway_or_in_an_election() {
+    let (rig, _web) = open().await;
+    let alice = rig.margined("alice", 100_000).await.0;
+    let (key, (mut reader, mut writer)) = (SecretKey::from_phrase("alice"), raw(&rig).await);
+    for is_in_election in [false, true] {
+        let mut sent = 0;
+        for name in (0..50).map(|it| ClientOrderId([it; 16])) {
+            let order = NewOrder { client_id: Some(name), ..limit(Side::Buy, 1, 99) };
+            let cancel = Instruction::Cancel { order: OrderRef::ClientId(name) };
+            for instruction in [Instruction::Place { order }, cancel] {
+                let action = Action::Trade { account: None, instructions: vec![instruction] };
+                let request = Request::submit(rig.ledger(VENUE).sign(&key, action).await.unwrap());
+                sent += 1;
+                writer
+                    .queue(&encode(&Call { id: sent + 100 * u64::from(is_in_election), request }));
+            }
+        }
+        if is_in_election {
+            rig.cluster.kill(rig.leader_first(VENUE).await[0]);
+        }
+        writer.flush().await.unwrap();
+        for _ in 0..sent {
+            assert!(matches!(read(&mut reader).await.response, Response::Receipt(_)));
+        }
+        assert_eq!(alice.account().await.unwrap().orders, []);
+    }
+    rig.finish().await;
+}

@@ -1,5 +1,7 @@
 //! One ledger: signing commands for it, and getting calls answered through whatever goes wrong.
 
+mod commands;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use wire::*;
 use crate::backoff::Backoff;
 use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
+use crate::outbox::Outbox;
 use crate::redial::{Access, Redialer, Wanted};
 use crate::roster::identities_of;
 use crate::unsent::Unsent;
@@ -31,39 +34,12 @@ struct Inner {
     pace: Span,
     redialer: Redialer,
     options: Options,
+    /// Those who wait for the clock take this in turn, so their commands stay in order.
     clock_reading: tokio::sync::Mutex<()>,
+    outbox: Outbox,
     unsent: Arc<Unsent>,
     /// The deployment file's, and then what the gateway listed with the last reading of the clock.
     identities_at_gateway: Mutex<[Key; KEYS]>,
-}
-
-fn is_out_of_time(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. })
-}
-
-/// The encoded request that submits a command, and that command again.
-fn encode_submission(mut signed: Box<Signed>) -> (Vec<u8>, Box<Signed>) {
-    let request = Request::submit(*signed);
-    let encoded = encode(&request);
-    *signed = request.into_command().expect("it was made above");
-    (encoded, signed)
-}
-
-/// Who has a command's signed bytes.
-#[derive(Clone, Copy, PartialEq)]
-enum Holder {
-    /// The caller, who may send them again.
-    Caller,
-    /// Only the call that sends them.
-    ThisCall,
-}
-
-/// Why a call ended without an answer.
-struct Failure {
-    /// `None` if the caller's patience ran out with no word from the ledger.
-    refusal: Option<Refusal>,
-    /// Whether some copy of the request may have entered the log.
-    in_doubt: bool,
 }
 
 impl Ledger {
@@ -72,6 +48,7 @@ impl Ledger {
         directory: &Arc<Directory>,
         id: LedgerId,
         options: Options,
+        unsent: Arc<Unsent>,
     ) -> Self {
         let deployment = directory.deployment();
         let info = &deployment.ledgers[id.index()];
@@ -84,14 +61,7 @@ impl Ledger {
             ),
         };
         let (redialer, pace) = (Redialer::new(dialer, access), deployment.protocol.pace);
-        Self::on(
-            redialer,
-            info.name.clone(),
-            pace,
-            options,
-            Arc::default(),
-            identities_of(&info.replicas),
-        )
+        Self::on(redialer, info.name.clone(), pace, options, unsent, identities_of(&info.replicas))
     }
 
     fn on(
@@ -109,6 +79,7 @@ impl Ledger {
             redialer,
             options,
             clock_reading,
+            outbox: Outbox::default(),
             unsent,
             identities_at_gateway,
         }))
@@ -161,7 +132,8 @@ impl Ledger {
     /// afresh every few minutes, and after a refused deadline.
     pub async fn now(&self) -> Result<Stamp> {
         let clock = self.redialer().clock();
-        let now = match clock.now().filter(|_| !clock.is_stale()) {
+        let is_first = || self.0.clock_reading.try_lock().is_ok();
+        let now = match clock.now().filter(|_| !clock.is_stale() && is_first()) {
             Some(now) => now,
             // This is rare and its future is large, so boxing it keeps every command's task small.
             None => Box::pin(timeout(self.0.options.patience, self.read_clock()))
@@ -180,13 +152,11 @@ impl Ledger {
 
     async fn read_clock(&self) -> Result<Stamp> {
         let clock = self.redialer().clock();
+        let _turn = self.0.clock_reading.lock().await;
         if clock.is_stale() {
-            let _one_at_a_time = self.0.clock_reading.lock().await;
-            if clock.is_stale() {
-                let overview = self.overview().await?;
-                clock.set(overview.at.stamp);
-                *self.0.identities_at_gateway.lock() = identities_of(&overview.value.replicas);
-            }
+            let overview = self.overview().await?;
+            clock.set(overview.at.stamp);
+            *self.0.identities_at_gateway.lock() = identities_of(&overview.value.replicas);
         }
         if clock.now().is_none() {
             self.connection().await;
@@ -237,83 +207,29 @@ impl Ledger {
         }
     }
 
-    /// Sends a command until the ledger gives its final word, which may be a refusal.
-    ///
-    /// An error other than [`Error::Unknown`] means that no copy has run, or is on its way.
-    pub fn submit(&self, signed: Signed) -> impl Future<Output = Result<Receipt>> {
-        self.settle(signed.into(), Holder::Caller)
-    }
-
-    /// The command is boxed because an `async fn` keeps room for every copy of its arguments.
-    async fn settle(&self, signed: Box<Signed>, holder: Holder) -> Result<Receipt> {
-        self.0.unsent.begin(&signed.command);
-        let (request, signed) = encode_submission(signed);
-        let answer = self.call(request).await;
-        if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
-        | Err(Failure { refusal: Some(refusal), .. }) = &answer
-            && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
-        {
-            self.redialer().clock().doubt();
-        }
-        let left_nothing = matches!(&answer, Err(Failure { refusal, in_doubt: false })
-            if *refusal != Some(Refusal::OutcomeForgotten));
-        let is_alone = self.0.unsent.end(&signed.command, left_nothing && holder == Holder::Caller);
-        let is_definite = |refusal: &Option<Refusal>| match refusal {
-            // These same bytes come within range as time passes.
-            Some(Refusal::DeadlineTooFar { .. }) => holder == Holder::ThisCall,
-            Some(refusal) if !refusal.is_retryable() => true,
-            _ => is_alone,
-        };
-        let cause = match answer {
-            Ok(Response::Receipt(Receipt { outcome: Err(Refusal::OutcomeForgotten), .. }))
-            | Err(Failure { refusal: Some(Refusal::OutcomeForgotten), .. }) => {
-                Refusal::OutcomeForgotten.to_string()
-            }
-            Ok(Response::Receipt(receipt)) => return Ok(receipt),
-            Ok(_) => Error::Protocol { expected: "a receipt" }.to_string(),
-            Err(Failure { refusal, in_doubt: false }) if is_definite(&refusal) => {
-                return Err(self.error(refusal));
-            }
-            Err(Failure { refusal, .. }) => self.error(refusal).to_string(),
-        };
-        Err(Error::Unknown { signed, cause })
-    }
-
-    /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
-    /// command was out of time and never ran, signs it once more. It never does so on a gateway's
-    /// word, since both commands could then run.
-    pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
-        let began = Instant::now();
-        let run = async |action| {
-            let signed = self.sign_as_of(began, key, action).await?;
-            Ok(self.settle(signed.into(), Holder::ThisCall).await?.outcome?)
-        };
-        match run(action.clone()).await {
-            Err(Error::Refused(refusal))
-                if is_out_of_time(&refusal)
-                    && !self.uses_gateway()
-                    && Span::from(began.elapsed()) < self.life_of(&action) =>
-            {
-                run(action).await
-            }
-            result => result,
-        }
-    }
-
-    /// Gets an answer to a request that is safe to repeat.
+    /// Gets an answer to a request that is safe to repeat. For a command, any error but
+    /// [`Error::Unknown`] means what it does from [`submit`](Self::submit).
     pub async fn ask(&self, request: &Request) -> Result<Response> {
-        self.call(encode(request)).await.map_err(|failure| self.error(failure.refusal))
+        if let Some(signed) = command_in(request) {
+            return Box::pin(self.submit(signed)).await.map(Response::Receipt);
+        }
+        let mut refusal = None;
+        let trying = self.keep_trying(encode(request).into(), &mut refusal);
+        let answer = timeout(self.0.options.patience, trying).await;
+        answer.ok().flatten().ok_or_else(|| self.error(refusal))
     }
 
     /// Passes on someone else's request, and gives the response that is true for them: whenever a
     /// command may have run, any refusal becomes `Unavailable`, which tells them to resend.
     pub async fn forward(&self, request: &Request) -> Response {
-        self.call(encode(request)).await.unwrap_or_else(|Failure { refusal, in_doubt }| {
-            Response::Refused(match self.error(refusal) {
-                Error::Refused(refusal) if !in_doubt => refusal,
-                error => Refusal::unavailable(error),
-            })
-        })
+        match command_in(request) {
+            Some(signed) => Box::pin(self.forward_command(signed))
+                .await
+                .map_or_else(Response::Refused, Response::Receipt),
+            None => {
+                self.ask(request).await.unwrap_or_else(|it| Response::Refused(it.into_refusal()))
+            }
+        }
     }
 
     /// Where the replicas are by the latest news, in order; or the gateway alone.
@@ -363,31 +279,20 @@ impl Ledger {
         backoff.pause(&self.redialer().dialer().host.random).await
     }
 
-    async fn call(&self, request: Vec<u8>) -> Result<Response, Failure> {
-        let mut failure = Failure { refusal: None, in_doubt: false };
-        let patience = self.0.options.patience;
-        let answer = timeout(patience, self.keep_trying(request.into(), &mut failure)).await;
-        answer.ok().flatten().ok_or(failure)
-    }
-
-    /// Repeats `request` until it is answered or refused for good. `failure` is true at each await.
-    async fn keep_trying(&self, request: Bytes, failure: &mut Failure) -> Option<Response> {
+    /// Repeats `request` until it is answered or refused for good, and keeps the `last` refusal.
+    async fn keep_trying(&self, request: Bytes, last: &mut Option<Refusal>) -> Option<Response> {
         let mut backoff = Backoff::default();
         loop {
             let connection = self.connection().await;
-            let doubted_before = std::mem::replace(&mut failure.in_doubt, true);
             let refusal = match connection.call_encoded(request.clone()).await {
-                Some(Response::Refused(refusal)) => failure.refusal.insert(refusal),
-                Some(response) => return Some(response),
-                None => continue,
+                Ok(Response::Refused(refusal)) => last.insert(refusal),
+                Ok(response) => return Some(response),
+                Err(_) => continue,
             };
-            // A leader that is deposed with a command in its log refuses it in these same words.
-            if !self.redialer().reroute(&connection, refusal) {
-                failure.in_doubt = doubted_before;
-                let resend = self.0.options.resend_when_overloaded || doubted_before;
-                if !(resend && *refusal == Refusal::Overloaded) {
-                    return None;
-                }
+            let waits_out =
+                self.0.options.resend_when_overloaded && *refusal == Refusal::Overloaded;
+            if !self.redialer().reroute(&connection, refusal) && !waits_out {
+                return None;
             }
             if !connection.is_closed() {
                 Box::pin(self.pause(&mut backoff)).await;
@@ -407,4 +312,9 @@ impl Ledger {
         let cause = cause.unwrap_or_else(|| self.redialer().trouble());
         Error::Unreachable { ledger: self.0.name.clone(), cause }
     }
+}
+
+fn command_in(request: &Request) -> Option<Signed> {
+    let is_command = matches!(request, Request::Submit(_) | Request::SubmitAuthenticated(..));
+    is_command.then(|| request.clone().into_command())?
 }

@@ -1,0 +1,200 @@
+//! Sending commands: in the order submitted, and never called refused while a copy may have run.
+
+use tokio::time::{Instant, timeout};
+use wire::stream::{Request, Response};
+use wire::*;
+
+use super::Ledger;
+use crate::backoff::Backoff;
+use crate::outbox::Place;
+use crate::unsent::OtherCopies;
+use crate::{Error, Result};
+
+/// Who has a command's signed bytes.
+#[derive(Clone, Copy, PartialEq)]
+enum Holder {
+    /// The caller, who may send them again.
+    Caller,
+    /// Only the call that sends them.
+    ThisCall,
+    /// Someone else, who is told of no resend and so counts on the order of their commands.
+    Stranger,
+}
+
+/// Why a command has no receipt.
+struct Failure {
+    /// `None` if the caller's patience ran out with no word from the ledger.
+    refusal: Option<Refusal>,
+    /// Whether some copy that this call sent may have entered the log.
+    in_doubt: bool,
+}
+
+fn is_out_of_time(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. })
+}
+
+/// The encoded request that submits a command, and that command again.
+fn encode_submission(mut signed: Box<Signed>) -> (Vec<u8>, Box<Signed>) {
+    let request = Request::submit(*signed);
+    let encoded = encode(&request);
+    *signed = request.into_command().expect("it was made above");
+    (encoded, signed)
+}
+
+impl Ledger {
+    /// Sends a command until the ledger gives its final word, which may be a refusal. One signer's
+    /// commands enter the log in the order that their futures are first polled.
+    ///
+    /// An error other than [`Error::Unknown`] means that no copy has run, or is on its way.
+    pub fn submit(&self, signed: Signed) -> impl Future<Output = Result<Receipt>> {
+        self.settle(signed.into(), Holder::Caller)
+    }
+
+    /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
+    /// command was out of time and never ran, signs it once more. It never does so on a gateway's
+    /// word, since both commands could then run.
+    pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
+        self.execute_as_of(Instant::now(), key, action).await
+    }
+
+    /// The same, with a deadline that counts from when the user `called`.
+    pub(crate) async fn execute_as_of(
+        &self,
+        called: Instant,
+        key: &SecretKey,
+        action: Action,
+    ) -> Result<Done> {
+        let run = async |action| {
+            let signed = self.sign_as_of(called, key, action).await?;
+            Ok(self.settle(signed.into(), Holder::ThisCall).await?.outcome?)
+        };
+        match run(action.clone()).await {
+            Err(Error::Refused(refusal))
+                if is_out_of_time(&refusal)
+                    && !self.uses_gateway()
+                    && Span::from(called.elapsed()) < self.life_of(&action) =>
+            {
+                run(action).await
+            }
+            result => result,
+        }
+    }
+
+    /// Passes on someone else's command, in order with their others. Whenever it may have run, any
+    /// refusal becomes `Unavailable`, which tells them to resend.
+    pub async fn forward_command(&self, signed: Signed) -> Result<Receipt, Refusal> {
+        let (request, signed) = encode_submission(signed.into());
+        self.0.unsent.forget(&signed.command);
+        match self.send(&signed.command, request, Holder::Stranger).await {
+            Ok(Response::Receipt(receipt)) => Ok(receipt),
+            Ok(_) => Err(Error::Protocol { expected: "a receipt" }.into_refusal()),
+            Err(Failure { refusal, in_doubt: true }) => {
+                Err(Refusal::unavailable(self.error(refusal)))
+            }
+            Err(Failure { refusal, in_doubt: false }) => Err(self.error(refusal).into_refusal()),
+        }
+    }
+
+    /// The command is boxed because an `async fn` keeps room for every copy of its arguments.
+    async fn settle(&self, signed: Box<Signed>, holder: Holder) -> Result<Receipt> {
+        let unsent = &self.0.unsent;
+        unsent.begin(&signed.command);
+        let (request, signed) = encode_submission(signed);
+        let answer = self.send(&signed.command, request, holder).await;
+        if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
+        | Err(Failure { refusal: Some(refusal), .. }) = &answer
+            && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
+        {
+            self.redialer().clock().doubt();
+        }
+        let cause = match answer {
+            Ok(Response::Receipt(Receipt { outcome: Err(Refusal::OutcomeForgotten), .. }))
+            | Err(Failure { refusal: Some(Refusal::OutcomeForgotten), .. }) => {
+                Refusal::OutcomeForgotten.to_string()
+            }
+            Ok(Response::Receipt(receipt)) => {
+                unsent.forget(&signed.command);
+                return Ok(receipt);
+            }
+            Ok(_) => Error::Protocol { expected: "a receipt" }.to_string(),
+            Err(Failure { refusal, in_doubt: true }) => self.error(refusal).to_string(),
+            Err(Failure { refusal, in_doubt: false }) => {
+                let others = match holder {
+                    Holder::ThisCall => unsent.forget(&signed.command),
+                    _ => unsent.left_nothing(&signed.command),
+                };
+                let is_final = self.is_final(refusal.as_ref(), holder, others);
+                let error = self.error(refusal);
+                return Err(match is_final {
+                    true => error,
+                    false => Error::Unknown { signed, cause: error.to_string() },
+                });
+            }
+        };
+        unsent.doubt(&signed.command);
+        Err(Error::Unknown { signed, cause })
+    }
+
+    /// Whether a command will never run, given that one call's copies entered no log.
+    fn is_final(&self, refusal: Option<&Refusal>, holder: Holder, others: OtherCopies) -> bool {
+        match refusal {
+            // These same bytes come within range as time passes, and a gateway may have kept them.
+            Some(Refusal::DeadlineTooFar { .. }) => {
+                holder == Holder::ThisCall && !self.uses_gateway()
+            }
+            Some(refusal) if !refusal.is_retryable() => others != OtherCopies::MayHaveRun,
+            _ => others == OtherCopies::None,
+        }
+    }
+
+    async fn send(
+        &self,
+        command: &Command,
+        request: Vec<u8>,
+        holder: Holder,
+    ) -> Result<Response, Failure> {
+        let (place, mut refusal) = (self.0.outbox.join(command, request.into()), None);
+        let sending = self.keep_sending(&place, holder, &mut refusal);
+        let answer = timeout(self.0.options.patience, sending).await.ok().flatten();
+        answer.ok_or_else(|| Failure { refusal, in_doubt: place.leave() })
+    }
+
+    /// Repeats a command until it is answered or refused for good, and keeps the `last` refusal.
+    async fn keep_sending(
+        &self,
+        place: &Place<'_>,
+        holder: Holder,
+        last: &mut Option<Refusal>,
+    ) -> Option<Response> {
+        let (mut backoff, mut is_shed) = (Backoff::default(), false);
+        loop {
+            let connection = self.connection().await;
+            // A shed command has lost its place, so another copy would run behind later commands.
+            if is_shed
+                && (place.is_followed_by_cancel()
+                    || holder == Holder::Stranger && place.is_followed())
+            {
+                return None;
+            }
+            let Some(answer) = place.send(&connection) else { continue };
+            is_shed = false;
+            let refusal = match answer.await {
+                Ok(Response::Refused(refusal)) => last.insert(refusal),
+                Ok(response) => return Some(response),
+                Err(_) => continue,
+            };
+            // A leader that is deposed with a command in its log refuses it in these same words.
+            if self.redialer().reroute(&connection, refusal) {
+                // Later commands may still wait there. On the next connection all start again in order.
+                connection.close();
+                continue;
+            }
+            place.refused();
+            is_shed = *refusal == Refusal::Overloaded;
+            if !is_shed || !(self.0.options.resend_when_overloaded || place.may_have_run()) {
+                return None;
+            }
+            Box::pin(self.pause(&mut backoff)).await;
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The unanswered commands of one connection, in the order that they were submitted.
+//!
+//! Each call waits and resends by itself, and calls wake in no set order. So a call never sends only
+//! its own command: it first sends every earlier one that the present connection has not carried.
+//! A call that is not being polled therefore holds up no other.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use wire::stream::Response;
+use wire::{Command, Key};
+
+use crate::Connection;
+
+#[derive(Default)]
+pub(crate) struct Outbox(Mutex<Queue>);
+
+#[derive(Default)]
+struct Queue {
+    /// By number, from 1.
+    commands: BTreeMap<u64, Queued>,
+    last_number: u64,
+    /// Those that have a command in the queue.
+    signers: BTreeMap<Key, Signer>,
+    connection: Option<Connection>,
+    /// The last command that `connection` has carried.
+    sent_through: u64,
+}
+
+struct Queued {
+    request: Bytes,
+    /// The answer to the latest copy, until its own call takes it.
+    answer: Option<oneshot::Receiver<Response>>,
+    /// The copies that were sent and may have entered the log.
+    copies: u32,
+    /// Whether the ledger shed it. Only its own call may then send it again.
+    is_shed: bool,
+}
+
+#[derive(Default)]
+struct Signer {
+    queued: usize,
+    last_command: u64,
+    last_cancel: u64,
+}
+
+/// One command's place in the queue, until this is dropped.
+pub(crate) struct Place<'a> {
+    outbox: &'a Outbox,
+    number: u64,
+    signer: Key,
+    is_cancel: bool,
+}
+
+impl Outbox {
+    /// Queues `request`, which submits `command`.
+    pub fn join(&self, command: &Command, request: Bytes) -> Place<'_> {
+        let queue = &mut *self.0.lock();
+        queue.last_number += 1;
+        let (number, is_cancel) = (queue.last_number, command.action.reduces_risk());
+        queue.commands.insert(number, Queued { request, answer: None, copies: 0, is_shed: false });
+        let signer = queue.signers.entry(command.signer).or_default();
+        (signer.queued, signer.last_command) = (signer.queued + 1, number);
+        if is_cancel {
+            signer.last_cancel = number;
+        }
+        Place { outbox: self, number, signer: command.signer, is_cancel }
+    }
+}
+
+impl Queue {
+    fn queued(&mut self, place: &Place) -> &mut Queued {
+        self.commands.get_mut(&place.number).expect("it stays until its place is dropped")
+    }
+}
+
+impl Queued {
+    fn send(&mut self, connection: &Connection) {
+        self.answer = Some(connection.call_encoded(self.request.clone()));
+        self.copies += 1;
+    }
+}
+
+impl Place<'_> {
+    /// Sees that this command is on `connection`, behind all earlier ones, and returns where its
+    /// answer will come. That is `None` if the connection has ended.
+    pub fn send(&self, connection: &Connection) -> Option<oneshot::Receiver<Response>> {
+        let queue = &mut *self.outbox.0.lock();
+        if connection.is_closed() {
+            return None;
+        }
+        if queue.connection.as_ref().is_none_or(|it| !it.is(connection)) {
+            (queue.connection, queue.sent_through) = (Some(connection.clone()), 0);
+        }
+        if queue.sent_through < self.number {
+            let unsent = queue.commands.range_mut(queue.sent_through + 1..=self.number);
+            unsent.filter(|(_, it)| !it.is_shed).for_each(|(_, it)| it.send(connection));
+            queue.sent_through = self.number;
+        }
+        let own = queue.queued(self);
+        if std::mem::take(&mut own.is_shed) || own.answer.is_none() {
+            own.send(connection);
+        }
+        own.answer.take()
+    }
+
+    /// One copy was refused before it entered the log.
+    pub fn refused(&self) {
+        let queue = &mut *self.outbox.0.lock();
+        let own = queue.queued(self);
+        (own.copies, own.is_shed) = (own.copies - 1, true);
+    }
+
+    pub fn may_have_run(&self) -> bool {
+        self.outbox.0.lock().queued(self).copies > 0
+    }
+
+    /// Whether its signer has since submitted another command.
+    pub fn is_followed(&self) -> bool {
+        self.outbox.0.lock().signers[&self.signer].last_command > self.number
+    }
+
+    /// Whether it adds risk, and its signer has since submitted a command that reduces it.
+    pub fn is_followed_by_cancel(&self) -> bool {
+        !self.is_cancel && self.outbox.0.lock().signers[&self.signer].last_cancel > self.number
+    }
+
+    /// Stops any further copy, and says whether an earlier one may have entered the log.
+    pub fn leave(self) -> bool {
+        let removed = self.outbox.0.lock().commands.remove(&self.number);
+        removed.is_some_and(|it| it.copies > 0)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let queue = &mut *self.outbox.0.lock();
+        queue.commands.remove(&self.number);
+        if let Entry::Occupied(mut signer) = queue.signers.entry(self.signer) {
+            signer.get_mut().queued -= 1;
+            if signer.get().queued == 0 {
+                signer.remove();
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Every collateral ledger that a tool must account for: those in its deployment file, and those
+//! that the venue has added since.
+
+use wire::{Amount, Deployment, LedgerId, LedgerView, LinkView, Listings, Risk};
+
+use crate::Reading;
+use crate::survey::link_to;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedLedger {
+    pub id: LedgerId,
+    pub name: String,
+    pub stage: LedgerStage,
+}
+
+/// Where a collateral ledger is in its life, as the venue sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LedgerStage {
+    Live,
+    /// Nothing crosses its link until a repair has ended.
+    Frozen,
+    /// It is retired, and the venue still has what is `left` there. That is empty if it is not known.
+    Retiring {
+        left: Vec<String>,
+    },
+    /// It is retired with nothing left, so its party may have switched it off for good.
+    Gone,
+    /// The venue has added it since the deployment file was written, so it cannot be reached.
+    NotInFile,
+    /// The file has it and the venue does not, as after a restore from before it joined.
+    NotAtVenue,
+}
+
+/// The collateral ledgers in order of id. Without what the venue `holds`, none is known to be gone.
+pub fn list_ledgers(
+    deployment: &Deployment,
+    venue: &LedgerView,
+    holds: Option<(&Risk, &Listings)>,
+) -> Vec<ListedLedger> {
+    let in_file = deployment.peers_of(LedgerId::VENUE).map(|id| {
+        let stage = match link_to(venue, id) {
+            None => LedgerStage::NotAtVenue,
+            Some(link) if link.retired => match holds.map(|holds| left_on(link, holds)) {
+                Some(left) if left.is_empty() => LedgerStage::Gone,
+                left => LedgerStage::Retiring { left: left.unwrap_or_default() },
+            },
+            Some(link) if link.frozen.is_some() || link.restating => LedgerStage::Frozen,
+            Some(_) => LedgerStage::Live,
+        };
+        ListedLedger { id, name: deployment.ledgers[id.index()].name.clone(), stage }
+    });
+    let ids = (0..=u16::MAX).map(LedgerId).skip(deployment.ledgers.len());
+    let added =
+        ids.zip(venue.added.iter().skip(deployment.added_links.len())).map(|(id, added)| {
+            ListedLedger { id, name: added.info.name.clone(), stage: LedgerStage::NotInFile }
+        });
+    in_file.chain(added).collect()
+}
+
+/// What the venue claims on a link's ledger, holds in its pools, or has yet to tell it.
+fn left_on(link: &LinkView, (risk, listings): (&Risk, &Listings)) -> Vec<String> {
+    let mut left = vec![];
+    for (held, listed) in
+        risk.assets.iter().zip(&listings.assets).filter(|it| it.1.asset.ledger == link.peer)
+    {
+        let parts = [
+            (held.claimed + held.seizures_in_flight, "claimed"),
+            (held.pool, "in the pool"),
+            (held.deposits_waiting, "waiting for a higher supply cap"),
+        ];
+        let parts = parts.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
+        left.extend(parts.map(|(amount, place)| format!("{amount} {} {place}", listed.asset.name)));
+    }
+    if let waiting @ 1.. = link.backlog() {
+        left.push(format!("{waiting} messages to deliver"));
+    }
+    left
+}
+
+/// A reading for each ledger that is not in the file. It is an error unless the ledger is retired.
+pub(crate) fn not_in_file(deployment: &Deployment, venue: Option<&LedgerView>) -> Vec<Reading> {
+    let Some(venue) = venue else { return vec![] };
+    let reading = |ListedLedger { id, name, .. }| {
+        let error = (!venue.has_retired(id)).then(|| {
+            format!(
+                "{name} was added after this deployment file was written; run `tidewater operator \
+                 refresh`, and restart whatever uses the file"
+            )
+        });
+        Reading { ledger: id, name, at: None, error }
+    };
+    let listed = list_ledgers(deployment, venue, None).into_iter();
+    listed.filter(|it| it.stage == LedgerStage::NotInFile).map(reading).collect()
+}

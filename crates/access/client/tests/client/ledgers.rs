@@ -1,0 +1,20 @@
+//! No ledger is left out in silence.
+
+use tidewater_client::{Options, Reading, survey, whereabouts};
+use wire::*;
+
+use crate::scripted::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_is_not_in_the_file_is_listed_with_an_error() {
+    let replicas = Scripted::start().await;
+    let info = LedgerInfo { name: "mossgate".into(), ..replicas.deployment.ledgers[1].clone() };
+    replicas.script().added = vec![AddedLedger { venue_keys: info.link_keys, info }];
+    let client = replicas.client(Options::default());
+    let check = |Reading { ledger, name, error, .. }: &Reading| {
+        assert_eq!((*ledger, name.as_str()), (LedgerId(2), "mossgate"));
+        assert!(error.as_ref().unwrap().contains("operator refresh"));
+    };
+    check(whereabouts(&client, Key::FUND, 500 * MS).await.ledgers.last().unwrap());
+    check(&survey(&client, 500 * MS).await.ledgers.last().unwrap().reading);
+}

@@ -1,0 +1,53 @@
+//! A gateway that cannot hear a ledger says so.
+
+use futures::future::join_all;
+use http_body_util::Full;
+use hyper::Request;
+
+use super::*;
+
+/// The status of an answer, and whether it is marked as only what was stored.
+async fn reach(web: &Web, route: &str) -> (u16, bool) {
+    let request = Request::get(route).header("host", &web.address).body(Full::default());
+    let response = Web::open(&web.address).await.ask(request.unwrap()).await;
+    let mark = response.headers().get("tidewater-history-only");
+    (response.status().as_u16(), mark.is_some_and(|it| it == "true"))
+}
+
+#[tokio::test]
+async fn without_the_venue_no_order_is_denied_or_called_open_and_lists_are_marked() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let client_id = Some(ClientOrderId([1; 16]));
+    let place = async |client_id| {
+        let order = NewOrder { client_id, ..limit(Side::Buy, 1, 99) };
+        persist(|| alice.place(order)).await.unwrap().order
+    };
+    let (ended, open) = (place(client_id).await, place(None).await);
+    alice.cancel(OrderRef::Id(ended)).await.unwrap();
+    let route = |rest: &str| format!("/v1/accounts/{}/{rest}", alice.key());
+    let lists = ["fills", "orders/finished", "history"].map(route);
+    for list in &lists {
+        becomes((200, false), || reach(&web, list)).await;
+    }
+
+    let mut stopped = rig.leader_first(VENUE).await;
+    rig.cluster.kill_all(stopped.clone());
+    becomes((503, false), || reach(&web, "/v1/ledgers/0/clock")).await;
+    let unknown =
+        [open.to_string(), "999".into(), "01".repeat(16)].map(|it| format!("orders/{it}"));
+    let unknown = unknown.iter().map(|it| route(it)).chain([route("explanation")]);
+    let ask_all =
+        async |routes: Vec<String>| join_all(routes.iter().map(|it| reach(&web, it))).await;
+    assert_eq!(ask_all(unknown.collect()).await, [(503, false); 4]);
+    assert_eq!(reach(&web, &route(&format!("orders/{ended}"))).await, (200, false));
+    becomes(vec![(200, true); 3], || ask_all(lists.to_vec())).await;
+
+    stopped.extend(rig.leader_first(SALTMARSH).await);
+    rig.cluster.kill_all(stopped[KEYS..].to_vec());
+    let needs_a_ledger = ["fills", "collateral"].map(route);
+    becomes(vec![(503, false); 2], || ask_all(needs_a_ledger.to_vec())).await;
+    stopped.into_iter().for_each(|replica| rig.cluster.start(replica).unwrap());
+    becomes((200, false), || reach(&web, &lists[0])).await;
+    rig.finish().await;
+}
