@@ -148,4 +148,8 @@ impl Clock for Stepped {
     fn boot_micros(&self) -> u64 {
         self.clock.boot_micros()
     }
+
+    fn boot_id(&self) -> std::io::Result<String> {
+        self.clock.boot_id()
+    }
 }

@@ -84,6 +84,8 @@ pub(crate) struct Nemesis {
     /// How far the venue's clocks have jumped ahead together, in microseconds.
     venue_clock_error: i64,
     mends: Vec<(Duration, Mend)>,
+    /// When the venue stops and its clocks are set back. It has its own source of choices.
+    setback: Option<(Duration, Random)>,
 }
 
 impl Nemesis {
@@ -97,7 +99,12 @@ impl Nemesis {
                 [Fault::EmptyDisk, Fault::OldDisk, Fault::FlippedBit, Fault::Replacement];
             kinds.iter_mut().filter(|it| spoiling.contains(it)).for_each(|it| *it = Fault::Kill);
         }
+        // Nothing can measure an outage in which the machines reboot and their clocks go back too.
+        let reboots = [Fault::PowerLoss, Fault::CrashInWrite].iter().any(|it| kinds.contains(it));
+        let own = Random::from_seed(setup.seed.rotate_left(40));
+        let setback = (CALM + Duration::from_millis(own.range(1_000..4_000)), own);
         Self {
+            setback: (!reboots).then_some(setback),
             setup: setup.clone(),
             kinds,
             favourite: *random.pick(&[0, 0, 1, 2].map(LedgerId)),
@@ -128,6 +135,9 @@ impl Nemesis {
         let now = cluster.world.now();
         let due = Vec::from_iter(self.mends.extract_if(.., |(at, _)| *at <= now));
         due.into_iter().for_each(|(_, mend)| self.mend(cluster, mend));
+        if let Some((_, random)) = self.setback.take_if(|(at, _)| *at <= now) {
+            self.set_clocks_back(cluster, &random);
+        }
         if now < self.next_at {
             return;
         }
@@ -156,6 +166,30 @@ impl Nemesis {
         tracing::info!("every fault heals");
         std::mem::take(&mut self.mends).into_iter().for_each(|(_, mend)| self.mend(cluster, mend));
         cluster.nodes.iter_mut().for_each(|node| node.back_at = Duration::ZERO);
+    }
+
+    /// Stops the venue, and sets all its wall clocks back by the length of the outage or more.
+    fn set_clocks_back(&mut self, cluster: &mut Cluster, random: &Random) {
+        let outage = Duration::from_millis(random.range(500..5_000));
+        let step = outage.as_micros() as i64 * random.pick(&[1, 1, 2, 1_000]);
+        tracing::info!(
+            "the venue stops for {outage:?}, and its clocks go back {step} microseconds"
+        );
+        cluster.logbook.count("fault ClocksBack");
+        self.venue_clock_error -= step;
+        let until = cluster.world.now() + outage;
+        let is_of_venue = |job| {
+            matches!(
+                job,
+                Job::Replica((LedgerId::VENUE, _)) | Job::Successor((LedgerId::VENUE, _), _)
+            )
+        };
+        for node in nodes(cluster, is_of_venue) {
+            let node = &mut cluster.nodes[node];
+            node.process.kill();
+            node.back_at = node.back_at.max(until);
+            node.process.machine.set_wall_error(node.process.machine.wall_error() - step);
+        }
     }
 
     /// Mostly around an election's length, and sometimes past a seizure window's.
@@ -298,7 +332,7 @@ impl Nemesis {
 
     /// Any clock may be up to an hour off, with the one exception that the promises make: two of the
     /// venue's leaders must not differ by a seizure window. So all of the venue's clocks but one stay
-    /// close together, and any long step that they take together is forward.
+    /// close together, and only [`Self::set_clocks_back`] takes them far back.
     fn step_clocks(&mut self, cluster: &Cluster, victims: &[usize], replicas: &[usize]) {
         let error =
             |micros_max| self.random.pick(&[-1, 1]) * self.random.range(0..micros_max) as i64;

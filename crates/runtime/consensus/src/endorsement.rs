@@ -38,7 +38,7 @@ impl Endorsement {
         Self { key: config.identity.public_key(), signature }
     }
 
-    fn is_for(&self, config: &Config, position: Position, hash: StateHash) -> bool {
+    pub fn is_for(&self, config: &Config, position: Position, hash: StateHash) -> bool {
         tls::verify(&self.key, &statement(config, position, hash), &self.signature)
     }
 }

@@ -14,6 +14,12 @@ pub enum StartError {
     WrongIdentity(Seat),
     #[error("{} already holds a ledger, so nothing was founded there", .0.display())]
     AlreadyFounded(PathBuf),
+    #[error(
+        "the data folder {} belongs to another ledger or deployment, and was left as it is; \
+         give this replica its own folder, or an empty one",
+        .0.display()
+    )]
+    ForeignFolder(PathBuf),
     #[error(transparent)]
     Store(#[from] store::Error),
     #[error(transparent)]
@@ -26,6 +32,7 @@ impl StartError {
             Self::NoSuchSeat(_) => "no_such_seat",
             Self::WrongIdentity(_) => "wrong_identity",
             Self::AlreadyFounded(_) => "already_founded",
+            Self::ForeignFolder(_) => "foreign_folder",
             Self::Store(error) => error.code(),
             Self::Io(error) if error.kind() == io::ErrorKind::AddrInUse => "port_in_use",
             Self::Io(_) => "io",

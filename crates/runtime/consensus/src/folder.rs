@@ -24,6 +24,7 @@ const SEARCH_BYTES: u64 = 8 << 20;
 /// It leaves no witness, so a lost folder that is founded again by mistake is just an old disk.
 pub async fn found(host: &Host, config: &Config, genesis: Vec<u8>) -> Result<(), StartError> {
     config.check()?;
+    crate::require_own_folder(host, config).await?;
     let options = store::Options::default();
     let (store, _) = Store::open_for(host, &config.folder, Some(owner(config)), options).await?;
     let founded = async {

@@ -46,6 +46,7 @@ impl Consensus {
         machine: impl StateMachine,
     ) -> Result<(Self, mpsc::Receiver<Note>), StartError> {
         config.check()?;
+        crate::require_own_folder(&host, &config).await?;
         let listener = host.net.listen(&config.listen).await?;
         let opened = folder::open_own(&host, &config).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);

@@ -19,6 +19,7 @@ mod machine;
 mod memo;
 mod net;
 mod node;
+mod ownership;
 mod patience;
 mod raft;
 mod reads;
@@ -38,6 +39,7 @@ pub use handle::{Consensus, Note};
 pub use machine::{Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine};
 pub use memo::{FILE as ROSTER_FILE, RETIRED};
 pub use net::protocol::VERSION;
+pub use ownership::require_own_folder;
 pub use status::{Progress, Readiness, Status};
 pub use store::{FileKind, Packed, Packer};
 

@@ -10,7 +10,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use host::Host;
+use host::{Folder, Host};
 use store::Store;
 
 use crate::incarnation::{Incarnation, Incarnations};
@@ -40,14 +40,19 @@ impl Memo {
         Self { members, own: Some(Incarnation::default()), ..Self::default() }
     }
 
-    fn from_file(bytes: &[u8], group: &str) -> Option<Self> {
-        let (bytes, checksum) = bytes.split_last_chunk()?;
-        let mut rest = (*checksum == crc32fast::hash(bytes).to_le_bytes()).then_some(bytes)?;
-        match <(u32, String)>::deserialize(&mut rest).ok().filter(|(_, of)| of == group)?.0 {
-            1 => decode(rest).ok().map(Self::first_incarnation),
-            VERSION => decode(rest).ok(),
-            _ => None,
-        }
+    /// The group that the file names, and its memo, unless it is damaged.
+    fn from_file(bytes: &[u8]) -> Result<Option<(String, Self)>, store::Error> {
+        let intact = bytes
+            .split_last_chunk()
+            .filter(|(bytes, checksum)| **checksum == crc32fast::hash(bytes).to_le_bytes());
+        let Some((mut rest, _)) = intact else { return Ok(None) };
+        let Ok((version, group)) = <(u32, String)>::deserialize(&mut rest) else { return Ok(None) };
+        let memo = match version {
+            1 => decode(rest).map(Self::first_incarnation),
+            VERSION => decode(rest),
+            found => return Err(store::Error::UnknownVersion { file: FILE.into(), found }),
+        };
+        Ok(memo.ok().map(|memo| (group, memo)))
     }
 
     /// Whether it holds all that `other` does about the seats, or later news.
@@ -64,13 +69,27 @@ impl Memo {
     }
 }
 
+/// The group and the memo in `folder`, unless the file is missing or damaged. Blocks.
+pub(crate) fn read(folder: &dyn Folder) -> Result<Option<(String, Memo)>, store::Error> {
+    match folder.read(FILE) {
+        Ok(Some(bytes)) => Memo::from_file(&bytes),
+        Ok(None) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
 /// What an earlier start knew. A damaged memo says nothing, and its replica rejoins.
-pub(crate) async fn recall(host: &Host, config: &Config) -> io::Result<Memo> {
-    let (disk, path) = (host.disk.clone(), config.folder.clone());
-    Ok(match host.compute(move || disk.folder(&path)?.read(FILE)).await? {
-        Some(bytes) => Memo::from_file(&bytes, &config.group).unwrap_or_default(),
-        None => Memo::first_incarnation(config.members.clone()),
-    })
+pub(crate) async fn recall(host: &Host, config: &Config) -> Result<Memo, store::Error> {
+    let (disk, path, members) = (host.disk.clone(), config.folder.clone(), config.members.clone());
+    let recalled = host.compute(move || {
+        let folder = disk.folder(&path)?;
+        Ok(match read(&*folder)? {
+            Some((_, memo)) => memo,
+            None if folder.list()?.iter().any(|name| name == FILE) => Memo::default(),
+            None => Memo::first_incarnation(members),
+        })
+    });
+    recalled.await
 }
 
 /// Writes the roster down whenever it holds news, until that fails.
@@ -111,11 +130,14 @@ pub(crate) async fn retire(node: &Node, store: &Store) -> io::Result<()> {
 }
 
 #[test]
-fn a_memo_of_version_1_is_read_and_one_of_another_group_is_not() {
+fn a_memo_of_version_1_is_read_and_one_of_a_later_version_is_refused() {
     let members = [0, 0, 3, 0, 0].map(|generation| Member { generation, ..Member::default() });
-    let mut bytes = encode(&(1u32, "group", &members));
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    let memo = Memo::from_file(&bytes, "group").unwrap();
-    assert!(memo.members == members && !memo.is_superseded(2));
-    assert!(Memo::from_file(&bytes, "another").is_none());
+    let file = |version: u32| {
+        let mut bytes = encode(&(version, "group", &members));
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        Memo::from_file(&bytes)
+    };
+    let (group, memo) = file(1).unwrap().unwrap();
+    assert!(group == "group" && memo.members == members && !memo.is_superseded(2));
+    assert!(matches!(file(VERSION + 1), Err(store::Error::UnknownVersion { .. })));
 }

@@ -82,8 +82,14 @@ pub(crate) async fn ask(node: &Node, seat: Seat) -> Option<PeerState> {
 }
 
 async fn round(node: &Node) -> Round {
-    let asked = node.peers.seats().map(|seat| async move { Some((seat, ask(node, seat).await?)) });
-    join_all(asked).await.into_iter().flatten().collect()
+    let ask = async |seat| Some((seat, ask(node, seat).await?));
+    let mut reports =
+        Round::from_iter(join_all(node.peers.seats().map(ask)).await.into_iter().flatten());
+    // One that was still starting when the wait for an absent one began must not be named with it.
+    let missing = node.peers.seats().filter(|seat| !reports.contains_key(seat));
+    let late = join_all(missing.map(|seat| timeout(RETRY, ask(seat)))).await;
+    reports.extend(late.into_iter().flatten().flatten());
+    reports
 }
 
 /// The highest term and, separately, the highest log.

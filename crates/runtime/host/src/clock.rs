@@ -7,4 +7,7 @@ pub trait Clock: Send + Sync + 'static {
 
     /// Since the machine booted. Never falls, and keeps counting while the machine sleeps.
     fn boot_micros(&self) -> u64;
+
+    /// Names this boot of this machine. Boot times can be compared only within one.
+    fn boot_id(&self) -> std::io::Result<String>;
 }

@@ -16,6 +16,7 @@
 //!
 //! Everything runs on a [`host::Host`], so the simulator runs this very code.
 
+mod anchor;
 mod config;
 mod connection;
 mod error;

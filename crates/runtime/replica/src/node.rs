@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use wire::{Deployment, Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Stamp};
 
+use crate::anchor::Anchor;
 use crate::execute::Head;
 use crate::metrics::Metrics;
 use crate::{Config, config};
@@ -26,6 +27,7 @@ pub struct Node {
     pub head: watch::Receiver<Option<Head>>,
     /// Set when three peers agree on another state, and cleared when theirs has been loaded.
     pub diverged: Arc<AtomicBool>,
+    pub anchor: Anchor,
     pub metrics: Arc<Metrics>,
 }
 
@@ -104,7 +106,8 @@ impl Node {
         self.ledger_clock().unwrap_or_else(|| {
             let wall = Stamp(self.host.clock.wall_micros());
             let resumed = |head: &Head| head.block.stamp.max(wall.after(head.clock_offset));
-            self.head.borrow().as_ref().map_or(wall, resumed)
+            let by_wall = self.head.borrow().as_ref().map_or(wall, resumed);
+            by_wall.max(self.anchor.earliest_stamp().unwrap_or_default())
         })
     }
 

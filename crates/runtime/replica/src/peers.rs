@@ -19,10 +19,14 @@ pub enum Note {
         term: u64,
         /// On its boot-time clock. The answer repeats it.
         asked_at: u64,
+        /// The term's clock, once that has started.
+        stamp: Option<Stamp>,
     },
     Clock {
         term: u64,
         wall: Stamp,
+        /// See [`Anchor::earliest_stamp`](crate::anchor::Anchor::earliest_stamp).
+        earliest: Option<Stamp>,
         asked_at: u64,
     },
     /// To the leader: the stamp of the newest block that the sender has executed.

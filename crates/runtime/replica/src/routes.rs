@@ -52,12 +52,19 @@ impl Routes {
                 Ok(Note::Fingerprint(theirs)) => {
                     _ = self.sign.send(sign::News::PeerFingerprint(ReplicaId(from), theirs));
                 }
-                Ok(Note::AskClock { term, asked_at }) => {
+                Ok(Note::AskClock { term, asked_at, stamp }) => {
+                    let status = node.status.borrow().clone();
+                    if let Some(stamp) = stamp
+                        && (status.term, status.leader) == (term, Some(from))
+                    {
+                        node.anchor.hear(term, stamp);
+                    }
+                    let earliest = node.anchor.earliest_stamp();
                     let wall = Stamp(node.host.clock.wall_micros());
-                    Note::Clock { term, wall, asked_at }.send(&node, from);
+                    Note::Clock { term, wall, earliest, asked_at }.send(&node, from);
                 }
-                Ok(Note::Clock { term, wall, asked_at }) => {
-                    _ = self.lead.send(lead::News::Clock { term, from, wall, asked_at });
+                Ok(Note::Clock { term, wall, earliest, asked_at }) => {
+                    _ = self.lead.send(lead::News::Clock { term, from, wall, earliest, asked_at });
                 }
                 Ok(Note::Executed(stamp)) => _ = self.lead.send(lead::News::Report { from, stamp }),
                 Err(error) => tracing::debug!(from, %error, "ignoring a note"),

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use wire::{LedgerId, ReplicaInfo};
 
+use crate::anchor::Anchor;
 use crate::execute::{Machine, Outputs};
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -74,6 +75,7 @@ async fn start<R: Rules>(
     tasks: &mut JoinSet<()>,
 ) -> Result<(Arc<Node>, Arc<Archive>), Error> {
     let replication = config.for_consensus()?;
+    consensus::require_own_folder(&host, &replication).await?;
     let own = config.own()?.clone();
     // The venue's orders and feeds would hold up replication, which takes many turns for a block.
     // Elsewhere a second thread would only add wake-ups.
@@ -118,10 +120,12 @@ async fn start<R: Rules>(
     tasks.spawn(machine.copy_between_blocks());
     let exports = serve::Exports::new(machine.exporter());
     rechecks.recall().await;
+    let anchor = Anchor::recall(&host, &config.folder).await?;
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
     let status = consensus.status();
-    let node = Arc::new(Node { host, config, consensus, status, head, diverged, metrics });
+    let node = Arc::new(Node { host, config, consensus, status, head, diverged, anchor, metrics });
 
+    tasks.spawn(node.anchor.keep());
     tasks.spawn(rechecks.clone().keep());
     let reads = serve::start_reads(&node, reader.clone(), to_feeds.clone(), tasks);
     let services = Services {

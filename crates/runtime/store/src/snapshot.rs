@@ -30,6 +30,26 @@ pub struct Header {
     pub meta: Vec<u8>,
 }
 
+impl Header {
+    /// That of the snapshot in `folder`, unless it is missing or damaged. Blocks, and changes nothing.
+    pub fn read(folder: &dyn Folder) -> Result<Option<Self>> {
+        let unsealed = match folder.open(NAME) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            opened => unseal(FORMAT, NAME, &*opened?),
+        };
+        let Unsealed { value: Rest(value), version, .. } = match unsealed {
+            Err(Error::Damaged(_)) => return Ok(None),
+            unsealed => unsealed?,
+        };
+        Ok(if version < FORMAT.version {
+            let old = borsh::from_slice::<(LogId, u64, Vec<u8>)>(&value);
+            old.ok().map(|(last, _, meta)| Self { last, hash: None, meta })
+        } else {
+            Self::deserialize(&mut &value[..]).ok()
+        })
+    }
+}
+
 /// All that another store needs to make a copy, besides the pieces.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {

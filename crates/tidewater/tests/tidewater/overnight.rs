@@ -27,6 +27,10 @@ impl Clock for Yesterday {
     fn boot_micros(&self) -> u64 {
         self.0.boot_micros()
     }
+
+    fn boot_id(&self) -> std::io::Result<String> {
+        self.0.boot_id()
+    }
 }
 
 async fn run_replica(site: &Site, process: Process, mut stop: watch::Receiver<()>) {

@@ -1,10 +1,11 @@
 //! Founding, and coming back with a disk that is old, empty, damaged or failing.
 
 use host::simulated::{DiskFault, DiskImage};
-use tidewater_consensus::{Readiness, Tuning, override_doubt, skip_terms};
+use tidewater_consensus::{Consensus, Readiness, Tuning, found, override_doubt, skip_terms};
 use tokio::time::sleep;
 
-use crate::group::{ALL, FOLDER, Group, fill, ms, others, short_log};
+use crate::group::{ALL, FOLDER, Group, fill, holder, ms, others, short_log};
+use crate::list::{List, genesis};
 
 #[tokio::test(start_paused = true)]
 async fn empty_disks_never_found_a_group() {
@@ -446,4 +447,29 @@ async fn replicas_whose_folders_share_a_witness_folder_keep_their_witnesses() {
     ALL.into_iter().for_each(|seat| group.kill(seat));
     group.restart_with(0, &disks[0]).await;
     group.until("it is sound alone", |group| group.status(0).is_sound()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_groups_folder_is_refused_and_left_as_it_is() {
+    let mut group = Group::tuned(21, short_log()).await;
+    fill(&group, &mut group.blocks(0), 10).await;
+    group.kill(0);
+    let used = group.machine(0).disk_image();
+    let mut unnamed = used.clone();
+    unnamed.remove(std::path::Path::new("data/holders")).unwrap();
+    group.machine(0).restore_disk(&DiskImage::default());
+    group.found(0).await.unwrap();
+    let founded = group.machine(0).disk_image();
+
+    let mut other = group.configs[0].clone();
+    other.group = "other".into();
+    (other.identity, other.members) = (holder(10, 0).0, ALL.map(|seat| holder(10 + seat, 0).1));
+    for disk in [used, unnamed, founded] {
+        group.machine(0).restore_disk(&disk);
+        let host = group.machine(0).start();
+        let started = Consensus::start(host.clone(), other.clone(), List::default()).await;
+        assert_eq!(started.err().map(|error| error.code()), Some("foreign_folder"));
+        assert_eq!(found(&host, &other, genesis()).await.unwrap_err().code(), "foreign_folder");
+        assert!(group.machine(0).disk_image() == disk);
+    }
 }

@@ -92,8 +92,11 @@ impl Group {
     }
 
     pub async fn start(&mut self, seat: Seat) -> Host {
-        let (host, list) = (self.machine(seat).start(), List::default());
-        let config = self.configs[usize::from(seat)].clone();
+        self.start_on(seat, self.machine(seat).start()).await
+    }
+
+    pub async fn start_on(&mut self, seat: Seat, host: Host) -> Host {
+        let (config, list) = (self.configs[usize::from(seat)].clone(), List::default());
         list.0.lock().cut_every = self.cut_every;
         let (consensus, notes) =
             Consensus::start(host.clone(), config, list.clone()).await.unwrap();

@@ -1,6 +1,11 @@
 //! A seat is started on a new machine while its old process still runs.
 
+use std::io;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
 use host::simulated::Machine;
+use host::{Host, Listener, Net, Stream};
 use tidewater_consensus::{Readiness, Seat};
 use tokio::time::sleep;
 
@@ -49,7 +54,7 @@ async fn split_and_heal(group: &Group, old: Old, near: [Seat; 2], far: [Seat; 3]
         let leading = replica.consensus.status().borrow().leading;
         leading.inspect(|term| _ = replica.consensus.propose(*term, block.into()));
     };
-    for _ in 0..30 {
+    for _ in 0..60 {
         old_side.into_iter().for_each(|replica| offer(replica, "near"));
         far.into_iter().for_each(|seat| offer(group.replica(seat), "far"));
         sleep(ms(100)).await;
@@ -89,21 +94,30 @@ async fn an_old_leader_does_not_count_beside_the_new_process() {
     }
 }
 
+/// A network on which a process can take connections, but make none.
+struct AcceptsOnly(Arc<dyn Net>);
+
+impl Net for AcceptsOnly {
+    fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(std::future::pending())
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        self.0.listen(address)
+    }
+}
+
 #[tokio::test(start_paused = true)]
-async fn an_old_process_that_hears_no_news_is_fenced_all_the_same() {
+async fn an_old_process_that_only_accepts_connections_does_not_count_either() {
     let mut group = Group::new(1).await;
     let [a, b, c, d, e] = group.cast().await;
-    // Its acknowledgement is on its way while the new process rejoins.
-    group.cut(c, &[a]);
-    group.cut(a, &[b, d, e]);
-    group.propose(a, "second");
-    sleep(ms(20)).await;
-    [a, b, d, e].into_iter().for_each(|seat| group.cut(seat, &[c]));
-    [b, d, e].into_iter().for_each(|seat| group.mend(a, seat));
+    let host = group.machine(c).start();
+    group.start_on(c, Host { net: Arc::new(AcceptsOnly(host.net)), ..host }).await;
+    group.settle(&["first"]).await;
+    sleep(ms(1_000)).await;
     let old = start_elsewhere(&mut group, c).await;
-    group.settle(&["first", "second"]).await;
-    assert_eq!(old.readiness(), Readiness::Sound);
-    group.heal();
+    sleep(ms(5_000)).await;
+    assert!(has_floor(&group, c));
     split_and_heal(&group, old, [a, b], [c, d, e]).await;
 }
 

@@ -1,8 +1,12 @@
 //! The kernel's clocks.
 
+use std::io;
+
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Clock;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub(crate) struct SystemClock;
 
@@ -13,6 +17,12 @@ impl Clock for SystemClock {
 
     fn boot_micros(&self) -> u64 {
         micros(ClockId::Boottime)
+    }
+
+    fn boot_id(&self) -> io::Result<String> {
+        std::fs::read_to_string(BOOT_ID).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot read {BOOT_ID}: {error}"))
+        })
     }
 }
 

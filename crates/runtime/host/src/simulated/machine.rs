@@ -225,4 +225,8 @@ impl Clock for BootClock {
         let clocks = self.machine.0.clocks.lock();
         clocks.measure(self.machine.0.world.now() - self.booted_at)
     }
+
+    fn boot_id(&self) -> std::io::Result<String> {
+        Ok(format!("{} at {:?}", self.machine.id(), self.booted_at))
+    }
 }

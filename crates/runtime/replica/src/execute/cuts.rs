@@ -1,6 +1,6 @@
 //! Cuts the state at blocks that every replica picks alike, for snapshots and for comparing.
 //!
-//! A cut comes at the start of a period, and only after enough work to be worth saving. So a busy
+//! A cut comes at the start of a period, and only after enough work or bytes to be worth saving. So a busy
 //! ledger never has much to replay, and an idle one writes almost nothing.
 
 use std::sync::Arc;
@@ -18,13 +18,15 @@ use crate::fingerprint::{Fingerprint, Sink, Subject, starts_period};
 const EFFORT_MAX: u64 = 1 << 16;
 /// Or after all the effort so far divided by this, since a young state is small and quick to cut.
 const EFFORT_DIVISOR: u64 = 16;
+/// Or after this many bytes of blocks, since only a cut lets the log be purged, and a long command
+/// may take no effort.
+const BYTES_MAX: usize = 16 << 20;
 /// How many turns of copying may wait for the recorder. More would only fill memory.
 const TURNS_AHEAD_MAX: usize = 8;
 
 pub struct Cutter {
     period: Span,
-    /// The ledger's effort when this period began.
-    effort: u64,
+    schedule: Schedule,
     /// Hashes and compresses what is copied.
     recorder: Worker<(Recorder, Packer)>,
     turns: Arc<Semaphore>,
@@ -44,6 +46,23 @@ fn is_due(before: u64, after: u64) -> bool {
     interval == 1 || before / interval != after / interval
 }
 
+#[derive(Default)]
+struct Schedule {
+    /// The ledger's effort when this period began.
+    effort: u64,
+    /// Of the blocks since a cut was last due. A snapshot is such a cut, so every replica counts alike.
+    bytes: usize,
+}
+
+impl Schedule {
+    /// Begins a period, at which the ledger has this `effort`, and tells whether a cut is due.
+    fn begin_period(&mut self, effort: u64) -> bool {
+        let is_due = is_due(self.effort, effort) || self.bytes >= BYTES_MAX;
+        *self = Self { effort, bytes: if is_due { 0 } else { self.bytes } };
+        is_due
+    }
+}
+
 impl Cutter {
     pub fn new(
         host: &Host,
@@ -54,7 +73,7 @@ impl Cutter {
     ) -> Self {
         Self {
             period,
-            effort: 0,
+            schedule: Schedule::default(),
             recorder: host.worker("cuts", Default::default()),
             turns: Arc::new(Semaphore::new(TURNS_AHEAD_MAX)),
             rows_wait,
@@ -68,20 +87,21 @@ impl Cutter {
 
     /// Goes on with the chain of a state that has just been loaded, and has this `effort`.
     pub fn restart(&mut self, effort: u64, recorder: Recorder, cuts: Cuts) {
-        (self.effort, self.next_number) = (effort, recorder.next_number());
+        (self.schedule, self.next_number) = (Schedule { effort, bytes: 0 }, recorder.next_number());
         (self.running, self.cuts) = (None, Some(cuts));
         self.recorder.submit(|old| *old = (recorder, Packer::default()));
     }
 
-    /// Begins a cut if `ledger`'s last block, which followed one stamped `previous`, is due for it.
+    /// Begins a cut if `ledger`'s last block is due for it. That had `bytes`, and followed one stamped `previous`.
     pub fn after_block<R: Rules>(
         &mut self,
         previous: Stamp,
-        position: Position,
+        (position, bytes): (Position, usize),
         ledger: &mut Ledger<R>,
     ) {
+        self.schedule.bytes += bytes;
         if starts_period(previous, ledger.last().stamp, self.period)
-            && is_due(std::mem::replace(&mut self.effort, ledger.effort()), ledger.effort())
+            && self.schedule.begin_period(ledger.effort())
             && let Some(slot) = self.cuts.as_ref().and_then(Cuts::reserve)
         {
             self.running = Some((ledger.begin_cut(self.next_number), position, slot));
@@ -125,4 +145,18 @@ fn a_large_state_is_cut_every_period_when_busy_and_seldom_when_idle() {
     };
     assert_eq!([100_000, 40_000, 200].map(|each| cuts(1 << 23, each)), [600, 366, 1]);
     assert_eq!(cuts(0, 0), 600, "version 1 counts no effort");
+}
+
+#[test]
+fn long_commands_that_take_no_effort_bring_cuts_at_the_same_blocks_on_every_replica() {
+    const EFFORT: u64 = 1 << 23;
+    let cuts_after = |start: u64| {
+        let mut schedule = Schedule { effort: EFFORT + 50 * start, bytes: 0 };
+        Vec::from_iter((start + 1..=60).filter(|period| {
+            schedule.bytes += 1 << 20;
+            schedule.begin_period(EFFORT + 50 * period)
+        }))
+    };
+    assert_eq!(cuts_after(0), [16, 32, 48]);
+    assert_eq!(cuts_after(16), [32, 48], "as after a restart from the first");
 }

@@ -119,7 +119,7 @@ impl<R: Rules> Executor<R> {
             metrics.takings.count(&executed.effects.events);
         }
         self.exports.after_block(previous, &mut state.ledger);
-        self.cutter.after_block(previous, position, &mut state.ledger);
+        self.cutter.after_block(previous, (position, executed.bytes.len()), &mut state.ledger);
         self.copy_rows(executed.took / COPYING_SHARE);
     }
 

@@ -1,17 +1,32 @@
 //! Copies the state for export, at blocks that every replica picks alike.
+//!
+//! Each export has a turn, which it holds for as long as it holds any of the state. That may be
+//! longer than its reader waits.
 
 use bytes::Bytes;
 use ledger::{Copying, Export, Ledger, Rules};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use wire::{BlockInfo, Refusal, Stamp};
 
 /// The size of a page of [`Wanted::State`].
 const PAGE_BYTES: usize = 1 << 20;
 
-type Pages = Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>;
+type Turn = OwnedSemaphorePermit;
 type Reader = oneshot::Sender<(BlockInfo, Pages)>;
 
-pub type Exporter = Box<dyn Fn(Wanted) -> oneshot::Receiver<(BlockInfo, Pages)> + Send + Sync>;
+pub type Exporter =
+    Box<dyn Fn(Wanted, Turn) -> oneshot::Receiver<(BlockInfo, Pages)> + Send + Sync>;
+
+pub struct Pages {
+    pub rest: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
+    _turn: Turn,
+}
+
+pub struct Order {
+    pub wanted: Wanted,
+    pub reader: Reader,
+    pub turn: Turn,
+}
 
 #[derive(Clone, Copy)]
 pub enum Wanted {
@@ -21,28 +36,29 @@ pub enum Wanted {
     State,
 }
 
-impl Wanted {
+impl Order {
     /// The reader's thread puts the copy together, when it asks for the first page.
-    fn pages<R: Rules>(self, copying: Copying<R>) -> Pages {
+    fn fill<R: Rules>(self, at: BlockInfo, copying: Copying<R>) {
         let copies = [copying].into_iter();
-        match self {
-            Self::Answers { .. } => {
+        let rest: Box<dyn Iterator<Item = _> + Send> = match self.wanted {
+            Wanted::Answers { .. } => {
                 let pages = copies.flat_map(|it| Export::of(it.assemble()));
                 Box::new(pages.map(|page| page.map(Bytes::from)))
             }
-            Self::State => Box::new(copies.flat_map(|copy| {
+            Wanted::State => Box::new(copies.flat_map(|copy| {
                 let bytes = Bytes::from(copy.encode());
                 let starts = (0..bytes.len()).step_by(PAGE_BYTES);
                 starts.map(move |at| Ok(bytes.slice(at..bytes.len().min(at + PAGE_BYTES))))
             })),
-        }
+        };
+        _ = self.reader.send((at, Pages { rest, _turn: self.turn }));
     }
 }
 
 pub struct Exports<R> {
     /// Those that wait for their block.
-    awaited: Vec<(Wanted, Reader)>,
-    running: Vec<(BlockInfo, Copying<R>, Wanted, Reader)>,
+    awaited: Vec<Order>,
+    running: Vec<(BlockInfo, Copying<R>, Order)>,
 }
 
 impl<R: Rules> Exports<R> {
@@ -50,9 +66,8 @@ impl<R: Rules> Exports<R> {
         Self { awaited: vec![], running: vec![] }
     }
 
-    pub fn add(&mut self, wanted: Wanted, reader: Reader) {
-        self.awaited.retain(|(_, reader)| !reader.is_closed());
-        self.awaited.push((wanted, reader));
+    pub fn add(&mut self, order: Order) {
+        self.awaited.push(order);
     }
 
     /// Gives up the copies of a state that has been replaced.
@@ -64,25 +79,26 @@ impl<R: Rules> Exports<R> {
     pub fn after_block(&mut self, previous: Stamp, ledger: &mut Ledger<R>) {
         let at = *ledger.last();
         let is_due =
-            |(wanted, _): &mut _| !matches!(*wanted, Wanted::Answers { from } if from > at.stamp);
-        for (wanted, reader) in self.awaited.extract_if(.., is_due) {
-            let has_passed = matches!(wanted, Wanted::Answers { from } if from <= previous);
-            if !has_passed && !reader.is_closed() {
-                self.running.push((at, Copying::of(ledger), wanted, reader));
+            |it: &mut Order| !matches!(it.wanted, Wanted::Answers { from } if from > at.stamp);
+        self.awaited.retain(|order| !order.reader.is_closed());
+        for order in self.awaited.extract_if(.., is_due) {
+            if !matches!(order.wanted, Wanted::Answers { from } if from <= previous) {
+                self.running.push((at, Copying::of(ledger), order));
             }
         }
     }
 
     /// Copies rows until a copy is whole or `is_time_up`, and returns whether more are left.
     pub fn work(&mut self, ledger: &mut Ledger<R>, is_time_up: impl Fn() -> bool) -> bool {
-        let Some((_, copying, ..)) = self.running.first_mut() else { return false };
+        self.running.retain(|(.., order)| !order.reader.is_closed());
+        let Some((_, copying, _)) = self.running.first_mut() else { return false };
         copying.step(ledger);
         while !copying.is_finished() && !is_time_up() {
             copying.step(ledger);
         }
         if copying.is_finished() {
-            let (at, copying, wanted, reader) = self.running.remove(0);
-            _ = reader.send((at, wanted.pages(copying)));
+            let (at, copying, order) = self.running.remove(0);
+            order.fill(at, copying);
         }
         !self.running.is_empty()
     }

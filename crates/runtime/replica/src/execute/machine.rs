@@ -11,6 +11,7 @@ use ledger::Rules;
 use tokio::sync::Semaphore;
 
 use super::executor::{Committed, Executor};
+use super::exports::Order;
 use super::short::{SHORT_BLOCKS_MAX, is_short, let_ready_tasks_run};
 use super::{Outputs, Progress, Reader, Rechecks};
 use crate::Config;
@@ -72,9 +73,9 @@ impl<R: Rules> Machine<R> {
 
     pub fn exporter(&self) -> super::Exporter {
         let executor = self.executor.clone();
-        Box::new(move |wanted| {
+        Box::new(move |wanted, turn| {
             let (reader, exported) = tokio::sync::oneshot::channel();
-            executor.submit(move |executor| executor.exports.add(wanted, reader));
+            executor.submit(move |executor| executor.exports.add(Order { wanted, reader, turn }));
             exported
         })
     }

@@ -1,7 +1,7 @@
 //! The ledger's clock during one term.
 //!
 //! It runs on the leader's boot-time clock, and the replicas' wall clocks measure what that cannot:
-//! the time between two terms, and a pause of the whole machine. A stamp can never be taken back, so
+//! a reboot of them all, and a pause of the whole machine. A stamp can never be taken back, so
 //! wall clocks that were ahead and are set right leave the ledger ahead of them. Each block records
 //! that *offset*, and the next leader adds it, or it would take an outage for no time at all.
 //!

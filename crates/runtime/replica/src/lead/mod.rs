@@ -50,6 +50,7 @@ pub enum News {
         term: u64,
         from: Seat,
         wall: Stamp,
+        earliest: Option<Stamp>,
         asked_at: u64,
     },
     /// A follower's newest executed block has this stamp.
@@ -167,8 +168,8 @@ async fn lead<R: Rules>(
         () = discard_news => None,
     };
     let Some(head) = head else { return };
-    let clocks = wall_clocks(node, number, &mut inputs.news).await;
-    let last = (head.earliest_stamp(node.now()), head.clock_offset);
+    let (clocks, earliest) = read_clocks(node, number, &mut inputs.news).await;
+    let last = (head.earliest_stamp(node.now()).max(earliest), head.clock_offset);
     let clock = LedgerClock::new(&head.protocol, last, clocks, node.now());
     let pacing = Pacing::new(head.protocol.pace, head.block.height, clock);
     tracing::info!(term = number, after = head.block.number, "leading");
@@ -176,21 +177,26 @@ async fn lead<R: Rules>(
     slot.insert(term).run(inputs).await;
 }
 
-/// The wall clocks of at least three replicas, this one among them.
-async fn wall_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News>) -> Vec<Stamp> {
+/// The wall clocks of at least three replicas, this one among them. Also the least that the ledger's
+/// clock can read, by this machine's boot-time clock or by those of two others.
+async fn read_clocks(
+    node: &Node,
+    number: u64,
+    news: &mut UnboundedReceiver<News>,
+) -> (Vec<Stamp>, Stamp) {
     // Each is kept as of the boot-time clock's zero, so that waiting does not age it.
     let at_boot = |wall: Stamp| i128::from(wall.0) - i128::from(node.now());
     let own = at_boot(Stamp(node.host.clock.wall_micros()));
-    let mut clocks = BTreeMap::from([(node.config.replica.0, own)]);
+    let mut clocks = BTreeMap::from([(node.config.replica.0, (own, None))]);
     while clocks.len() < QUORUM {
-        Note::AskClock { term: number, asked_at: node.now() }.broadcast(node);
+        Note::AskClock { term: number, asked_at: node.now(), stamp: None }.broadcast(node);
         let mut deadline = Instant::now() + ASK_CLOCKS_AGAIN;
         while clocks.len() < KEYS
             && let Ok(Some(news)) = timeout_at(deadline, news.recv()).await
         {
-            if let News::Clock { term, from, wall, .. } = news
+            if let News::Clock { term, from, wall, earliest, .. } = news
                 && term == number
-                && clocks.insert(from, at_boot(wall)).is_none()
+                && clocks.insert(from, (at_boot(wall), earliest.map(at_boot))).is_none()
                 && clocks.len() == QUORUM
             {
                 deadline = Instant::now() + LAST_CLOCKS_WAIT;
@@ -199,5 +205,10 @@ async fn wall_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News
         tokio::task::coop::consume_budget().await;
     }
     let now = i128::from(node.now());
-    clocks.into_values().map(|at_boot| Stamp((at_boot + now).try_into().unwrap_or(0))).collect()
+    let current = |at_boot: i128| Stamp((at_boot + now).try_into().unwrap_or(0));
+    let mut others =
+        Vec::from_iter(clocks.values().filter_map(|(_, earliest)| earliest.map(current)));
+    others.sort_unstable();
+    let earliest = others.into_iter().nth_back(1).max(node.anchor.earliest_stamp());
+    (clocks.values().map(|(wall, _)| current(*wall)).collect(), earliest.unwrap_or_default())
 }

@@ -225,7 +225,7 @@ impl Term {
         if oldest <= now {
             self.node.metrics.time(Stage::BlockWait, oldest, now);
         }
-        if self.pacing.raise_due().is_some_and(|due| due <= now) {
+        if self.blocks_cut == 1 || self.pacing.raise_due().is_some_and(|due| due <= now) {
             self.read_wall_clocks(now);
         }
         let (stamp, height) = self.pacing.next(now);
@@ -251,7 +251,9 @@ impl Term {
     fn read_wall_clocks(&mut self, asked_at: u64) {
         let wall = Stamp(self.node.host.clock.wall_micros());
         self.pacing.clock.hear(self.node.config.replica.0, wall, asked_at, self.node.now());
-        Note::AskClock { term: self.number, asked_at }.broadcast(&self.node);
+        let stamp = self.pacing.stamp(self.node.now());
+        self.node.anchor.hear(self.number, stamp);
+        Note::AskClock { term: self.number, asked_at, stamp: Some(stamp) }.broadcast(&self.node);
     }
 
     fn answer_relay(&mut self, call: RelayCall) {
@@ -272,7 +274,7 @@ impl Term {
                 self.stay_until = self.node.now() + TENURE_MIN;
                 self.hand_over(None, "this replica cannot keep up");
             }
-            News::Clock { term, from, wall, asked_at } if term == self.number => {
+            News::Clock { term, from, wall, asked_at, .. } if term == self.number => {
                 let now = self.node.now();
                 self.pacing.clock.hear(from, wall, asked_at, now);
                 self.governor.followers.answered(from, now.saturating_sub(asked_at));

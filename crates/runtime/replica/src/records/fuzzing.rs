@@ -36,5 +36,5 @@ pub fn examples() -> Vec<Vec<u8>> {
     for number in 1..=LAST + 1 {
         segment::put(&mut file, number, b"a record, a record, and a record");
     }
-    vec![file, wire::encode(&Note::AskClock { term: 1, asked_at: 2 })]
+    vec![file, wire::encode(&Note::AskClock { term: 1, asked_at: 2, stamp: None })]
 }

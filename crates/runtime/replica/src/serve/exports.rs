@@ -14,17 +14,19 @@ use crate::execute::{Exporter, Wanted};
 /// Each export holds a copy of the state, so there are few, and none for long.
 const EXPORTS_MAX: usize = 2;
 const EXPORT_TIME_MAX: Duration = Duration::from_secs(600);
+/// An export whose reader has just gone gives its turn back at the next block.
+const TURN_WAIT: Duration = Duration::from_millis(500);
 /// How far ahead an export may be asked for.
 const NOTICE_MAX: Span = Span::seconds(60);
 
 pub struct Exports {
     exporter: Exporter,
-    turns: Semaphore,
+    turns: Arc<Semaphore>,
 }
 
 impl Exports {
     pub fn new(exporter: Exporter) -> Self {
-        Self { exporter, turns: Semaphore::new(EXPORTS_MAX) }
+        Self { exporter, turns: Arc::new(Semaphore::new(EXPORTS_MAX)) }
     }
 }
 
@@ -43,13 +45,14 @@ async fn send_pages(services: &Services, reply: &Reply, wanted: Wanted) -> Resul
     if matches!(wanted, Wanted::Answers { from } if from.since(node.likely_stamp()) > NOTICE_MAX) {
         return Err(Refusal::out_of_range("stamp"));
     }
-    let busy = |_| Refusal::unavailable("this replica is already exporting its state");
-    let _turn = exports.turns.try_acquire().map_err(busy)?;
+    let Ok(Ok(turn)) = timeout(TURN_WAIT, exports.turns.clone().acquire_owned()).await else {
+        return Err(Refusal::unavailable("this replica is already exporting its state"));
+    };
     let passed = |_| Refusal::unavailable("this replica has passed that stamp");
-    let (at, pages) = (exports.exporter)(wanted).await.map_err(passed)?;
+    let (at, pages) = (exports.exporter)(wanted, turn).await.map_err(passed)?;
     let worker = node.host.worker("export", pages);
     loop {
-        let page = worker.run(|pages| pages.next()).await.transpose()?;
+        let page = worker.run(|pages| pages.rest.next()).await.transpose()?;
         reply.connection.outbox.room().await;
         node.require_sound()?;
         let is_last = page.is_none();

@@ -104,6 +104,10 @@ impl Clock for Sleeper {
     fn boot_micros(&self) -> u64 {
         self.0.boot_micros() + self.1.load(Relaxed)
     }
+
+    fn boot_id(&self) -> std::io::Result<String> {
+        self.0.boot_id()
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,4 +189,32 @@ async fn a_replica_whose_file_has_another_pace_stops_whatever_its_disk_holds() {
         let why = "pace is 10ms in the deployment file, but the ledger was founded with 100ms";
         assert!(reason.contains(why), "{reason}");
     }
+}
+
+/// Takes all five down for 40 s, while their wall clocks are set back by as much. Gives how many
+/// whole seconds of that the ledger's clock has missed.
+async fn seconds_missed(reboots: usize) -> u64 {
+    let mut group = Group::home().await;
+    pass(1_000).await;
+    group.seats[..reboots].iter_mut().for_each(Seat::power_off);
+    group.seats.iter_mut().for_each(Seat::kill);
+    pass(40_000).await;
+    group.seats.iter().for_each(|seat| seat.machine.set_wall_error(-40_000_000));
+    group.seats.iter_mut().for_each(Seat::start);
+    let stamp = group.client.overview().await.unwrap().at.stamp;
+    stamp.0.abs_diff(group.host.clock.wall_micros()) / 1_000_000
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_is_counted_although_the_wall_clocks_go_back_during_it() {
+    for reboots in 0..=2 {
+        assert_eq!(seconds_missed(reboots).await, 0, "after {reboots} reboots");
+    }
+}
+
+/// A known issue: no clock is left that could measure this outage.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the outage was not counted")]
+async fn an_outage_is_counted_although_all_five_reboot_and_their_wall_clocks_go_back() {
+    assert_eq!(seconds_missed(KEYS).await, 0, "the outage was not counted");
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 /// Any module may import these, and they import only each other.
 const SHARED: &[&str] =
-    &["config", "connection", "error", "fair", "fingerprint", "limits", "metrics"];
+    &["anchor", "config", "connection", "error", "fair", "fingerprint", "limits", "metrics"];
 
 /// Each other module, and all else that it may import. It must come after those.
 const STAGES: &[(&str, &[&str])] = &[

@@ -3,6 +3,7 @@
 mod clock;
 mod commands;
 mod cutting;
+mod exhaustion;
 mod feeds;
 mod group;
 mod held;
