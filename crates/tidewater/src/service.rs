@@ -49,6 +49,10 @@ pub fn allow_many_connections() -> io::Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
+pub fn open_files_max() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 /// Catches Ctrl-C and SIGTERM from now on. The future ends at the first of them.
 pub fn stop_requested() -> io::Result<impl Future<Output = ()> + Send + 'static> {
     let (mut interrupt, mut terminate) =

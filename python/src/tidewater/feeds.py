@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from enum import Enum, auto
 from typing import Any
 
 import aiohttp
@@ -15,6 +16,8 @@ from .transport import ATTEMPT_SECONDS, Transport, parse_object, pauses
 from .values import Json
 
 PASSING_TROUBLE = ("unavailable", "overloaded", "not_leader")
+MARK_SECONDS = 1.0
+"""After this long without an item, a feed asks how far it has come, so as to resume from there."""
 
 View = (
     models.Account
@@ -66,6 +69,13 @@ class Update(Model):
         return [typed.parse(event) for event in self.events]
 
 
+class Progress(Enum):
+    """What a quiet feed has learnt of its position."""
+
+    MOVED = auto()
+    NONE = auto()
+
+
 class Feed:
     """One topic. It is no generator, because nested ones cannot all be closed when a loop ends."""
 
@@ -81,13 +91,15 @@ class Feed:
         give_up, waits = None, pauses()
         while not self._transport.is_closed:
             try:
-                socket = self._socket or await self._open()
-                give_up = None
-                if item := await _receive(socket, self._resume):
-                    at = {"block": item.at.number, "stamp": item.at.stamp}
-                    self._resume = {"sequence": item.sequence, **at}
-                    return item
-            except (aiohttp.ClientError, TimeoutError) as error:
+                item = await self._receive(self._socket or await self._open())
+                if item is Progress.MOVED:
+                    give_up, waits = None, pauses()
+                if isinstance(item, Progress):
+                    continue
+                at = {"block": item.at.number, "stamp": item.at.stamp}
+                self._resume = {"sequence": item.sequence, **at}
+                return item
+            except (aiohttp.ClientError, ConnectionError, TimeoutError, Unreachable) as error:
                 give_up = give_up or time.monotonic() + self._transport.patience
                 if time.monotonic() >= give_up and not self._transport.is_closed:
                     raise Unreachable(f"{self._url}: {error}") from error
@@ -109,19 +121,32 @@ class Feed:
         await self._socket.send_json({**self._subscribe, "resume": self._resume})
         return self._socket
 
-
-async def _receive(
-    socket: aiohttp.ClientWebSocketResponse, last: Json | None
-) -> Snapshot | Update | None:
-    """The next item, or `None` if the subscription must be made again."""
-    frame = await socket.receive()
-    if frame.type is not aiohttp.WSMsgType.TEXT:
-        return None
-    match message := parse_object(frame.data):
-        case {"type": "snapshot"}:
-            return Snapshot.model_validate(message)
-        case {"type": "update", "sequence": sequence} if last and sequence == last["sequence"] + 1:
-            return Update.model_validate(message)
-        case {"error": {"code": code} as error} if code not in PASSING_TROUBLE:
-            raise Refused(error)
-    return None
+    async def _receive(
+        self, socket: aiohttp.ClientWebSocketResponse
+    ) -> Snapshot | Update | Progress:
+        """Raises `Unreachable` if the subscription must be made again."""
+        try:
+            frame = await socket.receive(MARK_SECONDS)
+        except TimeoutError:
+            await socket.send_json({"type": "mark"})
+            return Progress.NONE
+        if frame.type is not aiohttp.WSMsgType.TEXT:
+            raise Unreachable("the socket has closed")
+        last = self._resume
+        match message := parse_object(frame.data):
+            case {"type": "snapshot"}:
+                return Snapshot.model_validate(message)
+            case {"type": "update", "sequence": number} if last and number == last["sequence"] + 1:
+                return Update.model_validate(message)
+            case {"type": "mark", "block": block, "stamp": stamp} if last and block > last["block"]:
+                last |= {"block": block, "stamp": stamp}
+                return Progress.MOVED
+            case {"type": "mark"}:
+                return Progress.NONE
+            case {"type": "error", "id": None} if last:  # It is not about the subscription.
+                return Progress.NONE
+            case {"error": {"code": code} as error} if code not in PASSING_TROUBLE:
+                raise Refused(error)
+            case {"error": {"message": cause}}:
+                raise Unreachable(cause)
+        raise Unreachable("an update is missing")

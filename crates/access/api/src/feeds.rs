@@ -14,8 +14,8 @@ use tokio::time::{Instant, interval_at};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use wire::stream::{Response, Resume};
-use wire::{BlockInfo, Event, Key, LedgerId, MarketId, Refusal, Topic, View};
+use wire::stream::{FeedMark, Response, Resume};
+use wire::{BlockInfo, Event, Key, LedgerId, MarketId, Refusal, Stamp, Topic, View};
 
 use crate::json::parse;
 use crate::problem::{Problem, malformed};
@@ -40,6 +40,8 @@ pub enum FeedRequest {
     Unsubscribe {
         id: u64,
     },
+    /// Asks how far this socket's feeds have come.
+    Mark {},
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -58,9 +60,23 @@ pub enum FeedTopic {
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum FeedMessage {
-    Snapshot { at: BlockInfo, view: View },
-    Update { at: BlockInfo, events: Vec<Event> },
-    Error { id: Option<u64>, error: Refusal },
+    Snapshot {
+        at: BlockInfo,
+        view: View,
+    },
+    Update {
+        at: BlockInfo,
+        events: Vec<Event>,
+    },
+    Error {
+        id: Option<u64>,
+        error: Refusal,
+    },
+    /// Every open feed has been sent all its updates up to `block`, and may resume from there.
+    Mark {
+        block: u64,
+        stamp: Stamp,
+    },
 }
 
 type Numbered = (u64, Arc<Step>);
@@ -166,6 +182,13 @@ impl Socket {
                 self.subscriptions.remove(id);
                 return Ok(());
             }
+            Ok(FeedRequest::Mark {}) => {
+                let FeedMark { sent_through: block, newest: stamp, .. } = self.subscriptions.mark();
+                return self
+                    .socket
+                    .send(Message::text(json(&FeedMessage::Mark { block, stamp })))
+                    .await;
+            }
             Err(refusal) => (None, Err(refusal)),
         };
         let Err(refusal) = done else { return Ok(()) };
@@ -194,7 +217,7 @@ impl Socket {
             FeedTopic::Prices => Topic::Prices,
             FeedTopic::Links => Topic::Links,
         };
-        self.subscriptions.add(id, upstream.subscribe(topic, resume)?.into_stream().boxed())
+        self.subscriptions.add_feed(id, upstream.subscribe(topic, resume)?, |numbered| numbered)
     }
 }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use client::{At, Whereabouts};
 use gateway::{Gateway, Permit};
 use serde::{Deserialize, Serialize};
@@ -18,11 +18,13 @@ use wire::*;
 use crate::extract::{Body, Params, Path};
 use crate::ledger_path::LedgerPath;
 use crate::market_path::MarketPath;
-use crate::problem::{Answer, Problem};
+use crate::problem::Problem;
 
 const DEPTH_DEFAULT: u32 = 50;
 /// A view as JSON is up to about this many times its encoded size.
 const JSON_GROWTH: usize = 4;
+/// About what one lien takes in a [`Whereabouts`].
+const LIEN_JSON_BYTES: usize = 512;
 
 pub fn routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
@@ -181,9 +183,12 @@ async fn preview(
     responses((status = OK, body = Whereabouts)))]
 async fn collateral(
     State(gateway): State<Gateway>,
+    Extension(permit): Extension<Permit>,
     Path(account): Path<Key>,
-) -> Answer<Whereabouts> {
-    Ok(Json(gateway.whereabouts(account).await?))
+) -> Rendered {
+    let found = gateway.whereabouts(account).await?;
+    let _room = permit.room_for(LIEN_JSON_BYTES * found.liens.len())?;
+    Ok(Json(&*found).into_response())
 }
 
 /// The insurance fund, the pool, and credit against claims

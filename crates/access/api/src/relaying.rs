@@ -10,11 +10,10 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use client::{LaneSurvey, Route};
 use futures::{SinkExt, StreamExt};
-use gateway::limits::{JUNK_COST, PATIENCE};
+use gateway::limits::JUNK_COST;
 use gateway::{Courier, Gateway, Permit, ProofReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -101,9 +100,7 @@ async fn pending(
     let mut reader = open(&gateway, &permit, &couriers, route, from).await?;
     let mut listed = Pending { proofs: vec![], more: true };
     while listed.more && listed.proofs.len() < LISTED_MAX {
-        let next = timeout(PATIENCE, reader.next()).await;
-        let proof =
-            next.map_err(|_| Refusal::unavailable("the lane's source sends no proofs"))??;
+        let proof = reader.next().await?;
         listed.more = !proof.is_caught_up();
         listed.proofs.push(Arc::unwrap_or_clone(proof));
     }

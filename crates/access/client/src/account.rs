@@ -16,6 +16,9 @@ pub struct AccountChange {
     pub at: BlockInfo,
     pub account: Account,
     pub events: Vec<Event>,
+    /// Whether some events since the last change may be missing, because the feed had to start
+    /// again from a snapshot. The account is right all the same.
+    pub events_lost: bool,
 }
 
 /// One account at the venue, as it changes. The venue does the arithmetic, so it is never off.
@@ -24,13 +27,16 @@ pub struct AccountFollower {
     key: Key,
     feed: Feed,
     events: Vec<Event>,
+    events_lost: bool,
+    /// Whether the feed or the reader has had the account, so that any snapshot may follow a gap.
+    has_begun: bool,
     last: Option<Account>,
 }
 
 impl AccountFollower {
     pub(crate) fn new(venue: Ledger, key: Key) -> Self {
         let feed = venue.feed(Topic::Account { account: key });
-        Self { venue, key, feed, events: vec![], last: None }
+        Self { venue, key, feed, events: vec![], events_lost: false, has_begun: false, last: None }
     }
 
     /// The account at first, and then whenever it differs or has events. Cancel-safe.
@@ -38,16 +44,19 @@ impl AccountFollower {
         loop {
             let mut wait = ACCOUNT_REFRESH;
             while let Ok(item) = timeout(wait, self.feed.next()).await {
-                if let FeedItem::Update { events, .. } = item? {
-                    self.events.extend(events);
+                match item? {
+                    FeedItem::Update { events, .. } => self.events.extend(events),
+                    FeedItem::Snapshot { .. } => self.events_lost |= self.has_begun,
                 }
-                wait = Duration::ZERO;
+                (wait, self.has_begun) = (Duration::ZERO, true);
             }
             let At { at, value: account } = self.venue.account(self.key).await?;
-            if !self.events.is_empty() || self.last.as_ref() != Some(&account) {
+            self.has_begun = true;
+            if !self.events.is_empty() || self.events_lost || self.last.as_ref() != Some(&account) {
                 self.last = Some((*account).clone());
                 let events = std::mem::take(&mut self.events);
-                return Ok(AccountChange { at, account: *account, events });
+                let events_lost = std::mem::take(&mut self.events_lost);
+                return Ok(AccountChange { at, account: *account, events, events_lost });
             }
         }
     }

@@ -16,7 +16,7 @@ use tokio_util::sync::DropGuard;
 use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
 use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, Stamp, decode, encode};
 
-use crate::driver::{Activity, Delivery, Driver, OWN_CALL, Outgoing, Shared, Subscriber};
+use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared, Subscriber};
 
 /// How long connecting, TLS and the greeting may take together.
 const OPENING_MAX: Duration = Duration::from_secs(4);
@@ -124,7 +124,7 @@ impl Connection {
             sender: sender.downgrade(),
             responses,
             marked_from: 0,
-            read_through: 0,
+            read_through: Mark::default(),
         };
         subscription.add(tag, request);
         subscription
@@ -154,7 +154,7 @@ impl Connection {
         self.0.welcomed_at
     }
 
-    /// Asks a replica how far this connection's feeds have come. They hear the answer themselves.
+    /// Asks the server how far this connection's feeds have come. They hear the answer themselves.
     pub(crate) fn ask_for_mark(&self) {
         self.send(Outgoing::Mark(self.new_id()));
     }
@@ -182,21 +182,42 @@ pub struct Subscription {
     responses: mpsc::Receiver<Delivery>,
     /// A mark with this call id or a later one was asked for after all of its requests.
     marked_from: u64,
-    read_through: u64,
+    read_through: Mark,
 }
 
 impl Subscription {
     /// The next response and its tag, or `None` once the subscription has ended. Cancel-safe.
     pub async fn next(&mut self) -> Option<(u64, Response)> {
         let Delivery { mark, response } = self.responses.recv().await?;
-        if mark.call >= self.marked_from {
-            self.read_through = mark.sent_through;
+        self.pass(mark);
+        // A restore takes blocks back, and a gateway's snapshot may be older than its last mark.
+        if let Some((_, response)) = &response
+            && let Response::Snapshot { at, .. } = **response
+            && at.number < self.read_through.sent_through
+        {
+            (self.read_through, self.marked_from) = (Mark::default(), self.connection.new_id());
         }
         response.map(|(tag, response)| (tag, *response))
     }
 
-    /// The block up to which every update of its feeds has been read, as far as is known.
-    pub(crate) fn read_through(&self) -> u64 {
+    /// A later mark is lower while other feeds on the connection are starting.
+    fn pass(&mut self, mark: Mark) {
+        if mark.call >= self.marked_from && mark.sent_through >= self.read_through.sent_through {
+            self.read_through = mark;
+        }
+    }
+
+    /// Takes in the connection's latest mark, if all that came before it has been read. The
+    /// subscription must not have been refused.
+    pub(crate) fn pass_latest_mark(&mut self) {
+        let mark = self.connection.activity().mark;
+        if self.responses.is_empty() && !self.responses.is_closed() {
+            self.pass(mark);
+        }
+    }
+
+    /// The mark up to which every update of its feeds has been read, as far as is known.
+    pub(crate) fn read_through(&self) -> Mark {
         self.read_through
     }
 

@@ -13,7 +13,7 @@ use tokio::task::unconstrained;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
-use wire::{decode, encode};
+use wire::{Stamp, decode, encode};
 
 use crate::{Map, Overflow};
 
@@ -50,6 +50,8 @@ pub(crate) struct Mark {
     /// The call that it answered. It says nothing of feeds that were asked for after that.
     pub call: u64,
     pub sent_through: u64,
+    /// The stamp that goes with it, which tells that block from one that a restore has undone.
+    pub newest: Stamp,
 }
 
 pub(crate) enum Outgoing {
@@ -203,8 +205,8 @@ impl Driver {
                 response,
                 Response::Refused(_) | Response::Status(_) | Response::Mark(_)
             ));
-            if let Response::Mark(FeedMark { sent_through, .. }) = response {
-                self.mark = Mark { call: id, sent_through };
+            if let Response::Mark(FeedMark { sent_through, newest, .. }) = response {
+                self.mark = Mark { call: id, sent_through, newest };
             }
             match self.calls.remove(&id) {
                 Some(answer) => drop(answer.send(response)),

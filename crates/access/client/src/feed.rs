@@ -4,8 +4,9 @@
 //! They resume from their connection's last mark, so even quiet ones move without a snapshot.
 
 use wire::stream::{Request, Response, Resume};
-use wire::{BlockInfo, Event, Topic, View};
+use wire::{BlockInfo, Event, Stamp, Topic, View};
 
+use crate::driver::Mark;
 use crate::resumable::Resumable;
 use crate::{Error, Ledger, Overflow, Result};
 
@@ -46,11 +47,21 @@ impl Ledger {
 }
 
 impl Place {
-    /// Asks for what follows, given that nothing is missing up to block `read_through`.
-    pub fn request(&self, read_through: u64) -> Request {
-        let Self { topic, position } = *self;
-        let Some(last) = position else { return Request::Subscribe { topic, resume: None } };
-        Request::Resume { topic, from: Resume { block: last.block.max(read_through), ..last } }
+    /// Moves up to a mark that came after all that has been read. A feed that has yet to start holds
+    /// the mark at or below the block that it asked for, so this never vouches for an undone block.
+    fn pass(&mut self, Mark { sent_through, newest, .. }: Mark) {
+        if let Some(last) = self.position.as_mut().filter(|it| it.block < sent_through) {
+            (last.block, last.stamp) = (sent_through, Some(newest));
+        }
+    }
+
+    /// Asks for what follows, given that nothing is missing up to `read_through`.
+    pub fn request(&mut self, read_through: Mark) -> Request {
+        self.pass(read_through);
+        match *self {
+            Self { topic, position: Some(from) } => Request::Resume { topic, from },
+            Self { topic, position: None } => Request::Subscribe { topic, resume: None },
+        }
     }
 
     /// Moves past `response`. After a gap there is no item, and the next must be a snapshot.
@@ -86,8 +97,23 @@ impl Feed {
         }
     }
 
-    /// The last item that was read.
+    /// Where to resume from: the last item that was read, or a later block if the feed is known to
+    /// have been quiet until then.
     pub fn position(&self) -> Option<Resume> {
         self.place.position
+    }
+
+    /// Brings the [`position`](Self::position) up to the server's latest mark, and returns that
+    /// mark's stamp. While the server hears its ledger, the stamp moves on every second or so.
+    pub fn check_progress(&mut self) -> Option<Stamp> {
+        let subscription = self.source.subscription.as_mut()?;
+        subscription.pass_latest_mark();
+        self.place.pass(subscription.read_through());
+        Some(subscription.connection().activity().mark.newest)
+    }
+
+    /// Asks for a mark now, and not only when the next is due.
+    pub fn ask_for_mark(&self) {
+        self.source.subscription.iter().for_each(|it| it.connection().ask_for_mark());
     }
 }

@@ -6,6 +6,7 @@ use tokio::sync::mpsc;
 use tokio::task::coop::{consume_budget, unconstrained};
 use wire::Topic;
 
+use crate::driver::Mark;
 use crate::feed::Place;
 use crate::resumable::Resumable;
 use crate::{FeedItem, Ledger, Map, Overflow, Result};
@@ -78,8 +79,11 @@ impl Feeds {
 impl Group {
     async fn next(&mut self) -> (u64, Result<FeedItem>) {
         loop {
-            let resume =
-                |read| self.places.iter().map(move |(tag, place)| (*tag, place.request(read)));
+            let resume = |read| {
+                Vec::from_iter(
+                    self.places.iter_mut().map(|(tag, place)| (*tag, place.request(read))),
+                )
+            };
             let (tag, response) = tokio::select! {
                 biased;
                 Some((tag, topic)) = self.additions.recv() => {
@@ -101,8 +105,8 @@ impl Group {
     }
 
     fn add(&mut self, tag: u64, topic: Topic) {
-        let place = Place { topic, position: None };
-        let request = place.request(0);
+        let mut place = Place { topic, position: None };
+        let request = place.request(Mark::default());
         match (self.places.insert(tag, place), &mut self.source.subscription) {
             (None, Some(subscription)) => subscription.add(tag, &request),
             _ => self.source.restart(),

@@ -28,6 +28,9 @@ const LISTENING_GAP_MAX: Duration = Duration::from_secs(1);
 /// The gap while all is well, which keeps the roster current and connections ready.
 const CALM_GAP: Duration = Duration::from_secs(10);
 
+/// How often a gateway is asked how far its feeds have come. It learns that no oftener itself.
+const GATEWAY_MARK_GAP: Duration = Duration::from_secs(1);
+
 /// A replica whose newest block is this much older than another's is not keeping up.
 const LAG_MAX: Span = Span::millis(250);
 /// Leaving one that is too far behind for a replay costs a snapshot for each feed, so each feed
@@ -153,7 +156,11 @@ impl State {
         *self.gateway_trouble.lock() = opened.as_ref().err().map(ToString::to_string);
         if let Ok(connection) = opened {
             self.adopt(&connection);
-            connection.closed().await;
+            while timeout(GATEWAY_MARK_GAP, connection.closed()).await.is_err() {
+                if connection.activity().feeds > 0 {
+                    connection.ask_for_mark();
+                }
+            }
         }
     }
 

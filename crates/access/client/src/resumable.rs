@@ -7,6 +7,7 @@ use wire::Refusal;
 use wire::stream::{Request, Response};
 
 use crate::backoff::Backoff;
+use crate::driver::Mark;
 use crate::{Connection, Ledger, Overflow, Subscription};
 
 const DOUBLINGS_MAX: u32 = 3;
@@ -21,8 +22,8 @@ pub(crate) struct Resumable {
     quiet_max: Option<Duration>,
     /// Servers left in a row for their silence. Each doubles the wait, for the sake of a slow path.
     silences: u32,
-    /// The block up to which earlier subscriptions left nothing of any feed unread.
-    read_through: u64,
+    /// The mark up to which the last subscription left nothing of any feed unread.
+    read_through: Mark,
 }
 
 impl Resumable {
@@ -34,7 +35,7 @@ impl Resumable {
             backoff: Backoff::default(),
             quiet_max: None,
             silences: 0,
-            read_through: 0,
+            read_through: Mark::default(),
         }
     }
 
@@ -44,17 +45,17 @@ impl Resumable {
     }
 
     /// The next response and its tag, after sending the tagged requests that `resume` gives
-    /// wherever that is needed. It is told the block up to which every feed has been read. The only
+    /// wherever that is needed. It is told the mark up to which every feed has been read. The only
     /// refusals that this returns are final. Cancel-safe.
-    pub async fn next<R>(&mut self, resume: impl Fn(u64) -> R) -> (u64, Response)
+    pub async fn next<R>(&mut self, mut resume: impl FnMut(Mark) -> R) -> (u64, Response)
     where
         R: IntoIterator<Item = (u64, Request)>,
     {
         loop {
             let Some(subscription) = &mut self.subscription else {
                 let connection = self.ledger.connection().await;
-                self.subscription =
-                    subscribe_all(&connection, resume(self.read_through), self.overflow);
+                let requests = resume(std::mem::take(&mut self.read_through));
+                self.subscription = subscribe_all(&connection, requests, self.overflow);
                 if self.subscription.is_none() {
                     std::future::pending::<()>().await;
                 }
@@ -78,10 +79,6 @@ impl Resumable {
                     self.ledger.pause(&mut self.backoff).await;
                 }
                 Some(response) => {
-                    // Only a restore from a backup brings an earlier snapshot.
-                    if let (_, Response::Snapshot { at, .. }) = &response {
-                        self.read_through = self.read_through.min(at.number);
-                    }
                     (self.backoff, self.silences) = Default::default();
                     return response;
                 }
@@ -93,7 +90,7 @@ impl Resumable {
     /// Drops whatever is on its way, so that the next read subscribes again.
     pub fn restart(&mut self) {
         if let Some(ended) = self.subscription.take() {
-            self.read_through = self.read_through.max(ended.read_through());
+            self.read_through = ended.read_through();
         }
     }
 }

@@ -39,7 +39,7 @@ pub use subscriptions::Subscriptions;
 pub use upstream::Upstream;
 
 use crate::limits::*;
-use crate::sharing::Recent;
+use crate::sharing::{Batched, Recent};
 use crate::unsent::Unsent;
 
 /// What all of a gateway's connections share. Cheap to clone.
@@ -58,14 +58,18 @@ struct Inner {
     throttle: Throttle,
     unsent: Unsent,
     /// Turns to ask every ledger about one trader. They are no one ledger's, which may be down.
-    whereabouts: Semaphore,
+    whereabouts_turns: Arc<Semaphore>,
+    whereabouts: Batched<Key, Result<Arc<Whereabouts>, Refusal>>,
+    connections_max: usize,
     history: Mutex<Option<Vec<HistoryStatus>>>,
     metrics: Arc<Metrics>,
 }
 
 impl Gateway {
-    /// Starts following every ledger of `deployment`. None has to be up yet.
-    pub fn new(host: Host, deployment: Deployment) -> Self {
+    /// Starts following every ledger of `deployment`. None has to be up yet. Its process may have
+    /// `files_max` open files.
+    pub fn new(host: Host, deployment: Deployment, files_max: u64) -> Self {
+        let connections_max = connections_within(files_max, deployment.ledgers.len());
         let options = client::Options {
             patience: PATIENCE,
             resend_when_overloaded: false,
@@ -80,9 +84,8 @@ impl Gateway {
             })
             .collect();
         let (surveys, permits) =
-            (Recent::new(SURVEY_KEPT), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
+            (Recent::new(SURVEY_KEPT), Arc::new(Semaphore::new(connections_max)));
         let (unsent, history) = Default::default();
-        let whereabouts = Semaphore::new(QUERIES_MAX);
         Self(Arc::new(Inner {
             throttle: Throttle::new(CREDIT),
             host,
@@ -93,7 +96,9 @@ impl Gateway {
             findings: Recent::new(SURVEY_KEPT),
             permits,
             unsent,
-            whereabouts,
+            whereabouts_turns: Arc::new(Semaphore::new(QUERIES_MAX)),
+            whereabouts: Batched::new(),
+            connections_max,
             history,
             metrics,
         }))
@@ -157,16 +162,21 @@ impl Gateway {
 
     /// The ledgers that the venue has not retired.
     async fn needed(&self) -> Result<Vec<&Arc<Upstream>>, Refusal> {
-        let venue = self.venue().overview().await?;
+        let venue = self.venue().overview().await?.value;
         Ok(self.0.upstreams.iter().filter(|it| !venue.has_retired(it.leader.id())).collect())
     }
 
-    /// One trader's collateral, on every ledger that answers. It fails if none does.
-    pub async fn whereabouts(&self, account: Key) -> Result<Whereabouts, Refusal> {
-        let _turn = upstream::turn(&self.0.whereabouts).await?;
-        let found = client::whereabouts(&self.0.followers, account, SURVEY_TIME).await;
-        let is_any_heard = found.ledgers.iter().any(|it| it.at.is_some());
-        if is_any_heard { Ok(found) } else { Err(self.venue().silent()) }
+    /// One trader's collateral, on every ledger that answers. It fails if none does. Callers who wait
+    /// together share the next answer.
+    pub async fn whereabouts(&self, account: Key) -> Result<Arc<Whereabouts>, Refusal> {
+        let gateway = self.clone();
+        let ask = async move {
+            let _turn = upstream::turn(&gateway.0.whereabouts_turns).await?;
+            let found = client::whereabouts(&gateway.0.followers, account, SURVEY_TIME).await;
+            let is_any_heard = found.ledgers.iter().any(|it| it.at.is_some());
+            if is_any_heard { Ok(Arc::new(found)) } else { Err(gateway.venue().silent()) }
+        };
+        self.0.whereabouts.get(account, ask).await
     }
 
     /// How its history of each ledger is doing, if it keeps one.
@@ -178,7 +188,7 @@ impl Gateway {
         self.0
             .metrics
             .connections
-            .set((CONNECTIONS_MAX - self.0.permits.available_permits()) as i64);
+            .set((self.0.connections_max - self.0.permits.available_permits()) as i64);
         &self.0.metrics
     }
 }

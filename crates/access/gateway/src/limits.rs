@@ -4,6 +4,10 @@ use std::time::Duration;
 
 /// Open connections of all kinds. Further ones wait to be accepted.
 pub const CONNECTIONS_MAX: usize = 100_000;
+/// Open files that are kept from clients for the history and the listeners.
+const OWN_FILES: usize = 256;
+/// The same for each ledger: the connections for surveys, commands, queries, feeds and lanes.
+const OWN_FILES_PER_LEDGER: usize = 32 + RELAY_CONNECTIONS_MAX + RECORD_CONNECTIONS_MAX;
 /// How long a new connection may take over TLS and its first request.
 pub const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a connection may go without moving a byte that the gateway was ready for.
@@ -32,6 +36,8 @@ pub const COMMAND_BYTES_ASSURED: usize = 4 << 10;
 pub const CONNECTION_QUERIES_MAX: usize = 64;
 /// Queries that one ledger's follower has at once. Further ones wait their turn.
 pub const QUERIES_MAX: usize = 1_024;
+/// Of those, the queries of margin feeds, which thus leave room for all others.
+pub const MARGIN_QUERIES_MAX: usize = QUERIES_MAX / 2;
 
 /// Subscriptions on one connection.
 pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = client::GATEWAY_SUBSCRIPTIONS_MAX;
@@ -62,3 +68,17 @@ pub const CREDIT: Duration = Duration::from_secs(1);
 pub const SURVEY_TIME: Duration = Duration::from_secs(2);
 /// How long it serves further callers.
 pub const SURVEY_KEPT: Duration = Duration::from_millis(500);
+
+/// How many clients a process with `files_max` open files can hold, and still reach its `ledgers`.
+/// It keeps at most half of the files for itself.
+pub(crate) fn connections_within(files_max: u64, ledgers: usize) -> usize {
+    let files = usize::try_from(files_max).unwrap_or(usize::MAX);
+    let own = (OWN_FILES + ledgers * OWN_FILES_PER_LEDGER).min(files / 2);
+    CONNECTIONS_MAX.min(files - own)
+}
+
+#[test]
+fn clients_never_get_all_of_the_open_files() {
+    let within = [1_024, 4_096, u64::MAX].map(|files| connections_within(files, 4));
+    assert_eq!(within, [512, 2_432, CONNECTIONS_MAX]);
+}

@@ -109,8 +109,16 @@ async fn fill(source: Ledger, (destination, lane): LaneId, proofs: broadcast::Se
 }
 
 impl ProofReader {
-    /// The next proof that continues from the last. Fails only if the source refuses.
+    /// The next proof that continues from the last. It fails if the source refuses, or sends none,
+    /// as for an epoch that it does not have.
     pub async fn next(&mut self) -> Result<Arc<Proof>, Refusal> {
+        let next = timeout(self.upstream.silence_max, self.read()).await;
+        next.map_err(|_| {
+            Refusal::unavailable("the lane's source sends no proofs from this cursor")
+        })?
+    }
+
+    async fn read(&mut self) -> Result<Arc<Proof>, Refusal> {
         let proof = loop {
             let own = OptionFuture::from(self.catching_up.as_mut().map(|(own, _)| own.next()));
             tokio::select! {

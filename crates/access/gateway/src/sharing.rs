@@ -48,23 +48,42 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Re
     }
 }
 
-/// Asks each question once at a time. Callers who wait together share the next answer, so every
-/// caller's answer was asked for after it arrived.
-pub(crate) struct Batched<K: Eq + Hash, V>(Live<K, tokio::sync::Mutex<Option<(Instant, V)>>>);
+/// Does `work` in a task of its own, so that it keeps what it holds even if its caller stops waiting.
+pub(crate) async fn to_its_end<V: Send + 'static>(
+    work: impl Future<Output = V> + Send + 'static,
+) -> V {
+    match tokio::spawn(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
 
-impl<K: Clone + Eq + Hash, V: Clone> Batched<K, V> {
+/// The last answer to one question, and when it was asked for.
+type LastAnswer<V> = Arc<tokio::sync::Mutex<Option<(Instant, V)>>>;
+
+/// Asks each question once at a time, whether or not its callers wait. Callers who wait together share
+/// the next answer, so every caller's answer was asked for after it arrived.
+pub(crate) struct Batched<K: Eq + Hash, V>(Live<K, LastAnswer<V>>);
+
+impl<K: Clone + Eq + Hash + Send + Sync + 'static, V: Clone + Send + 'static> Batched<K, V> {
     pub fn new() -> Self {
         Self(Live::default())
     }
 
-    pub async fn get(&self, key: K, ask: impl Future<Output = V>) -> V {
+    pub async fn get(&self, key: K, ask: impl Future<Output = V> + Send + 'static) -> V {
         let arrived = Instant::now();
         let Ok(question) = self.0.get(key, || Ok::<_, Infallible>(Default::default()));
-        let mut last = question.lock().await;
-        match &*last {
-            Some((asked, answer)) if *asked > arrived => answer.clone(),
-            _ => last.insert((Instant::now(), ask.await)).1.clone(),
+        let mut last = Arc::clone(&question.value).lock_owned().await;
+        if let Some((_, answer)) = last.as_ref().filter(|(asked, _)| *asked > arrived) {
+            return answer.clone();
         }
+        to_its_end(async move {
+            let _question = question;
+            last.insert((Instant::now(), ask.await)).1.clone()
+        })
+        .await
     }
 }
 
@@ -138,10 +157,26 @@ mod tests {
         let call = async |arrival: u64| {
             tokio::time::sleep(Duration::from_millis(arrival)).await;
             batched
-                .get("key", tokio::time::sleep(Duration::from_millis(10)).map(|()| arrival))
+                .get("key", tokio::time::sleep(Duration::from_millis(10)).map(move |()| arrival))
                 .await
         };
         assert_eq!(futures::future::join_all([0, 2, 4, 9, 12].map(call)).await, [0, 2, 2, 2, 12]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_is_not_asked_again_because_its_caller_has_gone() {
+        let (batched, asked) = (Batched::new(), Arc::new(Mutex::new(0)));
+        for _ in 0..50 {
+            let asked = asked.clone();
+            let ask = async move {
+                *asked.lock() += 1;
+                tokio::time::sleep(Duration::from_secs(1)).await
+            };
+            tokio::time::timeout(Duration::from_millis(10), batched.get("key", ask))
+                .await
+                .unwrap_err();
+        }
+        assert_eq!(*asked.lock(), 1);
     }
 
     #[test]

@@ -1,22 +1,28 @@
 //! One connection's subscriptions, under the ids that its client gave them.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::stream::{AbortHandle, BoxStream, SelectAll, abortable};
-use wire::Refusal;
+use futures::{StreamExt, TryStreamExt};
+use wire::stream::FeedMark;
+use wire::{Refusal, Stamp};
 
+use crate::feed::Progress;
 use crate::limits::CONNECTION_SUBSCRIPTIONS_MAX;
+use crate::{Step, Subscriber};
 
 /// Streams that are read only as fast as the client reads, and in turn.
 pub struct Subscriptions<T> {
     streams: SelectAll<BoxStream<'static, (u64, Result<T, Refusal>)>>,
     handles: HashMap<u64, AbortHandle>,
+    /// Of those that are feeds with updates.
+    progress: HashMap<u64, Arc<Progress>>,
 }
 
 impl<T> Default for Subscriptions<T> {
     fn default() -> Self {
-        Self { streams: SelectAll::new(), handles: HashMap::new() }
+        Self { streams: SelectAll::new(), handles: HashMap::new(), progress: HashMap::new() }
     }
 }
 
@@ -39,7 +45,33 @@ impl<T: 'static> Subscriptions<T> {
         Ok(())
     }
 
+    /// The same for a feed, each of whose numbered steps becomes an `item`.
+    pub fn add_feed(
+        &mut self,
+        id: u64,
+        subscriber: Subscriber,
+        item: fn((u64, Arc<Step>)) -> T,
+    ) -> Result<(), Refusal> {
+        let progress = subscriber.progress();
+        self.add(id, subscriber.into_stream().map_ok(item).boxed())?;
+        self.progress.insert(id, progress);
+        Ok(())
+    }
+
+    /// How far all the feeds have come, or block 0 if some have yet to start. It has the earliest of
+    /// their stamps, since some may not have heard of a restore.
+    pub fn mark(&self) -> FeedMark {
+        let places = self.progress.values().map(|progress| {
+            let place = progress.resumable_from();
+            place.map_or((0, Stamp(0)), |it| (it.block, it.stamp.unwrap_or_default()))
+        });
+        let least = places.reduce(|least, it| (least.0.min(it.0), least.1.min(it.1)));
+        let (sent_through, newest) = least.unwrap_or_default();
+        FeedMark { sent_through, newest, replayable_after: sent_through }
+    }
+
     pub fn remove(&mut self, id: u64) {
+        self.progress.remove(&id);
         if let Some(handle) = self.handles.remove(&id) {
             handle.abort();
         }

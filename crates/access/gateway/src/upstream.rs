@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use client::{At, Ledger};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Consistency, Request, Response};
@@ -19,7 +19,7 @@ use crate::limits::*;
 use crate::metrics::{Metrics, of_ledger};
 use crate::proofs::Lanes;
 use crate::quota::Quota;
-use crate::sharing::Batched;
+use crate::sharing::{Batched, to_its_end};
 
 /// How often the follower is asked for its status, which tells the ledger's clock.
 const PULSE: Duration = Duration::from_millis(200);
@@ -34,7 +34,7 @@ pub struct Upstream {
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
     quota: Quota,
-    queries: Semaphore,
+    queries: Arc<Semaphore>,
     /// By encoded request.
     long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
     relay_connections: Arc<Semaphore>,
@@ -69,7 +69,7 @@ impl Upstream {
             topics: Topics::new(follower),
             lanes: Lanes::default(),
             quota: Quota::new(),
-            queries: Semaphore::new(QUERIES_MAX),
+            queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
             relay_connections: Arc::new(Semaphore::new(RELAY_CONNECTIONS_MAX)),
             record_connections: Arc::new(Semaphore::new(RECORD_CONNECTIONS_MAX)),
@@ -106,46 +106,62 @@ impl Upstream {
     }
 
     /// Asks a follower, in turn with all other callers. Poll it to its end or drop it: while it is
-    /// set aside, it keeps its place.
-    pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>, Refusal> {
+    /// set aside, it keeps its place. Once it is sent, its turn lasts until the follower has answered.
+    pub async fn query(
+        self: &Arc<Self>,
+        query: Query,
+        consistency: Consistency,
+    ) -> Result<At<View>, Refusal> {
         self.query_shared(query, consistency).await.map(Arc::unwrap_or_clone)
     }
 
     /// The same without a copy. However many ask for one long list, the follower builds it once at
     /// a time, and other queries pass between.
     pub async fn query_shared(
-        &self,
+        self: &Arc<Self>,
         query: Query,
         consistency: Consistency,
     ) -> Result<Arc<At<View>>, Refusal> {
-        if !matches!(query, Query::Account { .. } | Query::Holdings { .. } | Query::Book { .. }) {
-            return self.ask(query, consistency).await;
+        use Query::{Account, Book, Claims, Holdings, Liens};
+        if !matches!(
+            query,
+            Account { .. } | Holdings { .. } | Book { .. } | Claims { .. } | Liens { .. }
+        ) {
+            return self.clone().ask(query, consistency).await;
         }
         let key = encode(&(&query, consistency));
-        let answer = self.long_lists.get(key, self.ask(query, consistency));
+        let answer = self.long_lists.get(key, self.clone().ask(query, consistency));
         timeout(PATIENCE, answer).await.map_err(|_| self.silent())?
     }
 
-    async fn ask(&self, query: Query, consistency: Consistency) -> Result<Arc<At<View>>, Refusal> {
+    async fn ask(
+        self: Arc<Self>,
+        query: Query,
+        consistency: Consistency,
+    ) -> Result<Arc<At<View>>, Refusal> {
         let start = Instant::now();
-        let _turn = turn(&self.queries).await?;
-        let replica = match consistency {
-            Consistency::Linearizable => &self.follower,
-            Consistency::Committed => &self.survivor,
-        };
-        let response = replica.forward(&Request::Query { query, consistency }).await;
-        self.metrics.queries.observe(start.elapsed().as_secs_f64());
-        match response {
-            Response::View { at, view } => Ok(Arc::new(At { at, value: view })),
-            other => Err(refusal_in(other)),
-        }
+        let turn = turn(&self.queries).await?;
+        to_its_end(async move {
+            let replica = match consistency {
+                Consistency::Linearizable => &self.follower,
+                Consistency::Committed => &self.survivor,
+            };
+            let response = replica.forward(&Request::Query { query, consistency }).await;
+            drop(turn);
+            self.metrics.queries.observe(start.elapsed().as_secs_f64());
+            match response {
+                Response::View { at, view } => Ok(Arc::new(At { at, value: view })),
+                other => Err(refusal_in(other)),
+            }
+        })
+        .await
     }
 
     /// A linearizable read that is not waited for long.
-    pub(crate) async fn overview(&self) -> Result<Box<LedgerView>, Refusal> {
+    pub(crate) async fn overview(self: &Arc<Self>) -> Result<At<Box<LedgerView>>, Refusal> {
         let read = timeout(SURVEY_TIME, self.query(Query::Ledger, Consistency::Linearizable)).await;
-        match read.map_err(|_| self.silent())??.value {
-            View::Ledger(overview) => Ok(overview),
+        match read.map_err(|_| self.silent())?? {
+            At { at, value: View::Ledger(value) } => Ok(At { at, value }),
             _ => Err(misfit()),
         }
     }
@@ -219,8 +235,12 @@ async fn listen(follower: Ledger, pulses: watch::Sender<Option<Pulse>>, executed
 }
 
 /// Waits for one of `turns`, for as long as a call may.
-pub(crate) async fn turn(turns: &Semaphore) -> Result<SemaphorePermit<'_>, Refusal> {
-    timeout(PATIENCE, turns.acquire()).await.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)
+pub(crate) async fn turn(turns: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Refusal> {
+    timeout(PATIENCE, turns.clone().acquire_owned())
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .ok_or(Refusal::Overloaded)
 }
 
 /// The refusal that `response` is, or one for not being what was asked for.

@@ -71,7 +71,7 @@ pub enum Request {
     Deliver(Proof),
     /// Ends the subscription that has this call's id. It has no answer.
     Unsubscribe,
-    /// To a replica. Answered by `Mark`, in order with the updates on this connection.
+    /// Answered by `Mark`, in order with the updates on this connection.
     Mark,
     /// From a replica to one of a linked ledger. Answered by empty `Notices`.
     Announce(Box<Notice>),
@@ -274,9 +274,9 @@ impl Resume {
         Self { sequence, block: at.number, stamp: Some(at.stamp) }
     }
 
-    /// Whether it is known to date from before `stamp`.
+    /// Whether it may date from before `stamp`, as one with no stamp of its own may.
     pub fn is_before(self, stamp: Stamp) -> bool {
-        self.stamp.is_some_and(|own| own < stamp)
+        self.stamp.unwrap_or_default() < stamp
     }
 }
 
@@ -286,7 +286,7 @@ impl From<FeedPosition> for Resume {
     }
 }
 
-/// How far a replica's feeds have come. A quiet feed's last update may be far too old to replay
+/// How far a connection's feeds have come. A quiet feed's last update may be far too old to replay
 /// from, so without a mark it could move to another replica only by a new snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FeedMark {
@@ -297,4 +297,10 @@ pub struct FeedMark {
     pub newest: Stamp,
     /// A feed that resumes from this block, or a later one, needs no snapshot here.
     pub replayable_after: u64,
+}
+
+#[test]
+fn a_position_with_no_stamp_is_before_any_restore() {
+    let position = Resume::from(FeedPosition { sequence: 1, block: 900 });
+    assert!(position.is_before(Stamp(1)) && !position.is_before(Stamp::default()));
 }

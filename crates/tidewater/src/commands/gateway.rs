@@ -9,7 +9,7 @@ use wire::stream::is_loopback;
 
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
-use crate::service::stop_requested;
+use crate::service::{open_files_max, stop_requested};
 use crate::target::DeploymentFile;
 
 /// Serve the JSON API, feeds and the binary stream. It does not vote, and any number may run
@@ -57,7 +57,7 @@ impl Gateway {
         let folder = self.data.as_deref().filter(|_| self.history);
         folder.map(cluster::files::create_folder).transpose()?;
         let writer = folder.map(|folder| history::Writer::open(folder, &deployment)).transpose()?;
-        let gateway = gateway::Gateway::new(host.clone(), deployment);
+        let gateway = gateway::Gateway::new(host.clone(), deployment, open_files_max());
         if let Some(address) = &self.stream {
             let listener = host.net.listen(address).await?;
             tracing::info!(address = listener.address(), ?identity, "serving the binary stream");

@@ -127,3 +127,14 @@ async fn records_are_read_from_the_leader_only_if_no_follower_has_them() {
         assert_eq!(records.next().await.unwrap().number, number);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_account_follower_says_when_events_were_lost() {
+    let replicas = Scripted::start().await;
+    let mut follower = replicas.client(Options::default()).follow(Key::FUND);
+    assert!(!follower.next().await.unwrap().events_lost);
+    replicas.script().skip = Some(1);
+    replicas.script().block = 2;
+    let change = tokio::time::timeout(5_000 * MS, follower.next()).await;
+    assert!(change.unwrap().unwrap().events_lost);
+}

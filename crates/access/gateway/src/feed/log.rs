@@ -7,7 +7,7 @@ use std::time::Duration;
 use client::At;
 use tokio::time::Instant;
 use wire::stream::{Dialect, Response, Resume};
-use wire::{BlockInfo, Refusal, Stamp, View, decode, encode};
+use wire::{BlockInfo, Event, Refusal, Stamp, View, decode, encode};
 
 use crate::limits::{SNAPSHOT_KEPT, UPDATE_BYTES_KEPT, UPDATES_KEPT};
 
@@ -27,7 +27,7 @@ pub struct Step {
 }
 
 impl Step {
-    pub(super) fn new(at: BlockInfo, response: &Response) -> Arc<Self> {
+    fn new(at: BlockInfo, response: &Response) -> Arc<Self> {
         Arc::new(Self {
             block: at.number,
             stamp: at.stamp,
@@ -37,6 +37,10 @@ impl Step {
             version_1: OnceLock::new(),
             text: OnceLock::new(),
         })
+    }
+
+    pub(super) fn update(at: BlockInfo, events: Vec<Event>) -> Arc<Self> {
+        Self::new(at, &Response::Update { sequence: 0, at, events })
     }
 
     pub(super) fn snapshot(At { at, value }: At<View>) -> Arc<Self> {
@@ -87,7 +91,11 @@ pub(super) struct Log {
     snapshot: Option<Arc<Step>>,
     updates: VecDeque<Arc<Step>>,
     bytes: usize,
+    /// No update is still to come up to this place.
+    through: Option<Resume>,
     ended: Option<Box<Refusal>>,
+    /// What a reader is told in place of waiting, while the ledger cannot be heard.
+    silence: Option<Box<Refusal>>,
 }
 
 /// What a reader should do.
@@ -121,14 +129,44 @@ impl Log {
         if let Some(refusal) = &self.ended {
             return Err(Refusal::clone(refusal));
         }
-        Ok(match after.filter(|after| self.covers(*after)) {
+        let next = match after.filter(|after| self.covers(*after)) {
             _ if self.floor.is_none() => Next::Wait,
             Some(after) => {
                 let unseen = self.updates.partition_point(|update| update.block <= after.block);
                 self.updates.get(unseen).cloned().map_or(Next::Wait, Next::Step)
             }
             None => self.snapshot.clone().map_or(Next::Snapshot, Next::Step),
-        })
+        };
+        match (next, &self.silence) {
+            (Next::Wait | Next::Snapshot, Some(refusal)) => Err(Refusal::clone(refusal)),
+            (next, _) => Ok(next),
+        }
+    }
+
+    /// Where a reader at `place` may resume from.
+    pub fn quiet_until(&self, place: Resume) -> Resume {
+        let has_all =
+            self.covers(place) && self.updates.back().is_none_or(|it| it.block <= place.block);
+        self.through.filter(|through| has_all && through.block > place.block).unwrap_or(place)
+    }
+
+    /// Notes how far the feed has come, and whether it is silent. Returns whether readers must hear.
+    pub fn mark(&mut self, through: Option<Resume>, silence: Option<Refusal>) -> bool {
+        let falls_silent = silence.is_some() && self.silence.is_none();
+        (self.through, self.silence) = (through, silence.map(Box::new));
+        falls_silent
+    }
+
+    /// Puts in the updates `replayed` from the place `from`, if they have `reached` what it holds.
+    pub fn extend_back(&mut self, from: Resume, replayed: &[Arc<Step>], reached: Resume) -> bool {
+        let Some(floor) = self.floor.filter(|_| self.covers(reached)) else { return false };
+        for update in replayed.iter().rev().filter(|it| it.block <= floor.block) {
+            self.bytes += update.encoded.len();
+            self.updates.push_front(update.clone());
+        }
+        let (block, stamp) = (from.block.min(floor.block), from.stamp.min(floor.stamp));
+        self.floor = Some(Resume { block, stamp, ..floor });
+        true
     }
 
     pub fn start_after(&mut self, place: Resume) {
@@ -146,14 +184,15 @@ impl Log {
         self.bytes += update.encoded.len();
         self.trim(now);
         self.updates.push_back(update);
+        self.silence = None;
     }
 
     pub fn end(&mut self, refusal: Refusal) {
         self.ended = Some(Box::new(refusal));
     }
 
-    /// Drops what is too old or too much. That is no news to any reader, so it returns `false`.
-    pub fn trim(&mut self, now: Instant) -> bool {
+    /// Drops what is too old or too much.
+    pub fn trim(&mut self, now: Instant) {
         while let Some(oldest) = self.updates.pop_front_if(|oldest| {
             self.bytes > UPDATE_BYTES_KEPT || now - oldest.arrived >= UPDATES_KEPT
         }) {
@@ -161,13 +200,12 @@ impl Log {
             (self.floor, self.snapshot) = (Some(oldest.place(0)), None);
         }
         self.snapshot.take_if(|snapshot| now - snapshot.arrived >= SNAPSHOT_KEPT);
-        false
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use wire::{Event, Key, Margin};
+    use wire::{Key, Margin};
 
     use super::*;
 
@@ -230,6 +268,23 @@ mod tests {
         let next = |at| log.next(Some(Resume::after(0, at))).unwrap();
         assert!(matches!(next(at(10, 100)), Next::Step(step) if step.is_snapshot));
         assert!(matches!(next(at(10, 502)), Next::Wait));
+    }
+
+    #[tokio::test]
+    async fn a_reader_passes_a_mark_only_once_it_has_every_update() {
+        let (mut log, place) = (log_of(&[12], 1), |block| Resume::after(0, at(block)));
+        log.mark(Some(place(40)), None);
+        assert_eq!([9, 10, 12].map(|block| log.quiet_until(place(block)).block), [9, 10, 40]);
+    }
+
+    #[tokio::test]
+    async fn a_replay_is_put_in_once_it_has_reached_the_log() {
+        let (mut log, place) = (log_of(&[12], 1), |block| Resume::after(0, at(block)));
+        let replayed = [7, 10, 12].map(|block| Step::new(at(block), &update(0, block, 1)));
+        assert!(!log.extend_back(place(5), &replayed[..1], place(7)));
+        assert!(log.extend_back(place(5), &replayed, place(12)));
+        let expected = ["snapshot 10", "update 7", "update 10", "update 12", "wait"];
+        assert_eq!([4, 5, 7, 10, 12].map(|after| next(&log, Some(after))), expected);
     }
 
     #[tokio::test]

@@ -2,28 +2,35 @@
 //!
 //! A topic's recent updates are kept once, in a [`Log`], and a [`Subscriber`] is only a place in
 //! it. So a slow reader holds no memory and delays nobody: when its place has been dropped, it gets
-//! a new snapshot. Each subscriber numbers what it is given, so its numbers never have a gap.
+//! a new snapshot. Each subscriber numbers what it is given, so its numbers never have a gap. While
+//! the ledger cannot be heard, readers are refused, so that none takes that silence for no news.
 
+mod catch_up;
 mod log;
 mod margin;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use client::{At, FeedItem, Ledger};
 use futures::stream::{Stream, try_unfold};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::stream::{Consistency, Response, Resume};
-use wire::{Query, Refusal, Topic};
+use wire::stream::{Consistency, Resume};
+use wire::{Key, Refusal, Topic};
 
 pub use log::Step;
 use log::{Log, Next};
 
 use crate::Upstream;
-use crate::limits::{SNAPSHOT_KEPT, TOPICS_MAX};
+use crate::limits::{MARGIN_QUERIES_MAX, SNAPSHOT_KEPT, TOPICS_MAX};
 use crate::metrics::Counted;
 use crate::sharing::{Held, Live, Recent};
+
+/// How often a quiet topic looks at its follower's latest mark.
+const PROGRESS_GAP: Duration = Duration::from_secs(1);
 
 /// One ledger's topics that have readers.
 pub(crate) struct Topics {
@@ -31,11 +38,16 @@ pub(crate) struct Topics {
     shared: Live<Topic, Channel>,
     snapshots: Recent<Topic, Result<Arc<Step>, Refusal>>,
     room: Arc<Semaphore>,
+    margins: Live<Key, margin::Watcher>,
+    margin_turns: Arc<Semaphore>,
 }
 
 /// One subscription at the follower.
 struct Channel {
-    log: watch::Receiver<Log>,
+    topic: Topic,
+    log: watch::Sender<Log>,
+    /// The readers who wait for a replay. While there are any, a task is fetching it.
+    behind: Mutex<Vec<catch_up::Behind>>,
     _filling: AbortOnDropHandle<()>,
     _room: (OwnedSemaphorePermit, Counted),
 }
@@ -43,20 +55,40 @@ struct Channel {
 /// One client's place in a topic.
 pub struct Subscriber {
     upstream: Arc<Upstream>,
-    topic: Topic,
-    shared: Arc<Held<Topic, Channel>>,
-    /// Replays from a point older than the shared log, until the shared log can take over.
-    catching_up: Option<Channel>,
+    progress: Arc<Progress>,
     position: Option<Resume>,
-    /// Whether `position` is still the client's own word, and may be of no block of the ledger's.
-    is_unchecked: bool,
+    start: Start,
     _counted: Counted,
+}
+
+/// How far a subscriber has come, for its connection's marks.
+pub(crate) struct Progress {
+    shared: Arc<Held<Topic, Channel>>,
+    /// `None` until it has a place that the ledger has reached.
+    place: Mutex<Option<Resume>>,
+}
+
+enum Start {
+    /// Its position is the client's own word, and may be of no block of the ledger's. A reader who
+    /// opened the topic has already asked for a replay by that.
+    Claimed {
+        opened_topic: bool,
+    },
+    CatchingUp(oneshot::Receiver<()>),
+    NeedsSnapshot,
+    Done,
 }
 
 impl Topics {
     pub fn new(follower: &Ledger) -> Self {
-        let (snapshots, room) = (Recent::new(SNAPSHOT_KEPT), Arc::new(Semaphore::new(TOPICS_MAX)));
-        Self { source: follower.separate(), shared: Live::default(), snapshots, room }
+        Self {
+            source: follower.separate(),
+            shared: Live::default(),
+            snapshots: Recent::new(SNAPSHOT_KEPT),
+            room: Arc::new(Semaphore::new(TOPICS_MAX)),
+            margins: Live::default(),
+            margin_turns: Arc::new(Semaphore::new(MARGIN_QUERIES_MAX)),
+        }
     }
 }
 
@@ -67,31 +99,31 @@ impl Upstream {
         topic: Topic,
         resume: Option<Resume>,
     ) -> Result<Subscriber, Refusal> {
-        let mut own = true;
+        let mut opened_topic = false;
         let shared = self.topics.shared.get(topic, || {
-            own = false;
+            opened_topic = true;
             self.open(topic, resume)
         })?;
-        let behind = own && resume.is_some_and(|after| !shared.log.borrow().covers(after));
-        let catching_up = behind.then(|| self.open(topic, resume)).transpose()?;
-        let _counted = Counted::new(&self.metrics.subscribers);
         Ok(Subscriber {
             upstream: self.clone(),
-            topic,
-            shared,
-            catching_up,
+            progress: Arc::new(Progress { shared, place: Mutex::default() }),
             position: resume,
-            is_unchecked: true,
-            _counted,
+            start: Start::Claimed { opened_topic },
+            _counted: Counted::new(&self.metrics.subscribers),
         })
     }
 
     fn open(self: &Arc<Self>, topic: Topic, after: Option<Resume>) -> Result<Channel, Refusal> {
         let room = self.topics.room.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
-        let (sender, log) = watch::channel(Log::default());
-        let _filling =
-            AbortOnDropHandle::new(tokio::spawn(self.clone().fill(topic, after, sender)));
-        Ok(Channel { log, _filling, _room: (room, Counted::new(&self.metrics.topics)) })
+        let log = watch::Sender::new(Log::default());
+        let filling = tokio::spawn(self.clone().fill(topic, after, log.clone()));
+        Ok(Channel {
+            topic,
+            log,
+            behind: Mutex::default(),
+            _filling: AbortOnDropHandle::new(filling),
+            _room: (room, Counted::new(&self.metrics.topics)),
+        })
     }
 
     async fn fill(
@@ -100,7 +132,11 @@ impl Upstream {
         mut after: Option<Resume>,
         log: watch::Sender<Log>,
     ) {
+        log.send_if_modified(|log| log.mark(None, self.require_heard().err()));
         if let Some(after) = &mut after {
+            if timeout(self.silence_max, Box::pin(self.status())).await.is_err() {
+                log.send_if_modified(|log| log.mark(None, Some(self.silent())));
+            }
             // One client that names a place far ahead must not silence the topic for the rest.
             let newest = Box::pin(self.status()).await.executed;
             (after.sequence, after.block) = (0, after.block.min(newest.number));
@@ -108,34 +144,46 @@ impl Upstream {
             log.send_modify(|log| log.start_after(*after));
         }
         let mut feed = self.topics.source.resume_feed(topic, after);
+        let (mut newest, mut heard_at) = (None, Instant::now());
         loop {
-            let wait = log.borrow().trim_after();
+            let wait = log.borrow().trim_after().min(PROGRESS_GAP);
             match timeout(wait, feed.next()).await {
-                Ok(Ok(FeedItem::Snapshot { at, view, .. })) => {
-                    let step = Step::snapshot(At { at, value: view });
-                    log.send_modify(|log| log.restart(step));
-                }
-                Ok(Ok(FeedItem::Update { at, events, .. })) => {
-                    let step = Step::new(at, &Response::Update { sequence: 0, at, events });
-                    log.send_modify(|log| log.push(step));
+                Ok(Ok(item)) => {
+                    heard_at = Instant::now();
+                    log.send_modify(|log| match item {
+                        FeedItem::Snapshot { at, view, .. } => {
+                            log.restart(Step::snapshot(At { at, value: view }))
+                        }
+                        FeedItem::Update { at, events, .. } => log.push(Step::update(at, events)),
+                    });
                 }
                 Ok(Err(error)) => return log.send_modify(|log| log.end(error.into_refusal())),
-                Err(_) => _ = log.send_if_modified(|log| log.trim(Instant::now())),
+                Err(_) => {
+                    let marked = feed.check_progress();
+                    if newest.is_some() && marked > newest {
+                        heard_at = Instant::now();
+                    }
+                    newest = newest.max(marked);
+                    let silence = (heard_at.elapsed() >= self.silence_max).then(|| self.silent());
+                    log.send_if_modified(|log| {
+                        log.trim(Instant::now());
+                        log.mark(feed.position(), silence)
+                    });
+                }
             }
         }
     }
 
     /// Whether the ledger has got as far as `block`. It may have been there before a restore.
-    async fn has_reached(&self, block: u64) -> bool {
-        if self.newest().is_some_and(|newest| newest.number >= block) {
-            return true;
-        }
-        loop {
-            match self.query(Query::Ledger, Consistency::Linearizable).await {
-                Ok(answer) => return answer.at.number >= block,
+    async fn has_reached(self: &Arc<Self>, block: u64) -> Result<bool, Refusal> {
+        while self.newest().is_none_or(|newest| newest.number < block) {
+            self.require_heard()?;
+            match self.overview().await {
+                Ok(overview) => return Ok(overview.at.number >= block),
                 Err(_) => sleep(SNAPSHOT_KEPT).await,
             }
         }
+        Ok(true)
     }
 
     async fn snapshot(self: &Arc<Self>, topic: Topic) -> Result<Arc<Step>, Refusal> {
@@ -146,41 +194,71 @@ impl Upstream {
     }
 }
 
+impl Progress {
+    /// Where its subscriber may resume from, once it has started.
+    pub(crate) fn resumable_from(&self) -> Option<Resume> {
+        let place = (*self.place.lock())?;
+        Some(self.shared.log.borrow().quiet_until(place))
+    }
+}
+
 impl Subscriber {
-    /// The next snapshot or update, with its number. Waits through any outage, and fails only if
-    /// the topic is refused. Cancel-safe.
+    /// The next snapshot or update, with its number. It waits through a change of leader, and fails
+    /// if the topic is refused or the ledger is silent. Cancel-safe.
     pub async fn next(&mut self) -> Result<(u64, Arc<Step>), Refusal> {
         let step = self.step().await?;
         let sequence = sequence_after(self.position);
-        self.is_unchecked = false;
         if step.is_snapshot() && self.position.is_some() {
             self.upstream.metrics.resnapshots.inc();
         }
-        self.position = Some(step.place(sequence));
+        (self.position, self.start) = (Some(step.place(sequence)), Start::Done);
+        *self.progress.place.lock() = self.position;
         Ok((sequence, step))
     }
 
-    pub fn into_stream(self) -> impl Stream<Item = Result<(u64, Arc<Step>), Refusal>> {
+    pub(crate) fn progress(&self) -> Arc<Progress> {
+        self.progress.clone()
+    }
+
+    pub(crate) fn into_stream(self) -> impl Stream<Item = Result<(u64, Arc<Step>), Refusal>> {
         try_unfold(self, async |mut this| Ok(Some((this.next().await?, this))))
+    }
+
+    /// The place to go on from, which is `None` if the reader needs a snapshot.
+    async fn start(&mut self) -> Result<Option<Resume>, Refusal> {
+        let shared = &self.progress.shared;
+        if let (Start::Claimed { opened_topic }, Some(claimed)) = (&self.start, self.position) {
+            self.start = if !self.upstream.has_reached(claimed.block).await? {
+                Start::NeedsSnapshot
+            } else {
+                *self.progress.place.lock() = Some(claimed);
+                match *opened_topic || shared.log.borrow().covers(claimed) {
+                    true => Start::Done,
+                    false => Start::CatchingUp(self.upstream.catch_up(shared, claimed)),
+                }
+            };
+        }
+        if let Start::CatchingUp(done) = &mut self.start {
+            _ = done.await;
+            self.start = Start::Done;
+        }
+        Ok(self.position.filter(|_| matches!(self.start, Start::Done)))
     }
 
     /// Its rare queries are boxed, or they would make up most of every subscriber's memory.
     async fn step(&mut self) -> Result<Arc<Step>, Refusal> {
-        let mut after = self.position;
-        if let Some(claimed) = after.filter(|_| self.is_unchecked) {
-            self.is_unchecked = !Box::pin(self.upstream.has_reached(claimed.block)).await;
-            after.take_if(|_| self.is_unchecked);
-        }
-        if after.is_some_and(|after| self.shared.log.borrow().covers(after)) {
-            self.catching_up = None;
-        }
-        let mut log = self.catching_up.as_ref().unwrap_or(&self.shared).log.clone();
+        let after = match self.start {
+            Start::Done => self.position,
+            _ => Box::pin(self.start()).await?,
+        };
+        let Channel { topic, log, .. } = &**self.progress.shared;
+        let mut log = log.subscribe();
         loop {
             let next = log.borrow_and_update().next(after)?;
             match next {
                 Next::Step(step) => return Ok(step),
                 Next::Wait => _ = log.changed().await,
-                Next::Snapshot => match Box::pin(self.upstream.snapshot(self.topic)).await {
+                Next::Snapshot => match Box::pin(self.upstream.snapshot(*topic)).await {
                     Ok(step) if log.borrow().covers(step.place(0)) => return Ok(step),
                     Err(refusal) if !refusal.is_retryable() => return Err(refusal),
                     _ => sleep(SNAPSHOT_KEPT).await,

@@ -213,11 +213,14 @@ impl Session {
             Request::Records { after } => {
                 self.permit.throttle.charge_junk(JUNK_COST);
                 let permits = [self.stream_permit()?, upstream.record_connection()?];
-                self.streams.add_records(id, upstream.follower.records(after), permits)?;
+                self.streams.add_records(id, upstream, after, permits)?;
             }
             Request::Unsubscribe => self.streams.remove(id),
-            Request::Mark
-            | Request::Announce(_)
+            Request::Mark => {
+                self.permit.throttle.charge(SUBSCRIPTION_COST);
+                self.answer(id, Response::Mark(self.streams.mark()));
+            }
+            Request::Announce(_)
             | Request::Notices { .. }
             | Request::Export { .. }
             | Request::State
@@ -230,7 +233,8 @@ impl Session {
 
     fn open_feed(&mut self, id: u64, topic: Topic, resume: Option<Resume>) -> Result<(), Refusal> {
         self.permit.throttle.charge(SUBSCRIPTION_COST);
-        self.streams.add_feed(id, self.upstream.subscribe(topic, resume)?)
+        let subscriber = self.upstream.subscribe(topic, resume)?;
+        self.streams.add_feed(id, subscriber, |(sequence, step)| Item::Step(sequence, step))
     }
 
     fn submit(&mut self, checked: Checked) {

@@ -1,16 +1,20 @@
 //! The binary forms of a connection's feeds, proofs and records.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use client::Records;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 use wire::stream::Response;
 use wire::{Proof, Refusal};
 
 use crate::proofs::ProofReader;
-use crate::{Step, Subscriber, Subscriptions};
+use crate::{Step, Subscriptions, Upstream};
+
+/// How often a reader of records that has none asks whether the ledger is silent.
+const SILENCE_POLL: Duration = Duration::from_secs(1);
 
 /// One answer of a subscription.
 pub(super) enum Item {
@@ -22,13 +26,6 @@ pub(super) enum Item {
 pub(super) type Streams = Subscriptions<Item>;
 
 impl Subscriptions<Item> {
-    pub(super) fn add_feed(&mut self, id: u64, subscriber: Subscriber) -> Result<(), Refusal> {
-        self.add(
-            id,
-            subscriber.into_stream().map_ok(|(sequence, step)| Item::Step(sequence, step)).boxed(),
-        )
-    }
-
     pub(super) fn add_proofs(
         &mut self,
         id: u64,
@@ -45,16 +42,20 @@ impl Subscriptions<Item> {
     pub(super) fn add_records(
         &mut self,
         id: u64,
-        records: Records,
+        upstream: Arc<Upstream>,
+        after: u64,
         permits: [OwnedSemaphorePermit; 2],
     ) -> Result<(), Refusal> {
-        let start = (records, Bytes::new(), permits);
-        let records = stream::try_unfold(start, async |(mut records, mut rest, permits)| {
-            if rest.is_empty() {
-                (_, rest) = records.next_with_bytes().await.map_err(client::Error::into_refusal)?;
+        let start = (upstream.follower.records(after), Bytes::new(), (upstream, permits));
+        let records = stream::try_unfold(start, async |(mut records, mut rest, held)| {
+            while rest.is_empty() {
+                match timeout(SILENCE_POLL, records.next_with_bytes()).await {
+                    Ok(record) => (_, rest) = record.map_err(client::Error::into_refusal)?,
+                    Err(_) => held.0.require_heard()?,
+                }
             }
             let response = Response::next_part(&mut rest);
-            Ok(Some((Item::Own(response.into()), (records, rest, permits))))
+            Ok(Some((Item::Own(response.into()), (records, rest, held))))
         });
         self.add(id, records.boxed())
     }

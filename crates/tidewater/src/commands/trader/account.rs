@@ -39,9 +39,9 @@ impl Account {
         let mut follower = client.follow(key);
         until_stopped(async {
             loop {
-                let AccountChange { at, account, events } = follower.next().await?;
+                let AccountChange { at, account, events, events_lost } = follower.next().await?;
                 let text = format!("Block {}\n{}\n", at.number, show::account(&account, &labels));
-                output.show(&json!({ "at": at, "account": account, "events": events }), text)?;
+                output.show(&json!({ "at": at, "account": account, "events": events, "events_lost": events_lost }), text)?;
             }
         })
         .await

@@ -186,3 +186,74 @@ async fn a_bad_message_gets_an_error_and_the_socket_carries_on() {
     assert_eq!(socket.next().await["type"], "snapshot");
     rig.finish().await;
 }
+
+/// Asks for marks until one is this much later than `last`, with no other message between.
+async fn mark_after(socket: &mut Socket, last: &Value, later: Span) -> Value {
+    loop {
+        socket.send(json!({"type": "mark"})).await;
+        let mark = socket.next().await;
+        assert_eq!(mark["type"], "mark");
+        if mark["stamp"].as_u64() > last["at"]["stamp"].as_u64().map(|stamp| stamp + later.0) {
+            return mark;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_feed_that_has_long_been_quiet_loses_nothing_in_a_reconnection() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let mut feed = through_gateway(&rig).venue().feed(Topic::Book { market: BTC });
+    feed.next().await.unwrap();
+    let mut socket = web.socket(subscribe(book())).await;
+    let snapshot = socket.next().await;
+    // A replica replays 10 s.
+    let mark = mark_after(&mut socket, &snapshot, Span::seconds(11)).await;
+
+    rig.cluster.kill(GATEWAY);
+    persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+    let web = start_gateway(&rig).await;
+    let resume = json!({"sequence": 0, "block": mark["block"], "stamp": mark["stamp"]});
+    let request = json!({"type": "subscribe", "id": 7, "topic": book(), "resume": resume});
+    bid_becomes(&mut web.socket(request).await, 1).await;
+    assert!(matches!(feed.next().await, Ok(client::FeedItem::Update { sequence: 1, .. })));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_crowd_that_resumes_together_shares_one_replay() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let start = web.socket(subscribe(book())).await.next().await;
+    becomes(0.0, || web.metric("topics")).await;
+    persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+    let mut newcomer = web.socket(subscribe(book())).await;
+    newcomer.next().await;
+
+    let mut crowd = web.socket_at("/v1/feeds").await;
+    for id in 0..1_000 {
+        let mut request = resume(book(), &start);
+        request["id"] = id.into();
+        crowd.send(request).await;
+    }
+    for _ in 0..1_000 {
+        let message = crowd.next().await;
+        assert_eq!(json!([message["type"], message["sequence"]]), json!(["update", 1]));
+    }
+    becomes(1.0, || web.metric("topics")).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn the_readers_of_one_margin_share_its_queries() {
+    let (rig, web) = open().await;
+    let topic = json!({"type": "margin", "account": rig.margined("alice", 100).await.0.key()});
+    let mut socket = web.socket_at("/v1/feeds").await;
+    for id in 0..2_000 {
+        socket.send(json!({"type": "subscribe", "id": id, "topic": topic})).await;
+        assert_eq!(socket.next().await["view"]["value"]["credit"], "98");
+    }
+    assert!(web.metric("query_seconds_count").await < 1_000.0);
+    rig.finish().await;
+}

@@ -51,3 +51,29 @@ async fn without_the_venue_no_order_is_denied_or_called_open_and_lists_are_marke
     becomes((200, false), || reach(&web, &lists[0])).await;
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn feeds_and_proofs_end_when_their_ledger_falls_silent() {
+    let (rig, web) = open().await;
+    let mut sockets = vec![];
+    for topic in
+        [json!({"type": "book", "market": 0}), json!({"type": "margin", "account": Key::FUND})]
+    {
+        let mut socket = web.socket(json!({"type": "subscribe", "id": 1, "topic": topic})).await;
+        assert_eq!(socket.next().await["type"], "snapshot");
+        sockets.push(socket);
+    }
+    sockets.push(web.socket_at("/v1/lanes/1/0/0/stream?epoch=7&applied=0").await);
+    let stopped = rig.leader_first(VENUE).await;
+    rig.cluster.kill_all(stopped.clone());
+    for socket in &mut sockets {
+        assert_eq!(socket.next().await["error"]["code"], "unavailable");
+    }
+    stopped.into_iter().for_each(|replica| rig.cluster.start(replica).unwrap());
+    let first = async || {
+        let request = json!({"type": "subscribe", "id": 1, "topic": {"type": "book", "market": 0}});
+        web.socket(request).await.next().await["type"].take()
+    };
+    becomes(json!("snapshot"), first).await;
+    rig.finish().await;
+}

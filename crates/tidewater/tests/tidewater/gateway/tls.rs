@@ -36,7 +36,7 @@ async fn off_loopback_a_gateway_needs_tls_and_with_it_is_trusted_only_by_its_cer
     let listener = host.net.listen("127.0.0.1:0").await.unwrap();
     let (address, key, deployment) =
         (listener.address(), identity.public_key(), rig.site().deployment());
-    let gateway = gateway::Gateway::new(host.clone(), Deployment::clone(deployment));
+    let gateway = gateway::Gateway::new(host.clone(), Deployment::clone(deployment), 1_024);
     tokio::spawn(gateway::stream::serve(gateway, listener, Some(identity)));
     let secured = host.tls.connect(host.net.connect(&address).await.unwrap(), None, key).await;
     let (mut reader, mut writer) = host::frame::split(secured.unwrap(), 1_024);
