@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use consensus::FileKind;
 use host::Host;
-use ledger::{CheckedBlock, Ledger, Rules, TERMS_SKIPPED_BY_RESTORE};
+use ledger::{CheckedBlock, Ledger, Rules};
 use serde::Serialize;
 use tempfile::TempDir;
 use wire::{BlockInfo, DeploymentId, Key, LedgerId, LogEntry, Query, Role, View};
@@ -26,6 +26,8 @@ const ATTEMPTS: u32 = 3;
 const WRITE_BYTES: usize = 1 << 20;
 /// How long each replica has to say whether it leads.
 const STATUS_WAIT: Duration = Duration::from_secs(2);
+/// A client looks for a leader for a second before it reads from a lone replica.
+const SURVIVOR_WAIT: Duration = Duration::from_secs(4);
 /// Begins the name of the folder in which a copy is made.
 const STAGING: &str = ".copy-";
 /// Without this file a folder holds no ledger, so a restore moves it into place last.
@@ -51,7 +53,10 @@ pub async fn take<R: Rules>(
             copy = Copy::make(of, data, beside).await;
         }
     }
-    let Copy { folder, state } = copy?;
+    let (Copy { folder, state }, host) = (copy?, Host::real());
+    let marked = consensus::mark_backup(&host, folder.path()).await;
+    drop(host.disk.remove_witness_folder(folder.path()));
+    marked?;
     fs::rename(folder.path(), backup)
         .and_then(|()| cluster::files::sync_name(backup))
         .map_err(cluster::Error::io("write", backup))?;
@@ -87,8 +92,9 @@ pub async fn restore<R: Rules>(
     let restored = async {
         let copy = Copy::<R>::make((deployment, ledger.id()), backup, data).await?;
         require_stopped(ledger).await?;
+        require_same_history(ledger, copy.state.restores(), backup).await?;
         let staged = copy.folder.path();
-        let skipped = consensus::skip_terms(&host, staged, TERMS_SKIPPED_BY_RESTORE).await;
+        let skipped = consensus::skip_terms(&host, staged).await;
         drop(host.disk.remove_witness_folder(staged));
         skipped?;
         move_files(staged, data).map_err(cluster::Error::io("write", data))?;
@@ -114,6 +120,37 @@ async fn require_stopped(ledger: &client::Ledger) -> Result<()> {
     match statuses.iter().flatten().any(|status| status.role == Role::Leader) {
         true => Err(Error::StillRunning(ledger.name().to_owned())),
         false => Ok(()),
+    }
+}
+
+/// Refuses a backup that has been through one of `restores`, if a survivor's history went on past
+/// that moment without it. The backup is then of a rehearsal, or of a history that was given up.
+async fn require_same_history(
+    ledger: &client::Ledger,
+    restores: &[wire::Restore],
+    backup: &Path,
+) -> Result<()> {
+    if restores.is_empty() {
+        return Ok(());
+    }
+    // If none answers, the replicas compare their histories as they start.
+    let reader = ledger.survivor();
+    let asking = reader.query(Query::Ledger, wire::stream::Consistency::Committed);
+    let Ok(Ok(client::At { at, value: View::Ledger(survivor) })) =
+        tokio::time::timeout(SURVIVOR_WAIT, asking).await
+    else {
+        return Ok(());
+    };
+    match restores.iter().find(|it| it.stamp < at.stamp && !survivor.restores.contains(it)) {
+        None => Ok(()),
+        Some(restore) => Err(Error::BadBackup {
+            path: backup.to_owned(),
+            cause: format!(
+                "it comes from a restore at {}, and the surviving replicas have gone on without that, \
+                 so nothing was restored; take a backup from a survivor, and restore that",
+                restore.stamp
+            ),
+        }),
     }
 }
 

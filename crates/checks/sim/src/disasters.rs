@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use host::Random;
 use host::simulated::{DiskImage, Machine};
-use ledger::TERMS_SKIPPED_BY_RESTORE;
 use wire::LedgerId;
 
 use crate::cluster::{Cluster, Job};
@@ -92,7 +91,7 @@ fn restore(cluster: &mut Cluster, ledger: LedgerId, disks: &[(usize, DiskImage)]
 fn skip_terms(machine: &Machine) {
     let program = |host| {
         let skip = async move {
-            let skipped = consensus::skip_terms(&host, FOLDER.as_ref(), TERMS_SKIPPED_BY_RESTORE);
+            let skipped = consensus::skip_terms(&host, FOLDER.as_ref());
             format!("{:?}", skipped.await)
         };
         skip.boxed_local()

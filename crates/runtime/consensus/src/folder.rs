@@ -11,6 +11,7 @@ use store::{Header, Snapshot, Store};
 use crate::endorsement::read_meta;
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, Layout, NOBODY, Record, SnapshotLabel, decode, encode};
+use crate::skip::next_term;
 use crate::{Config, Member, Position, Saved, StartError};
 
 /// The file whose presence is an operator's override.
@@ -94,17 +95,28 @@ pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, S
     Ok(contents)
 }
 
-/// Has the group that starts from this folder elect its next leader at least `terms` later. Raft is
-/// safe with any jump, so this is harmless whatever the other replicas hold.
-pub async fn skip_terms(host: &Host, path: &Path, terms: u64) -> Result<(), StartError> {
+/// Marks a folder as a backup, so that a group which needs it to start skips terms, even if it was
+/// put in place by hand.
+pub async fn mark_backup(host: &Host, path: &Path) -> Result<(), StartError> {
+    mark(host, path, |highest| highest).await
+}
+
+/// Marks a folder as restored, and has the group that starts from it skip terms. Raft is safe with
+/// any jump, so this is harmless whatever the other replicas hold.
+pub async fn skip_terms(host: &Host, path: &Path) -> Result<(), StartError> {
+    mark(host, path, |highest| next_term(host, highest)).await
+}
+
+/// The mark is a vote for nobody.
+async fn mark(host: &Host, path: &Path, term_after: impl Fn(u64) -> u64) -> Result<(), StartError> {
     let store = open(host, path, None).await?.store;
-    let term = ballot(&store)?.map_or(0, |ballot| ballot.term).saturating_add(terms);
+    let term = term_after(highest_term(&store)?);
     store.save_vote(encode(&Ballot { term, seat: NOBODY, elected: false })).await?;
     store.clear_loss().await?;
     Ok(store.close().await?)
 }
 
-/// Whether [`skip_terms`] has marked this folder, and its replica has not entered a term since.
+/// Whether this folder has the mark of a backup, and its replica has not entered a term since.
 pub(crate) fn is_restored(store: &Store) -> io::Result<bool> {
     Ok(ballot(store)?.is_some_and(|ballot| ballot.seat == NOBODY))
 }
@@ -172,6 +184,11 @@ pub(crate) async fn drop_superseded_log(store: &Store) -> Result<(), store::Erro
 
 pub(crate) fn ballot(store: &Store) -> io::Result<Option<Ballot>> {
     store.vote().map(|bytes| decode(&bytes)).transpose()
+}
+
+/// The highest term in the vote, the log or the snapshot.
+pub(crate) fn highest_term(store: &Store) -> io::Result<u64> {
+    Ok(ballot(store)?.map_or(0, |ballot| ballot.term).max(last(store).unwrap_or_default().term))
 }
 
 /// The end of the log or of the snapshot, synced or not.

@@ -15,7 +15,7 @@ use crate::net::protocol::Request;
 use crate::node::Node;
 use crate::patience::pulse_gap;
 use crate::raft::{Block, Raft};
-use crate::rejoin::PeerState;
+use crate::reports::PeerState;
 use crate::{Member, Position, Refusal, Seat, rejoin};
 
 /// How long a handover may take before its caller is told that it failed.

@@ -24,22 +24,25 @@ mod patience;
 mod raft;
 mod reads;
 mod rejoin;
+mod reports;
 mod role;
 mod roster;
 mod service;
 mod shortcut;
+mod skip;
 mod status;
 mod supervisor;
 mod transfer;
 
 pub use config::{Config, Member, SEATS, Seat, Tuning};
 pub use error::{Refusal, StartError};
-pub use folder::{Contents, found, override_doubt, read_folder, skip_terms};
+pub use folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
 pub use handle::{Consensus, Note};
 pub use machine::{Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine};
 pub use memo::{FILE as ROSTER_FILE, RETIRED};
 pub use net::protocol::VERSION;
 pub use ownership::require_own_folder;
+pub use skip::TERMS_SKIPPED;
 pub use status::{Progress, Readiness, Status};
 pub use store::{FileKind, Packed, Packer};
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use host::{Folder, Host, Worker};
 use parking_lot::Mutex;
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     /// See [`Consensus::loss`](crate::Consensus::loss).
     pub loss: Mutex<Option<Vec<String>>>,
     pub rebuild: Arc<Notify>,
+    pub has_warned_of_backup: AtomicBool,
 }
 
 impl Node {
@@ -69,6 +71,7 @@ impl Node {
             progress: Mutex::default(),
             loss: Mutex::default(),
             rebuild: Arc::default(),
+            has_warned_of_backup: false.into(),
             config,
             host,
         };

@@ -10,11 +10,10 @@
 //! It then acknowledges entries, but votes for nobody below the floor, and does not stand until its
 //! own log has reached it. `docs/replication.md` gives the trace that breaks each simpler rule.
 
-use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -22,27 +21,20 @@ use store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::incarnation::{self, Incarnations};
 use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::raft::{Ballot, encode};
+use crate::reports::{PeerState, Reports, highest_log, highest_term};
+use crate::reports::{lost_majority, needs_skip, survivors_of_another_history};
 use crate::service::Service;
-use crate::{Position, Readiness, SEATS, Seat, folder};
+use crate::skip::{has_skipped, next_term};
+use crate::{Position, Readiness, Seat, folder, incarnation};
 
 /// The pause between attempts at each source.
 pub(crate) const RETRY: Duration = Duration::from_millis(50);
 /// How long a peer has to answer.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
-/// Absent replicas may hold terms that no report shows. If those were used again, the absent could
-/// come back and overwrite what was saved meanwhile, or take their own entries for the new ones.
-const TERMS_SKIPPED_BY_OVERRIDE: u64 = 1_000_000;
-
-/// Whether an override, or a restore that skips as many terms, lies between the terms `from` and
-/// `to`. The history that was given up may have gone on for some terms of its own.
-pub(crate) fn has_skipped(from: u64, to: u64) -> bool {
-    to.saturating_sub(from) > TERMS_SKIPPED_BY_OVERRIDE / 2
-}
 const CATCH_UP_CHECK: Duration = Duration::from_millis(10);
 
 /// No forgotten vote is in a later term, and no forgotten entry that can commit is past `last`.
@@ -52,28 +44,6 @@ pub(crate) struct Floor {
     pub last: Option<Position>,
 }
 
-/// What every replica tells any other that asks, even while it is in doubt itself.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct PeerState {
-    /// Drawn afresh each time the replica opens its disk.
-    pub start: u64,
-    pub term: u64,
-    /// The end of its real log, unsynced entries included. Never its floor.
-    pub last: Option<Position>,
-    /// Whether it knows that its disk has lost writes, and has not caught up since.
-    pub has_lost_writes: bool,
-    pub sound: bool,
-    /// The term of the last entry that its state machine has taken.
-    pub applied_term: u64,
-    /// Whether its configuration or disk names the asker as the holder of its seat. Until all four
-    /// do, a restart could make them listen to the asker's predecessor again.
-    pub knows_asker: bool,
-    /// Those that its disk names, so that it has fenced all earlier ones for good.
-    pub incarnations: Incarnations,
-}
-
-type Round = BTreeMap<Seat, PeerState>;
-
 pub(crate) async fn ask(node: &Node, seat: Seat) -> Option<PeerState> {
     match timeout(PATIENCE, node.peers.call(seat, Traffic::Control, Request::PeerState)).await {
         Ok(Ok(Response::PeerState(report))) => Some(report),
@@ -81,23 +51,15 @@ pub(crate) async fn ask(node: &Node, seat: Seat) -> Option<PeerState> {
     }
 }
 
-async fn round(node: &Node) -> Round {
+async fn round(node: &Node) -> Reports {
     let ask = async |seat| Some((seat, ask(node, seat).await?));
     let mut reports =
-        Round::from_iter(join_all(node.peers.seats().map(ask)).await.into_iter().flatten());
+        Reports::from_iter(join_all(node.peers.seats().map(ask)).await.into_iter().flatten());
     // One that was still starting when the wait for an absent one began must not be named with it.
     let missing = node.peers.seats().filter(|seat| !reports.contains_key(seat));
     let late = join_all(missing.map(|seat| timeout(RETRY, ask(seat)))).await;
     reports.extend(late.into_iter().flatten().flatten());
     reports
-}
-
-/// The highest term and, separately, the highest log.
-fn highest(reports: &Round) -> Floor {
-    Floor {
-        term: reports.values().map(|report| report.term).max().unwrap_or(0),
-        last: reports.values().filter_map(|report| report.last).max(),
-    }
 }
 
 /// Source 1. Waits for as long as there is no leader with a majority.
@@ -119,8 +81,7 @@ async fn from_leader(node: &Node) -> Floor {
 ///
 /// One round is not enough: a report may be overtaken by a commit that counts this replica's
 /// forgotten acknowledgement, and the committer then be wiped before it reports.
-async fn from_reports(service: &Service, is_restored: bool) -> Result<Floor, Vec<Seat>> {
-    let node = &service.node;
+async fn from_reports(node: &Node, own: PeerState) -> Result<Floor, Vec<Seat>> {
     let require = |held: &dyn Fn(&Seat) -> bool| {
         let missing: Vec<_> = node.peers.seats().filter(|seat| !held(seat)).collect();
         if missing.is_empty() { Ok(()) } else { Err(missing) }
@@ -133,53 +94,41 @@ async fn from_reports(service: &Service, is_restored: bool) -> Result<Floor, Vec
     let second = round(node).await;
     require(&|seat| second.get(seat).is_some_and(|report| report.start == first[seat].start))?;
     require(&|seat| node.roster.is_latest(*seat, Some(known[usize::from(*seat)])))?;
-    require_survivors(service, &second)?;
-    let floor = highest(&second);
-    Ok(if is_restored { skip_past_survivors(floor, &second) } else { floor })
-}
 
-/// A restore skips terms from its backup's, but a survivor's log may end in any later term. The
-/// group goes on from that log, so the skip must count from there, or the restore would pass
-/// unnoticed. If three intact disks have reached that term, none of this is needed: they have lost
-/// nothing, or have already gone on from the restore.
-fn skip_past_survivors(floor: Floor, reports: &Round) -> Floor {
-    let term_of = |last: Option<Position>| last.unwrap_or_default().term;
-    let newest = term_of(floor.last);
-    let holders = reports.values().filter(|it| !it.has_lost_writes && term_of(it.last) == newest);
-    if holders.count() > SEATS / 2 {
-        return floor;
+    let (last, seat) = (highest_log(&second), node.config.seat);
+    let all = Reports::from_iter(second.into_iter().chain([(seat, own)]));
+    let strangers = survivors_of_another_history(&all);
+    if let Some(survivors) = &strangers
+        && !node.has_warned_of_backup.swap(true, Relaxed)
+    {
+        tracing::error!(
+            ?survivors,
+            "the backup has been through a restore that the survivors have not, so it will not \
+             overwrite them; restore a survivor's backup, or empty their folders if they are out of date"
+        );
     }
-    Floor { term: floor.term.max(newest + TERMS_SKIPPED_BY_OVERRIDE), ..floor }
-}
-
-/// Refuses, naming the others among them, if a majority of the disks are empty or known to have
-/// lost writes. A saved write may then have no holder left, and only an operator may accept that.
-fn require_survivors(service: &Service, reports: &Round) -> Result<(), Vec<Seat>> {
-    let own = folder::last(&service.store);
-    let has_run = highest(reports).last.max(own) > Some(Position::default());
-    let is_lost =
-        |last: Option<Position>, has_lost_writes| has_lost_writes || has_run && last.is_none();
-    let others = reports.iter().filter(|(_, it)| is_lost(it.last, it.has_lost_writes));
-    let others: Vec<_> = others.map(|(seat, _)| *seat).collect();
-    let lost = others.len() + usize::from(is_lost(own, service.store.loss().is_some()));
-    if lost > SEATS / 2 { Err(others) } else { Ok(()) }
-}
-
-/// Source 2, or what an operator's override makes do with: the reports of any two others. Raft
-/// could elect nobody with fewer, so waiting for them costs nothing.
-async fn from_reports_or_override(service: &Service) -> io::Result<Result<Floor, Vec<Seat>>> {
-    let is_restored = folder::is_restored(&service.store)?;
-    let (node, outcome) = (&service.node, from_reports(service, is_restored).await);
-    if outcome.is_err() && folder::is_overridden(node).await? {
-        let reports = round(node).await;
-        if reports.len() >= 2 {
-            let heard: Vec<_> = reports.keys().collect();
-            tracing::warn!(?heard, "overridden: a write that only absent replicas hold is lost");
-            let floor = highest(&reports);
-            return Ok(Ok(Floor { term: floor.term + TERMS_SKIPPED_BY_OVERRIDE, ..floor }));
-        }
+    if let Some(seats) = lost_majority(&all).or(strangers) {
+        return Err(seats.into_iter().filter(|other| *other != seat).collect());
     }
-    Ok(outcome)
+    let term = highest_term(&all);
+    Ok(Floor { term: if needs_skip(&all) { next_term(&node.host, term) } else { term }, last })
+}
+
+/// What an operator's override makes do with: the reports of any two others. Raft could elect nobody
+/// with fewer, so waiting for them costs nothing.
+async fn from_override(node: &Node, own: PeerState) -> io::Result<Option<Floor>> {
+    if !folder::is_overridden(node).await? {
+        return Ok(None);
+    }
+    let mut reports = round(node).await;
+    let (heard, last) = (reports.len(), highest_log(&reports));
+    reports.insert(node.config.seat, own);
+    let may_go_on = heard >= 2 && survivors_of_another_history(&reports).is_none();
+    Ok(may_go_on.then(|| Floor { term: next_term(&node.host, highest_term(&reports)), last }))
+}
+
+fn warn_of_override() {
+    tracing::warn!("overridden: a write that only absent replicas hold is lost");
 }
 
 /// Begins an incarnation, and then waits for a floor from either source. Gives `None` if another
@@ -201,10 +150,22 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
     let cold_start = async {
         let mut begun = has_begun.subscribe();
         loop {
-            let counts = *begun.borrow_and_update();
-            match from_reports_or_override(service).await? {
-                Ok(floor) if floor.last.or(folder::last(&service.store)).is_none() => {
-                    node.role.stand(Readiness::Unfounded);
+            let (counts, own) = (*begun.borrow_and_update(), service.report(None)?);
+            let mut outcome = from_reports(node, own).await;
+            if counts
+                && outcome.is_err()
+                && let Some(floor) = from_override(node, own).await?
+            {
+                warn_of_override();
+                outcome = Ok(floor);
+            }
+            match outcome {
+                Ok(floor) if floor.last.or(own.last).is_none() => {
+                    node.role.stand(Readiness::Unfounded)
+                }
+                // Once it has entered a term it no longer shows as restored, so this cannot wait for a leader.
+                Ok(floor) if own.is_restored && may_be_given_up(own.last, floor.last) => {
+                    service.given_up.notify_one();
                 }
                 Ok(floor) if counts => return Ok(Some(floor)),
                 Ok(_) => {}
@@ -217,6 +178,11 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
         floor = under_a_leader => floor,
         floor = cold_start => floor,
     }
+}
+
+/// Whether a backup that ends at `own` may hold entries that the history of the `best` log has given up.
+fn may_be_given_up(own: Option<Position>, best: Option<Position>) -> bool {
+    own.zip(best).is_some_and(|(own, best)| own.term > 0 && has_skipped(own.term, best.term))
 }
 
 /// Makes a new `floor` binding, before Raft starts. A vote for itself in the floor's term makes this
@@ -245,8 +211,9 @@ async fn witness(service: &Service, floor: Floor) -> io::Result<()> {
     Ok(())
 }
 
-/// Waits until this replica's synced log reaches its floor, and then lets it stand.
-pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Result<()> {
+/// Waits until this replica's synced log reaches its floor, and then lets it stand. Or else gives the
+/// floor of an override, whose term can be entered only while Raft is stopped.
+pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Result<Option<Floor>> {
     if let Some(floor) = floor {
         let reached = async {
             while folder::last(&service.store) < service.floor() {
@@ -256,7 +223,7 @@ pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Res
         tokio::select! {
             biased;
             () = reached => {}
-            failed = keep_lowering(service, floor) => failed?,
+            overridden = keep_lowering(service, floor) => return overridden.map(Some),
         }
         // This queues behind the writes that reached the floor, so it waits for their sync.
         service.store.vouch(None).await?;
@@ -264,25 +231,34 @@ pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Res
     }
     service.store.clear_loss().await?;
     *service.node.loss.lock() = None;
+    service.is_restored.store(false, Relaxed);
     service.node.role.stand(Readiness::Sound);
-    Ok(())
+    Ok(None)
 }
 
-/// Repeats source 2, because the only holder of an uncommitted floor may lose its disk.
-async fn keep_lowering(service: &Service, mut floor: Floor) -> io::Result<()> {
+/// Repeats source 2, because the only holder of an uncommitted floor may lose its disk. It ends when
+/// an override would lower the floor.
+async fn keep_lowering(service: &Service, mut floor: Floor) -> io::Result<Floor> {
     let node = &service.node;
     let mut waiting_for = Vec::new();
     loop {
         let position = floor.last.unwrap_or_default();
         node.role.stand(Readiness::CatchingUp { floor: position, waiting_for });
         sleep(4 * RETRY).await;
-        waiting_for = match from_reports_or_override(service).await? {
+        waiting_for = match from_reports(node, service.report(None)?).await {
             Ok(Floor { last, .. }) if last < floor.last => {
                 floor.last = last;
                 witness(service, floor).await?;
                 Vec::new()
             }
-            outcome => outcome.err().unwrap_or_default(),
+            Ok(_) => Vec::new(),
+            Err(missing) => match from_override(node, service.report(None)?).await? {
+                Some(lower) if lower.last < floor.last => {
+                    warn_of_override();
+                    return Ok(lower);
+                }
+                _ => missing,
+            },
         };
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -15,7 +16,9 @@ use crate::incarnation::Claim;
 use crate::net::protocol::{Append, Candidacy, Request, Response, TransferStep};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
-use crate::rejoin::{self, PeerState};
+use crate::rejoin;
+use crate::reports::PeerState;
+use crate::skip::has_skipped;
 use crate::{Member, Note, Position, Seat, election, folder, leader, reads, shortcut, transfer};
 
 /// The peer at the other end of a connection.
@@ -38,6 +41,8 @@ pub(crate) struct Service {
     pub given_up: Notify,
     /// Whether its folder was known to be of an earlier incarnation when it began.
     pub was_superseded: bool,
+    /// See [`PeerState::is_restored`].
+    pub is_restored: AtomicBool,
     /// The seats that have dialled it.
     callers: watch::Sender<BTreeSet<Seat>>,
     start: u64,
@@ -60,6 +65,7 @@ impl Service {
             offers: shortcut::Offers::default(),
             given_up: Notify::new(),
             was_superseded,
+            is_restored: folder::is_restored(&store).is_ok_and(|is_restored| is_restored).into(),
             callers: watch::Sender::default(),
             node,
             store,
@@ -99,7 +105,7 @@ impl Service {
                 roster.all_recorded().await;
                 Some(Response::Done)
             }
-            (Request::PeerState, _) => self.report(caller).ok().map(Response::PeerState),
+            (Request::PeerState, _) => self.report(Some(caller)).ok().map(Response::PeerState),
             (Request::Offer { held }, _) => {
                 shortcut::offer(self, caller.seat, held).map(Response::Offer)
             }
@@ -141,9 +147,10 @@ impl Service {
     /// replica's snapshot covers. Raft would take the two for the same.
     fn shows_given_up(&self, request: &Request) -> bool {
         let replaces = |theirs: Position| {
-            self.store.snapshot().map(|own| own.last()).is_some_and(|own| {
-                theirs.index <= own.index && rejoin::has_skipped(own.term, theirs.term)
-            })
+            self.store
+                .snapshot()
+                .map(|own| own.last())
+                .is_some_and(|own| theirs.index <= own.index && has_skipped(own.term, theirs.term))
         };
         match request {
             Request::Append(Append { previous, records, .. }) => {
@@ -224,17 +231,20 @@ impl Service {
         (position.term == term && vote.term == term).then_some(Response::Committed(position))
     }
 
-    fn report(&self, caller: Caller) -> io::Result<PeerState> {
+    pub fn report(&self, asker: Option<Caller>) -> io::Result<PeerState> {
         let recorded = self.node.roster.recorded();
         // Nothing leaves a replica before the store has it, synced or not.
         Ok(PeerState {
             start: self.start,
-            term: folder::ballot(&self.store)?.map_or(0, |ballot| ballot.term),
+            term: folder::highest_term(&self.store)?,
             last: folder::last(&self.store),
             has_lost_writes: self.store.loss().is_some(),
+            is_restored: self.is_restored.load(Relaxed),
             sound: self.node.role.status().is_sound(),
             applied_term: self.node.role.applied_term(),
-            knows_asker: recorded.members[usize::from(caller.seat)].generation >= caller.generation,
+            knows_asker: asker.is_none_or(|it| {
+                recorded.members[usize::from(it.seat)].generation >= it.generation
+            }),
             incarnations: recorded.incarnations,
         })
     }

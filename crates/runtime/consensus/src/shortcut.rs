@@ -22,6 +22,7 @@ use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::raft::State;
 use crate::service::Service;
+use crate::skip::has_skipped;
 use crate::transfer::{WINDOW_PIECES, read_piece};
 use crate::{Position, Seat, folder, rejoin};
 
@@ -122,8 +123,7 @@ pub(crate) async fn take(
     let (offers, history_end) =
         join(join_all(node.peers.seats().map(ask)), state.history_end()).await;
     let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
-    let is_of_this_history =
-        |(_, offer): &(Seat, Offer)| !rejoin::has_skipped(offer.last().term, term);
+    let is_of_this_history = |(_, offer): &(Seat, Offer)| !has_skipped(offer.last().term, term);
     let mut offers: Vec<_> = offers.into_iter().flatten().filter(is_of_this_history).collect();
     offers.retain(|(_, offer)| is_plausible(node, &offer.manifest.header));
     let logged = folder::last(store).map(|last| last.index);

@@ -43,6 +43,8 @@ enum End {
     Rebuild,
     /// The snapshot holds entries that an override or a restore gave up.
     GivenUp,
+    /// An override has given this floor to a replica that was catching up.
+    Overridden(Floor),
     Unseated,
     Stop(String),
 }
@@ -72,6 +74,7 @@ impl Supervisor {
     pub async fn run(mut self, mut listener: Box<dyn Listener>, mut opened: Opened) {
         let node = self.node.clone();
         let mut was_superseded = node.roster.recorded().is_superseded(node.config.seat);
+        let mut overridden = None;
         let last = loop {
             let Opened { store, condition, holders, .. } = opened;
             let is_sound = matches!(condition, store::Condition::Sound { .. });
@@ -88,9 +91,10 @@ impl Supervisor {
                 () = service.given_up.notified() => End::GivenUp,
                 error = store.failed() => error.into(),
                 () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
-                end = self.take_part(&service, condition) => end.unwrap_or_else(End::from),
+                end = self.take_part(&service, condition, overridden) => end.unwrap_or_else(End::from),
             };
             was_superseded = node.roster.is_superseded();
+            overridden = if let End::Overridden(floor) = end { Some(floor) } else { None };
             match self.reopen(&service, end).await {
                 Ok(reopened) => opened = reopened,
                 Err(last) => break last,
@@ -140,7 +144,7 @@ impl Supervisor {
                 closed.map_err(|error| stopped(&error))?;
                 self.machine.lock().await.disown();
             }
-            End::Rebuild => closed.map_err(|error| stopped(&error))?,
+            End::Rebuild | End::Overridden(_) => closed.map_err(|error| stopped(&error))?,
         }
         folder::open_own(&node.host, &node.config).await.map_err(|error| stopped(&error))
     }
@@ -149,6 +153,7 @@ impl Supervisor {
         &mut self,
         service: &Arc<Service>,
         disk: store::Condition,
+        overridden: Option<Floor>,
     ) -> io::Result<End> {
         let (node, store) = (&service.node, &service.store);
         let machine = self.machine.clone().lock_owned().await;
@@ -162,7 +167,7 @@ impl Supervisor {
         let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
         node.role.reset(Readiness::Starting, term);
         let was_in_doubt = matches!(disk, store::Condition::InDoubt(_));
-        let mut settling = pin!(settle_floor(service, disk));
+        let mut settling = pin!(settle_floor(service, disk, overridden));
         let floor = match timeout(FLOOR_HEAD_START, &mut settling).await {
             Ok(floor) => floor?,
             Err(_) => tokio::try_join!(settling, state.restore())?.0,
@@ -198,23 +203,28 @@ impl Supervisor {
 }
 
 /// The floor that this start is bound by, made binding. It means nothing to a superseded replica.
-async fn settle_floor(service: &Service, disk: store::Condition) -> io::Result<Option<Floor>> {
-    match disk {
-        store::Condition::Sound { floor } => {
+async fn settle_floor(
+    service: &Service,
+    disk: store::Condition,
+    overridden: Option<Floor>,
+) -> io::Result<Option<Floor>> {
+    let floor = match disk {
+        store::Condition::Sound { floor } if overridden.is_none() => {
             let floor =
                 floor.map(|it| Floor { term: it.term, last: it.log_id.map(Position::from) });
             service.set_floor(floor.and_then(|floor| floor.last));
-            Ok(floor)
+            return Ok(floor);
         }
+        store::Condition::Sound { .. } => overridden,
         store::Condition::InDoubt(doubt) => {
             tracing::info!(%doubt, "in doubt");
-            let floor = rejoin::find_floor(service).await?;
-            if let Some(floor) = floor {
-                rejoin::adopt(service, floor).await?;
-            }
-            Ok(floor)
+            rejoin::find_floor(service).await?
         }
+    };
+    if let Some(floor) = floor {
+        rejoin::adopt(service, floor).await?;
     }
+    Ok(floor)
 }
 
 async fn upkeep(
@@ -223,6 +233,7 @@ async fn upkeep(
     chains: UnboundedReceiver<Chain>,
 ) -> io::Result<End> {
     let (node, raft) = (&service.node, service.raft.get().expect("Raft has started"));
+    let overridden = async { rejoin::catch_up(&service, floor).await.transpose() };
     let duties = async {
         tokio::join!(
             election::run(node, raft, service.began),
@@ -233,7 +244,7 @@ async fn upkeep(
         )
     };
     tokio::select! {
-        Err(error) = rejoin::catch_up(&service, floor) => Err(error),
+        Some(floor) = overridden => floor.map(End::Overridden),
         Err(error) = cuts::keep(&service, raft, chains) => Err(error),
         _ = duties => unreachable!("duties never end"),
         why = halted(raft) => Ok(End::Stop(why)),

@@ -45,3 +45,5 @@ pub use run::{found, run};
 
 // Replicas that execute blocks by different rules must refuse each other's greetings.
 const _: () = assert!(consensus::VERSION >= wire::Version::CURRENT.number() as u32);
+// A ledger notices a restore even if it goes on from a log that the restore could not see.
+const _: () = assert!(consensus::TERMS_SKIPPED >= 2 * ledger::TERMS_SKIPPED_BY_RESTORE);

@@ -14,7 +14,7 @@ use store::Manifest;
 use crate::endorsement::Endorsement;
 use crate::incarnation::{Claim, Incarnations};
 use crate::raft::{Ballot, Record, Types};
-use crate::rejoin::PeerState;
+use crate::reports::PeerState;
 use crate::shortcut::Offer;
 use crate::{Member, Position, SEATS, Seat, StateHash};
 

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use super::{LogId, Snapshot, SnapshotMeta, Types};
 use crate::cuts::Chain;
 use crate::endorsement::read_meta;
-use crate::rejoin::has_skipped;
 use crate::role::Role;
+use crate::skip::has_skipped;
 use crate::{Entry, Position, Saved, StateMachine};
 
 /// The state machine outlives each run of Raft, and passes from one to the next.

@@ -85,7 +85,7 @@ async fn a_restore_ends_the_wait() {
     let (mut group, blocks) = stopped_group().await;
     let backup = group.world.machine("backup");
     backup.restore_disk(&group.machine(0).disk_image());
-    skip_terms(&backup.start(), FOLDER.as_ref(), 1_000).await.unwrap();
+    skip_terms(&backup.start(), FOLDER.as_ref()).await.unwrap();
     ALL.into_iter().for_each(|seat| group.machine(seat).restore_disk(&backup.disk_image()));
     start_all(&mut group).await;
     group.settle(&blocks).await;

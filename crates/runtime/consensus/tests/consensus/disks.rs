@@ -171,7 +171,7 @@ async fn four_restored_disks_yield_to_one_that_survived() {
     ALL.into_iter().for_each(|seat| group.power_off(seat));
     for seat in others(&[2]) {
         group.machine(seat).restore_disk(&backup);
-        skip_terms(&group.machine(seat).start(), FOLDER.as_ref(), 1_000).await.unwrap();
+        skip_terms(&group.machine(seat).start(), FOLDER.as_ref()).await.unwrap();
         group.start(seat).await;
     }
     group.start(2).await;
@@ -192,13 +192,16 @@ async fn a_restore_skips_terms_from_the_survivors_however_old_its_backup_is() {
         ALL.into_iter().for_each(|seat| group.power_off(seat));
         for seat in others(&[2, 3]) {
             group.machine(seat).restore_disk(&backup);
-            skip_terms(&group.machine(seat).start(), FOLDER.as_ref(), SKIP).await.unwrap();
+            skip_terms(&group.machine(seat).start(), FOLDER.as_ref()).await.unwrap();
         }
         for seat in ALL {
             group.start(seat).await;
         }
         group.settle(&["first", "second"]).await;
-        assert_eq!((group.status(2).term - term - 1) / SKIP, 1);
+        assert!(group.status(2).term > term + SKIP);
+        let resumed = group.status(2).term;
+        sleep(ms(2_000)).await;
+        assert_eq!(ALL.map(|seat| group.status(seat).term), [resumed; 5], "it skipped twice");
     }
 }
 

@@ -12,5 +12,6 @@ mod model;
 mod moving;
 mod replacing;
 mod replicating;
+mod restoring;
 mod storms;
 mod traces;

@@ -225,6 +225,30 @@ async fn two_survivors_go_on_as_restored_from_a_backup_of_an_earlier_term() {
 }
 
 #[tokio::test]
+async fn a_backup_of_a_history_that_the_survivors_gave_up_is_refused() {
+    let rig = Rig::start().await;
+    back_up(&rig, SALTMARSH).await;
+    for name in ["given-up", "kept"] {
+        destroy_disks(&rig, SALTMARSH);
+        restore_and_start(&rig, SALTMARSH).await;
+        for seat in 0..5 {
+            rig.shell.text(&format!("operator may-stop --ledger saltmarsh --replica {seat}")).await;
+        }
+        let leader = rig.cluster.leader(SALTMARSH).await.unwrap().0;
+        let data = rig.site().data(replica(SALTMARSH, leader));
+        let words =
+            format!("operator backup --ledger saltmarsh --data {} --out {name}", data.display());
+        rig.shell.text(&words).await;
+    }
+    rig.cluster.kill_all((0..3).map(|seat| replica(SALTMARSH, seat)));
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    rig.shell
+        .fails("operator restore given-up --ledger saltmarsh --data new", 1, "bad_backup")
+        .await;
+    rig.shell.text("operator restore kept --ledger saltmarsh --data new").await;
+}
+
+#[tokio::test]
 async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
     let rig = Rig::start().await;
     let ((ann, lien), (bob, _)) = (rig.margined("ann", 100).await, rig.margined("bob", 100).await);

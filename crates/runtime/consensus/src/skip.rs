@@ -1,0 +1,27 @@
+//! The jump in terms that marks a restore or an override.
+//!
+//! Either may give up entries that absent replicas or old backups still hold. If their terms were used
+//! again, Raft would take those entries for the new ones. The jump is also how a state machine learns
+//! that it may have lost entries.
+
+use host::Host;
+
+/// The least that a restore or an override skips. A state machine may take half of this for the sign,
+/// since an absent replica's log can end in a term that nobody present has seen.
+pub const TERMS_SKIPPED: u64 = 2_000_000;
+
+/// The term that a restore or an override goes on from, given the `highest` of every vote, log,
+/// snapshot and floor that it can see.
+///
+/// Two restores of one backup see the same. So the term is no lower than the time in microseconds,
+/// which puts the later one ahead, and it has a random part in case the clock is wrong.
+pub(crate) fn next_term(host: &Host, highest: u64) -> u64 {
+    let least = highest.saturating_add(TERMS_SKIPPED).max(host.clock.wall_micros());
+    least.saturating_add(host.random.range(0..TERMS_SKIPPED / 2))
+}
+
+/// Whether a restore or an override lies between the terms `from` and `to`. Earlier releases skipped
+/// about a million, and the history that was given up may have gone on for some terms of its own.
+pub(crate) fn has_skipped(from: u64, to: u64) -> bool {
+    to.saturating_sub(from) > TERMS_SKIPPED / 4
+}

@@ -1,0 +1,177 @@
+//! Every restore and override shows as a jump in terms, and no backup overwrites a later history.
+
+use std::time::Duration;
+
+use host::Host;
+use host::simulated::DiskImage;
+use tidewater_consensus::{Readiness, Seat, Tuning, mark_backup, override_doubt, skip_terms};
+use tokio::time::sleep;
+
+use crate::group::{ALL, FOLDER, Group, fill, ms, others};
+
+/// What a ledger takes for the sign of a restore.
+const NOTICED: u64 = 1_000_000;
+
+/// Makes `times` changes of leader among `seats`, and commits `block`. Returns the last term.
+async fn hand_around(group: &Group, seats: [Seat; 2], times: usize, block: &str) -> u64 {
+    for _ in 0..times {
+        let leader = group.leader().await;
+        let to = seats[usize::from(seats[0] == leader)];
+        group.consensus(leader).hand_over(Some(to)).await.unwrap();
+        group.until("it leads", |group| group.status(to).leading.is_some()).await;
+    }
+    group.commit(block).await;
+    sleep(ms(100)).await;
+    group.status(group.leader().await).term
+}
+
+async fn assert_noticed(group: &Group, last_term: u64) {
+    let term = group.status(group.leader().await).term;
+    assert!(term >= last_term + NOTICED, "term {term} follows {last_term}");
+}
+
+async fn restore(group: &mut Group, seats: &[Seat], backup: &DiskImage) -> Vec<Host> {
+    seats.iter().for_each(|seat| group.power_off(*seat));
+    for &seat in seats {
+        group.machine(seat).restore_disk(backup);
+        skip_terms(&group.machine(seat).start(), FOLDER.as_ref()).await.unwrap();
+    }
+    let mut hosts = Vec::new();
+    for &seat in seats {
+        hosts.push(group.start(seat).await);
+    }
+    hosts
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_override_skips_from_its_own_log_too() {
+    let mut group = Group::new(1).await;
+    let [a, b, c, d, e] = group.cast().await;
+    [d, e].into_iter().for_each(|seat| group.kill(seat));
+    let term = hand_around(&group, [a, b], 4, "second").await;
+    [a, b, c].into_iter().for_each(|seat| group.power_off(seat));
+    group.start(d).await;
+    group.start(e).await;
+    assert!(override_doubt(&group.start(c).await, FOLDER.as_ref()).unwrap());
+    assert_noticed(&group, term).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_override_of_a_replica_that_is_catching_up_skips_terms() {
+    let tuning = Tuning { silence: Duration::from_secs(4), ..Tuning::default() };
+    let mut group = Group::tuned(2, tuning).await;
+    let [a, b, c, d, e] = group.cast().await;
+    [d, e].into_iter().for_each(|seat| group.kill(seat));
+    let term = hand_around(&group, [a, b], 0, "lost").await;
+    ALL.into_iter().for_each(|seat| group.kill(seat));
+    group.machine(c).restore_disk(&DiskImage::default());
+    for seat in others(&[c]) {
+        group.start(seat).await;
+    }
+    let host = group.start(c).await;
+    group
+        .until("it has a floor", |it| matches!(it.readiness(c), Readiness::CatchingUp { .. }))
+        .await;
+    [a, b].into_iter().for_each(|seat| group.power_off(seat));
+    assert!(override_doubt(&host, FOLDER.as_ref()).unwrap());
+    group.settle(&["first"]).await;
+    assert_noticed(&group, term).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_noticed_if_the_others_elect_a_leader_without_the_restored_replica() {
+    let mut group = Group::new(3).await;
+    let ([a, b, c, d, e], backup) = (group.cast().await, group.machine(0).disk_image());
+    let term = hand_around(&group, [a, b], 4, "second").await;
+    [a, b, c].into_iter().for_each(|seat| group.kill(seat));
+    group.wipe(b).await;
+    group.wipe(c).await;
+    group.machine(a).set_job_delay(ms(500)..ms(500));
+    restore(&mut group, &[a], &backup).await;
+    group.until("another leads", |it| it.leading(&[b, c, d, e]).is_some()).await;
+    assert_noticed(&group, term).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_noticed_if_damage_has_left_the_backups_vote_behind_its_snapshot() {
+    let mut group = Group::new(4).await;
+    let [a, b, ..] = group.cast().await;
+    let (snapshot_path, early) =
+        (std::path::Path::new("data/snapshot"), group.machine(a).disk_image());
+    let term = hand_around(&group, [a, b], 4, "second").await;
+    fill(&group, &mut Vec::new(), 10).await;
+    sleep(ms(100)).await;
+    let mut backup = group.machine(a).disk_image();
+    assert!(backup[snapshot_path] != early[snapshot_path]);
+    let is_log = |path: &std::path::PathBuf| path.to_str().unwrap().starts_with("data/log-");
+    backup.retain(|path, _| !is_log(path));
+    backup.extend(early.into_iter().filter(|(path, _)| is_log(path)));
+    restore(&mut group, &ALL, &backup).await;
+    assert_noticed(&group, term).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_put_in_place_by_hand_is_noticed_if_the_group_needs_it() {
+    for (copies, is_noticed) in [(2, false), (3, true), (5, true)] {
+        let mut group = Group::new(5).await;
+        let backup = group.world.machine("backup");
+        backup.restore_disk(&group.machine(0).disk_image());
+        mark_backup(&backup.start(), FOLDER.as_ref()).await.unwrap();
+        let term = hand_around(&group, [0, 1], 0, "second").await;
+        ALL.into_iter().for_each(|seat| group.power_off(seat));
+        (0..copies).for_each(|seat| group.machine(seat).restore_disk(&backup.disk_image()));
+        for seat in ALL {
+            group.start(seat).await;
+        }
+        assert_eq!(group.status(group.leader().await).term >= term + NOTICED, is_noticed);
+    }
+}
+
+/// Restores all five from `backup`, commits `block` and some more, and returns what the group holds.
+async fn branch(group: &mut Group, backup: &DiskImage, block: &str, more: u32) -> Vec<String> {
+    sleep(ms(5_000)).await;
+    restore(group, &ALL, backup).await;
+    let mut blocks = vec!["first".to_owned(), block.to_owned()];
+    group.commit(block).await;
+    fill(group, &mut blocks, more).await;
+    group.settle(&blocks).await;
+    blocks
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_history_that_was_given_up_yields_to_the_survivors() {
+    // The history that was given up is the shorter or the longer, and began with a restore or not.
+    for (given_up, kept, restored) in [(8, 20, 3), (20, 2, 3), (8, 20, 4)] {
+        for is_branch in [true, false] {
+            let mut group = Group::new(6).await;
+            let first = group.machine(0).disk_image();
+            match is_branch {
+                true => drop(branch(&mut group, &first, "given up", given_up).await),
+                false => fill(&group, &mut Vec::new(), given_up).await,
+            }
+            let newest = group.machine(0).disk_image();
+            let blocks = branch(&mut group, &first, "kept", kept).await;
+            group.power_off(4);
+            restore(&mut group, &ALL[..restored], &newest).await;
+            group.start(4).await;
+            group.settle(&blocks).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_rehearsal_does_not_overwrite_the_survivors() {
+    let (mut group, mut rehearsal) = (Group::new(7).await, Group::new(7).await);
+    branch(&mut rehearsal, &group.machine(0).disk_image(), "rehearsed", 8).await;
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
+    let hosts = restore(&mut group, &[0, 1, 2], &rehearsal.machine(0).disk_image()).await;
+    assert!(override_doubt(&hosts[0], FOLDER.as_ref()).unwrap());
+    sleep(ms(2_000)).await;
+    group.assert_leaderless(&ALL).await;
+    assert_eq!(group.readiness(0), Readiness::InDoubt { waiting_for: vec![3, 4] });
+
+    let survivor = group.machine(4).disk_image();
+    restore(&mut group, &[0, 1, 2], &survivor).await;
+    group.settle(&["first", "second"]).await;
+}
