@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use host::Host;
 use host::frame::{self, FrameReader, FrameWriter};
 use tokio::sync::{mpsc, oneshot};
@@ -20,6 +22,8 @@ use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared
 
 /// How long connecting, TLS and the greeting may take together.
 const OPENING_MAX: Duration = Duration::from_secs(4);
+/// The time between attempts to connect, which is longer than a round trip between continents.
+const DIAL_GAP: Duration = Duration::from_millis(400);
 
 /// Where a server is, and the key that it must prove. Only loopback goes without TLS.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -256,6 +260,18 @@ const ONLY_VERSION_1: &str = "this server speaks version 1 of the stream";
 /// How the error of a connection to such a server ends.
 pub const NOT_UPGRADED: &str = "it still runs version 1, and must be upgraded";
 
+/// Dials again beside any attempt that hangs. TCP's own tries soon come seconds apart, which would
+/// keep a client waiting after a cut in the network has healed.
+async fn connect(host: &Host, address: &str) -> io::Result<host::Stream> {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(host.net.connect(address));
+        if let Ok(Some(connected)) = timeout(DIAL_GAP, attempts.next()).await {
+            return connected;
+        }
+    }
+}
+
 async fn greet(
     host: &Host,
     endpoint: &Endpoint,
@@ -267,7 +283,7 @@ async fn greet(
         true => None,
         false => Some(identity.ok_or_else(|| failed(&"off loopback, its identity is needed"))?),
     };
-    let mut socket = host.net.connect(address).await?;
+    let mut socket = connect(host, address).await?;
     if let Some(identity) = pinned {
         socket = host.tls.connect(socket, None, identity.0).await.map_err(|why| failed(&why))?;
     }

@@ -29,6 +29,9 @@ const ROSTER_GAP: Duration = Duration::from_secs(1);
 const CONFIRMATION_GAP: Duration = Duration::from_millis(100);
 /// With no replica serving for this long, they may all have been replaced.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// A question about a replica's status may take this much longer than two greetings. Its connection is
+/// then replaced, since after a cut in the network TCP may not try it again for seconds.
+const STATUS_TIME_SPARE: Duration = Duration::from_secs(1);
 
 /// A replica that said it leads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -208,10 +211,12 @@ impl Known {
     async fn watch_replica(&self, holder: &Holder, surveys: &mut watch::Receiver<()>) {
         let (seat, at) = (holder.0, &Endpoint::from(&holder.1));
         let mut connection: Option<Connection> = None;
-        let mut roster_due = Instant::now();
+        let (mut roster_due, mut status_time_max) = (Instant::now(), STATUS_TIME_SPARE);
         while surveys.changed().await.is_ok() {
             if connection.as_ref().is_none_or(Connection::is_closed) {
+                let began = Instant::now();
                 let opened = self.dialer.open(at).await;
+                status_time_max = STATUS_TIME_SPARE + 2 * began.elapsed();
                 self.troubles.lock()[seat] = opened.as_ref().err().map(ToString::to_string);
                 connection = opened.ok();
                 if connection.is_none() {
@@ -228,7 +233,8 @@ impl Known {
                     roster_due = asked_at + ROSTER_GAP;
                     Some(self.roster().send_if_modified(|roster| roster.hear(holder, listed)))
                 };
-                tokio::join!(learning, self.ask_status(connection, holder, surveys.clone()));
+                let asking = self.ask_status(connection, holder, status_time_max, surveys.clone());
+                tokio::join!(learning, asking);
             }
             sleep(SURVEY_GAP).await;
         }
@@ -239,9 +245,11 @@ impl Known {
         &self,
         connection: &Connection,
         (seat, holder): &Holder,
+        time_max: Duration,
         mut surveys: watch::Receiver<()>,
     ) {
-        let Some(Response::Status(status)) = connection.call(&Request::Status).await else {
+        let answer = timeout(time_max, connection.call(&Request::Status)).await;
+        let Ok(Some(Response::Status(status))) = answer.inspect_err(|_| connection.close()) else {
             return;
         };
         self.statuses.lock()[*seat] = Some(status.clone());

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
-use wire::{KEYS, Record, Refusal, Restore, Stamp, decode};
+use wire::{Event, KEYS, Record, Refusal, ReplicaStatus, Restore, Stamp, decode};
 
 use crate::backoff::Backoff;
 use crate::lateness::{MoveCost, earlier_follower};
@@ -110,7 +110,7 @@ impl Ledger {
 
 impl Records {
     /// Waits through any outage. Fails with `records_gone` once every replica has pruned the next
-    /// record. Cancel-safe.
+    /// record, and with `invalid` if a restore has undone the last one that it gave. Cancel-safe.
     pub async fn next(&mut self) -> Result<Record> {
         Ok(self.next_with_bytes().await?.0)
     }
@@ -142,11 +142,24 @@ impl Records {
                     self.parts.extend_from_slice(&part);
                     continue;
                 }
+                Some(Response::Status(ReplicaStatus { executed, .. })) => {
+                    if self.is_restored_by(executed.term) && executed.number <= self.after {
+                        return Err(self.undone());
+                    }
+                    continue;
+                }
                 Some(Response::Restores(restores)) => return Ok(Summary::Restored(restores)),
                 Some(Response::Record(last)) => {
                     let bytes = self.joined(last);
                     let record: Record =
                         decode(&bytes).map_err(|_| Error::Protocol { expected: "a record" })?;
+                    let has_restore = |it: &Event| matches!(it, Event::Restored { .. });
+                    if self.is_restored_by(record.term)
+                        && record.effects.previous <= self.after
+                        && !record.effects.events.iter().any(has_restore)
+                    {
+                        return Err(self.undone());
+                    }
                     if record.effects.previous <= self.after && self.after < record.number {
                         (self.after, self.fruitless) = (record.number, 0);
                         self.backoff = Backoff::default();
@@ -173,6 +186,24 @@ impl Records {
         self.after
     }
 
+    /// Whether a block of `term` comes after a restore that the last record came before. A reader of
+    /// summaries is told of that by the replica.
+    fn is_restored_by(&self, term: u64) -> bool {
+        matches!(self.source, Source::Records)
+            && self.term > 0
+            && Restore::is_between(self.term, term)
+    }
+
+    fn undone(&mut self) -> Error {
+        self.subscription = None;
+        let (name, block) = (self.ledger.name(), self.after);
+        Refusal::invalid(format_args!(
+            "{name} has been restored from a backup, which undid block {block}; read again from the \
+             last block that its overview says was kept"
+        ))
+        .into()
+    }
+
     /// The whole of the record whose `last` part this is.
     fn joined(&mut self, last: Bytes) -> Bytes {
         if self.parts.is_empty() {
@@ -194,7 +225,12 @@ impl Records {
                     Request::Summaries { after: self.after, restored }
                 }
             };
-            self.subscription = Some(connection.subscribe(0, &request, Overflow::Wait));
+            let subscription =
+                self.subscription.insert(connection.subscribe(0, &request, Overflow::Wait));
+            // A restored ledger has no record to send until its blocks pass the last one read.
+            if matches!(self.source, Source::Records) && self.term > 0 {
+                subscription.add(0, &Request::Status);
+            }
         }
         self.subscription.as_mut()?.next().await.map(|(_, response)| response)
     }

@@ -11,6 +11,7 @@ use wire::{Refusal, Role, Span};
 
 use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
+use crate::driver::Activity;
 use crate::finder::{Dialer, Finder};
 use crate::lateness::{MoveCost, earlier_follower, mark_gap};
 use crate::{Connection, Endpoint};
@@ -25,6 +26,8 @@ const SUBSCRIPTIONS_QUIET: Duration = Duration::from_millis(200);
 const WAITING_GAP_MAX: Duration = Duration::from_millis(250);
 /// The same while only subscriptions wait.
 const LISTENING_GAP_MAX: Duration = Duration::from_secs(1);
+/// The gap while a follower streams proofs, which have no marks to show that it falls behind.
+const STREAMING_GAP: Duration = Duration::from_millis(400);
 /// The gap while all is well, which keeps the roster current and connections ready.
 const CALM_GAP: Duration = Duration::from_secs(10);
 
@@ -200,7 +203,7 @@ impl State {
             let endpoint = finder.endpoints().swap_remove(seat);
             seat = tokio::select! {
                 () = self.stay_with(&endpoint, finder) => return finder.doubt(seat),
-                () = outpaced(finder, seat, || activity().feeds) => return,
+                () = outpaced(finder, seat, activity) => return,
                 earlier = earlier_follower(finder, seat, || MoveCost::of_feeds(activity())) => earlier,
             };
             self.hang_up();
@@ -249,11 +252,16 @@ async fn survey_meanwhile<T>(finder: &Finder) -> T {
 }
 
 /// Returns when other followers have been doing better than `seat` for a whole survey and more.
-async fn outpaced(finder: &Finder, seat: usize, feeds: impl Fn() -> usize) {
-    let mut strikes = 0;
+async fn outpaced(finder: &Finder, seat: usize, activity: impl Fn() -> Activity) {
+    let (mut strikes, mut surveyed_at) = (0, Instant::now());
     while strikes < STRIKES_MAX {
         sleep(CALLS_QUIET).await;
-        let lag_max = Span(LAG_MAX.0 + LAG_PER_FEED.0 * feeds() as u64).min(LAG_WITH_FEEDS_MAX);
+        let Activity { feeds, subscriptions, .. } = activity();
+        if subscriptions > feeds && surveyed_at.elapsed() >= STREAMING_GAP {
+            surveyed_at = Instant::now();
+            finder.survey();
+        }
+        let lag_max = Span(LAG_MAX.0 + LAG_PER_FEED.0 * feeds as u64).min(LAG_WITH_FEEDS_MAX);
         let sound = finder.keeping_up(Role::Follower, lag_max);
         strikes = if sound.is_empty() || sound.contains(&seat) { 0 } else { strikes + 1 };
         if strikes > 0 {

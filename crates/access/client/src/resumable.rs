@@ -39,7 +39,7 @@ impl Resumable {
         }
     }
 
-    /// Looks for another server whenever this one says nothing for `quiet_max`.
+    /// Connects afresh whenever the server says nothing for `quiet_max`. The connection must be its own.
     pub fn impatient(self, quiet_max: Duration) -> Self {
         Self { quiet_max: Some(quiet_max), ..self }
     }
@@ -64,6 +64,7 @@ impl Resumable {
             let response = match self.quiet_max.map(|it| it * (1 << self.silences)) {
                 Some(quiet) => {
                     timeout(quiet, subscription.next()).await.unwrap_or_else(|silence| {
+                        subscription.connection().close();
                         self.silences = DOUBLINGS_MAX.min(self.silences + 1);
                         Some((0, Response::Refused(Refusal::unavailable(silence))))
                     })

@@ -26,6 +26,11 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 pub const SILENCE_GRACE: Duration = Duration::from_secs(3);
 /// Unanswered commands on one connection. Further calls wait.
 pub const CONNECTION_COMMAND_BYTES_MAX: usize = 1 << 20;
+/// They wait for this long, which outlasts an election. After that they are `overloaded`.
+pub const CONNECTION_FULL_TIME_MAX: Duration = Duration::from_secs(2);
+/// A relay's calls that wait for the one before: its widest window, and a frame's worth of proofs.
+pub const CONNECTION_RELAY_CALLS_MAX: usize = 256;
+pub const CONNECTION_PROOF_BYTES_MAX: usize = 1 << 20;
 /// Unanswered orders and cancels for one ledger, over all connections. Both are well below what a
 /// leader takes from one connection. Further ones are `overloaded`.
 pub const ORDER_BYTES_MAX: usize = 8 << 20;

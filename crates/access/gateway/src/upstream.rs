@@ -189,6 +189,13 @@ impl Upstream {
         self.pulse().await.status
     }
 
+    /// The same, unless the ledger is silent.
+    pub(crate) fn recent_status(&self) -> Result<ReplicaStatus, Refusal> {
+        self.require_heard()?;
+        let status = self.pulse.borrow().as_ref().map(|pulse| pulse.status.clone());
+        status.ok_or_else(|| self.silent())
+    }
+
     /// The follower's newest block, if it has been heard from.
     pub(crate) fn newest(&self) -> Option<BlockInfo> {
         self.pulse.borrow().as_ref().map(|pulse| pulse.status.executed)

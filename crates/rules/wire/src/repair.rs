@@ -54,6 +54,13 @@ pub struct Restore {
     pub stamp: Stamp,
 }
 
+impl Restore {
+    /// Whether one came between two terms. It skips about a million, which elections never do.
+    pub fn is_between(earlier_term: u64, later_term: u64) -> bool {
+        later_term.saturating_sub(earlier_term) > 500_000
+    }
+}
+
 /// The units of an asset ever seized from `owner`, and ever paid to it. They wrap around at 2⁶⁴
 /// millionths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use client::{Backoff, Client, Connection, Ledger};
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, StreamExt};
 use host::Random;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until};
 use wire::stream::{Request, Response};
 use wire::{Cursor, Proof, ProofFault, RUN_MESSAGES_MAX, Refusal, Run};
 
@@ -23,6 +23,10 @@ use crate::{Passage, ProofStream, Route};
 
 /// How often the cursor is asked for, which is how an idle lane notices a restore or a repair.
 const CURSOR_POLL: Duration = Duration::from_secs(1);
+/// How long the destination may leave every call unanswered before it is dialled afresh, since after a
+/// cut in the network TCP may not try again for seconds. A slow path gets longer, up to a limit.
+const ANSWER_TIME_MIN: Duration = Duration::from_secs(1);
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(8);
 /// When other relays are this many messages ahead, it is quicker to skip to where they are.
 const BEHIND_MAX: u64 = 64 * RUN_MESSAGES_MAX as u64;
 
@@ -36,6 +40,8 @@ pub(crate) struct Carrier {
     duplicates: Duplicates,
     /// `None` since a proof was last taken, so that a first setback is tried again at once.
     backoff: Option<Backoff>,
+    /// Four times what the last answer took, or twice the last wait if that ran out.
+    answer_time: Duration,
 }
 
 /// What has come from the source since one cursor, and what is still to come.
@@ -68,7 +74,18 @@ impl Carrier {
         let source = client.ledger(route.source)?.separate();
         let destination = client.ledger(route.destination)?.separate();
         let (duplicates, backoff) = Default::default();
-        Ok(Self { route, source, destination, passage, random, counts, duplicates, backoff })
+        let answer_time = ANSWER_TIME_MIN;
+        Ok(Self {
+            route,
+            source,
+            destination,
+            passage,
+            random,
+            counts,
+            duplicates,
+            backoff,
+            answer_time,
+        })
     }
 
     pub async fn run(mut self) {
@@ -141,6 +158,7 @@ impl Carrier {
         let mut expected = known;
         let mut polls = interval_at(Instant::now() + CURSOR_POLL, CURSOR_POLL);
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut waiting_since = Instant::now();
         loop {
             let has_room = window.has_room();
             let (weight, request) = tokio::select! {
@@ -156,6 +174,8 @@ impl Carrier {
                 _ = polls.tick(), if has_room => (0, self.cursor_request()),
                 Some((answer, expected)) = in_flight.next() => {
                     window.answered();
+                    let took = std::mem::replace(&mut waiting_since, Instant::now()).elapsed();
+                    self.answer_time = (4 * took).clamp(ANSWER_TIME_MIN, ANSWER_TIME_MAX);
                     if let Some(Response::Delivered(delivered)) = &answer {
                         self.duplicates.count(delivered.is_news);
                     }
@@ -166,7 +186,15 @@ impl Carrier {
                     continue;
                 }
                 () = to.closed() => return Setback::Moved,
+                () = sleep_until(waiting_since + self.answer_time), if !in_flight.is_empty() => {
+                    self.answer_time = ANSWER_TIME_MAX.min(2 * self.answer_time);
+                    to.close();
+                    return Setback::Moved;
+                }
             };
+            if in_flight.is_empty() {
+                waiting_since = Instant::now();
+            }
             window.sent(weight);
             in_flight.push_back(to.call(&request).map(move |answer| (answer, expected)));
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use client::{Client, Error, Result, Route};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
+use wire::stream::BEAT_PACES_MAX;
 use wire::{Cursor, LedgerId, Proof, ProofFault, Refusal};
 
 use crate::freeze;
@@ -12,8 +13,9 @@ use crate::freeze;
 /// The first brings the venue a request, the second its reply and any seizure's result, and the
 /// third the acknowledgements.
 const ROUND_TRIPS: usize = 3;
-/// How long a source may send no proof, and a destination take to commit one.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// How long a source may send no proof, and a destination take to commit one, beyond the few paces
+/// for which an idle lane is quiet.
+const SILENCE_SPARE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
 
 /// What was committed on one lane because of this relay.
@@ -53,6 +55,8 @@ pub async fn once(client: &Client, home: LedgerId) -> (Vec<Carried>, Result<()>)
 async fn catch_up(client: &Client, carried: &mut Carried) -> Result<()> {
     let route = carried.route;
     let (source, destination) = (client.ledger(route.source)?, client.ledger(route.destination)?);
+    let pace = Duration::from(client.deployment().protocol.pace);
+    let silence_max = SILENCE_SPARE + pace * BEAT_PACES_MAX as u32;
     let present = source.overview().await?.at.number;
     loop {
         let term = destination.overview().await?.at.term;
@@ -60,7 +64,7 @@ async fn catch_up(client: &Client, carried: &mut Carried) -> Result<()> {
         let (mut proofs, mut added) =
             (source.proofs(route.destination, route.lane, cursor), *carried);
         let is_delivered = loop {
-            let next = timeout(SILENCE_MAX, proofs.next()).await;
+            let next = timeout(silence_max, proofs.next()).await;
             let proof = next.map_err(|_| silent(source.name(), "sends no proofs"))??;
             if proof.certificate.checkpoint.frozen {
                 _ = freeze::carry(source, destination, proof).await;
@@ -85,7 +89,7 @@ async fn catch_up(client: &Client, carried: &mut Carried) -> Result<()> {
                 break true;
             }
         };
-        let committed = timeout(SILENCE_MAX, commits(client, route, cursor, term)).await;
+        let committed = timeout(silence_max, commits(client, route, cursor, term)).await;
         if committed.map_err(|_| silent(destination.name(), "commits no proofs"))?? {
             *carried = added;
             if is_delivered {

@@ -46,6 +46,10 @@ pub struct Script {
     pub receipts: BTreeMap<RequestId, Receipt>,
     /// The ledgers that the venue has added since its founding.
     pub added: Vec<AddedLedger>,
+    /// How much older each replica's newest block is than the ledger's.
+    pub lags: [Span; KEYS],
+    /// The terms that restores have skipped.
+    pub skipped_terms: u64,
     pub status_questions: usize,
     /// The newest block. Each has one record and one feed update, whose sequence is its number.
     pub block: u64,
@@ -177,7 +181,11 @@ impl Scripted {
                     },
                     term: if is_cut_off { 1 } else { script.term + 99 * u64::from(lie.is_some()) },
                     leader: None,
-                    executed: at,
+                    executed: BlockInfo {
+                        stamp: Stamp(now.0 - script.lags[seat].0),
+                        term: 1 + script.skipped_terms,
+                        ..at
+                    },
                     waiting_for: vec![],
                     lacks_link_key: false,
                     lost_data: false,
@@ -228,16 +236,17 @@ impl Scripted {
     fn news(&self, seat: usize, is_feed: bool, sent: &mut u64) -> Vec<Response> {
         let mut script = self.script();
         let newest = if script.moods[seat] == Mood::CutOff { *sent } else { script.block };
-        let blocks = std::mem::replace(sent, newest) + 1..=newest;
+        let blocks = std::mem::replace(sent, newest.max(*sent)) + 1..=newest;
         if !is_feed && !blocks.is_empty() {
             script.record_sender = seat;
         }
+        let term = 1 + script.skipped_terms;
         let tell = |number| match is_feed {
             true => Response::Update { sequence: number, at: BlockInfo::default(), events: vec![] },
             false => {
                 let effects = Effects { previous: number - 1, ..Effects::default() };
                 Response::Record(
-                    encode(&Record { number, term: 1, block: Block::default(), effects }).into(),
+                    encode(&Record { number, term, block: Block::default(), effects }).into(),
                 )
             }
         };

@@ -1,8 +1,9 @@
 //! Feeds and records miss nothing, or say so.
 
 use futures::FutureExt;
-use tidewater_client::{Feed, FeedItem, Options};
+use tidewater_client::{Feed, FeedItem, Options, Overflow};
 use tokio::time::sleep;
+use wire::stream::Request;
 use wire::*;
 
 use crate::scripted::*;
@@ -137,4 +138,40 @@ async fn an_account_follower_says_when_events_were_lost() {
     replicas.script().block = 2;
     let change = tokio::time::timeout(5_000 * MS, follower.next()).await;
     assert!(change.unwrap().unwrap().events_lost);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_fail_once_a_restore_has_undone_the_last_one() {
+    for new_block in [10, 40] {
+        let replicas = Scripted::start().await;
+        let mut records = replicas.connect(Options::default()).records(29);
+        replicas.script().block = 30;
+        assert_eq!(records.next().await.unwrap().number, 30);
+        replicas.script().skipped_terms = 1_000_000;
+        replicas.script().block = new_block;
+        let next = tokio::time::timeout(5_000 * MS, records.next()).await;
+        assert!(next.unwrap().unwrap_err().to_string().contains("undid block 30"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_leaves_a_follower_that_falls_behind_without_falling_silent() {
+    let replicas = Scripted::start().await;
+    let follower = replicas.connect(Options::default()).follower();
+    let mut stream =
+        follower.connection().await.subscribe(0, &Request::Records { after: 0 }, Overflow::Wait);
+    let mut is_served_for = async |tenths| {
+        for _ in 0..tenths {
+            replicas.script().block += 1;
+            sleep(100 * MS).await;
+            if stream.next().await.is_none() {
+                return false;
+            }
+        }
+        true
+    };
+    assert!(is_served_for(20).await);
+    let seat = replicas.script().record_sender;
+    replicas.script().lags[seat] = Span::seconds(1);
+    assert!(!is_served_for(12).await);
 }

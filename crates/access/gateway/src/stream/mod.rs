@@ -1,5 +1,7 @@
 //! Serves the binary stream. One port serves every ledger: a connection's `Hello` names its own.
 
+mod backlog;
+mod relay_calls;
 mod session;
 mod streams;
 

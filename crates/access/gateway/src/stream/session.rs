@@ -1,22 +1,26 @@
 //! One client's connection, served by one task.
 //!
-//! Every limit here works by not reading: a client that asks for too much, reads too slowly or
-//! sends junk is made to wait, and what it has already been promised is still answered.
+//! The limits here work by not reading: a client that asks for too much, reads too slowly or sends
+//! junk is made to wait, and what it has already been promised is still answered. Only a lasting
+//! [`Backlog`] of commands is shed.
 
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use client::At;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use host::Host;
 use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use wire::stream::{Call, Dialect, Request, Response, Resume};
-use wire::{Refusal, Signed, Topic, Verified, decode};
+use wire::{Receipt, Refusal, Signed, Topic, Verified, View, decode};
 
+use super::backlog::Backlog;
+use super::relay_calls::{RelayCall, RelayCalls};
 use super::streams::{Item, Streams};
 use crate::limits::*;
 use crate::proofs::Courier;
@@ -28,28 +32,17 @@ use crate::{Permit, Upstream};
 const BATCH_MAX: usize = 128;
 const BATCHES_MAX: usize = 4;
 
-/// What an unanswered call holds of its connection's limits.
-#[derive(Clone, Copy)]
-enum Share {
-    Command {
-        bytes: usize,
-    },
-    Query,
-    /// A relay's calls go one at a time, which keeps its proofs in order.
-    Courier,
-}
-
-#[derive(Default)]
-struct Load {
-    command_bytes: usize,
-    queries: usize,
-    courier_busy: bool,
-}
-
 /// A command's call id and size.
 type Ticket = (u64, usize);
 type Checked = Vec<(Ticket, Result<Verified, Refusal>)>;
-type Answered = (u64, Share, Result<Response, Refusal>);
+
+/// What has come back for a call.
+enum Answered {
+    Command(Ticket, Result<Receipt, Refusal>),
+    /// The view is copied only to be written, so that callers who wait together hold it once.
+    Query(u64, Result<Arc<At<View>>, Refusal>),
+    Relay(Box<Result<Response, Refusal>>),
+}
 
 pub(super) struct Session {
     host: Host,
@@ -60,7 +53,9 @@ pub(super) struct Session {
     permit: Permit,
     /// Held for the large answers in `writer`.
     rooms: Vec<Room>,
-    load: Load,
+    backlog: Backlog,
+    queries: usize,
+    relay_calls: RelayCalls,
     quota: Arc<Quota>,
     /// A connection's signatures are checked apart from all others', so its bad ones cost only it.
     checking: FuturesOrdered<BoxFuture<'static, Checked>>,
@@ -79,7 +74,7 @@ impl Session {
         writer: FrameWriter,
         permit: Permit,
     ) -> Self {
-        let (load, checking, calls, streams, courier) = Default::default();
+        let (backlog, relay_calls, checking, calls, streams, courier) = Default::default();
         let stream_permits = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
         Self {
             host,
@@ -90,7 +85,9 @@ impl Session {
             writer,
             permit,
             rooms: vec![],
-            load,
+            backlog,
+            queries: 0,
+            relay_calls,
             checking,
             calls,
             streams,
@@ -104,6 +101,7 @@ impl Session {
         let (mut active, mut unflushed) = (Instant::now(), false);
         loop {
             unflushed |= self.writer.queued_bytes() > 0;
+            let waits_until = self.backlog.waits_until();
             let (may_read, may_write, unsent) =
                 (self.may_read(), self.may_write(), self.writer.queued_bytes());
             tokio::select! {
@@ -120,6 +118,7 @@ impl Session {
                 Some(checked) = self.checking.next() => self.submit(checked),
                 Some(answer) = self.calls.next() => self.answer_ready(answer),
                 Some(item) = self.streams.next(), if may_write => self.publish_ready(item),
+                () = async { sleep_until(waits_until.unwrap_or(active)).await }, if waits_until.is_some() => {}
                 () = &mut idle => {
                     if self.writer.queued_bytes() < unsent {
                         active = Instant::now();
@@ -139,9 +138,9 @@ impl Session {
     fn may_read(&self) -> bool {
         self.may_write()
             && self.checking.len() < BATCHES_MAX
-            && self.load.command_bytes < CONNECTION_COMMAND_BYTES_MAX
-            && self.load.queries < CONNECTION_QUERIES_MAX
-            && !self.load.courier_busy
+            && self.backlog.waits_until().is_none()
+            && self.queries < CONNECTION_QUERIES_MAX
+            && self.relay_calls.has_room()
     }
 
     /// Starts every call that has arrived, as far as the limits allow.
@@ -153,12 +152,17 @@ impl Session {
                     id,
                     request: request @ (Request::Submit(_) | Request::SubmitAuthenticated(..)),
                 }) => {
-                    self.load.command_bytes += frame.len();
-                    commands.extend(request.into_command().map(|it| ((id, frame.len()), it)));
+                    let signed = request.into_command().expect("it is a command");
+                    match self.backlog.admit(frame.len(), signed.command.action.reduces_risk()) {
+                        Ok(()) => commands.push(((id, frame.len()), signed)),
+                        Err(refusal) => self.refuse(id, refusal),
+                    }
                 }
                 Ok(Call { id, request }) => {
-                    let started =
-                        self.dialect.check(&request).and_then(|()| self.start(id, request));
+                    let started = self
+                        .dialect
+                        .check(&request)
+                        .and_then(|()| self.start(id, frame.len(), request));
                     started.unwrap_or_else(|refusal| self.refuse(id, refusal))
                 }
                 Err(refusal) => self.refuse(Call::id_in(&frame), refusal),
@@ -167,6 +171,7 @@ impl Session {
                 commands.len() < BATCH_MAX && self.may_read() && !self.permit.throttle.is_spent();
             next = if more { self.reader.buffered()? } else { None };
         }
+        self.send_relay_call();
         if !commands.is_empty() {
             let (tickets, commands): (Vec<Ticket>, Vec<Signed>) = commands.into_iter().unzip();
             let check = move || tickets.into_iter().zip(Verified::check_all(commands)).collect();
@@ -175,31 +180,28 @@ impl Session {
         Ok(())
     }
 
-    fn start(&mut self, id: u64, request: Request) -> Result<(), Refusal> {
+    fn start(&mut self, id: u64, bytes: usize, request: Request) -> Result<(), Refusal> {
         let upstream = self.upstream.clone();
         match request {
             Request::Hello { .. } | Request::Submit(_) | Request::SubmitAuthenticated(..) => {
                 return Err(Refusal::invalid("Hello comes once, and first"));
             }
-            Request::Status => {
-                upstream.require_heard()?;
-                self.call(
-                    id,
-                    Share::Query,
-                    async move { Ok(Response::Status(upstream.status().await)) },
-                )
+            Request::Status => self.answer(id, Response::Status(upstream.recent_status()?)),
+            Request::Query { query, consistency } => {
+                self.queries += 1;
+                let answer = async move { upstream.query_shared(query, consistency).await };
+                self.calls.push(answer.map(move |it| Answered::Query(id, it)).boxed());
             }
-            Request::Query { query, consistency } => self.call(id, Share::Query, async move {
-                let answer = upstream.query(query, consistency).await?;
-                Ok(Response::View { at: answer.at, view: answer.value })
-            }),
             Request::Cursor { source, lane } => {
-                let cursor = self.courier()?.cursor(source, lane);
-                self.call(id, Share::Courier, async { cursor.await.map(Response::Cursor) });
+                self.queue_relay_call(id, bytes, RelayCall::Cursor { source, lane })?
             }
-            Request::Deliver(proof) | Request::DeliverPipelined(proof) => {
-                let answer = self.courier()?.deliver(proof);
-                self.call(id, Share::Courier, async { answer.await.map(Response::Delivered) });
+            Request::Deliver(proof) => {
+                let call = RelayCall::Deliver { proof: proof.into(), is_pipelined: false };
+                self.queue_relay_call(id, bytes, call)?
+            }
+            Request::DeliverPipelined(proof) => {
+                let call = RelayCall::Deliver { proof: proof.into(), is_pipelined: true };
+                self.queue_relay_call(id, bytes, call)?
             }
             Request::Subscribe { topic, resume } => {
                 self.open_feed(id, topic, resume.map(Resume::from))?;
@@ -240,10 +242,8 @@ impl Session {
     fn submit(&mut self, checked: Checked) {
         for ((id, bytes), verified) in checked {
             let (upstream, quota) = (self.upstream.clone(), self.quota.clone());
-            let receipt = async move {
-                upstream.submit(verified?, bytes, &quota).await.map(Response::Receipt)
-            };
-            self.call(id, Share::Command { bytes }, receipt);
+            let receipt = async move { upstream.submit(verified?, bytes, &quota).await };
+            self.calls.push(receipt.map(move |it| Answered::Command((id, bytes), it)).boxed());
         }
     }
 
@@ -253,43 +253,70 @@ impl Session {
         permit.map_err(|_| Refusal::PastLimit { what: "streams".into(), limit })
     }
 
-    fn courier(&mut self) -> Result<Arc<Courier>, Refusal> {
-        let courier = self.courier.take().map_or_else(|| self.upstream.courier(), Ok)?;
-        Ok(self.courier.insert(courier).clone())
+    fn queue_relay_call(&mut self, id: u64, bytes: usize, call: RelayCall) -> Result<(), Refusal> {
+        if self.courier.is_none() {
+            self.courier = Some(self.upstream.courier()?);
+        }
+        self.relay_calls.push(id, bytes, call);
+        Ok(())
     }
 
-    fn call(
-        &mut self,
-        id: u64,
-        share: Share,
-        answer: impl Future<Output = Result<Response, Refusal>> + Send + 'static,
-    ) {
-        match share {
-            Share::Command { .. } => {} // It has counted since it was read.
-            Share::Query => self.load.queries += 1,
-            Share::Courier => self.load.courier_busy = true,
-        }
-        self.calls.push(answer.map(move |answer| (id, share, answer)).boxed());
+    fn send_relay_call(&mut self) {
+        let Some((call, courier)) = self.relay_calls.next().zip(self.courier.clone()) else {
+            return;
+        };
+        let throttle = self.permit.throttle.clone();
+        let answer = async move {
+            // These calls have been read already, so junk must slow them here.
+            throttle.restored().await;
+            match call {
+                RelayCall::Cursor { source, lane } => {
+                    courier.cursor(source, lane).await.map(Response::Cursor)
+                }
+                RelayCall::Deliver { proof, .. } => {
+                    courier.deliver(*proof).await.map(Response::Delivered)
+                }
+            }
+        };
+        self.calls.push(answer.map(|it| Answered::Relay(it.into())).boxed());
     }
 
     /// Gathers every answer that is ready into one write.
     fn answer_ready(&mut self, first: Answered) {
         let mut next = Some(first);
-        while let Some((id, share, answer)) = next {
-            match share {
-                Share::Command { bytes } => self.load.command_bytes -= bytes,
-                Share::Query => self.load.queries -= 1,
-                Share::Courier => self.load.courier_busy = false,
-            }
-            match answer {
-                Ok(view @ Response::View { .. }) => {
-                    let view = self.dialect.encode(view);
-                    self.write_if_room(id, view.len(), |_, out| out.extend_from_slice(&view));
+        while let Some(answered) = next {
+            match answered {
+                Answered::Command((id, bytes), receipt) => {
+                    self.backlog.answered(bytes);
+                    self.answer_or_refuse(id, receipt.map(Response::Receipt));
                 }
-                Ok(response) => self.answer(id, response),
-                Err(refusal) => self.refuse(id, refusal),
+                Answered::Query(id, answer) => {
+                    self.queries -= 1;
+                    match answer.map(Arc::unwrap_or_clone) {
+                        Ok(At { at, value: view }) => {
+                            let view = self.dialect.encode(Response::View { at, view });
+                            self.write_if_room(id, view.len(), |_, out| {
+                                out.extend_from_slice(&view)
+                            });
+                        }
+                        Err(refusal) => self.refuse(id, refusal),
+                    }
+                }
+                Answered::Relay(answer) => {
+                    for id in self.relay_calls.answered() {
+                        self.answer_or_refuse(id, Result::clone(&answer));
+                    }
+                    self.send_relay_call();
+                }
             }
             next = self.calls.next().now_or_never().flatten();
+        }
+    }
+
+    fn answer_or_refuse(&mut self, id: u64, answer: Result<Response, Refusal>) {
+        match answer {
+            Ok(response) => self.answer(id, response),
+            Err(refusal) => self.refuse(id, refusal),
         }
     }
 

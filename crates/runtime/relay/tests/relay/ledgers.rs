@@ -13,10 +13,11 @@ use tokio::time::{Instant, sleep};
 use wire::*;
 
 use crate::counting::{Counting, Flow};
+use crate::lossy::Lossy;
 
 pub struct Ledgers {
     pub world: World,
-    client: Client,
+    pub client: Client,
     replicas: Vec<(Machine, AbortHandle)>,
     relays: RefCell<Vec<Machine>>,
 }
@@ -28,7 +29,13 @@ impl Ledgers {
 
     /// Only the first of them is sent messages.
     pub async fn with_collateral_ledgers(count: u16) -> Self {
-        let (world, deployment) = (World::new(1), Arc::new(deployment(count)));
+        Self::with_protocol(count, |_| {}).await
+    }
+
+    pub async fn with_protocol(count: u16, adjust: impl FnOnce(&mut Protocol)) -> Self {
+        let mut deployment = deployment(count);
+        adjust(&mut deployment.protocol);
+        let (world, deployment) = (World::new(1), Arc::new(deployment));
         let mut replicas = vec![];
         for (ledger, seat) in
             deployment.ledger_ids().flat_map(|id| (0..KEYS).map(move |seat| (id, seat)))
@@ -58,6 +65,13 @@ impl Ledgers {
         let task = tokio::spawn(tidewater_relay::run(machine.start(), config));
         self.relays.borrow_mut().push(machine);
         task.abort_handle()
+    }
+
+    /// An honest relay on a [`Lossy`] network.
+    pub fn lossy_relay(&self, is_cut: tokio::sync::watch::Receiver<bool>) {
+        let mut host = self.world.machine("relay").start();
+        host.net = Arc::new(Lossy { net: host.net, is_cut });
+        tokio::spawn(tidewater_relay::run(host, Config::new(self.client.deployment().clone())));
     }
 
     pub fn cut_off_relays(&self) {

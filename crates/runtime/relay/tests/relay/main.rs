@@ -2,6 +2,7 @@
 
 mod counting;
 mod ledgers;
+mod lossy;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -309,4 +310,31 @@ async fn an_idle_link_stays_fresh_and_comes_back_by_itself_after_a_long_cut() {
     ledgers.world.heal();
     sleep(1_000 * MS).await;
     assert!(ledgers.is_fresh(0).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_a_cut_heals_proofs_do_not_wait_for_the_connections_that_it_caught() {
+    let (ledgers, is_cut) = (Ledgers::start().await, watch::Sender::new(false));
+    ledgers.lossy_relay(is_cut.subscribe());
+    for (round, cut_ms) in (1..).zip([500, 1_500, 3_000, 4_500, 7_000, 20_000]) {
+        sleep(3_000 * MS).await;
+        is_cut.send_replace(true);
+        sleep(cut_ms * MS).await;
+        is_cut.send_replace(false);
+        let healed = Instant::now();
+        future::join_all(Flow::ALL.map(|flow| ledgers.send(flow, 1))).await;
+        future::join_all(Flow::ALL.map(|flow| ledgers.wait_for(flow, round))).await;
+        assert!(healed.elapsed() < 2_000 * MS, "{:?} after {cut_ms} ms", healed.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn carrying_once_waits_out_an_idle_lanes_beat_at_the_slowest_pace() {
+    let ledgers = Ledgers::with_protocol(1, |protocol| {
+        (protocol.pace, protocol.stale_after) = (Span::seconds(10), Span::seconds(40));
+    })
+    .await;
+    ledgers.send(Flow::ToVenue, 1).await;
+    assert_eq!(tidewater_relay::once(&ledgers.client, LedgerId(1)).await.1, Ok(()));
+    assert_eq!(ledgers.received(Flow::ToVenue).await, 1);
 }
