@@ -28,8 +28,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A ledger cuts a block every `pace`, so an audit that gets none for this long is stuck.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
-/// An export fails if a replica that is sending it stops, or hears of it too late.
-const EXPORT_ATTEMPTS: usize = 3;
+/// An export fails if a replica that is sending it stops, is still starting, or hears of it too
+/// late. It is tried at least this often, and for at least `SILENCE_MAX`.
+const EXPORT_ATTEMPTS_MIN: usize = 3;
 /// How many recently active traders on each ledger have their accounts compared at the end.
 const TRADERS_SAMPLED: usize = 200;
 
@@ -206,13 +207,17 @@ fn is_undone(block: BlockInfo, At { at, value }: &Overview) -> bool {
 }
 
 async fn export_patiently(ledger: &Ledger, sink: &Sender<Observation>) -> Result<BlockInfo> {
-    for _ in 1..EXPORT_ATTEMPTS {
+    let (began, mut attempts) = (Instant::now(), 1);
+    loop {
         match export(ledger, sink).await {
-            Ok(at) => return Ok(at),
-            Err(error) => tracing::warn!("asking again for an export: {error}"),
+            Err(error) if attempts < EXPORT_ATTEMPTS_MIN || began.elapsed() < SILENCE_MAX => {
+                tracing::warn!("asking again for an export: {error}")
+            }
+            result => return Ok(result?),
         }
+        attempts += 1;
+        sleep(WATCH_INTERVAL).await;
     }
-    Ok(export(ledger, sink).await?)
 }
 
 fn stuck(ledger: &Ledger, last: BlockInfo) -> FollowError {
@@ -239,6 +244,10 @@ impl<'a> Follower<'a> {
                 self.progress.insert(id, Progress::start(ledger, Start::Now, &self.sink).await?);
             }
             Interruption::Gone(ledger) => {
+                let name = self.client.ledgers()[ledger.index()].name();
+                tracing::warn!(
+                    "{name} is retired and switched off, so the audit goes on without it"
+                );
                 self.progress.remove(&ledger);
                 self.send(Observation::Gone { ledger }).await;
             }

@@ -4,6 +4,7 @@ use std::process::Stdio;
 
 use client::{Client, Trader};
 use host::Host;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
 use super::founding::{Service, unused_host};
@@ -158,6 +159,11 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     becomes(Amount::whole(1_000), || free_moss(&ann)).await;
     becomes(vec![], || findings(shell, "")).await;
 
+    let (log, saved) = (shell.path().join("audit.log"), shell.path().join("followed"));
+    let mut following = shell.command("audit --follow --save followed");
+    following.stdout(Stdio::piped()).stderr(fs::File::create(&log).unwrap());
+    let following = following.spawn().unwrap();
+    becomes(true, async || fs::metadata(&saved).is_ok_and(|file| file.len() > 100_000)).await;
     drop((replicas, oracle));
     becomes(false, async || {
         client.venue().overview().await.unwrap().value.links[1].bound.unwrap().fresh
@@ -168,6 +174,11 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     let collateral = format!("collateral {}", bob.key());
     becomes(true, async || shell.run(&collateral).await.status.success()).await;
     assert_eq!(web.send("GET", "/ready", "").await.0, 200);
+    becomes(true, async || fs::read_to_string(&log).unwrap().contains("goes on without it")).await;
+    kill_process(Pid::from_raw(following.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+    let followed = String::from_utf8(following.wait_with_output().await.unwrap().stdout).unwrap();
+    let ending = "so its records were not checked.\nThe audit is clean.\n";
+    assert!(followed.ends_with(ending), "{followed}");
     for _ in 0..2 {
         let report = shell.json("audit --state audit.state").await;
         assert_eq!(report["gone"], serde_json::json!(["mossgate"]));
