@@ -12,5 +12,4 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** The sharing is tested by `callers_share_an_answer_only_if_it_was_asked_for_after_they_arrived`. Only the script measures the
-memory.
+**Test:** `callers_who_ask_together_where_collateral_is_share_two_answers`.

@@ -12,4 +12,4 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** Only the script shows it, since it takes 40 s.
+**Test:** `a_gateway_that_falls_silent_in_mid_answer_is_given_up`.

@@ -12,4 +12,4 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** Only the script measures the time.
+**Test:** `a_gateway_says_within_two_seconds_that_it_is_not_ready_without_the_venue`.

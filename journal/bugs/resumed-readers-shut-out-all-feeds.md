@@ -10,6 +10,6 @@
 
 **Cost:** A reader that has missed more than 1 MiB of a topic gets a snapshot.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first test passed on the old gateway too, since its readers got an update at once. Its readers are now quiet.
 
 **Test:** `a_crowd_that_resumes_together_shares_one_replay` and `a_replay_is_put_in_once_it_has_reached_the_log`.

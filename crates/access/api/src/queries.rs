@@ -66,7 +66,7 @@ type Rendered = Result<Response, Problem>;
 pub struct Freshness {
     /// `linearizable` unless given.
     #[param(inline)]
-    consistency: Option<Consistency>,
+    pub consistency: Option<Consistency>,
 }
 
 #[derive(Deserialize, IntoParams)]

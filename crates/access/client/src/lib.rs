@@ -87,7 +87,8 @@ pub struct Options {
     /// How far ahead of the ledger's clock a command's deadline is set. A price report gets less.
     pub deadline: Span,
     /// Through a gateway: how far ahead of this machine's clock a ledger's may be said to be. Past
-    /// that nothing is signed, since a gateway could hold the command until a time that suits it.
+    /// that nothing is signed unless three replicas confirm it, since a gateway could hold the command
+    /// until a time that suits it.
     pub clock_skew_max: Span,
     /// How long one call keeps trying. Beyond `deadline`, a resend learns whether the command ran.
     pub patience: Duration,
@@ -131,16 +132,12 @@ impl Client {
     ) -> Self {
         let deployment = deployment.into();
         let directory = Arc::new(directory::Directory::new(deployment.clone()));
-        let unsent: Vec<Arc<unsent::Unsent>> =
-            deployment.ledger_ids().map(|_| Arc::default()).collect();
-        let connect = |options: Options| -> Arc<[Ledger]> {
-            let ledger = |id: LedgerId| {
-                Ledger::new(&host, &directory, id, options.clone(), unsent[id.index()].clone())
-            };
-            deployment.ledger_ids().map(ledger).collect()
+        let connect = |id| Ledger::new(&host, &directory, id, options.clone());
+        let direct: Arc<[Ledger]> = deployment.ledger_ids().map(connect).collect();
+        let ledgers = match &options.gateway {
+            Some(gateway) => direct.iter().map(|ledger| ledger.through(gateway)).collect(),
+            None => direct.clone(),
         };
-        let direct = connect(Options { gateway: None, ..options.clone() });
-        let ledgers = if options.gateway.is_some() { connect(options) } else { direct.clone() };
         let known = names::Known { listed: deployment.names(), held: vec![] };
         Self { ledgers, direct, known: Arc::new(known.into()), deployment }
     }

@@ -1,6 +1,7 @@
 //! One ledger: signing commands for it, and getting calls answered through whatever goes wrong.
 
 mod commands;
+mod time;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,8 +35,10 @@ struct Inner {
     pace: Span,
     redialer: Redialer,
     options: Options,
+    /// The same ledger without the gateway, if there is one.
+    direct: Option<Ledger>,
     /// Those who wait for the clock take this in turn, so their commands stay in order.
-    clock_reading: tokio::sync::Mutex<()>,
+    clock_reading: tokio::sync::Mutex<Option<time::Lead>>,
     outbox: Outbox,
     unsent: Arc<Unsent>,
     /// The deployment file's, and then what the gateway listed with the last reading of the clock.
@@ -43,45 +46,46 @@ struct Inner {
 }
 
 impl Ledger {
+    /// A handle that talks to the replicas.
     pub(crate) fn new(
         host: &Host,
         directory: &Arc<Directory>,
         id: LedgerId,
         options: Options,
-        unsent: Arc<Unsent>,
     ) -> Self {
         let deployment = directory.deployment();
         let info = &deployment.ledgers[id.index()];
         let dialer = Dialer { host: host.clone(), deployment: deployment.id, ledger: id };
-        let access = match &options.gateway {
-            Some(gateway) => Access::Gateway(gateway.clone()),
-            None => Access::Replicas(
-                Arc::new(Finder::new(dialer.clone(), directory.clone())),
-                Wanted::Leader,
-            ),
-        };
-        let (redialer, pace) = (Redialer::new(dialer, access), deployment.protocol.pace);
-        Self::on(redialer, info.name.clone(), pace, options, unsent, identities_of(&info.replicas))
+        let finder = Arc::new(Finder::new(dialer.clone(), directory.clone()));
+        Self(Arc::new(Inner {
+            name: info.name.clone(),
+            pace: deployment.protocol.pace,
+            redialer: Redialer::new(dialer, Access::Replicas(finder, Wanted::Leader)),
+            options,
+            direct: None,
+            clock_reading: Default::default(),
+            outbox: Outbox::default(),
+            unsent: Arc::default(),
+            identities_at_gateway: identities_of(&info.replicas).into(),
+        }))
     }
 
-    fn on(
-        redialer: Redialer,
-        name: String,
-        pace: Span,
-        options: Options,
-        unsent: Arc<Unsent>,
-        identities: [Key; KEYS],
-    ) -> Self {
-        let (clock_reading, identities_at_gateway) = (Default::default(), identities.into());
+    /// The same ledger through a gateway.
+    pub(crate) fn through(&self, gateway: &Endpoint) -> Self {
+        self.sibling(Access::Gateway(gateway.clone()), Some(self.clone()))
+    }
+
+    fn sibling(&self, access: Access, direct: Option<Ledger>) -> Self {
         Self(Arc::new(Inner {
-            name,
-            pace,
-            redialer,
-            options,
-            clock_reading,
+            name: self.0.name.clone(),
+            pace: self.0.pace,
+            redialer: Redialer::new(self.redialer().dialer().clone(), access),
+            options: self.0.options.clone(),
+            direct,
+            clock_reading: Default::default(),
             outbox: Outbox::default(),
-            unsent,
-            identities_at_gateway,
+            unsent: self.0.unsent.clone(),
+            identities_at_gateway: self.identities().into(),
         }))
     }
 
@@ -117,9 +121,7 @@ impl Ledger {
     }
 
     fn by_access(&self, access: Access) -> Self {
-        let redialer = Redialer::new(self.redialer().dialer().clone(), access);
-        let Inner { name, pace, options, unsent, .. } = &*self.0;
-        Self::on(redialer, name.clone(), *pace, options.clone(), unsent.clone(), self.identities())
+        self.sibling(access, self.0.direct.clone())
     }
 
     /// The connection to the leader or gateway, however long it takes to have one. It is closed
@@ -128,44 +130,8 @@ impl Ledger {
         self.redialer().connection().await
     }
 
-    /// An estimate of the ledger's clock. The first call waits for a connection. The clock is read
-    /// afresh every few minutes, and after a refused deadline.
-    pub async fn now(&self) -> Result<Stamp> {
-        let clock = self.redialer().clock();
-        let is_first = || self.0.clock_reading.try_lock().is_ok();
-        let now = match clock.now().filter(|_| !clock.is_stale() && is_first()) {
-            Some(now) => now,
-            // This is rare and its future is large, so boxing it keeps every command's task small.
-            None => Box::pin(timeout(self.0.options.patience, self.read_clock()))
-                .await
-                .unwrap_or_else(|_| Err(self.unreachable(None)))?,
-        };
-        if self.uses_gateway() {
-            let ahead = now.since(Stamp(self.redialer().dialer().host.clock.wall_micros()));
-            if ahead > self.0.options.clock_skew_max {
-                clock.doubt();
-                return Err(Error::ClockAhead { ledger: self.0.name.clone(), ahead });
-            }
-        }
-        Ok(now)
-    }
-
-    async fn read_clock(&self) -> Result<Stamp> {
-        let clock = self.redialer().clock();
-        let _turn = self.0.clock_reading.lock().await;
-        if clock.is_stale() {
-            let overview = self.overview().await?;
-            clock.set(overview.at.stamp);
-            *self.0.identities_at_gateway.lock() = identities_of(&overview.value.replicas);
-        }
-        if clock.now().is_none() {
-            self.connection().await;
-        }
-        clock.now().ok_or_else(|| self.unreachable(None))
-    }
-
     pub(crate) fn uses_gateway(&self) -> bool {
-        self.0.options.gateway.is_some()
+        self.0.direct.is_some()
     }
 
     /// A command with a new request id, whose deadline counts from `now` on the ledger's clock.

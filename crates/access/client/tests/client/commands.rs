@@ -359,3 +359,16 @@ async fn an_agent_never_acts_on_its_own_account_in_place_of_its_principals() {
     }
     assert_eq!(replicas.script().copies, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateways_clock_that_is_ahead_is_believed_once_three_replicas_confirm_it() {
+    for (silent, expected) in [(2, Ok(Done::Accepted)), (3, Err("clock_ahead"))] {
+        let replicas = Scripted::start().await;
+        let wall = replicas.world.machine("watch").start().clock.wall_micros();
+        replicas.script().clock = Span(wall + Span::seconds(60).0);
+        replicas.script().moods[..silent].fill(Mood::Paused);
+        replicas.elect(4);
+        let done = with_gateway(&replicas).venue().execute(&trader(), ACTION).await;
+        assert_eq!(done.map_err(|error| error.code()), expected);
+    }
+}

@@ -50,6 +50,7 @@ pub struct Script {
     pub lags: [Span; KEYS],
     /// The terms that restores have skipped.
     pub skipped_terms: u64,
+    pub unacknowledged: Vec<Queued>,
     pub status_questions: usize,
     /// The newest block. Each has one record and one feed update, whose sequence is its number.
     pub block: u64,
@@ -201,7 +202,7 @@ impl Scripted {
                 Response::View { at, view: View::Account(Box::default()) }
             }
             Request::Query { query: Query::Unacknowledged { .. }, .. } => {
-                Response::View { at, view: View::Unacknowledged(vec![]) }
+                Response::View { at, view: View::Unacknowledged(script.unacknowledged.clone()) }
             }
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;

@@ -226,22 +226,27 @@ async fn a_crowd_that_resumes_together_shares_one_replay() {
     let (rig, web) = open().await;
     let alice = rig.margined("alice", 10_000).await.0;
     let start = web.socket(subscribe(book())).await.next().await;
-    becomes(0.0, || web.metric("topics")).await;
     persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+    let last = bid_becomes(&mut web.socket(resume(book(), &start)).await, 1).await;
+    becomes(0.0, || web.metric("topics")).await;
+    alice.dead_mans_switch(None).await.unwrap();
     let mut newcomer = web.socket(subscribe(book())).await;
     newcomer.next().await;
 
+    // They are behind the newcomer's snapshot, and have missed nothing.
     let mut crowd = web.socket_at("/v1/feeds").await;
     for id in 0..1_000 {
-        let mut request = resume(book(), &start);
+        let mut request = resume(book(), &last);
         request["id"] = id.into();
         crowd.send(request).await;
     }
+    becomes([1_001.0, 1.0], async || [web.metric("subscribers").await, web.metric("topics").await])
+        .await;
+    persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
     for _ in 0..1_000 {
         let message = crowd.next().await;
-        assert_eq!(json!([message["type"], message["sequence"]]), json!(["update", 1]));
+        assert_eq!(json!([message["type"], message["sequence"]]), json!(["update", 2]));
     }
-    becomes(1.0, || web.metric("topics")).await;
     rig.finish().await;
 }
 

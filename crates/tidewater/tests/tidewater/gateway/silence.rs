@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use http_body_util::Full;
 use hyper::Request;
+use tokio::io::AsyncWriteExt;
 
 use super::*;
 
@@ -76,4 +77,44 @@ async fn feeds_and_proofs_end_when_their_ledger_falls_silent() {
     };
     becomes(json!("snapshot"), first).await;
     rig.finish().await;
+}
+
+#[tokio::test]
+async fn with_no_leader_a_committed_read_finds_a_later_market_by_name() {
+    let (rig, mut web) = open().await;
+    let market = Market::standard(MarketId(3), "DOGE");
+    rig.operate(VENUE, Operation::SetMarket { market }).await.unwrap();
+    let at = rig.client.venue().overview().await.unwrap().at;
+    let have_it = async || {
+        let statuses = rig.ledger(VENUE).statuses(PATIENCE).await.into_iter().flatten();
+        statuses.filter(|it| it.executed.number >= at.number).count()
+    };
+    becomes(KEYS, have_it).await;
+    let stopped = rig.leader_first(VENUE).await[..3].to_vec();
+    rig.cluster.kill_all(stopped.clone());
+    web.get("/v1/markets/doge/book?consistency=committed").await;
+    stopped.into_iter().for_each(|replica| rig.cluster.start(replica).unwrap());
+    rig.finish().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_says_within_two_seconds_that_it_is_not_ready_without_the_venue() {
+    let host = host::simulated::World::new(1).machine("gateway").start();
+    let gateway = gateway::Gateway::new(host, fixtures::deployment(1), 1_024);
+    let began = tokio::time::Instant::now();
+    assert_eq!(gateway.ready().await.unwrap_err().code(), "unavailable");
+    assert_eq!(began.elapsed().as_secs(), 2);
+}
+
+#[tokio::test]
+async fn a_gateway_that_falls_silent_in_mid_answer_is_given_up() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let remote =
+        api::Remote::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+    let reading = tokio::task::spawn_blocking(move || remote.json::<Value>("/v1/status"));
+    let (mut socket, _) = listener.accept().await.unwrap();
+    socket.readable().await.unwrap();
+    socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\n{").await.unwrap();
+    let read = tokio::time::timeout(PATIENCE, reading).await.expect("the wait ends").unwrap();
+    assert!(matches!(read, Err(api::RemoteError::Unreachable { .. })));
 }

@@ -221,3 +221,17 @@ async fn release_all_pays_a_debt_of_more_liens_than_one_release_seizes_within_it
     assert_eq!(shell.text("release --all").await, "Nothing was released.");
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn callers_who_ask_together_where_collateral_is_share_two_answers() {
+    let rig = Rig::start().await;
+    let alice = rig.margined("alice", 100).await.0.key();
+    let deployment = Deployment::clone(rig.site().deployment());
+    let gateway = gateway::Gateway::new(host::Host::real(), deployment, 1_024);
+    becomes(Ok(()), || gateway.ready()).await;
+    let asked = futures::future::try_join_all((0..50).map(|_| gateway.whereabouts(alice)));
+    let mut answers = asked.await.unwrap();
+    answers.dedup_by(|one, other| std::sync::Arc::ptr_eq(one, other));
+    assert!(answers.len() <= 2 && answers[0].liens.len() == 1);
+    rig.finish().await;
+}

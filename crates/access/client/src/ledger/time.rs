@@ -1,0 +1,89 @@
+//! Reading a ledger's clock, which a gateway must not be able to put forward.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+use wire::{QUORUM, Span, Stamp};
+
+use super::Ledger;
+use crate::roster::identities_of;
+use crate::{Error, Result};
+
+/// How long the replicas have to confirm a clock that is ahead. Some clients cannot reach them at all.
+const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(2);
+/// How long their word is used, and how long their silence.
+const CONFIRMATION_KEPT: Duration = Duration::from_secs(60);
+
+/// How far three replicas said that the ledger's clock is ahead of this machine's. A ledger stays
+/// ahead once its replicas' clocks have been, since its stamps never go back.
+#[derive(Clone, Copy)]
+pub(super) struct Lead {
+    ahead: Span,
+    asked_at: Instant,
+}
+
+impl Ledger {
+    /// An estimate of the ledger's clock. The first call waits for a connection. The clock is read
+    /// afresh every few minutes, and after a refused deadline.
+    pub async fn now(&self) -> Result<Stamp> {
+        let clock = self.redialer().clock();
+        if let Some(now) = clock.now().filter(|_| !clock.is_stale())
+            && self.0.clock_reading.try_lock().is_ok_and(|lead| self.is_believed(now, *lead))
+        {
+            return Ok(now);
+        }
+        // This is rare and its future is large, so boxing it keeps every command's task small.
+        let read = Box::pin(timeout(self.0.options.patience, self.read_clock())).await;
+        read.unwrap_or_else(|_| Err(self.unreachable(None)))
+    }
+
+    async fn read_clock(&self) -> Result<Stamp> {
+        let clock = self.redialer().clock();
+        let mut lead = self.0.clock_reading.lock().await;
+        if clock.is_stale() {
+            let overview = self.overview().await?;
+            clock.set(overview.at.stamp);
+            *self.0.identities_at_gateway.lock() = identities_of(&overview.value.replicas);
+        }
+        if clock.now().is_none() {
+            self.connection().await;
+        }
+        let now = || clock.now().ok_or_else(|| self.unreachable(None));
+        if !self.is_believed(now()?, *lead) && Lead::recent(*lead).is_none() {
+            *lead = self.confirm_lead().await;
+        }
+        let now = now()?;
+        if !self.is_believed(now, *lead) {
+            clock.doubt();
+            return Err(Error::ClockAhead { ledger: self.0.name.clone(), ahead: self.ahead(now) });
+        }
+        Ok(now)
+    }
+
+    fn ahead(&self, stamp: Stamp) -> Span {
+        stamp.since(Stamp(self.redialer().dialer().host.clock.wall_micros()))
+    }
+
+    fn is_believed(&self, now: Stamp, lead: Option<Lead>) -> bool {
+        let confirmed = || Lead::recent(lead).map_or(0, |lead| lead.ahead.0);
+        !self.uses_gateway()
+            || self.ahead(now).0.saturating_sub(confirmed()) <= self.0.options.clock_skew_max.0
+    }
+
+    async fn confirm_lead(&self) -> Option<Lead> {
+        let direct = self.0.direct.as_ref()?;
+        let statuses = direct.current_statuses(CONFIRMATION_TIME_MAX).await;
+        let stamps =
+            statuses.into_iter().filter_map(|(_, status)| Some(status.ok()?.executed.stamp));
+        let mut leads = Vec::from_iter(stamps.map(|stamp| self.ahead(stamp)));
+        leads.sort_unstable();
+        let ahead = leads.into_iter().nth_back(QUORUM - 1).unwrap_or_default();
+        Some(Lead { ahead, asked_at: Instant::now() })
+    }
+}
+
+impl Lead {
+    fn recent(lead: Option<Self>) -> Option<Self> {
+        lead.filter(|lead| lead.asked_at.elapsed() < CONFIRMATION_KEPT)
+    }
+}
