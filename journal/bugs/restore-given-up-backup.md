@@ -6,11 +6,11 @@
 
 **Cause.** They found out from the leader, after they had entered its term and so lost the mark of the restore. They then counted as three lost disks.
 
-**Fix.** A restored replica compares its log with the best one before it enters a term. If a restore lies between them, it sets the backup aside while it
-still has the mark. It does not count as a lost disk until it has caught up.
+**Fix.** A replica counts as restored, and not as a lost disk, until it has caught up. That holds after it has set the backup aside.
 
-**Cost.** A backup from before an earlier restore is set aside even if it holds nothing that was given up, and the survivors' state is fetched.
+**Cost.** None.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The first fix set a backup aside whenever the survivors had been through a later restore. That threw away sound backups too,
+and showed their replicas as `diverged`. The simulator's seeds 157 and 266 found it.
 
 **Test.** `a_backup_of_a_history_that_was_given_up_yields_to_the_survivors`, in `crates/runtime/consensus/tests/consensus/restoring.rs`.

@@ -11,7 +11,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use host::tls::{self, PublicKey};
 use parking_lot::Mutex;
-use store::{Header, Manifest, Snapshot};
+use store::{Header, Manifest, Snapshot, Store};
 use tokio::sync::{Notify, watch};
 
 use crate::node::Node;
@@ -140,6 +140,16 @@ pub(crate) fn is_plausible(node: &Node, header: &Header) -> bool {
         }
     }
     is_plausible
+}
+
+/// Whether this replica may take a leader's snapshot from before there were signatures. It may only
+/// while it is itself as that release left it, which took a leader's word. Otherwise it could never
+/// make a majority with two peers whose logs begin after its own ends.
+pub(crate) fn predates_signatures(node: &Node, store: &Store, offered: &Header) -> bool {
+    offered.hash.is_none()
+        && read_meta(&offered.meta).is_ok_and(|(label, _)| label.last == Some(offered.last.into()))
+        && store.snapshot().is_some_and(|own| own.header().hash.is_none())
+        && node.roster.recorded().has_never_rejoined()
 }
 
 /// Whether a plausible snapshot that has arrived may be installed.

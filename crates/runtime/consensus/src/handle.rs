@@ -156,7 +156,7 @@ impl Consensus {
     /// empty disk meanwhile, so call it only when three other replicas agree against this one.
     pub fn rebuild(&self) {
         if self.node.role.status().is_sound() {
-            self.node.rebuild.notify_one();
+            self.node.outvoted.notify_one();
         }
     }
 

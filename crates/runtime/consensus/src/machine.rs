@@ -115,9 +115,11 @@ pub trait StateMachine: Send + Sync + 'static {
         None
     }
 
-    /// The entries so far may include some that an override or a restore gave up. A `restore` follows,
-    /// and nothing that is kept about them may outlast it.
-    fn disown(&mut self) {}
+    /// The entries so far may have led to a wrong state, or been given up by an override or a restore. A `restore` follows,
+    /// perhaps in a later process, and nothing that is kept about them may outlast it.
+    fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
 
     /// The last index that it could be restored at without a gap in whatever it keeps of its past,
     /// if it keeps anything. A later snapshot is then fetched only if it cannot be done without.

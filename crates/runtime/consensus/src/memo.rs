@@ -64,6 +64,11 @@ impl Memo {
         (0..SEATS).all(covers)
     }
 
+    /// A founder rejoins at its first start, so this is true only of a folder from the first release.
+    pub fn has_never_rejoined(&self) -> bool {
+        self.own == Some(Incarnation::default())
+    }
+
     pub fn is_superseded(&self, seat: Seat) -> bool {
         self.own != Some(self.incarnations[usize::from(seat)])
     }
@@ -71,10 +76,10 @@ impl Memo {
 
 /// The group and the memo in `folder`, unless the file is missing or damaged. Blocks.
 pub(crate) fn read(folder: &dyn Folder) -> Result<Option<(String, Memo)>, store::Error> {
-    match folder.read(FILE) {
+    match folder.read(FILE).map_err(store::Error::from) {
         Ok(Some(bytes)) => Memo::from_file(&bytes),
-        Ok(None) => Ok(None),
-        Err(error) => Err(error.into()),
+        Ok(None) | Err(store::Error::Damaged(_)) => Ok(None),
+        Err(error) => Err(error),
     }
 }
 

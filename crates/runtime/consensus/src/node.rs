@@ -40,7 +40,12 @@ pub(crate) struct Node {
     pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
     /// See [`Consensus::loss`](crate::Consensus::loss).
     pub loss: Mutex<Option<Vec<String>>>,
+    /// Set off when a snapshot turns out not to hold the state that it names.
     pub rebuild: Arc<Notify>,
+    /// See [`Consensus::rebuild`](crate::Consensus::rebuild).
+    pub outvoted: Notify,
+    /// Whether it started from a backup, and has not caught up since. It outlasts setting that aside.
+    pub is_restored: AtomicBool,
     pub has_warned_of_backup: AtomicBool,
 }
 
@@ -71,6 +76,8 @@ impl Node {
             progress: Mutex::default(),
             loss: Mutex::default(),
             rebuild: Arc::default(),
+            outvoted: Notify::new(),
+            is_restored: false.into(),
             has_warned_of_backup: false.into(),
             config,
             host,

@@ -28,7 +28,7 @@ use crate::raft::{Ballot, encode};
 use crate::reports::{PeerState, Reports, highest_log, highest_term};
 use crate::reports::{lost_majority, needs_skip, survivors_of_another_history};
 use crate::service::Service;
-use crate::skip::{has_skipped, next_term};
+use crate::skip::next_term;
 use crate::{Position, Readiness, Seat, folder, incarnation};
 
 /// The pause between attempts at each source.
@@ -163,10 +163,6 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
                 Ok(floor) if floor.last.or(own.last).is_none() => {
                     node.role.stand(Readiness::Unfounded)
                 }
-                // Once it has entered a term it no longer shows as restored, so this cannot wait for a leader.
-                Ok(floor) if own.is_restored && may_be_given_up(own.last, floor.last) => {
-                    service.given_up.notify_one();
-                }
                 Ok(floor) if counts => return Ok(Some(floor)),
                 Ok(_) => {}
                 Err(waiting_for) => node.role.stand(Readiness::InDoubt { waiting_for }),
@@ -178,11 +174,6 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
         floor = under_a_leader => floor,
         floor = cold_start => floor,
     }
-}
-
-/// Whether a backup that ends at `own` may hold entries that the history of the `best` log has given up.
-fn may_be_given_up(own: Option<Position>, best: Option<Position>) -> bool {
-    own.zip(best).is_some_and(|(own, best)| own.term > 0 && has_skipped(own.term, best.term))
 }
 
 /// Makes a new `floor` binding, before Raft starts. A vote for itself in the floor's term makes this
@@ -231,7 +222,7 @@ pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Res
     }
     service.store.clear_loss().await?;
     *service.node.loss.lock() = None;
-    service.is_restored.store(false, Relaxed);
+    service.node.is_restored.store(false, Relaxed);
     service.node.role.stand(Readiness::Sound);
     Ok(None)
 }

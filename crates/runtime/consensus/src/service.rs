@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, VoteResponse};
 use parking_lot::Mutex;
 use store::Store;
@@ -37,12 +38,10 @@ pub(crate) struct Service {
     pub raft: OnceLock<Raft>,
     pub began: Instant,
     pub offers: shortcut::Offers,
-    /// Set off when the snapshot is found to hold entries that the group has given up.
+    /// Set off when the state is found to hold entries that the group has given up.
     pub given_up: Notify,
     /// Whether its folder was known to be of an earlier incarnation when it began.
     pub was_superseded: bool,
-    /// See [`PeerState::is_restored`].
-    pub is_restored: AtomicBool,
     /// The seats that have dialled it.
     callers: watch::Sender<BTreeSet<Seat>>,
     start: u64,
@@ -58,6 +57,7 @@ impl Service {
         was_superseded: bool,
     ) -> Self {
         holders.iter().for_each(|(&seat, holder)| node.roster.learn(seat as Seat, holder));
+        node.is_restored.fetch_or(folder::is_restored(&store).is_ok_and(|it| it), Relaxed);
         *node.loss.lock() = store.loss().or(folder::last(&store).is_none().then(Vec::new));
         Self {
             start: node.host.random.u64(),
@@ -65,7 +65,6 @@ impl Service {
             offers: shortcut::Offers::default(),
             given_up: Notify::new(),
             was_superseded,
-            is_restored: folder::is_restored(&store).is_ok_and(|is_restored| is_restored).into(),
             callers: watch::Sender::default(),
             node,
             store,
@@ -115,7 +114,7 @@ impl Service {
             (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)
             | (Request::Hello(_), _)
             | (_, None) => None,
-            (request, Some(_)) if self.shows_given_up(&request) => {
+            (request, Some(raft)) if self.shows_given_up(raft, &request) => {
                 self.given_up.notify_one();
                 None
             }
@@ -144,12 +143,13 @@ impl Service {
     }
 
     /// Whether a leader from after an override or a restore has an entry in a place that this
-    /// replica's snapshot covers. Raft would take the two for the same.
-    fn shows_given_up(&self, request: &Request) -> bool {
+    /// replica takes for committed. Raft would take the two for the same.
+    fn shows_given_up(&self, raft: &Raft, request: &Request) -> bool {
+        let saved = self.store.snapshot().map(|own| Position::from(own.last()));
+        let committed = raft.metrics().borrow_watched().local_committed.map(Position::from);
         let replaces = |theirs: Position| {
-            self.store
-                .snapshot()
-                .map(|own| own.last())
+            saved
+                .max(committed)
                 .is_some_and(|own| theirs.index <= own.index && has_skipped(own.term, theirs.term))
         };
         match request {
@@ -239,7 +239,7 @@ impl Service {
             term: folder::highest_term(&self.store)?,
             last: folder::last(&self.store),
             has_lost_writes: self.store.loss().is_some(),
-            is_restored: self.is_restored.load(Relaxed),
+            is_restored: self.node.is_restored.load(Relaxed),
             sound: self.node.role.status().is_sound(),
             applied_term: self.node.role.applied_term(),
             knows_asker: asker.is_none_or(|it| {

@@ -25,6 +25,8 @@ use crate::{election, folder, leader, net, reads, shortcut};
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
 const FLOOR_HEAD_START: Duration = Duration::from_millis(500);
 
+const ASKED_TO_STOP: &str = "it was asked to stop";
+
 pub(crate) struct Supervisor {
     pub node: Arc<Node>,
     pub machine: SharedMachine,
@@ -40,8 +42,11 @@ enum End {
     Heal(String),
     /// A peer knows that this seat has run from another folder since this one last rejoined.
     Superseded,
+    /// The snapshot does not hold the state that it names.
     Rebuild,
-    /// The snapshot holds entries that an override or a restore gave up.
+    /// Three peers agree on another state.
+    Outvoted,
+    /// The state holds entries that an override or a restore gave up.
     GivenUp,
     /// An override has given this floor to a replica that was catching up.
     Overridden(Floor),
@@ -84,10 +89,11 @@ impl Supervisor {
             let stop = self.stop.clone();
             let end = tokio::select! {
                 biased;
-                () = stop.cancelled() => End::Stop("it was asked to stop".into()),
+                () = stop.cancelled() => End::Stop(ASKED_TO_STOP.into()),
                 () = node.roster.unseated() => End::Unseated,
                 error = memo::keep(&node, &store) => error.into(),
                 () = node.rebuild.notified() => End::Rebuild,
+                () = node.outvoted.notified() => End::Outvoted,
                 () = service.given_up.notified() => End::GivenUp,
                 error = store.failed() => error.into(),
                 () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
@@ -121,9 +127,21 @@ impl Supervisor {
         {
             tracing::error!(%error, "cannot note that this replica is replaced; do not restart it");
         }
+        let end = match end {
+            End::Outvoted | End::GivenUp => {
+                let disowning = async { self.machine.lock().await.disown().await };
+                match self.stop.run_until_cancelled(disowning).await {
+                    Some(disowned) => {
+                        disowned.map_or_else(|error| End::Stop(error.to_string()), |()| end)
+                    }
+                    None => End::Stop(ASKED_TO_STOP.into()),
+                }
+            }
+            end => end,
+        };
         let closed = match end {
             End::Superseded => service.store.close_and_doubt().await,
-            End::Rebuild | End::GivenUp => service.store.close_and_discard().await,
+            End::Rebuild | End::Outvoted | End::GivenUp => service.store.close_and_discard().await,
             _ => service.store.close().await,
         };
         let stopped = |error: &dyn ToString| Readiness::Stopped { reason: error.to_string() };
@@ -138,13 +156,12 @@ impl Supervisor {
                 closed.map_err(|error| stopped(&error))?;
             }
             End::GivenUp => {
-                tracing::warn!(
-                    "the ledger went on without blocks that this replica's snapshot holds"
-                );
+                tracing::warn!("the ledger went on without blocks that this replica's state holds");
                 closed.map_err(|error| stopped(&error))?;
-                self.machine.lock().await.disown();
             }
-            End::Rebuild | End::Overridden(_) => closed.map_err(|error| stopped(&error))?,
+            End::Rebuild | End::Outvoted | End::Overridden(_) => {
+                closed.map_err(|error| stopped(&error))?
+            }
         }
         folder::open_own(&node.host, &node.config).await.map_err(|error| stopped(&error))
     }

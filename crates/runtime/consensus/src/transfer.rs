@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use store::{Manifest, SnapshotCopy, Store};
 
 use crate::Seat;
-use crate::endorsement::{is_genuine, is_plausible};
+use crate::endorsement::{is_genuine, is_plausible, predates_signatures};
 use crate::net::protocol::{Request, Response, TransferStep};
 use crate::net::{NoAnswer, Traffic};
 use crate::node::Node;
@@ -90,7 +90,12 @@ impl Inbox {
     ) -> io::Result<Option<Response>> {
         let (inbox, store) = (self.clone(), store.clone());
         match step {
-            TransferStep::Begin(manifest) if !is_plausible(node, &manifest.header) => Ok(None),
+            TransferStep::Begin(manifest)
+                if !predates_signatures(node, &store, &manifest.header)
+                    && !is_plausible(node, &manifest.header) =>
+            {
+                Ok(None)
+            }
             TransferStep::Begin(manifest) => {
                 node.transfers.run(move |()| inbox.begin(&store, id, manifest)).await
             }
@@ -100,7 +105,9 @@ impl Inbox {
             TransferStep::Install { leader } => {
                 let finished = node.transfers.run(move |()| inbox.take(id)?.copy.finish()).await;
                 let Some(file) = finished else { return Ok(None) };
-                if !is_genuine(node, &file).await {
+                if !predates_signatures(node, &store, file.header())
+                    && !is_genuine(node, &file).await
+                {
                     return Ok(None);
                 }
                 let snapshot =

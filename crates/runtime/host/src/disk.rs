@@ -73,9 +73,21 @@ pub trait Folder: Send + Sync + 'static {
     }
 }
 
+/// A file's bytes are lost, as to a bad sector. The rest of its disk may be sound.
+#[derive(Debug)]
+pub struct Unreadable(pub String);
+
+impl std::fmt::Display for Unreadable {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Unreadable {}
+
 /// An open file.
 pub trait File: Send + Sync + 'static {
-    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`], or with [`Unreadable`] inside.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Writes all of `bytes`, growing the file if need be.

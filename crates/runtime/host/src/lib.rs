@@ -19,7 +19,7 @@ mod work;
 use std::sync::Arc;
 
 pub use clock::Clock;
-pub use disk::{Disk, File, Folder, FolderLock};
+pub use disk::{Disk, File, Folder, FolderLock, Unreadable};
 pub use net::{Duplex, Listener, Net, Stream};
 pub use random::Random;
 pub use real::create_durably;

@@ -39,7 +39,10 @@ impl Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
-        error.downcast().unwrap_or_else(|error| Self::Disk(Arc::new(error)))
+        match error.downcast() {
+            Ok(host::Unreadable(damage)) => Self::Damaged(damage),
+            Err(error) => error.downcast().unwrap_or_else(|error| Self::Disk(Arc::new(error))),
+        }
     }
 }
 

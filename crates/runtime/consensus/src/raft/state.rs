@@ -46,7 +46,6 @@ pub(crate) struct State {
     store: Store,
     role: Arc<Role>,
     host: Host,
-    /// See [`Consensus::rebuild`](crate::Consensus::rebuild).
     rebuild: Arc<Notify>,
     chains: mpsc::UnboundedSender<Chain>,
     /// For the current chain to label its snapshots with.
@@ -81,7 +80,7 @@ impl State {
     pub async fn accept(&mut self, file: store::Snapshot) -> io::Result<()> {
         // With no log between the two, nothing shows whether the old one's entries were given up.
         if self.store.snapshot().is_some_and(|own| has_skipped(own.last().term, file.last().term)) {
-            self.machine.disown();
+            self.machine.disown().await?;
         }
         Ok(self.store.install_snapshot(file).await?)
     }

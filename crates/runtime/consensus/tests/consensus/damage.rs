@@ -90,3 +90,16 @@ async fn a_restore_ends_the_wait() {
     start_all(&mut group).await;
     group.settle(&blocks).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_cannot_be_read_heals_like_one_with_a_flipped_bit() {
+    let mut group = Group::new(2).await;
+    for prefix in ["data/log-", "data/snapshot-part-", "data/snapshot", "data/holders"] {
+        group.kill(2);
+        let mut paths = group.machine(2).disk_image().into_keys();
+        let path = paths.find(|path| path.to_str().unwrap().starts_with(prefix)).unwrap();
+        group.machine(2).make_unreadable(&path);
+        group.start(2).await;
+        group.settle(&["first"]).await;
+    }
+}

@@ -78,3 +78,36 @@ async fn a_follower_that_hangs_for_a_few_snapshots_catches_up_from_the_log() {
     group.settle(&blocks).await;
     assert_eq!(group.replica(hung).list.0.lock().restores, 1, "only its own, when it started");
 }
+
+/// Leaves a stopped replica's folder as the first release would: no signatures, and no incarnations.
+async fn downgrade(group: &Group, seat: u8) {
+    let (machine, config) = (group.machine(seat), &group.configs[usize::from(seat)]);
+    let (host, owner) =
+        (machine.start(), borsh::to_vec(&(&config.group, config.identity.public_key())));
+    let opened =
+        store::Store::open_for(&host, &config.folder, owner.ok(), Default::default()).await;
+    let store = opened.unwrap().0;
+    let signed = store.snapshot().unwrap();
+    let header = store::Header { hash: None, ..signed.header().clone() };
+    store.install_snapshot(store::Snapshot::new(header, signed.parts().to_vec())).await.unwrap();
+    store.close().await.unwrap();
+    host.disk.folder(&config.folder).unwrap().remove("holders").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_was_away_makes_a_majority_after_an_upgrade_from_unsigned_snapshots() {
+    let mut group = Group::tuned(9, crate::group::short_log()).await;
+    let ([a, b, c, d, away], mut blocks) = (group.cast().await, group.blocks(0));
+    group.kill(away);
+    crate::group::fill(&group, &mut blocks, 60).await;
+    [a, b, c, d].into_iter().for_each(|seat| group.kill(seat));
+    for seat in [a, b, away] {
+        downgrade(&group, seat).await;
+    }
+    for seat in [a, b, away] {
+        group.start(seat).await;
+    }
+    group.commit("upgraded").await;
+    blocks.push("upgraded".into());
+    group.settle(&blocks).await;
+}

@@ -118,7 +118,8 @@ impl StateMachine for List {
         Some(genesis())
     }
 
-    fn disown(&mut self) {
+    fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {
         self.0.lock().is_disowned = true;
+        future::ok(()).boxed()
     }
 }

@@ -175,3 +175,22 @@ async fn a_backup_of_a_rehearsal_does_not_overwrite_the_survivors() {
     restore(&mut group, &[0, 1, 2], &survivor).await;
     group.settle(&["first", "second"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_running_replica_gives_up_what_it_executed_after_its_snapshot() {
+    let mut group = Group::new(8).await;
+    let ([a, b, c, d, e], backup) = (group.cast().await, group.machine(0).disk_image());
+    ALL.into_iter().for_each(|seat| group.replica(seat).list.0.lock().cut_every = u64::MAX);
+    group.commit("lost").await;
+    group.settle(&["first", "lost"]).await;
+    group.isolate(&[a, b]);
+    group.cut_every = u64::MAX;
+    for host in restore(&mut group, &[c, d, e], &backup).await {
+        assert!(override_doubt(&host, FOLDER.as_ref()).unwrap());
+    }
+    group.until("the three lead", |it| it.leading(&[c, d, e]).is_some()).await;
+    group.commit("kept").await;
+    group.heal();
+    group.settle(&["first", "kept"]).await;
+    assert!(group.replica(a).list.0.lock().is_disowned);
+}

@@ -144,7 +144,16 @@ struct OpenFile {
 
 impl File for OpenFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        about(&self.path, "read", self.file.read_exact_at(buffer, offset))
+        use rustix::io::Errno;
+        let read = self.file.read_exact_at(buffer, offset);
+        // File systems with checksums give the last two.
+        let errno = read.as_ref().err().and_then(Errno::from_io_error);
+        about(&self.path, "read", read).map_err(|error| match errno {
+            Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => {
+                io::Error::other(crate::Unreadable(error.to_string()))
+            }
+            _ => error,
+        })
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

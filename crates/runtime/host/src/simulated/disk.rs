@@ -195,6 +195,9 @@ impl File for OpenFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.place.process.check_alive()?;
         let inode = self.inode.lock();
+        if inode.is_unreadable {
+            return Err(io::Error::other(crate::Unreadable("a sector is bad".into())));
+        }
         let bytes = inode.cached.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())

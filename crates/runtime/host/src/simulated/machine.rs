@@ -161,6 +161,11 @@ impl Machine {
         self.0.disk.lock().flip_bit(file, bit);
     }
 
+    /// Makes every read of a file fail, as a bad sector does.
+    pub fn make_unreadable(&self, file: &Path) {
+        self.0.disk.lock().make_unreadable(file);
+    }
+
     /// Lets the disk take `changes` more writes, syncs or changes of name, and then fail.
     pub fn fail_disk_after(&self, changes: u64, fault: DiskFault) {
         *self.0.disk_fault.lock() = Some((fault, changes));

@@ -42,6 +42,7 @@ impl Directory {
 pub(super) struct Inode {
     /// What reads see.
     pub(super) cached: Vec<u8>,
+    pub(super) is_unreadable: bool,
     synced: Vec<u8>,
     unsynced: Vec<Edit>,
 }
@@ -104,8 +105,7 @@ impl Media {
         let mut media = Self::default();
         for (path, bytes) in image {
             let (folder, name) = split(path);
-            let inode =
-                Inode { cached: bytes.clone(), synced: bytes.clone(), unsynced: Vec::new() };
+            let inode = Inode { cached: bytes.clone(), synced: bytes.clone(), ..Inode::default() };
             let directory = media.folders.entry(folder.to_owned()).or_default();
             directory.names.insert(name.to_owned(), Arc::new(Mutex::new(inode)));
         }
@@ -130,6 +130,11 @@ impl Media {
                 *byte ^= 1 << (bit % 8);
             }
         }
+    }
+
+    pub(super) fn make_unreadable(&self, path: &Path) {
+        let (folder, name) = split(path);
+        self.folders[folder].names[name].lock().is_unreadable = true;
     }
 
     pub(super) fn unlock_all(&mut self) {

@@ -75,7 +75,7 @@ impl<R: Rules> Executor<R> {
         }
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let outputs = &self.outputs;
-        outputs.history.reopen(ledger.last().number, !outputs.diverged.load(Relaxed));
+        outputs.history.reopen(*ledger.last(), !outputs.diverged.load(Relaxed));
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         let state = State { privileged: privileged(&ledger), ledger };

@@ -139,8 +139,9 @@ impl<R: Rules> StateMachine for Machine<R> {
         self.founding_state.clone()
     }
 
-    fn disown(&mut self) {
+    fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {
         self.outputs.diverged.store(true, Relaxed);
+        self.outputs.history.disown()
     }
 
     fn history_end(&self) -> BoxFuture<'_, Option<u64>> {

@@ -102,7 +102,10 @@ pub enum Progress {
 pub trait History: Send + Sync {
     /// Continues from a state that was loaded at block `last`, with what is kept up to there if
     /// that is to be `trusted`. It blocks.
-    fn reopen(&self, last: u64, trusted: bool);
+    fn reopen(&self, last: BlockInfo, trusted: bool);
+
+    /// Makes sure that what is kept now is never trusted again, even after a restart.
+    fn disown(&self) -> BoxFuture<'static, std::io::Result<()>>;
 
     /// The newest block that is kept on disk, whether or not this has been opened.
     fn last_on_disk(&self) -> BoxFuture<'static, Option<u64>>;

@@ -12,6 +12,7 @@ mod prune;
 mod segment;
 mod shelf;
 mod summaries;
+mod taint;
 
 use std::io;
 use std::path::PathBuf;
@@ -25,7 +26,7 @@ use host::{Disk, Host, Worker};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
-use wire::{Refusal, Stamp};
+use wire::{BlockInfo, Refusal, Stamp};
 
 use large::LargeRecords;
 pub use shelf::Bookmark;
@@ -52,6 +53,8 @@ const READ_BYTES: u64 = 256 << 10;
 
 pub struct Archive {
     disk: Arc<dyn Disk>,
+    /// The data folder, and that of the records.
+    data: PathBuf,
     path: PathBuf,
     bytes_max: u64,
     unwritten: Mutex<Vec<Arc<Executed>>>,
@@ -64,8 +67,11 @@ pub struct Archive {
     newest: Mutex<Stamp>,
     writer: Worker<()>,
     reader: Worker<LargeRecords>,
-    /// Its state is `None` once the folder is closed.
-    summariser: Worker<Option<Summaries>>,
+    /// Apart from `writer`, which a disk of records may hold up.
+    noter: Worker<()>,
+    /// Held while they are written, and `None` once the folder is closed.
+    summariser: Arc<Mutex<Option<Summaries>>>,
+    pruner: Worker<()>,
     metrics: Arc<Metrics>,
 }
 
@@ -86,7 +92,7 @@ struct Scribe {
     shelf: Option<Shelf>,
     /// The block that the shelf is opened at again after a failure. `None` before the first state.
     last: Option<u64>,
-    /// Whether the folder still holds records of a state that was found to be wrong.
+    /// Whether the folder still holds records of a state that was wrong, or was given up.
     tainted: bool,
     closed: bool,
     hasher: EffectsHasher,
@@ -111,6 +117,7 @@ impl Archive {
         );
         Self {
             disk,
+            data: config.folder.clone(),
             path,
             bytes_max: config.options.records_bytes_max,
             unwritten: Mutex::default(),
@@ -129,7 +136,9 @@ impl Archive {
             newest: Mutex::default(),
             writer: host.worker("record-write", ()),
             reader: host.worker("record-read", LargeRecords::default()),
-            summariser: host.worker("record-prune", Some(summaries)),
+            noter: host.worker("record-note", ()),
+            summariser: Arc::new(Mutex::new(Some(summaries))),
+            pruner: host.worker("record-prune", ()),
             metrics,
         }
     }
@@ -160,7 +169,13 @@ impl Archive {
         let deadline = Instant::now() + SAVE_PATIENCE;
         loop {
             let archive = self.clone();
-            let Err(error) = self.writer.run(move |()| archive.sync()).await else { return };
+            let saving = move |_: &mut ()| (archive.sync(), archive.scribe.lock().closed);
+            let error = match self.writer.run(saving).await {
+                // Its blocks are dropped, so no snapshot may cover them. The replica is about to stop.
+                (_, true) => return std::future::pending().await,
+                (Ok(()), _) => return,
+                (Err(error), _) => error,
+            };
             if Instant::now() >= deadline {
                 tracing::error!(%error, "taking a snapshot over records that are not on disk");
                 return;
@@ -176,7 +191,8 @@ impl Archive {
 
     /// Waits until the folder will not be written again.
     pub async fn close(self: Arc<Self>) {
-        self.summariser.run(|summaries| *summaries = None).await;
+        let summariser = self.summariser.clone();
+        self.pruner.run(move |()| *summariser.lock() = None).await;
         let archive = self.clone();
         self.writer
             .run(move |()| {
@@ -233,6 +249,13 @@ impl Archive {
         let mut shelf = Shelf::open(self.disk.folder(&self.path)?, self.bytes_max, last)?;
         if *tainted {
             shelf.clear()?;
+            let mut summariser = self.summariser.lock();
+            *self.summaries.lock() = None;
+            summariser.as_mut().map_or(Ok(()), Summaries::clear)?;
+            let data = self.disk.folder(&self.data)?;
+            if summariser.is_some() && taint::is_noted(&*data)? {
+                taint::clear(&*data)?;
+            }
             *tainted = false;
         }
         Ok(shelf)
@@ -290,8 +313,12 @@ impl Archive {
 }
 
 impl History for Archive {
-    fn reopen(&self, last: u64, trusted: bool) {
+    fn reopen(&self, at: BlockInfo, trusted: bool) {
         drop(self.sync());
+        let last = at.number;
+        self.summariser.lock().iter_mut().for_each(|it| it.restart(at));
+        let is_noted = self.disk.folder(&self.data).and_then(|data| taint::is_noted(&*data));
+        let trusted = trusted && is_noted.is_ok_and(|is_noted| !is_noted);
         let mut scribe = self.scribe.lock();
         scribe.buffered = None;
         scribe.hasher.forget();
@@ -301,6 +328,11 @@ impl History for Archive {
             let opened = self.open(last, &mut scribe.tainted);
             drop(self.publish(&mut scribe, opened));
         }
+    }
+
+    fn disown(&self) -> BoxFuture<'static, io::Result<()>> {
+        let (disk, data) = (self.disk.clone(), self.data.clone());
+        Box::pin(self.noter.run(move |()| taint::note(&*disk.folder(&data)?)))
     }
 
     fn last_on_disk(&self) -> BoxFuture<'static, Option<u64>> {

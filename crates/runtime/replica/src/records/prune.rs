@@ -18,9 +18,10 @@ impl Archive {
             let records = changes.borrow_and_update().clone();
             if let Some(records) = records.filter(|it| it.last > it.oldest()) {
                 let through = records.first_excess(self.bytes_max);
-                if through.is_some() || seen.is_none_or(|(oldest, _)| oldest != records.oldest()) {
+                let is_unseen = seen.is_none_or(|(oldest, _)| oldest != records.oldest());
+                if through.is_some() || is_unseen {
                     let through = through.unwrap_or(records.oldest());
-                    seen = Some((through, self.summarise(records.clone(), through).await));
+                    seen = Some((through, self.clone().summarise(records.clone(), through).await));
                     self.clone().drop_before(through).await;
                 }
                 self.report(&records, seen.and_then(|(_, stamp)| stamp));
@@ -30,21 +31,23 @@ impl Archive {
     }
 
     /// Returns the stamp of the oldest block that a history can still read.
-    async fn summarise(&self, records: Arc<Contents>, through: u64) -> Option<Stamp> {
-        let added = self.summariser.run(move |summaries| {
+    async fn summarise(self: Arc<Self>, records: Arc<Contents>, through: u64) -> Option<Stamp> {
+        let pruner = self.pruner.clone();
+        let added = pruner.run(move |()| {
+            // It is locked until the result is shown, so that nothing is shown after it was cleared.
+            let mut summaries = self.summariser.lock();
             let held = summaries.as_mut()?.add(&records, through);
             let oldest = held.as_ref().ok().and_then(|held| oldest_stamp(&held.contents));
-            Some((held, oldest.or_else(|| oldest_stamp(&records))))
-        });
-        let (held, oldest) = added.await?;
-        match held {
-            Ok(held) => *self.summaries.lock() = Some(held),
-            Err(error) => {
-                self.metrics.record_failures.inc();
-                tracing::error!(%error, "cannot keep summaries; a history must ask another replica");
+            match held {
+                Ok(held) => *self.summaries.lock() = Some(held),
+                Err(error) => {
+                    self.metrics.record_failures.inc();
+                    tracing::error!(%error, "cannot keep summaries; a history must ask another replica");
+                }
             }
-        }
-        oldest
+            oldest.or_else(|| oldest_stamp(&records))
+        });
+        added.await
     }
 
     async fn drop_before(self: Arc<Self>, block: u64) {

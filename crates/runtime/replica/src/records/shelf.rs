@@ -52,8 +52,16 @@ impl Shelf {
         if let Some(newest) = shelf.segments.back_mut() {
             let file = shelf.folder.open(&segment::name(newest.after))?;
             let (number, end) = end_by(&*file, newest.size, last).unwrap_or((newest.after, 0));
-            newest.size = end;
-            file.resize(end)?;
+            if number < last && newest.size > end.max(START) {
+                tracing::warn!(
+                    file = segment::name(newest.after),
+                    "the records after block {number} are damaged or of a later format, \
+                     so they are left as they are, and readers must ask another replica"
+                );
+            } else {
+                newest.size = end;
+                file.resize(end)?;
+            }
             // A sync may have failed, in this process or an earlier one. That leaves bytes that
             // can be read, but that no later sync stores unless they are written again.
             let mut kept = vec![0; end as usize];

@@ -7,8 +7,8 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use host::Disk;
-use wire::{Event, Record, Stamp, decode, encode};
+use host::{Disk, Folder};
+use wire::{Block, BlockInfo, Effects, Event, Record, Stamp, decode, encode};
 
 use super::READ_BYTES;
 use super::segment;
@@ -25,6 +25,8 @@ pub struct Summaries {
     bytes_max: Option<u64>,
     /// `None` before the first use, and after a failure.
     shelf: Option<Shelf>,
+    /// The block that the state was last loaded at.
+    loaded: BlockInfo,
 }
 
 /// The summaries that are held, and their bound.
@@ -36,7 +38,45 @@ pub struct Held {
 
 impl Summaries {
     pub fn new(disk: Arc<dyn Disk>, path: PathBuf, bytes_max: Option<u64>) -> Self {
-        Self { disk, path, bytes_max, shelf: None }
+        Self { disk, path, bytes_max, shelf: None, loaded: BlockInfo::default() }
+    }
+
+    /// The state has been loaded at this block, so later records will be made again.
+    pub fn restart(&mut self, loaded: BlockInfo) {
+        self.loaded = loaded;
+    }
+
+    /// Drops them all, durably.
+    pub fn clear(&mut self) -> io::Result<()> {
+        self.shelf = None;
+        Shelf::open(self.disk.folder(&self.path)?, 0, 0)?.clear()
+    }
+
+    /// Opens them, without any past block `last`.
+    fn open_through(&self, folder: Arc<dyn Folder>, last: u64) -> io::Result<Shelf> {
+        let shelf = Shelf::open(folder.clone(), 0, last_in(&*folder).unwrap_or(0))?;
+        if shelf.last() <= last {
+            return Ok(shelf);
+        }
+        let next = first_after(&shelf.contents(), last.saturating_sub(1));
+        let Some(next) = next.filter(|it| {
+            it.number > last && last == self.loaded.number && it.effects.previous < last
+        }) else {
+            return Shelf::open(folder, 0, last);
+        };
+        // The summary of that block was left out as empty. It must now say how far they reach.
+        let (BlockInfo { stamp, height, .. }, previous) = (self.loaded, next.effects.previous);
+        let block = Block { stamp, height, ..Block::default() };
+        let effects = Effects { previous, ..Effects::default() };
+        let mut stored = vec![];
+        segment::put(
+            &mut stored,
+            last,
+            &encode(&Record { number: last, term: Record::SUMMARY_TERM, block, effects }),
+        );
+        let mut shelf = Shelf::open(folder, u64::MAX, previous)?;
+        shelf.append(previous, last, &stored)?;
+        shelf.sync().map(|()| shelf)
     }
 
     /// Durably summarises the oldest of `records`, up to block `through`.
@@ -44,7 +84,7 @@ impl Summaries {
         let (folder, after) = (self.disk.folder(&self.path)?, records.oldest());
         let mut shelf = match self.shelf.take().filter(|shelf| shelf.last() <= after) {
             Some(shelf) => shelf,
-            None => Shelf::open(folder.clone(), 0, last_in(&*folder).unwrap_or(0).min(after))?,
+            None => self.open_through(folder.clone(), after)?,
         };
         let usable = folder.free_bytes()?.saturating_add(shelf.contents().bytes());
         let bytes_max = self.bytes_max.unwrap_or(usable / DISK_ONE_IN);
@@ -97,6 +137,12 @@ fn summary_of(mut record: Record, previous: u64) -> Record {
 
 /// The stamp of the oldest block in `contents`.
 pub fn oldest_stamp(contents: &Contents) -> Option<Stamp> {
-    let first = contents.read(&mut Bookmark::new(contents.oldest()), 1).ok()?.pop()?;
-    Some(decode::<Record>(&first).ok()?.block.stamp)
+    Some(first_after(contents, contents.oldest())?.block.stamp)
+}
+
+/// The next record after `block`, unless there is a gap there.
+fn first_after(contents: &Contents, block: u64) -> Option<Record> {
+    let mut bookmark = Bookmark::new(block);
+    let mut batches = std::iter::from_fn(|| contents.read(&mut bookmark, 1).ok());
+    decode(&batches.find_map(|batch| batch.into_iter().next())?).ok()
 }

@@ -258,3 +258,90 @@ async fn a_replica_that_can_keep_no_records_still_votes_and_takes_snapshots() {
     pass(50).await;
     assert_eq!(first_after(&group, seat, 0).await.unwrap().effects.previous, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_of_records_that_is_damaged_or_of_a_later_format_is_left_as_it_is() {
+    let (mut group, path) =
+        (busy_ledger(1 << 30).await, Path::new("data/records/00000000000000000000.records"));
+    for (seat, bit) in [(1, 8 * 30), (2, 8 * 7 + 2)] {
+        group.seats[seat].kill();
+        group.seats[seat].machine.flip_bit(path, bit);
+        let before = group.seats[seat].machine.disk_image().remove(path);
+        group.seats[seat].start();
+        group.serving(seat).await;
+        pass(200).await;
+        assert!(group.seats[seat].machine.disk_image().remove(path) == before);
+        let Err(Refusal::RecordsGone { oldest }) = first_after(&group, seat, 0).await else {
+            panic!()
+        };
+        assert_eq!(first_after(&group, seat, oldest).await.unwrap().effects.previous, oldest);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_stopping_takes_no_snapshot_over_records_that_it_drops() {
+    let mut group = Group::start(&World::new(2), HOME, crate::frequent_snapshots()).await;
+    let seat = group.ranks().await[1];
+    let writer = Held::restart(&mut group.seats[seat], "record-write");
+    group.serving(seat).await;
+    writer.hold();
+    let (task, stop) = group.seats[seat].running.take().unwrap();
+    drop(stop);
+    // The close waits for the thread, and so does a snapshot behind it.
+    for _ in 0..200 {
+        group.run(&alice(), add(alice().public(), 1)).await;
+    }
+    writer.release();
+    task.await.unwrap().unwrap();
+    group.seats[seat].start();
+    group.serving(seat).await;
+    let mut stream = group.subscribe(seat, Request::Records { after: 0 }).await;
+    for record in group.records().await {
+        assert_eq!(next(&mut stream).await, Response::Record(wire::encode(&record).into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_and_summaries_that_were_given_up_do_not_outlast_a_kill_during_the_rebuild() {
+    let options = Options { records_bytes_max: 32 << 10, ..crate::frequent_snapshots() };
+    let mut group = Group::start(&World::new(2), HOME, options).await;
+    let backup = group.seats[0].machine.disk_image();
+    let run = async |group: &Group, action: wire::Action| {
+        for _ in 0..300 {
+            group.run(&alice(), action.clone()).await;
+        }
+    };
+    run(&group, crate::notebook::breach()).await;
+    group.seats.iter_mut().for_each(Seat::kill);
+    for seat in &mut group.seats[..3] {
+        seat.machine.restore_disk(&backup);
+        let host = seat.machine.start();
+        seat.start_on(host.clone());
+        pass(100).await;
+        assert!(consensus::override_doubt(&host, "data".as_ref()).unwrap());
+    }
+    run(&group, add(alice().public(), 1)).await;
+
+    group.isolate(3);
+    let execution = Held::restart(&mut group.seats[3], "execute");
+    pass(1_000).await;
+    execution.hold();
+    group.world.heal();
+    pass(5_000).await;
+    group.seats[3].kill();
+    group.seats[3].start();
+    run(&group, add(alice().public(), 1)).await;
+    let (mut after, last) = (0, group.serving(3).await.executed.number);
+    let restored = group.client.overview().await.unwrap().value.restores.last().map(|it| it.stamp);
+    while after < last {
+        match next(&mut group.subscribe(3, Request::Summaries { after, restored }).await).await {
+            Response::Refused(Refusal::RecordsGone { oldest }) if oldest > after => after = oldest,
+            Response::Record(bytes) => {
+                let Record { number, effects, .. } = decode(&bytes).unwrap();
+                assert!(!effects.events.iter().any(|it| matches!(it, wire::Event::Breach { .. })));
+                after = number;
+            }
+            other => panic!("{other:?} is not a summary"),
+        }
+    }
+}

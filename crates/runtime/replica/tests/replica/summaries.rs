@@ -76,3 +76,20 @@ async fn summaries_keep_to_their_own_bound_and_say_where_they_start() {
     assert!((200..400).contains(&blocks.len()), "{}", blocks.len());
     assert!(group.metric(0, "summary_bytes").await < 20_000.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_from_a_snapshot_that_is_older_than_every_record_leaves_no_gap() {
+    let options = Options {
+        records_bytes_max: 32 << 10,
+        snapshot_period: wire::Span::seconds(20),
+        ..Options::default()
+    };
+    let mut group = Group::start(&World::new(2), HOME, options).await;
+    let block = group.run(&alice(), breach()).await.block;
+    pass(21_000).await;
+    flood(&group).await;
+    group.seats.iter_mut().for_each(Seat::kill);
+    group.seats.iter_mut().for_each(Seat::start);
+    flood(&group).await;
+    assert_eq!(breaches(&group, 0).await.unwrap(), [block]);
+}
