@@ -25,6 +25,9 @@ const RECORD_RETRY: Duration = Duration::from_millis(100);
 /// a second by default, and an idle ledger makes 10 to 15.
 const BUSY_ENTRIES_MIN: u64 = 12;
 const ROUND_PULSES: u32 = 16;
+/// A term's first answers wait for votes to be synced, on disks that may be slow, so they get this many
+/// times the usual silence.
+const FIRST_ANSWER_SILENCES: u32 = 8;
 
 /// Directives are carried out in the sequence given, and only in their own term.
 pub(crate) enum Directive {
@@ -68,15 +71,34 @@ async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Seat) {
     }
 }
 
+fn pulse(node: &Node, is_last: bool) {
+    let request = Request::Pulse { is_last };
+    node.peers.seats().for_each(|seat| node.peers.tell(seat, Traffic::Control, request.clone()));
+}
+
+/// Sends pulses from winning a term until its first entry has committed. A follower gets no second
+/// heartbeat until it has synced its answer to the first, and must not take that time for silence.
+pub(crate) async fn pulse_while_new(node: &Node) {
+    let (silence, mut status) = (node.config.tuning.silence, node.role.watch());
+    let mut last_won = None;
+    loop {
+        let Some(term) = node.role.won().filter(|term| Some(*term) != last_won) else {
+            drop(status.changed().await);
+            continue;
+        };
+        last_won = Some(term);
+        let deadline = Instant::now() + FIRST_ANSWER_SILENCES * silence;
+        let is_new = || node.role.won() == last_won && node.role.status().leading.is_none();
+        while is_new() && Instant::now() < deadline {
+            pulse(node, true);
+            sleep(pulse_gap(silence)).await;
+        }
+    }
+}
+
 /// Sends pulses while blocks are frequent, so that followers can notice a failure sooner.
 pub(crate) async fn pulse_while_busy(node: &Node, raft: &Raft) {
     let gap = pulse_gap(node.config.tuning.silence);
-    let pulse = |is_last| {
-        let request = Request::Pulse { is_last };
-        node.peers
-            .seats()
-            .for_each(|seat| node.peers.tell(seat, Traffic::Control, request.clone()));
-    };
     let last_index = || raft.metrics().borrow_watched().last_log_index.unwrap_or(0);
     let (mut status, mut is_busy) = (node.role.watch(), false);
     loop {
@@ -86,7 +108,7 @@ pub(crate) async fn pulse_while_busy(node: &Node, raft: &Raft) {
         let (term, first) = (node.role.won(), last_index());
         if is_busy {
             for _ in (0..ROUND_PULSES).take_while(|_| node.role.won() == term) {
-                pulse(false);
+                pulse(node, false);
                 sleep(gap).await;
             }
         } else {
@@ -94,7 +116,7 @@ pub(crate) async fn pulse_while_busy(node: &Node, raft: &Raft) {
         }
         let stays_busy = node.role.won() == term && last_index() >= first + BUSY_ENTRIES_MIN;
         if std::mem::replace(&mut is_busy, stays_busy) && !stays_busy {
-            pulse(true);
+            pulse(node, true);
         }
     }
 }
@@ -108,8 +130,7 @@ pub(crate) async fn watch_majority(node: &Node, raft: &Raft) {
             drop(status.changed().await);
             continue;
         };
-        // A term's first answers wait for votes to be synced, on disks that may be slow.
-        let mut deadline = Instant::now() + 8 * silence;
+        let mut deadline = Instant::now() + FIRST_ANSWER_SILENCES * silence;
         while node.role.won() == Some(term) {
             tokio::select! {
                 () = node.detector.sleep_fairly(deadline) => {}

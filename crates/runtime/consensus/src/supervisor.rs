@@ -255,6 +255,7 @@ async fn upkeep(
         tokio::join!(
             election::run(node, raft, service.began),
             leader::watch_majority(node, raft),
+            leader::pulse_while_new(node),
             leader::pulse_while_busy(node, raft),
             leader::yield_while_behind(node, raft),
             leader::record_replacements(node, raft),

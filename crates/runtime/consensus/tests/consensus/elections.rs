@@ -223,3 +223,16 @@ async fn replicas_that_were_slow_to_load_elect_at_once_but_depose_nobody() {
     group.settle(&["first", "second"]).await;
     assert_eq!(group.status(leader).leading, term);
 }
+
+#[tokio::test(start_paused = true)]
+async fn followers_that_wait_for_their_own_disks_do_not_depose_a_new_leader() {
+    for seed in 0..4 {
+        let mut group = Group::new(seed).await;
+        let [a, ..] = group.cast().await;
+        group.machines.iter().for_each(|machine| machine.set_job_delay(ms(400)..ms(400)));
+        group.kill(a);
+        let killed = tokio::time::Instant::now();
+        group.commit("second").await;
+        assert!(killed.elapsed() < 25 * ms(400), "{:?}", killed.elapsed());
+    }
+}
