@@ -12,7 +12,18 @@ const ONCE_FAILED: &[u64] = &[
 #[test]
 fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let cores = host::Host::real().threads.parallelism();
-    let summary = run_many((0..12).chain(ONCE_FAILED.iter().copied()), cores, |_| true);
+    let mut summary = run_many((0..12).chain(ONCE_FAILED.iter().copied()), cores, |_| true);
+    // One seed in twenty confirms a price, and any change to the code changes which. So more are run
+    // until one does, and they must pass too.
+    const RARE: &str = "operation ConfirmPrice";
+    for first in (12..400).step_by(4) {
+        if summary.counts.contains_key(RARE) {
+            break;
+        }
+        let mut more = run_many(first..first + 4, cores, |_| true);
+        summary.failures.append(&mut more.failures);
+        summary.counts.extend(more.counts.remove_entry(RARE));
+    }
     if let Some((seed, why)) = summary.failures.first_key_value() {
         panic!("seed {seed} failed {why}\nrepeat it with `{}`", command_to_repeat(*seed));
     }
