@@ -15,6 +15,7 @@ mod operations;
 mod overload;
 mod reads;
 mod records;
+mod sick;
 mod snapshots;
 mod summaries;
 
