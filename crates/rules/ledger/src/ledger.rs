@@ -80,7 +80,8 @@ impl<R: Rules> Ledger<R> {
         deployment.check()?;
         let info = deployment.ledger(ledger)?;
         Ok(Self {
-            version: Version::CURRENT,
+            // As released programs founded it, so that a log of version 2 can follow.
+            version: Version::V2,
             gate: Gate {
                 deployment: deployment.id,
                 ledger,
@@ -222,11 +223,13 @@ impl<R: Rules> Ledger<R> {
         let mut effects = Effects { previous: self.last.number, ..Effects::default() };
         let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
-        let upgraded = block.version > self.version;
+        let upgraded_from = (block.version > self.version).then_some(self.version);
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 
-        let mut context = Context { allowance: block.allowance, restored, ..Context::default() };
-        if upgraded {
+        let (allowance, version) = (block.allowance, block.version);
+        let mut context =
+            Context { version, upgraded_from, allowance, restored, ..Context::default() };
+        if upgraded_from == Some(Version::V1) {
             self.begin_totals(&mut context);
         }
         if restored && self.version > Version::V1 {

@@ -75,6 +75,8 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
 pub struct Context {
     pub block: BlockInfo,
     pub version: Version,
+    /// The version of the block before, if this is the first of a later one.
+    pub upgraded_from: Option<Version>,
     /// How many units of background work the block may do.
     pub allowance: u32,
     /// The rules add the matching and the background work that they do.

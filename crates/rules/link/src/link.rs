@@ -291,7 +291,7 @@ impl Link {
 
     fn checkpoint(&self, now: &BlockInfo, version: Version, next_keys: Option<KeySet>) -> Unsigned {
         let checkpoint = Checkpoint {
-            version,
+            version: version.of_checkpoints(),
             deployment: self.inbox.deployment,
             source: self.inbox.destination,
             destination: self.peer(),
@@ -311,9 +311,10 @@ impl Link {
     }
 }
 
-/// Refuses a checkpoint from before `version`, unless it is a handover, which is kept for good.
+/// Refuses a checkpoint that is too old for a block of `version`, unless it is a handover, which is kept for good.
 fn require_version(proof: &Proof, version: Version) -> Result<(), ProofFault> {
     let checkpoint = &proof.certificate.checkpoint;
-    let is_usable = checkpoint.version >= version || checkpoint.next_keys.is_some();
+    let is_usable =
+        checkpoint.version >= version.of_checkpoints() || checkpoint.next_keys.is_some();
     if is_usable { Ok(()) } else { Err(ProofFault::OldVersion) }
 }

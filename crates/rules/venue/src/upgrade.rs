@@ -1,4 +1,4 @@
-//! Converts a state of version 1, at the start of the first block of version 2.
+//! Converts a state of version 1, at the start of the first block of a later one.
 
 use ledger::Rules;
 
@@ -17,6 +17,7 @@ impl Venue {
     pub(crate) fn upgraded(old: &venue_v1::Venue) -> Self {
         let mut venue = Self {
             now: old.now,
+            version: wire::Version::V2,
             terms: old.terms.clone(),
             links: Links::upgraded(&old.links),
             listings: Listings::upgraded(old),

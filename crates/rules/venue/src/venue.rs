@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules};
 use wire::{
     Action, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause, Query,
-    Refusal, Span, Stamp, VenueTerms, View,
+    Refusal, Span, Stamp, VenueTerms, Version, View,
 };
 
 use crate::budget::{Allowance, Task};
@@ -37,6 +37,9 @@ const EVENTS_KEPT_MAX: usize = 1 << 16;
 pub struct Venue {
     /// The stamp of the block being executed, or of the last.
     pub(crate) now: Stamp,
+    /// The version of the block being executed. Between blocks it may be too new, after a load.
+    #[borsh(skip)]
+    pub(crate) version: Version,
     pub(crate) terms: VenueTerms,
     pub(crate) links: Links,
     pub(crate) listings: Listings,
@@ -86,6 +89,7 @@ impl Rules for Venue {
         let collateral_ledgers = deployment.founders() - 1;
         Self {
             now: Stamp(0),
+            version: Version::V2,
             terms: deployment.venue.clone(),
             links: Links::new(deployment.protocol, collateral_ledgers),
             listings: Listings::new(&deployment.markets, &deployment.assets),
@@ -260,7 +264,7 @@ impl Venue {
             self.settlement = Settlement::starting(self.now);
         }
         let elapsed = context.block.stamp.since(self.now);
-        self.now = context.block.stamp;
+        (self.now, self.version) = (context.block.stamp, context.version);
         self.allowance.begin_block(context.allowance);
         if context.restored {
             self.skip_lost_ids();

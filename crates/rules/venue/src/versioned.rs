@@ -1,4 +1,4 @@
-//! Runs each block under the rules of its version, so that the live venue knows of no other.
+//! Runs blocks of version 1 on the frozen venue, and later ones on the live venue.
 
 use std::io;
 

@@ -137,11 +137,11 @@ impl BorshDeserialize for Block {
     }
 }
 
-/// Effects are always written in the current layout, even those of a replayed block.
+/// Effects are always written in the layout of version 2, whatever their block's version.
 impl BorshSerialize for Effects {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { previous, receipts, deliveries, events, sent } = self;
-        Version::CURRENT.write(VERSION_MARKER, writer)?;
+        Version::V2.write(VERSION_MARKER, writer)?;
         BorshSerialize::serialize(&(previous, receipts, deliveries, events, sent), writer)
     }
 }

@@ -12,7 +12,7 @@ const VERSION_MARKER: u16 = u16::MAX;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Checkpoint {
-    /// A ledger takes checkpoints of its own version only, and handovers of any.
+    /// A ledger takes checkpoints of version 2 only, and handovers of version 1 as well.
     #[serde(default = "Version::first")]
     pub version: Version,
     pub deployment: DeploymentId,
@@ -99,7 +99,12 @@ impl BorshDeserialize for Checkpoint {
             BorshDeserialize::deserialize_reader(reader)?;
         let (lane_epoch, frozen) = match version {
             Version::V1 => (0, false),
-            _ => BorshDeserialize::deserialize_reader(reader)?,
+            Version::V2 => BorshDeserialize::deserialize_reader(reader)?,
+            _ => {
+                return Err(io::Error::other(
+                    "a checkpoint past version 2 needs a newer Tidewater",
+                ));
+            }
         };
         let source = LedgerId(source);
         Ok(Self {

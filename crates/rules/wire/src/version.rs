@@ -4,7 +4,7 @@ use std::io;
 
 use crate::derives::*;
 
-/// Which rules a block runs under, and so which layout it and its checkpoints have.
+/// Which rules a block runs under, or which layout a checkpoint has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[derive(BorshSerialize, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "u16")]
@@ -13,11 +13,21 @@ pub struct Version(u16);
 impl Version {
     /// Only replayed: no leader cuts such a block any more.
     pub const V1: Self = Self(1);
+    /// Only replayed, too. Its layouts are still those of checkpoints, effects and founding states.
+    pub const V2: Self = Self(2);
+    /// Version 2, with each [`Change`](crate::Change).
+    pub const V3: Self = Self(3);
     /// What leaders cut.
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self::V3;
 
     pub const fn number(self) -> u16 {
         self.0
+    }
+
+    /// The version of the checkpoints that a block of this version makes and accepts. Version 3
+    /// left links as they were, so that each ledger can upgrade alone.
+    pub fn of_checkpoints(self) -> Self {
+        self.min(Self::V2)
     }
 
     /// For JSON that names no version.

@@ -69,7 +69,7 @@ impl Source {
     /// The checkpoint of the block that ended with `size` messages sent.
     fn checkpoint(&self, epoch: u32, size: u64) -> Checkpoint {
         Checkpoint {
-            version: Version::CURRENT,
+            version: Version::V2,
             deployment: deployment(1).id,
             source: SALTMARSH,
             destination: VENUE,
@@ -148,7 +148,7 @@ fn proofs(source: &Source) -> Vec<(&'static str, Proof, &'static str)> {
         ("the first three messages", first.clone(), "new"),
         ("the same again", first, "duplicate"),
         ("a run that overlaps them", run(0, 2, 5), "new"),
-        ("a handover", source.handover(Version::CURRENT), "new"),
+        ("a handover", source.handover(Version::V2), "new"),
         ("retired keys", run(0, 5, 7), "wrong_epoch"),
         ("the new keys", run(1, 5, 7), "new"),
         ("a changed boundary", changed(&long, |it| it.run.boundary[0].0[0] ^= 1), "wrong_root"),
@@ -167,7 +167,7 @@ fn delivered(proofs: Vec<(&str, Proof, &str)>) -> Vec<Value> {
             link.admit(&mut link.inbox().clone(), CheckedProof::unchecked(proof.clone()));
         let verdict: &str = match admitted {
             Ok(Some(new)) => {
-                link.receive(&new, &BlockInfo::default(), Version::CURRENT).map(|_| "new").unwrap()
+                link.receive(&new, &BlockInfo::default(), Version::V2).map(|_| "new").unwrap()
             }
             Ok(None) => "duplicate",
             Err(fault) => fault.into(),
@@ -188,15 +188,15 @@ fn receipts(source: &Source) -> Vec<Value> {
         ProofFile::new(excerpt.unwrap(), vec![source.handover(version).certificate]).unwrap()
     };
     let (early, late) = (source.checkpoint(0, 3), source.checkpoint(1, 7));
-    let good = receipt(late.clone(), 3, Version::CURRENT);
+    let good = receipt(late.clone(), 3, Version::V2);
     let spoiled = |change: fn(&mut ProofFile)| changed(&good, change);
     let elsewhere = changed(&early, |it| it.destination = SALTMARSH);
     let forged = |it: &mut ProofFile| {
         (it.message, it.excerpt.message) = (locked(9), Payload::of(&locked(9)))
     };
     let all = [
-        ("the first message", receipt(early.clone(), 0, Version::CURRENT), true),
-        ("the last message", receipt(early.clone(), 2, Version::CURRENT), true),
+        ("the first message", receipt(early.clone(), 0, Version::V2), true),
+        ("the last message", receipt(early.clone(), 2, Version::V2), true),
         ("version 1", receipt(Checkpoint { version: Version::V1, ..early }, 1, Version::V1), true),
         ("after a handover", good.clone(), true),
         ("after a handover of version 1", receipt(late, 4, Version::V1), true),
@@ -211,7 +211,7 @@ fn receipts(source: &Source) -> Vec<Value> {
         ("another position", spoiled(|it| it.excerpt.before.size = 5), false),
         ("a hash too few", spoiled(|it| _ = it.excerpt.boundary.pop()), false),
         ("two signatures", spoiled(|it| it.excerpt.certificate.attestations.truncate(2)), false),
-        ("a lock that is not for the venue", receipt(elsewhere, 0, Version::CURRENT), false),
+        ("a lock that is not for the venue", receipt(elsewhere, 0, Version::V2), false),
     ];
     let check = |(name, receipt, valid): (&str, ProofFile, bool)| {
         assert_eq!(receipt.verify(&deployment(1), None).is_ok(), valid, "{name}");

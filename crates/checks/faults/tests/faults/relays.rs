@@ -15,7 +15,7 @@ const FERROW: LedgerId = LedgerId(2);
 /// A proof of exactly 1,250 bytes, which is a hundredth of a megabit.
 fn proof() -> Proof {
     let checkpoint = Checkpoint {
-        version: Version::CURRENT,
+        version: Version::V2,
         deployment: DeploymentId([0; 16]),
         source: FERROW,
         destination: LedgerId::VENUE,

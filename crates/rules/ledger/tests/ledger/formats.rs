@@ -46,13 +46,30 @@ fn a_block_or_a_checkpoint_of_a_later_version_is_refused_by_name() {
     let mut checkpoint = encode(&home.certificates[0].checkpoint);
     assert_eq!(
         (&block[..10], &checkpoint[16..20]),
-        (&b"\xff\xff\xff\xff\xff\xff\xff\xff\x02\0"[..], &b"\xff\xff\x02\0"[..])
+        (&b"\xff\xff\xff\xff\xff\xff\xff\xff\x03\0"[..], &b"\xff\xff\x02\0"[..])
     );
-    (block[8], checkpoint[18]) = (3, 3);
-    for refusal in
-        [decode::<Block>(&block).unwrap_err(), decode::<Checkpoint>(&checkpoint).unwrap_err()]
-    {
-        assert!(refusal.to_string().ends_with("version 3 of the rules needs a newer Tidewater"));
+    (block[8], checkpoint[18]) = (4, 3);
+    let refusal = decode::<Block>(&block).unwrap_err().to_string();
+    assert!(refusal.ends_with("version 4 of the rules needs a newer Tidewater"));
+    let refusal = decode::<Checkpoint>(&checkpoint).unwrap_err().to_string();
+    assert!(refusal.ends_with("a checkpoint past version 2 needs a newer Tidewater"));
+}
+
+#[test]
+fn either_end_of_a_link_goes_from_version_2_to_3_alone_and_the_link_stays_fresh() {
+    for versions in [(Version::V3, Version::V2), (Version::V2, Version::V3)] {
+        let (mut venue, mut home) = pair();
+        (venue.version, home.version) = (Version::V2, Version::V2);
+        round_trip(&mut venue, &mut home);
+
+        (venue.version, home.version) = versions;
+        venue.wait(Span::seconds(3));
+        home.say(VENUE, notes(0..3));
+        round_trip(&mut venue, &mut home);
+        assert!(bound(&venue).fresh);
+        assert_eq!((venue.received(), home.received()), (&notes(0..3)[..], &[][..]));
+        let mut certificates = venue.certificates.iter().chain(&home.certificates);
+        assert!(certificates.all(|it| it.checkpoint.version == Version::V2));
     }
 }
 

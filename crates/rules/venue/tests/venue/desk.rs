@@ -3,6 +3,7 @@
 //! Markets need 5% initial and 3% maintenance margin and charge no fees. Each of four ledgers holds
 //! one asset. Traders are named by a letter.
 
+use corpus::{Recording, Start, Step};
 use ledger::{Context, Peer, Rules};
 use tidewater_venue::Venue;
 use wire::*;
@@ -107,6 +108,7 @@ pub struct Desk {
     pub sent: Vec<Message>,
     pub shadow: Option<Shadow>,
     liens: u64,
+    recording: Recording,
 }
 
 impl Desk {
@@ -150,6 +152,7 @@ impl Desk {
             sent: vec![],
             shadow: Some(Shadow::default()),
             liens: 0,
+            recording: Recording::new(&deployment, Start::VenueRules),
             deployment,
         };
         desk.tick();
@@ -171,6 +174,7 @@ impl Desk {
         let block = BlockInfo { stamp: self.now, ..BlockInfo::default() };
         Context {
             block,
+            version: self.recording.version(Version::CURRENT),
             allowance: self.allowance,
             restored: self.restored,
             held: self.held,
@@ -207,6 +211,7 @@ impl Desk {
         actions.extend(reporters.map(|reporter| (*reporter, self.report())));
         let commands: Vec<_> = actions.into_iter().map(|it| self.command(it)).collect();
         let (mut context, inbox) = (self.context(), std::mem::take(&mut self.inbox));
+        self.recording.add(|| Step::of_rules(&context, &inbox, &commands));
         let mut outcomes = self.venue.execute(&mut context, &inbox, &Vec::from_iter(&commands));
         outcomes.truncate(asked);
         self.input = Input { context: self.context(), inbox, commands };

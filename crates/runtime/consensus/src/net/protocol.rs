@@ -20,7 +20,7 @@ use crate::{Member, Position, SEATS, Seat, StateHash};
 
 /// Rises with any change to this protocol or to how blocks are executed. Replicas of different
 /// versions would not understand each other, or would reach different states.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// The first four bytes of every release's greeting. Decoding fails unless they are [`VERSION`].
 #[derive(Clone, Copy, Debug)]
