@@ -223,12 +223,14 @@ impl<R: Rules> Ledger<R> {
         let mut effects = Effects { previous: self.last.number, ..Effects::default() };
         let bounds_before: Vec<Bound> = self.links.iter().map(|it| it.bound(&self.last)).collect();
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
+        let interrupted = now.term != self.last.term
+            || now.stamp.since(self.last.stamp).0 > self.protocol.stale_after.0 / 2;
         let upgraded_from = (block.version > self.version).then_some(self.version);
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 
         let (allowance, version) = (block.allowance, block.version);
         let mut context =
-            Context { version, upgraded_from, allowance, restored, ..Context::default() };
+            Context { version, upgraded_from, allowance, restored, interrupted, ..Context::default() };
         if upgraded_from == Some(Version::V1) {
             self.begin_totals(&mut context);
         }

@@ -83,6 +83,9 @@ pub struct Context {
     pub work: Work,
     /// Whether this is the first block after a restore from a backup.
     pub restored: bool,
+    /// Whether it is the first of its term, or comes over `stale_after / 2` after the last. Links
+    /// may then be stale through no fault of theirs.
+    pub interrupted: bool,
     /// Whether the ledger was restored, and some link has been neither repaired nor suspended since.
     pub held: bool,
     /// The links, after this block's proofs, in order of ledger.

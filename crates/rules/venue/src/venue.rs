@@ -124,7 +124,7 @@ impl Rules for Venue {
         self.events.append(&mut context.events);
         std::mem::swap(&mut self.events, &mut context.events);
 
-        let before = (self.listings.epoch, self.links.in_grace(), self.pause);
+        let before = self.conditions();
         let elapsed = self.advance(context);
         self.resume(context);
 
@@ -143,8 +143,7 @@ impl Rules for Venue {
             context,
             if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
         );
-        let changed = before != (self.listings.epoch, self.links.in_grace(), self.pause);
-        let rechecked = self.recheck(changed);
+        let rechecked = self.recheck(before != self.conditions());
         self.run_task(Task::Breaches, Self::continue_round);
         self.survey(elapsed);
 
@@ -237,15 +236,17 @@ impl Rules for Venue {
             Some(Pause::Restored) => false,
             Some(Pause::Sweep | Pause::WriteDown) => true,
             None => {
-                self.has_trouble()
-                    || self.has_triggers_due()
-                    || self.market_to_empty().is_some()
+                let needs_links = self.has_triggers_due()
                     || self.write_downs.is_repaying()
+                    || self.calls.is_running();
+                self.has_trouble()
+                    || self.market_to_empty().is_some()
                     || self.settlement.is_collecting()
-                    || self.calls.is_running()
+                    || needs_links && !self.links.any_awaited()
             }
         };
         money_waits
+            || self.has_home_releases_due()
             || self.ageing.is_behind()
             || self.timers.is_behind(self.now)
             || self.fund.survey.is_blind()
@@ -285,6 +286,11 @@ impl Venue {
         elapsed
     }
 
+    /// What calls for another look at the accounts when it changes.
+    fn conditions(&self) -> impl PartialEq + use<> {
+        (self.listings.epoch, self.links.in_grace(), self.links.any_awaited(), self.pause)
+    }
+
     /// Whether nobody could trade in the time since the last block, which then costs no funding.
     fn was_stopped(&self, context: &Context, elapsed: Span) -> bool {
         context.held || self.links.is_jump(elapsed)
@@ -293,17 +299,23 @@ impl Venue {
     /// The background work that a pause holds up.
     fn work_while_running(&mut self, context: &mut Context, rechecked: bool) {
         self.work_off_trouble(context);
-        if rechecked {
+        // The tasks that ask whether links are fresh would take an awaited one for lost.
+        let links_known = !self.links.any_awaited();
+        if rechecked && links_known {
             self.run_task(Task::Unwinding, |venue, budget| venue.unwind_fund(context, budget));
         }
         self.run_task(Task::Delisting, |venue, budget| {
             venue.empty_delisted_markets(context, budget)
         });
-        self.run_task(Task::Repayment, |venue, budget| venue.repay(context, budget));
+        if links_known {
+            self.run_task(Task::Repayment, |venue, budget| venue.repay(context, budget));
+        }
         self.run_task(Task::Collection, |venue, budget| venue.collect_debts(context, budget));
-        self.run_task(Task::Calls, |venue, budget| venue.continue_calls(context, budget));
-        self.reckon();
-        self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
+        if links_known {
+            self.run_task(Task::Calls, |venue, budget| venue.continue_calls(context, budget));
+            self.reckon();
+            self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
+        }
     }
 
     /// Other ledgers and traders may know ids that a backup does not, and the result of a forgotten

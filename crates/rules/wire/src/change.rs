@@ -19,6 +19,8 @@ macro_rules! changes {
 
 changes! {
     // Margin and collateral.
+    /// A link that has yet to echo a new term is waited for.
+    AwaitedLinks,
 
     // Markets, prices and orders.
 

@@ -103,6 +103,9 @@ impl Venue {
             return Err(Refusal::Backlogged);
         }
         // Nobody is cut by a deficit that is only the worst case.
+        if fund.deficit() > Usd::ZERO {
+            self.links.require_none_awaited()?;
+        }
         let guessed = self.fund.survey.is_blind() && fund.deficit() > Usd::ZERO;
         match self.links.first_stale() {
             Some(ledger) if guessed => Err(Refusal::LinkStale { ledger }),

@@ -1,11 +1,17 @@
 //! Releases that were asked for on a collateral ledger. One that may be past its deadline is
-//! refused on arrival. The rest run with the block's commands, after its losses.
+//! refused. The rest run with the block's commands, after its losses, or once no link is awaited.
 
 use ledger::Context;
-use wire::{Height, Key, LedgerId, LienId, Message, Refusal};
+use wire::{Height, LedgerId, Message, Refusal};
 
 use super::release::Release;
 use crate::Venue;
+use crate::state::awaited::HomeRelease;
+
+/// With more than this waiting, the oldest are judged without the awaited links.
+const WAITING_MAX: usize = 10_000;
+/// How many of those that have waited run in one block.
+const RESUMED_MAX: usize = 256;
 
 impl Venue {
     pub(crate) fn run_home_releases(
@@ -13,36 +19,67 @@ impl Venue {
         context: &mut Context,
         inbox: &[(LedgerId, Message)],
     ) {
-        for (source, message) in inbox {
-            let (owner, release, deadline) = match *message {
-                Message::ReleaseAsked { lien, owner, amount } => {
-                    (owner, Release { lien, amount, seize_max: None }, None)
-                }
-                Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => {
-                    (owner, Release { lien, amount, seize_max }, Some(deadline))
-                }
-                _ => continue,
-            };
-            if release.lien.ledger == *source {
-                self.run_home_release(context, owner, release, deadline);
+        for _ in 0..RESUMED_MAX {
+            if self.has_home_releases_due() {
+                self.resume_home_release(context);
+                self.allowance.take_first(1);
             }
+        }
+        for request in inbox.iter().filter_map(|(source, message)| request_in(*source, message)) {
+            let upper = self.links.upper_on_arrival(request.lien.ledger);
+            let must_wait = self.links.any_awaited() || self.links.awaited.releases_waiting() > 0;
+            if !must_wait || is_late(&request, upper) {
+                self.run_home_release(context, request, upper);
+                continue;
+            }
+            self.links.awaited.push_release(request);
+            if self.links.awaited.releases_waiting() > WAITING_MAX {
+                self.resume_home_release(context);
+            }
+        }
+    }
+
+    pub(crate) fn has_home_releases_due(&self) -> bool {
+        self.links.awaited.releases_waiting() > 0 && !self.links.any_awaited()
+    }
+
+    fn resume_home_release(&mut self, context: &mut Context) {
+        if let Some(request) = self.links.awaited.pop_release() {
+            let upper = self.links.upper_on_arrival(request.lien.ledger);
+            self.run_home_release(context, request, upper);
         }
     }
 
     fn run_home_release(
         &mut self,
         context: &mut Context,
-        owner: Key,
-        release: Release,
-        deadline: Option<Height>,
+        request: HomeRelease,
+        upper: Option<Height>,
     ) {
-        let lien @ LienId { ledger, .. } = release.lien;
-        let outcome = match deadline.zip(self.links.upper_on_arrival(ledger)) {
-            Some((deadline, upper)) if upper > deadline => Err(Refusal::ReleaseExpired),
-            _ => self.release(context, &owner, release),
+        let HomeRelease { owner, lien, amount, seize_max, .. } = request;
+        let outcome = match is_late(&request, upper) {
+            true => Err(Refusal::ReleaseExpired),
+            false => self.release(context, &owner, Release { lien, amount, seize_max }),
         };
         if let Err(refusal) = outcome {
-            context.send(ledger, Message::ReleaseRefused { lien, owner, refusal });
+            context.send(lien.ledger, Message::ReleaseRefused { lien, owner, refusal });
         }
     }
+}
+
+fn request_in(source: LedgerId, message: &Message) -> Option<HomeRelease> {
+    let request = match *message {
+        Message::ReleaseAsked { lien, owner, amount } => {
+            HomeRelease { owner, lien, amount, seize_max: None, deadline: None }
+        }
+        Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => {
+            HomeRelease { owner, lien, amount, seize_max, deadline: Some(deadline) }
+        }
+        _ => return None,
+    };
+    (request.lien.ledger == source).then_some(request)
+}
+
+fn is_late(request: &HomeRelease, upper: Option<Height>) -> bool {
+    request.deadline.zip(upper).is_some_and(|(deadline, upper)| upper > deadline)
 }

@@ -45,6 +45,12 @@ impl Venue {
     }
 
     fn need_after_seizing(&self, id: AccountId, standing: &Standing) -> Option<Need> {
+        // Makers cannot fill until their links are heard, and the bounds may yet go back.
+        let can_go_on = |need: &Need| matches!(need, Need::CancelOrders) || !self.links.any_awaited();
+        self.remedy(id, standing).filter(can_go_on)
+    }
+
+    fn remedy(&self, id: AccountId, standing: &Standing) -> Option<Need> {
         let account = &self.accounts[id];
         let short_with_lapsed = standing.is_surely_short(standing.lenient_equity());
         if self.links.in_grace() && self.links.follows_outage() {

@@ -22,6 +22,12 @@ impl<K: Ord + Clone> Sorted<K> {
     }
 }
 
+impl<K: Ord, V: PartialEq> PartialEq for Sorted<K, V> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
 impl<K, V> Default for Sorted<K, V> {
     fn default() -> Self {
         Self(imbl::OrdMap::new())

@@ -5,9 +5,14 @@
 //! for half a seizure window. A lien's replacement may be on any ledger, so a link that is back waits
 //! for the others, but only for a tenth of a window. Nothing waits for a retired ledger.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Bound, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
+use wire::{Bound, Change, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
+
+use super::added::{read_flag_and, write_flag_and};
+use super::awaited::Awaited;
 
 /// How long after an outage liquidation waits for top-ups, and a lapse for prices. It is cut to a
 /// tenth of a short seizure window, which leaves the rest for seizures to arrive.
@@ -22,7 +27,7 @@ pub(crate) enum Phase {
     Overdue,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub(crate) struct Links {
     pub protocol: Protocol,
     /// How far before expiry each phase but the last ends, in heights.
@@ -33,6 +38,7 @@ pub(crate) struct Links {
     in_grace: bool,
     /// What is left of the wait that follows an outage.
     outage_wait: Span,
+    pub awaited: Awaited,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -54,6 +60,7 @@ impl Links {
             links: vec![Link::default(); collateral_ledgers],
             in_grace: false,
             outage_wait: Span(0),
+            awaited: Awaited::default(),
         }
     }
 
@@ -76,6 +83,10 @@ impl Links {
         for peer in &context.peers {
             let bound = peer.bound;
             let link = &mut self.links[peer.ledger.index() - 1];
+            if context.version.has(Change::AwaitedLinks) {
+                let stale_after = self.protocol.stale_after;
+                self.awaited.follow(context, peer, link.bound.fresh, elapsed, stale_after);
+            }
             let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
             link.upper_on_arrival = run_on.max(bound.upper);
             link.seen = peer.seen.max(bound.proven);
@@ -128,6 +139,15 @@ impl Links {
     /// Whether the venue came back from an outage only moments ago.
     pub fn follows_outage(&self) -> bool {
         self.outage_wait > Span(0)
+    }
+
+    pub fn any_awaited(&self) -> bool {
+        self.awaited.first().is_some()
+    }
+
+    /// Refuses what must not go ahead while a link is awaited.
+    pub fn require_none_awaited(&self) -> Result<(), Refusal> {
+        self.awaited.first().map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))
     }
 
     pub fn in_grace(&self) -> bool {
@@ -193,5 +213,23 @@ impl Links {
             Phase::Expiring => Stage::Expiring,
             Phase::Lapsed | Phase::Overdue => Stage::Lapsed,
         }
+    }
+}
+
+impl BorshSerialize for Links {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { protocol, leads, links, in_grace, outage_wait, awaited } = self;
+        (protocol, leads, links).serialize(writer)?;
+        write_flag_and(*in_grace, awaited, writer)?;
+        outage_wait.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Links {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (protocol, leads, links) = BorshDeserialize::deserialize_reader(reader)?;
+        let (in_grace, awaited) = read_flag_and(reader)?;
+        let outage_wait = Span::deserialize_reader(reader)?;
+        Ok(Self { protocol, leads, links, in_grace, outage_wait, awaited })
     }
 }

@@ -51,7 +51,7 @@ impl Venue {
             if !budget.step() {
                 return Err(Refusal::MarketBusy);
             }
-            self.cancel_order(context, slot, change);
+            self.remove_maker(context, slot, change)?;
         }
         Ok(())
     }

@@ -68,10 +68,13 @@ impl Venue {
             let next = self.warm_maker(slot, price, wanted);
             let deal = match self.offer(taker, wanted, slot, price) {
                 Ok(deal) => deal,
-                Err(change) => {
-                    self.cancel_order(context, slot, change);
-                    continue;
-                }
+                Err(change) => match self.remove_maker(context, slot, change) {
+                    Ok(()) => continue,
+                    Err(refusal) => {
+                        taken.stopped = Some(refusal);
+                        break;
+                    }
+                },
             };
             if let Err(refusal) = self.check_taker(&deal) {
                 taken.stopped = Some(refusal);
@@ -88,6 +91,20 @@ impl Venue {
             taken.notional += deal.notional;
         }
         taken
+    }
+
+    /// Cancels a resting order that could not fill, unless an awaited link may be all that it lacks.
+    pub(super) fn remove_maker(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        change: OrderChange,
+    ) -> Result<(), Refusal> {
+        if change == OrderChange::LinkStale {
+            self.links.require_none_awaited()?;
+        }
+        self.cancel_order(context, slot, change);
+        Ok(())
     }
 
     /// The deal that the order in `slot` can do for up to `wanted`, or why it must be cancelled.

@@ -87,6 +87,8 @@ pub struct Desk {
     pub allowance: u32,
     /// Whether blocks say that they are the first after a restore from a backup.
     pub restored: bool,
+    /// Whether they say that they are the first of a term.
+    pub interrupted: bool,
     /// Whether they say that its links are yet to be repaired after that.
     pub held: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
@@ -138,6 +140,7 @@ impl Desk {
             backlogged: false,
             allowance: 1_024,
             restored: false,
+            interrupted: false,
             held: false,
             stalled: Span(0),
             peers: deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
@@ -177,6 +180,7 @@ impl Desk {
             version: self.recording.version(Version::CURRENT),
             allowance: self.allowance,
             restored: self.restored,
+            interrupted: self.interrupted,
             held: self.held,
             peers: self.peers.clone(),
             ..Context::default()

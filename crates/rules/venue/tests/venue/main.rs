@@ -7,6 +7,7 @@ mod crashes;
 mod debts;
 mod desk;
 mod examples;
+mod failovers;
 mod faults;
 mod fees;
 mod funding;

@@ -1,0 +1,76 @@
+//! The links that are not fresh only because the venue itself was interrupted, and the home releases
+//! that wait for them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::{Context, LinkState, Peer};
+use wire::{Amount, Height, Key, LedgerId, LienId, Span, Usd};
+
+use super::collections::Sorted;
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Awaited {
+    /// For each link that was fresh before a recent interruption: how much longer it may be awaited.
+    allowed: Sorted<LedgerId, Span>,
+    /// Those of them that are not fresh.
+    links: Sorted<LedgerId>,
+    /// In order of arrival.
+    releases: Sorted<u64, HomeRelease>,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HomeRelease {
+    pub owner: Key,
+    pub lien: LienId,
+    pub amount: Option<Amount>,
+    pub seize_max: Option<Usd>,
+    pub deadline: Option<Height>,
+}
+
+impl Awaited {
+    /// Follows one link into a block that comes `elapsed` after the last.
+    pub fn follow(
+        &mut self,
+        context: &Context,
+        peer: &Peer,
+        was_fresh: bool,
+        elapsed: Span,
+        stale_after: Span,
+    ) {
+        let allowed = self.allowed.remove(&peer.ledger).unwrap_or_default().0;
+        let left = match context.interrupted {
+            true if was_fresh => stale_after.0,
+            // Renewing this would let a dead link make the wait endless.
+            true => allowed.saturating_sub(elapsed.0.min(stale_after.0 / 4)),
+            false => allowed.saturating_sub(elapsed.0),
+        };
+        self.links.remove(&peer.ledger);
+        if left > 0 && peer.state == LinkState::Open {
+            self.allowed.insert(peer.ledger, Span(left));
+            if !peer.bound.fresh {
+                self.links.add(peer.ledger);
+            }
+        }
+    }
+
+    pub fn first(&self) -> Option<LedgerId> {
+        self.links.first()
+    }
+
+    pub fn contains(&self, ledger: LedgerId) -> bool {
+        self.links.contains_key(&ledger)
+    }
+
+    pub fn releases_waiting(&self) -> usize {
+        self.releases.len()
+    }
+
+    pub fn push_release(&mut self, release: HomeRelease) {
+        let next = self.releases.get_max().map_or(0, |(last, _)| last + 1);
+        self.releases.insert(next, release);
+    }
+
+    pub fn pop_release(&mut self) -> Option<HomeRelease> {
+        let (first, _) = *self.releases.get_min()?;
+        self.releases.remove(&first)
+    }
+}

@@ -1,0 +1,140 @@
+//! The first blocks of a new leader, whose links have yet to echo its term.
+
+use ledger::Rules;
+use wire::Side::{Buy, Sell};
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+/// Runs the first block of a term, `after` the last block, and reloads the state.
+fn fail_over(desk: &mut Desk, after: Span) {
+    (desk.fresh, desk.interrupted) = (vec![false; 4], true);
+    desk.block_after(after, vec![]);
+    desk.interrupted = false;
+    desk.venue = reload(&desk.venue);
+}
+
+fn hear_echoes(desk: &mut Desk) {
+    desk.fresh = vec![true; 4];
+    desk.tick();
+}
+
+/// `A` is long 1,000 on 10,300, and the well-funded `M` bids for twice that.
+fn long_over_a_book() -> Desk {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    desk.lock('M', FERRO, "1000000");
+    (0..20).for_each(|_| _ = desk.place('M', limit(Buy, "100", "91.9")).unwrap());
+    desk
+}
+
+fn ask_at_home(desk: &mut Desk, lien: LienId, amount: &str, within: Span) {
+    let (owner, amount, deadline) = (key('A'), Some(n(amount)), desk.height_in(within));
+    let request = Message::ReleaseRequested { lien, owner, amount, deadline, seize_max: None };
+    desk.inbox.push((lien.ledger, request));
+}
+
+fn refusals(desk: &Desk) -> Vec<&'static str> {
+    let code = |message: &Message| match message {
+        Message::ReleaseRefused { refusal, .. } => Some(refusal.code()),
+        _ => None,
+    };
+    desk.sent.iter().filter_map(code).collect()
+}
+
+#[test]
+fn a_breach_at_a_failover_closes_on_the_book_however_long_the_election_took() {
+    for election in [PACE, Span::millis(1_950), Span::seconds(20)] {
+        let mut desk = long_over_a_book();
+        desk.marks[0] = n("92");
+        fail_over(&mut desk, election);
+        fail_over(&mut desk, election);
+        (0..5).for_each(|_| desk.tick());
+        assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n("1000"), 20));
+        hear_echoes(&mut desk);
+        desk.finish_work();
+        let positions = ['A', 'B', 'M'].map(|name| desk.position(name));
+        assert_eq!(positions, ["0", "-1000", "1000"].map(n));
+    }
+}
+
+#[test]
+fn a_stop_waits_for_the_echoes_and_then_fills() {
+    let mut desk = long_over_a_book();
+    let trigger = Some(Trigger::Stop { mark: n("96.5") });
+    desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") }).unwrap();
+    desk.marks[0] = n("96");
+    fail_over(&mut desk, PACE);
+    assert_eq!((desk.account('M').orders.len(), desk.venue.has_work()), (20, false));
+    hear_echoes(&mut desk);
+    assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n("900"), 19));
+}
+
+#[test]
+fn an_order_stops_at_an_awaited_maker_and_cancels_it_only_once_its_link_is_dark() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    fail_over(&mut desk, PACE);
+    desk.set_link(USD, true);
+    let post_only = NewOrder::new(BTC, Sell, n("1"), OrderKind::PostOnly { price: n("91.9") });
+    for order in [market_order(Sell, "1"), post_only] {
+        assert_eq!(code(desk.place('A', order)), "link_stale");
+    }
+    assert_eq!(desk.account('M').orders.len(), 20);
+    desk.wait(Span::millis(1_700));
+    assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "no_liquidity");
+    assert_eq!(desk.account('M').orders.len(), 0);
+}
+
+#[test]
+fn elections_cannot_keep_a_dead_link_awaited() {
+    let mut desk = long_over_a_book();
+    desk.marks[0] = n("92");
+    (0..4).for_each(|_| fail_over(&mut desk, Span::seconds(1)));
+    assert_eq!(desk.position('A'), n("1000"));
+    fail_over(&mut desk, Span::seconds(1));
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn home_releases_wait_for_every_link_and_run_in_order_within_their_deadlines() {
+    let mut desk = usual().with_long(FERRO, "12500", "1000", DAY);
+    let lien = desk.lock('A', USD, "100");
+    ask_at_home(&mut desk, lien, "10", minutes(1));
+    ask_at_home(&mut desk, lien, "20", Span::millis(500));
+    fail_over(&mut desk, PACE);
+    desk.set_link(USD, true);
+    ask_at_home(&mut desk, lien, "30", minutes(1));
+    desk.wait(Span::seconds(1));
+    assert_eq!((desk.dropped(lien), refusals(&desk)), (n("0"), vec![]));
+    hear_echoes(&mut desk);
+    let drop = |amount| Message::Drop { lien, amount: n(amount) };
+    assert_eq!((&desk.sent[0], &desk.sent[2]), (&drop("10"), &drop("30")));
+    assert_eq!(refusals(&desk), ["release_expired"]);
+}
+
+#[test]
+fn a_home_release_is_answered_when_an_awaited_link_stays_silent() {
+    let mut desk = usual().with_long(FERRO, "25000", "1000", DAY);
+    let lien = desk.account('A').claims[0].lien;
+    ask_at_home(&mut desk, lien, "10", minutes(1));
+    fail_over(&mut desk, PACE);
+    assert_eq!(refusals(&desk), [""; 0]);
+    desk.wait(Span::seconds(2));
+    assert_eq!(refusals(&desk), ["link_stale"]);
+}
+
+#[test]
+fn a_payout_is_not_cut_for_a_pool_whose_link_is_awaited() {
+    let mut desk = usual();
+    desk.join(&[('W', USD, "10000"), ('A', FERRO, "10000"), ('C', USD, "10000")]);
+    for loser in ['A', 'C'] {
+        hand_over(&mut desk, loser, 'W', 1_000);
+        settle_up(&mut desk, loser);
+    }
+    fail_over(&mut desk, PACE);
+    desk.set_link(USD, true);
+    assert_eq!(code(desk.payout('W', USD, "100", "1")), "link_stale");
+    hear_echoes(&mut desk);
+    assert_eq!(desk.payout('W', USD, "100", "1").unwrap().cut, n("0"));
+}
