@@ -5,7 +5,7 @@ use wire::{
 };
 
 use crate::Venue;
-use crate::margin::Standing;
+use crate::standing::Standing;
 use crate::state::account::Account;
 use crate::state::holding::Holding;
 use crate::state::stake::NetPosition;

@@ -22,6 +22,7 @@ mod pause;
 mod preview;
 mod reading;
 mod settlement;
+mod standing;
 mod state;
 mod trading;
 mod upgrade;

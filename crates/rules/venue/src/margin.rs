@@ -1,84 +1,16 @@
-//! The two ways an account is judged: for a breach, and more strictly for new risk.
+//! How an account is judged for new risk, which is more strictly than for a breach.
 //!
 //! Upholds P2. Both read an account's holdings as staged. So new risk is checked only on a [`Staged`]
 //! account, and whatever acts on an account goes by its [`Venue::current_standing`].
 
-use wire::{Amount, LedgerId, Priced, Rate, Refusal, Usd};
+use wire::{Change, LedgerId, Priced, Rate, Refusal, Usd};
 
 use crate::Venue;
-use crate::math::{mul_div_floor, worth_floor};
+use crate::math::worth_floor;
 use crate::state::account::{Account, AccountId};
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::stake::Exposure;
-
-/// An account as the test for a breach sees it.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Standing {
-    pub exposure: Exposure,
-    /// Cash, unrealised result and funding.
-    pub balance: Usd,
-    pub credit: Usd,
-    /// The credit that lapsed claims would give.
-    pub lapsed_credit: Usd,
-    /// The cash from unconfirmed seizures on liens that may have expired.
-    pub overdue: Usd,
-    /// The part of `lapsed_credit` and `overdue` that is on links in a grace.
-    pub excused: Usd,
-    /// What seizing every claim would raise.
-    pub fetch: Usd,
-    /// The part of `fetch` that is on stale links.
-    pub stale_fetch: Usd,
-    /// How far `fetch` would fall if prices in doubt took their worse values.
-    pub fetch_at_risk: Usd,
-    pub has_lapsed: bool,
-    /// The value of its positions and claims whose prices are in doubt. The account is given the
-    /// benefit of that much doubt and no more, so that dust cannot put off a liquidation.
-    pub unpriced: Usd,
-}
-
-impl Standing {
-    pub fn equity(&self) -> Usd {
-        self.credit + self.balance - self.overdue
-    }
-
-    /// Equity, with lapsed claims and every unconfirmed seizure counted.
-    pub fn lenient_equity(&self) -> Usd {
-        self.credit + self.lapsed_credit + self.balance
-    }
-
-    pub fn in_breach(&self) -> bool {
-        self.equity() < self.exposure.maintenance
-    }
-
-    pub fn is_priced(&self) -> bool {
-        self.unpriced == Usd::ZERO
-    }
-
-    /// Whether `equity` is below maintenance margin, however wrong the prices in doubt are.
-    pub fn is_surely_short(&self, equity: Usd) -> bool {
-        equity + self.unpriced < self.exposure.maintenance
-    }
-
-    /// What it owes beyond all its claims. If anything, the account is bankrupt.
-    pub fn shortfall(&self) -> Usd {
-        (-self.solvency()).max(Usd::ZERO)
-    }
-
-    pub fn owes(&self) -> Usd {
-        (-self.balance).max(Usd::ZERO)
-    }
-
-    /// What would be left if every claim were seized.
-    pub fn solvency(&self) -> Usd {
-        self.fetch + self.balance
-    }
-
-    /// The share of its solvency that stands behind `notional` of its positions.
-    pub fn solvency_behind(&self, notional: Usd) -> Usd {
-        Usd(mul_div_floor(self.solvency().0, notional.0, self.exposure.notional.0))
-    }
-}
 
 /// An account as new risk, a release or a payout sees it.
 #[derive(Default)]
@@ -91,6 +23,8 @@ pub(crate) struct Backing {
     /// What would count as well if links were fresh and no collateral price were in doubt.
     withheld: Usd,
     stale_link: Option<LedgerId>,
+    /// Whether some of `withheld` is cash that rests on others' prices in doubt.
+    fund_in_doubt: bool,
 }
 
 impl Backing {
@@ -110,53 +44,6 @@ impl Venue {
     pub(crate) fn staged(&mut self, id: AccountId) -> Staged {
         self.restage(id);
         Staged { id, exposure: self.accounts[id].exposure(&self.listings) }
-    }
-
-    /// Judges an account for a breach, with its claims in the stages that they were last seen in.
-    pub(crate) fn last_standing(&self, account: &Account) -> Standing {
-        let exposure = account.position_exposure(&self.listings);
-        let mut standing = Standing {
-            exposure,
-            balance: account.cash + exposure.funding + exposure.unrealised,
-            unpriced: exposure.unpriced,
-            ..Standing::default()
-        };
-        for holding in account.holdings.iter().filter(|holding| !holding.is_pending()) {
-            let asset = &self.listings[holding.asset];
-            let (ledger, live, lapsed) = (asset.terms.ledger, holding.live(), holding.lapsed());
-            let (fetch, overdue) =
-                (asset.fetch(live + lapsed), holding[Phase::Overdue].seized_value);
-            standing.credit += asset.credit(live);
-            standing.fetch += fetch;
-            if lapsed > Amount::ZERO || overdue != Usd::ZERO {
-                let lapsed_credit = asset.credit(lapsed);
-                standing.has_lapsed |= lapsed > Amount::ZERO;
-                standing.lapsed_credit += lapsed_credit;
-                standing.overdue += overdue;
-                if self.links.in_grace_on(ledger) {
-                    standing.excused += lapsed_credit + overdue;
-                }
-            }
-            if !self.links.bound(ledger).fresh {
-                standing.stale_fetch += fetch;
-            }
-            if asset.pricing.in_doubt() {
-                standing.unpriced += asset.unpriced(live + lapsed);
-                standing.fetch_at_risk += asset.at_risk(live + lapsed, asset.terms.conversion_fee);
-            }
-        }
-        standing
-    }
-
-    /// Restages the account, and judges it for a breach.
-    pub(crate) fn current_standing(&mut self, id: AccountId) -> Standing {
-        self.staged(id);
-        self.last_standing(&self.accounts[id])
-    }
-
-    /// The equity that liquidation goes by.
-    pub(crate) fn liquidation_equity(&self, standing: &Standing) -> Usd {
-        standing.equity() + standing.excused
     }
 
     /// Judges `holdings` and `net_cash`. `engaged` says whether there are positions or orders.
@@ -186,17 +73,41 @@ impl Venue {
                 backing.withheld += credit + seized;
                 if !self.links.bound(asset.terms.ledger).fresh {
                     backing.stale_link = Some(asset.terms.ledger);
+                    backing.withheld += self.aged_unheard(holding);
                 }
             }
         }
-        backing.counted_cash = self.fund.reckoning.share_floor(backing.cash);
-        if backing.counted_cash < backing.cash
-            && let Some(stale) = self.links.first_stale()
-        {
-            backing.withheld += backing.cash - backing.counted_cash;
-            backing.stale_link.get_or_insert(stale);
+        backing.counted_cash = self.cash_share().of(backing.cash);
+        if backing.counted_cash < backing.cash {
+            self.explain_share(&mut backing);
         }
         backing
+    }
+
+    /// The credit of the claims on a stale link that are past backing new risk. Its silence may be
+    /// all that has aged them, or may hide their extensions.
+    fn aged_unheard(&self, holding: &Holding) -> Usd {
+        let asset = &self.listings[holding.asset];
+        if !self.version.has(Change::TrueCauses) || self.links.bound(asset.terms.ledger).is_retired()
+        {
+            return Usd::ZERO;
+        }
+        let [_, later @ ..] = holding.tallies();
+        later.iter().map(|tally| asset.credit(tally.claimed + tally.seized)).sum()
+    }
+
+    /// Notes how much of the cash that a deficit takes off could come back, and what that waits for.
+    #[cold]
+    fn explain_share(&self, backing: &mut Backing) {
+        let (stale, at_best) = match self.version.has(Change::TrueCauses) {
+            true => (self.stale_link_in_fund(), self.fund.reckoning.best_share().of(backing.cash)),
+            false => (self.links.first_stale(), backing.cash),
+        };
+        backing.fund_in_doubt = self.cash_share().has_doubt;
+        if at_best > backing.counted_cash && (stale.is_some() || backing.fund_in_doubt) {
+            backing.withheld += at_best - backing.counted_cash;
+            backing.stale_link = backing.stale_link.or(stale);
+        }
     }
 
     /// What is left of `backing` after `needed`. A refusal is retryable if waiting could cure it.
@@ -212,8 +123,9 @@ impl Venue {
         }
         let withheld = backing.withheld + account.position_exposure(&self.listings).at_risk;
         let stale_link = backing.stale_link.map(|ledger| Refusal::LinkStale { ledger });
+        let in_fund = || backing.fund_in_doubt.then(|| self.doubt_in_fund());
         let cause = (available + withheld >= needed)
-            .then(|| stale_link.or_else(|| self.doubt_in(account)))
+            .then(|| stale_link.or_else(|| self.doubt_in(account)).or_else(in_fund))
             .flatten();
         Err(cause.unwrap_or(Refusal::MarginShort { needed, available }))
     }

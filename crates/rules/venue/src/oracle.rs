@@ -3,7 +3,7 @@
 
 use ledger::Context;
 use wire::{
-    AssetPrice, Done, Event, Key, MarketPrice, MarketStatus, Outcome, Price, Priced, Rate, Refusal,
+    AssetPrice, Change, Done, Event, Key, MarketPrice, MarketStatus, Outcome, Price, Priced, Rate, Refusal,
     Span, Stamp,
 };
 
@@ -48,10 +48,18 @@ impl Venue {
 
     /// Returns whether any median has moved.
     fn read_reports(&mut self) -> bool {
+        let moved = self.version.has(Change::HaltedReports) && self.read_halted_markets();
         let markets = self.listings.markets.iter_mut();
         let markets = markets.filter(|it| it.takes_reports()).map(|it| &mut it.pricing);
         let pricings = markets.chain(self.listings.assets.iter_mut().map(|it| &mut it.pricing));
-        pricings.fold(false, |moved, pricing| pricing.read(self.now, &self.terms) | moved)
+        pricings.fold(moved, |moved, pricing| pricing.read(self.now, &self.terms) | moved)
+    }
+
+    fn read_halted_markets(&mut self) -> bool {
+        let halted = self.listings.markets.iter_mut().filter(|it| it.status == MarketStatus::Halted);
+        let moved = halted.fold(false, |moved, it| it.pricing.read_halted(self.now, &self.terms) | moved);
+        self.listings.epoch += u64::from(moved);
+        moved
     }
 
     fn move_prices(&mut self, context: &mut Context) {

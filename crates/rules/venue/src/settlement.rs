@@ -77,8 +77,7 @@ impl Venue {
                 self.settlement.round = None;
                 return context.emit(Event::Settlement { finished: true });
             }
-            let standing = self.last_standing(&self.accounts[id]);
-            let owed = standing.owes() - standing.exposure.unpriced;
+            let owed = self.last_standing(&self.accounts[id]).sure_debt();
             if owed > Usd::ZERO {
                 self.seize(context, id, owed, SeizureReason::Settlement, budget);
             }

@@ -5,7 +5,7 @@ use std::{io, thread};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules};
 use wire::{
-    Action, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause, Query,
+    Action, Change, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause, Query,
     Refusal, Span, Stamp, VenueTerms, Version, View,
 };
 
@@ -267,6 +267,9 @@ impl Venue {
         let elapsed = context.block.stamp.since(self.now);
         (self.now, self.version) = (context.block.stamp, context.version);
         self.allowance.begin_block(context.allowance);
+        if context.upgraded_from.is_some() && self.version.has(Change::WorstDeficit) {
+            self.fund.survey.restart();
+        }
         if context.restored {
             self.skip_lost_ids();
         }

@@ -21,8 +21,34 @@ changes! {
     // Margin and collateral.
     /// A link that has yet to echo a new term is waited for.
     AwaitedLinks,
+    /// The benefit of the doubt covers only credit that counts, and holds off only what it could.
+    BenefitOfDoubt,
+    /// A drop, a reducing fill and a forced close give away only what the worse values leave.
+    CoverAtWorseValues,
+    /// Every seizure leaves out what is owed only at marks in doubt.
+    SureDebt,
+    /// Seizures take from dark links last.
+    FreshLinksFirst,
+    /// Half-way through its window, a lapsed claim pays for what is still unsure.
+    LastSeizure,
+    /// Only credit that was used counts toward the margin to free, and only once.
+    UsedCredit,
+    /// A grace excuses a lien that may have expired only just after the outage.
+    GraceEndsAtExpiry,
+    /// A lapse on a dark link pays no fee.
+    FreeLapseInTheDark,
+    /// Cash counts at what the pools would pay with stale links lost and prices at their worse.
+    WorstDeficit,
+    /// A refusal may be retried if, and only if, waiting could cure it.
+    TrueCauses,
+    /// Each payout lowers the outflow limit to a quarter of what is left.
+    ShrinkingOutflow,
+    /// Rounding to whole units neither cuts a payout nor passes a payment's limit.
+    ExactPayments,
 
     // Markets, prices and orders.
+    /// A halted market's reports set its worse values.
+    HaltedReports,
 
     // Repairs and restores.
 

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Amount, AssetId, SeizureReason, Usd};
+use wire::{Amount, AssetId, Change, SeizureReason, Usd};
 
 use super::seizure::Plan;
 use crate::Venue;
@@ -70,12 +70,12 @@ impl Venue {
             return;
         }
         let standing = self.current_standing(id);
-        if standing.exposure.unpriced > Usd::ZERO {
+        if standing.exposure.unpriced > Usd::ZERO && !self.version.has(Change::SureDebt) {
             return;
         }
         let upper = self.links.bound(self.listings[asset].terms.ledger).upper;
         let [backing, ..] = self.links.thresholds(upper);
-        let mut plan = Plan::new(standing.owes(), SeizureReason::PoolShort);
+        let mut plan = Plan::new(standing.sure_debt(), SeizureReason::PoolShort);
         for (place, claimed) in self.claims.of(id, asset, backing..) {
             if plan.is_complete() || missing == Amount::ZERO || !budget.step() {
                 break;

@@ -80,11 +80,12 @@ impl Venue {
         let before = self.claims.get(&place);
         let left = before.map_or(Amount::ZERO, |it| it.amount) - amount;
         let reserve = self.free_reserve(place.account, place.asset);
+        let used = amount - self.take_unused(place, amount);
         self.replace_claim(owner, place, before, left);
         self.set_reserve(place.account, place.asset, reserve);
         let claim = self.claim_view(place, left);
         if claim.stage == Stage::Lapsed || change == ClaimChange::WrittenOff {
-            self.carry_lapsed(place, amount, change);
+            self.carry_lapsed(place, used, change);
         }
         context.emit(Event::Claim {
             account: self.accounts[place.account].key,

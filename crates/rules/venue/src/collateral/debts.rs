@@ -32,8 +32,8 @@ impl Venue {
 
         // As at settlement, a debt that may be only a wrong mark is left alone.
         let standing = self.current_standing(place.account);
-        let owed = standing.owes() - standing.exposure.unpriced;
-        if owed <= Usd::ZERO {
+        let owed = standing.sure_debt();
+        if owed == Usd::ZERO {
             let doubt = self.doubt_in(&self.accounts[place.account]);
             return Err(doubt
                 .filter(|_| standing.owes() > Usd::ZERO)

@@ -84,6 +84,7 @@ impl Venue {
         let claim = self.claim_view(place, total);
         if total > Amount::ZERO || added == Amount::ZERO {
             self.replace_claim(owner, place, claimed, total);
+            self.add_unused(place, amount);
             self.ageing.admit(&place);
             context.emit(Event::Claim { account, claim, change: ClaimChange::Locked, amount });
         }
@@ -125,12 +126,14 @@ impl Venue {
         let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));
         let seizures: Vec<_> = self.claims.seizures_on(old).collect();
         let reserve = self.free_reserve(old.account, old.asset);
+        let unused = self.take_unused(old, amount);
         seizures.iter().for_each(|seizure| _ = self.take_seizure(owner, old, seizure.id));
         self.replace_claim(owner, old, self.claims.get(&old), Amount::ZERO);
         self.replace_claim(owner, new, None, amount);
         self.claims.remember(new);
         seizures.iter().for_each(|seizure| self.add_seizure(owner, new, *seizure));
         self.set_reserve(new.account, new.asset, reserve);
+        self.add_unused(new, unused);
         self.ageing.admit(&new);
         new
     }

@@ -2,7 +2,7 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Done, Event, Key, Message, Outcome, Payout, PayoutId, Rate,
+    Amount, AssetId, CashReason, Change, Done, Event, Key, Message, Outcome, Payout, PayoutId, Rate,
     Refusal, Span, Usd,
 };
 
@@ -46,15 +46,20 @@ impl Venue {
                 "a payout must be at least ${CLAIM_VALUE_MIN}, or all of the account's cash"
             ),
         )?;
-        let cut = fund.cut_ceil();
+        let (cut, share) = (fund.share().cut_ceil(), self.cash_share());
         if cut > cut_max {
             return Err(Refusal::CutTooLarge { cut });
         }
-        let payout = self.plan_payout(*owner, asset, fund.share_floor(value))?;
+        if share.cut_ceil() > cut_max {
+            return Err(self.doubt_in_fund());
+        }
+        let payout = self.plan_payout(*owner, asset, share.of(value))?;
         for position in Vec::from_iter(self.accounts[id].positions().nets()) {
             self.pay_funding(context, id, position.market);
         }
-        Ok(self.issue_payout(context, id, Payout { cut: value - payout.value, ..payout }))
+        self.use_credit(id);
+        let paid = if self.version.has(Change::ExactPayments) { share.of(value) } else { payout.value };
+        Ok(self.issue_payout(context, id, Payout { cut: value - paid, ..payout }))
     }
 
     /// The operators' draw on the fund, which may not make its value negative.
@@ -72,7 +77,11 @@ impl Venue {
             format_args!("the fund must first repay the ${owed} that it wrote down"),
         )?;
         let fund = self.check_payable(context, asset, value)?;
-        let available = fund.drawable();
+        let mut available = fund.drawable();
+        if self.version.has(Change::WorstDeficit) {
+            self.require_priced_fund(&fund)?;
+            available -= self.awaiting_write_off();
+        }
         if value > available {
             return Err(Refusal::CashShort { needed: value, available });
         }
@@ -94,7 +103,11 @@ impl Venue {
         self.require_running()?;
         listed.pricing.require_usable(&listed.terms.name)?;
         let fund = self.reckon();
-        self.require_priced_fund(&fund)?;
+        // A cut cannot be undone, so a price in doubt may add only a little to it.
+        let adds_little = fund.doubt_adds_little() && !self.fund.survey.is_blind();
+        if !(adds_little && self.version.has(Change::WorstDeficit)) {
+            self.require_priced_fund(&fund)?;
+        }
         check_backlog(context, ledger)?;
         if !self.links.bound(ledger).fresh {
             return Err(Refusal::LinkStale { ledger });
@@ -159,6 +172,9 @@ impl Venue {
         listed.pool -= amount;
         listed.outflow.tokens -= amount;
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
+        if self.version.has(Change::ShrinkingOutflow) {
+            listed.outflow.shrink(listed.pool, listed.pricing.price);
+        }
         self.repairs.count_payout(listed.terms.ledger, to, asset, amount);
         self.counts.last_payout += 1;
         self.fund.booked -= value;

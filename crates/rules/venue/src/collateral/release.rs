@@ -3,7 +3,7 @@
 
 use ledger::Context;
 use wire::{
-    Amount, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal, SeizureReason, Usd,
+    Amount, Change, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal, SeizureReason, Usd,
 };
 
 use crate::math::{amount_ceil, share_ceil};
@@ -44,8 +44,9 @@ impl Venue {
         let id = place.account;
         let standing = self.current_standing(id);
         let engaged = self.accounts[id].is_engaged();
-        if let Some(limit) = seize_max.filter(|limit| standing.owes() > *limit) {
-            return Err(Refusal::SeizureTooLarge { owed: standing.owes(), limit });
+        let owed = self.seizable_debt(&standing);
+        if let Some(limit) = seize_max.filter(|limit| owed > *limit) {
+            return Err(Refusal::SeizureTooLarge { owed, limit });
         }
         if standing.exposure.net_cash(self.accounts[id].cash) > Usd::ZERO {
             self.reckon();
@@ -55,7 +56,7 @@ impl Venue {
         let plan = self.on_demand(id, |venue, budget| {
             let is_cut = budget.left() < SEIZURES_MAX as usize;
             let plan = budget.lend(SEIZURES_MAX, |budget| {
-                venue.plan_seizures(id, standing.owes(), SeizureReason::Release, budget)
+                venue.plan_seizures(id, owed, SeizureReason::Release, budget)
             });
             if is_cut && budget.is_spent() { Err(Refusal::Overloaded) } else { Ok(plan) }
         })?;
@@ -80,7 +81,7 @@ impl Venue {
             None => {
                 let backing = self.backing(&holdings, cash, engaged);
                 let spare = self.cover(&self.accounts[id], &backing, required)?;
-                if !engaged && backing.cash < cash.min(Usd::ZERO) {
+                if !engaged && backing.cash < cash.min(Usd::ZERO) && self.expects_results(id) {
                     // A seizure that may be late is unconfirmed, so what is spare is not known yet.
                     return Err(Refusal::Backlogged);
                 }
@@ -98,8 +99,15 @@ impl Venue {
                 venue.cut_claim(context, owner, place, amount, ClaimChange::Released)
             });
         }
+        self.use_credit(id);
         let seizures = plan.seizures.iter().map(|(_, seizure)| *seizure).collect();
         Ok(Done::Released { lien, amount, seizures })
+    }
+
+    /// Whether a seizure has been sent whose result should be here in a moment.
+    fn expects_results(&self, id: AccountId) -> bool {
+        let is_near = |it: &Holding| it.seized_value() > Usd::ZERO && !self.is_dark(it);
+        !self.version.has(Change::TrueCauses) || self.accounts[id].holdings.iter().any(is_near)
     }
 
     /// Cuts `amount` so that what is left of `claimed` is nothing, or enough to be worth keeping.

@@ -1,10 +1,11 @@
-//! Seizure takes what is owed, earliest expiry first. The claim falls and cash rises at once, and a
+//! Seizure takes what is owed, from the claims that it is surest to reach, earliest expiry first.
+//! The claim falls and cash rises at once, and a
 //! late result takes exactly that cash back.
 
 use ledger::Context;
 use table::RowHint;
 use wire::{
-    Amount, CashReason, ClaimChange, Event, Height, LedgerId, Message, Rate, Refusal, Seizure,
+    Amount, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Rate, Refusal, Seizure,
     SeizureId, SeizureReason, Usd,
 };
 
@@ -21,7 +22,7 @@ use crate::state::holding::Holding;
 const UNCONFIRMED_MAX: usize = 16;
 
 /// Seizures from one account that are worked out, and not yet issued.
-pub(super) struct Plan {
+pub(crate) struct Plan {
     pub seizures: Vec<(Place, Seizure)>,
     reason: SeizureReason,
     /// What they leave to raise.
@@ -42,6 +43,7 @@ impl Plan {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Priority {
     price_in_doubt: bool,
+    link_is_dark: bool,
     may_have_expired: bool,
     /// Heights of different ledgers compare only as the time that is left.
     life: i128,
@@ -115,11 +117,13 @@ impl Venue {
         let upper = self.links.bound(place.ledger).upper.unwrap_or_default();
         let life = i128::from(place.expiry.0) - i128::from(upper.0);
         let price_in_doubt = self.listings[place.asset].pricing.in_doubt();
-        Priority { price_in_doubt, may_have_expired: life <= 0, life }
+        let link_is_dark =
+            self.links.is_dark(place.ledger) && self.version.has(Change::FreshLinksFirst);
+        Priority { price_in_doubt, link_is_dark, may_have_expired: life <= 0, life }
     }
 
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
-    pub(super) fn add_to_plan(&self, plan: &mut Plan, place: Place, most: Amount) -> Amount {
+    pub(crate) fn add_to_plan(&self, plan: &mut Plan, place: Place, most: Amount) -> Amount {
         let Plan { reason, owed, .. } = *plan;
         let (asset, lien) = (place.asset, place.lien());
         let price = self.listings[asset].pricing.price;
@@ -143,7 +147,7 @@ impl Venue {
         if places.any(is_full) { Err(Refusal::Backlogged) } else { Ok(()) }
     }
 
-    pub(super) fn issue_seizures(&mut self, context: &mut Context, id: AccountId, plan: &Plan) {
+    pub(crate) fn issue_seizures(&mut self, context: &mut Context, id: AccountId, plan: &Plan) {
         if !plan.seizures.is_empty() {
             self.change(id, |venue, owner| {
                 for &(place, seizure) in &plan.seizures {

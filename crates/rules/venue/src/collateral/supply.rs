@@ -115,7 +115,8 @@ impl Venue {
 
     /// Keeps under the cap as much of an expired claim as would have paid its owner's debt.
     pub(super) fn count_write_off(&mut self, id: AccountId, asset: AssetId, claimed: Amount) {
-        let owed = self.current_standing(id).owes();
+        let standing = self.current_standing(id);
+        let owed = self.seizable_debt(&standing);
         let asset = &mut self.listings[asset];
         let fee = asset.terms.conversion_fee;
         if let Some(price) = asset.pricing.known_price().filter(|_| fee < Rate::ONE) {

@@ -4,17 +4,17 @@ use std::cmp::Reverse;
 
 use ledger::Context;
 use smallvec::SmallVec;
-use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
+use wire::{Change, FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
 
 use super::backstop::Closing;
 use crate::Venue;
 use crate::budget::Budget;
-use crate::margin::Standing;
-use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, value_floor};
+use crate::standing::Standing;
+use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, share_floor, value_floor};
 use crate::state::account::AccountId;
 use crate::state::listings::{MarketState, is_within};
 use crate::state::stake::NetPosition;
-use crate::trading::matching::Taker;
+use crate::trading::matching::{NEAR_MARK, Taker};
 
 /// A position worth more than this is closed a fifth at a time.
 const WHOLE_STEP_MAX: Usd = Usd::whole(100_000);
@@ -27,7 +27,7 @@ const FEE_WAIVER: Span = Span::hours(1);
 impl Venue {
     /// One step of a liquidation. It closes the largest position that the book will take. If it
     /// takes none, and waiting is too dangerous, the largest is closed off the book at the mark.
-    /// An account with a `lapsed` claim never waits.
+    /// One that is the result of a `lapsed` claim never waits.
     pub(super) fn liquidate(
         &mut self,
         context: &mut Context,
@@ -63,7 +63,7 @@ impl Venue {
                 return;
             }
         }
-        let deep = 3 * self.liquidation_equity(standing).0 < 2 * standing.exposure.maintenance.0;
+        let deep = self.is_deep(standing, standing.excused_equity());
         let crowded = self.trouble.in_breach > WAITING_MAX;
         if let Some((_, Reverse(market))) = largest.filter(|_| lapsed || deep || crowded) {
             let largest = &self.accounts[id].net(market);
@@ -105,7 +105,12 @@ impl Venue {
     ) -> Option<Taker> {
         let (market, side) = (&self.listings[position.market], position.closing_side());
         let edge = band_edge(market, side)?;
-        let room = standing.solvency_behind(position.notional(market));
+        let notional = position.notional(market);
+        let mut room = standing.share_behind(standing.solvency(), notional);
+        if self.version.has(Change::CoverAtWorseValues) {
+            let sure = standing.share_behind(self.sure_solvency(&self.accounts[id], standing), notional);
+            room = room.min(sure.max(share_floor(notional, NEAR_MARK)));
+        }
         let room = mul_div_floor(room.0, MICRO, magnitude(position.size).wide());
         let bankruptcy = market.beyond_mark(side, room);
         let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };
@@ -128,12 +133,23 @@ impl Venue {
         }
         let (standing, mark) = (self.current_standing(id), self.listings[market].mark());
         // The rest of the account keeps its share, as it may close at the same price.
-        let mut spare = standing.solvency_behind(value_floor(magnitude(size), mark));
+        let mut spare = standing.share_behind(standing.solvency(), value_floor(magnitude(size), mark));
         if liquidated {
-            spare = spare.min(self.liquidation_equity(&standing));
+            spare = spare.min(standing.excused_equity());
         }
         let left = (spare + value_floor(size, mark) - value_floor(size, price)).max(Usd::ZERO);
-        share_ceil(value_floor(magnitude(size), price), self.terms.liquidation_fee).min(left)
+        let fee = share_ceil(value_floor(magnitude(size), price), self.terms.liquidation_fee);
+        if liquidated { fee } else { self.without_dark_lapses(id, &standing, fee) }.min(left)
+    }
+
+    /// The part of a lapse's `fee` that is due. A claim on a dark link may well have been renewed.
+    fn without_dark_lapses(&self, id: AccountId, standing: &Standing, fee: Usd) -> Usd {
+        if standing.lapsed_credit == Usd::ZERO || !self.version.has(Change::FreeLapseInTheDark) {
+            return fee;
+        }
+        let heard = self.accounts[id].holdings.iter().filter(|holding| !self.is_dark(holding));
+        let heard: Usd = heard.map(|it| self.listings[it.asset].credit(it.lapsed())).sum();
+        Usd(mul_div_floor(fee.0, heard.0, standing.lapsed_credit.0))
     }
 
     /// Nobody pays a liquidation fee for a breach that the operators may have caused.

@@ -11,11 +11,11 @@
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{ASSETS_MAX, Amount, AssetId, LedgerId, MICRO, Priced, Rate, Refusal, Span, Usd};
+use wire::{ASSETS_MAX, Amount, AssetId, Change, LedgerId, MICRO, Priced, Rate, Refusal, Span, Usd};
 
 use crate::Venue;
-use crate::margin::Standing;
-use crate::math::{mul_div_ceil, mul_div_floor};
+use crate::standing::Standing;
+use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
 use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, BadDebt, FUND};
 use crate::state::collections::Sorted;
@@ -24,6 +24,8 @@ use crate::state::upgrade::same;
 
 /// Until the operators change it, the fund may put half its value at risk in all markets together.
 const TOTAL_CAP: Rate = Rate(500_000);
+/// Payouts go on, and are cut, while prices in doubt add no more than this share of the pools to the deficit.
+const DOUBT_TOLERATED: Rate = Rate(10_000);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Fund {
@@ -62,11 +64,20 @@ pub(crate) struct Reckoning {
     pub value: Usd,
     /// The value with stale links counted as nothing.
     cautious: Usd,
-    /// What prices in doubt could cost it, through its positions, the pools and debtors' claims.
+    /// What more prices in doubt could cost it, through its positions, the pools and debtors' claims.
     unpriced: Usd,
-    /// The pools and the seizures in flight, and the part of them on fresh links.
+    /// The pools and the seizures in flight.
     pub pooled: Usd,
+    /// The part of them on fresh links, at the worse values.
     held: Usd,
+}
+
+/// What positive cash counts for: `held` ÷ (`held` + `deficit`).
+pub(crate) struct Share {
+    held: Usd,
+    deficit: Usd,
+    /// Whether prices in doubt add to the deficit.
+    pub has_doubt: bool,
 }
 
 /// A reckoning that has just been made. Only this says what may leave the fund or the pools.
@@ -137,12 +148,39 @@ impl Reckoning {
         (-self.cautious).max(Usd::ZERO)
     }
 
+    fn worst_deficit(&self) -> Usd {
+        (self.unpriced - self.cautious).max(Usd::ZERO)
+    }
+
+    /// With stale links lost.
+    pub fn share(&self) -> Share {
+        Share { held: self.held, deficit: self.deficit(), has_doubt: false }
+    }
+
+    /// With stale links lost, and the other prices in doubt at their worse values.
+    fn worst_share(&self) -> Share {
+        let deficit = self.worst_deficit();
+        Share { held: self.held, deficit, has_doubt: deficit > self.deficit() }
+    }
+
+    /// With every link back, and every price as it was.
+    pub fn best_share(&self) -> Share {
+        Share { held: self.pooled, deficit: (-self.value).max(Usd::ZERO), has_doubt: false }
+    }
+}
+
+impl Share {
     /// What `cash` counts for. A debt always counts in full.
-    pub fn share_floor(&self, cash: Usd) -> Usd {
-        if cash <= Usd::ZERO || self.cautious >= Usd::ZERO {
+    pub fn of(&self, cash: Usd) -> Usd {
+        if cash <= Usd::ZERO || self.deficit == Usd::ZERO {
             return cash;
         }
-        Usd(mul_div_floor(cash.0, self.held.0, (self.held + self.deficit()).0))
+        Usd(mul_div_floor(cash.0, self.held.0, (self.held + self.deficit).0))
+    }
+
+    /// The share of a payout that would be cut.
+    pub fn cut_ceil(&self) -> Rate {
+        Rate(mul_div_ceil(self.deficit.0, MICRO, (self.held + self.deficit).0.max(1)) as i64)
     }
 }
 
@@ -165,14 +203,31 @@ impl Reckoned {
         self.unpriced <= self.cautious.max(Usd::ZERO)
     }
 
-    /// The share of a payout that would be cut.
-    pub fn cut_ceil(&self) -> Rate {
-        let deficit = self.deficit();
-        Rate(mul_div_ceil(deficit.0, MICRO, (self.held + deficit).0.max(1)) as i64)
+    pub fn doubt_adds_little(&self) -> bool {
+        self.worst_deficit() - self.deficit() <= share_floor(self.pooled, DOUBT_TOLERATED)
     }
 }
 
 impl Venue {
+    /// What positive cash counts for in new risk, releases and payouts.
+    pub(crate) fn cash_share(&self) -> Share {
+        match self.version.has(Change::WorstDeficit) {
+            true => self.fund.reckoning.worst_share(),
+            false => self.fund.reckoning.share(),
+        }
+    }
+
+    /// Whether a price in doubt can cost anything more on `ledger`. All on a stale link is lost already.
+    pub(crate) fn counts_doubt_on(&self, ledger: LedgerId) -> bool {
+        self.links.bound(ledger).fresh || !self.version.has(Change::WorstDeficit)
+    }
+
+    /// The first stale link that has anything on it.
+    pub(crate) fn stale_link_in_fund(&self) -> Option<LedgerId> {
+        let held = self.listings.assets.iter().filter(|it| it.claimed + it.pool + it.in_flight > Amount::ZERO);
+        held.map(|it| it.terms.ledger).find(|ledger| !self.links.bound(*ledger).fresh)
+    }
+
     /// Brings an account's part of the running totals up to date.
     pub(super) fn count_bad_debt(&mut self, id: AccountId, standing: &Standing) {
         let mut solvency = standing.solvency();
@@ -186,7 +241,8 @@ impl Venue {
         let unpaid_without = |lost: Usd| (lost - solvency).max(Usd::ZERO);
         let certain = unpaid_without(Usd::ZERO);
         let doubtful = unpaid_without(standing.stale_fetch) - certain;
-        let unpriced = unpaid_without(standing.fetch_at_risk) - certain;
+        let lost = if self.version.has(Change::WorstDeficit) { standing.stale_fetch } else { Usd::ZERO };
+        let unpriced = unpaid_without(lost + standing.fetch_at_risk) - unpaid_without(lost);
         let (old, new) = (self.accounts[id].bad_debt, BadDebt { certain, doubtful, unpriced });
         if old != new {
             self.fund.bad_debt.certain += new.certain - old.certain;
@@ -246,16 +302,18 @@ impl Venue {
 
     /// Refuses a payout while a price in doubt could yet cause a deficit, and names such a price.
     pub(crate) fn require_priced_fund(&self, fund: &Reckoned) -> Result<(), Refusal> {
-        if fund.is_priced() {
-            return Ok(());
-        }
+        if fund.is_priced() { Ok(()) } else { Err(self.doubt_in_fund()) }
+    }
+
+    /// The refusal that names the price in doubt which could cost the fund most.
+    pub(crate) fn doubt_in_fund(&self) -> Refusal {
         let at_risk =
             |it: &&AssetState| it.at_risk(it.claimed + it.pool + it.in_flight, Rate::ZERO);
-        let asset =
-            self.listings.assets.iter().filter(|it| at_risk(it) > Usd::ZERO).max_by_key(at_risk);
+        let counted = self.listings.assets.iter().filter(|it| self.counts_doubt_on(it.terms.ledger));
+        let asset = counted.filter(|it| at_risk(it) > Usd::ZERO).max_by_key(at_risk);
         let doubt =
             asset.and_then(|it| self.listings.doubt_about(Priced::Asset { asset: it.terms.id }));
-        Err(doubt.or_else(|| self.doubt_in(&self.accounts[FUND])).unwrap_or(Refusal::PricesStale))
+        doubt.or_else(|| self.doubt_in(&self.accounts[FUND])).unwrap_or(Refusal::PricesStale)
     }
 
     pub(crate) fn fund_balance(&self) -> Usd {
@@ -273,12 +331,14 @@ impl Venue {
     pub(super) fn reckoning(&self) -> Reckoning {
         let own = self.last_standing(&self.accounts[FUND]);
         let balance = own.balance - self.gain_from_anchors(&self.accounts[FUND]);
-        let ([mut held, mut stale], mut unpriced) = ([Usd::ZERO; 2], own.unpriced);
+        let [mut held, mut stale, mut pools_at_risk] = [Usd::ZERO; 3];
         let [mut stale_claims, mut claims_at_risk] = [Usd::ZERO; 2];
         for asset in &self.listings.assets {
             let pooled = asset.pool + asset.in_flight;
-            unpriced += asset.at_risk(pooled, Rate::ZERO);
-            claims_at_risk += asset.at_risk(asset.claimed, asset.terms.conversion_fee);
+            if self.counts_doubt_on(asset.terms.ledger) {
+                pools_at_risk += asset.at_risk(pooled, Rate::ZERO);
+                claims_at_risk += asset.at_risk(asset.claimed, asset.terms.conversion_fee);
+            }
             if self.links.bound(asset.terms.ledger).fresh {
                 held += asset.worth(pooled);
             } else {
@@ -290,12 +350,16 @@ impl Venue {
         let surveyed =
             |debts: Usd, most: Usd| survey.last_round.map_or(most, |drift| most.min(debts + drift));
         let value = balance + held + stale - booked - bad_debt.certain;
+        let (own_at_risk, held_at_risk) = match self.version.has(Change::WorstDeficit) {
+            true => (own.exposure.at_risk, pools_at_risk),
+            false => (own.exposure.unpriced, Usd::ZERO),
+        };
         Reckoning {
             value,
             cautious: value - stale - surveyed(bad_debt.doubtful, stale_claims),
-            unpriced: unpriced + surveyed(bad_debt.unpriced, claims_at_risk),
+            unpriced: own_at_risk + pools_at_risk + surveyed(bad_debt.unpriced, claims_at_risk),
             pooled: held + stale,
-            held,
+            held: held - held_at_risk,
         }
     }
 }

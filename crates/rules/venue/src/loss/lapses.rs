@@ -1,19 +1,16 @@
 //! Lapses. Losing a claim costs an account no more margin than that claim supported.
 //!
 //! An account's *gap* is its initial margin less its equity, leaving out lapsed claims and any net
-//! unrealised gain. While it has one, positions are closed until they have freed as much initial
-//! margin as the credit that lapsed. What is still due is its *margin to free*: the credit of the
-//! lapsed claims that it holds, plus a carry that follows drops and closes.
+//! unrealised gain. While it surely has one, positions are closed until its margin to free is used up.
 
 use ledger::Context;
-use wire::{Amount, ClaimChange, MICRO, MarketId, Size, Usd};
+use wire::{Amount, Change, ClaimChange, MICRO, MarketId, Size, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
-use crate::margin::Standing;
 use crate::math::{magnitude, mul_div_ceil, mul_div_floor};
+use crate::standing::Standing;
 use crate::state::account::AccountId;
-use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::stake::Position;
@@ -22,65 +19,10 @@ use crate::state::stake::Position;
 /// again, and without a floor the closes would shrink without end.
 const CLOSES_MAX: i128 = 100;
 
-/// An account's lapsed claims, apart from those whose link is in a grace.
-#[derive(Default)]
-pub(super) struct Lapses {
-    pub any: bool,
-    /// The credit that they would give.
-    credit: Usd,
-}
-
 impl Venue {
-    pub(super) fn lapses(&self, id: AccountId, standing: &Standing) -> Lapses {
-        if !self.links.in_grace() {
-            return Lapses { any: standing.has_lapsed, credit: standing.lapsed_credit };
-        }
-        let mut lapses = Lapses::default();
-        for holding in self.accounts[id].holdings.iter().filter(|it| !self.is_excused(it)) {
-            lapses.any |= holding.lapsed() > Amount::ZERO;
-            lapses.credit += self.listings[holding.asset].credit(holding.lapsed());
-        }
-        lapses
-    }
-
-    fn is_excused(&self, holding: &Holding) -> bool {
-        self.links.in_grace_on(self.listings[holding.asset].terms.ledger)
-    }
-
-    /// Keeps the margin to free from going negative, and clears it when there is no gap. Returns
-    /// whether any is left.
-    pub(super) fn review_lapses(&mut self, id: AccountId, standing: &Standing) -> bool {
-        if !standing.has_lapsed && self.accounts[id].lapse_carry == Usd::ZERO {
-            return false;
-        }
-        let lapses = self.lapses(id, standing);
-        let account = &mut self.accounts[id];
-        if standing.excused == Usd::ZERO {
-            let covered = gap(standing) <= Usd::ZERO && standing.is_priced();
-            account.lapse_carry = match covered || account.positions().is_empty() {
-                true => -lapses.credit,
-                false => account.lapse_carry.max(-lapses.credit),
-            };
-        }
-        account.lapse_carry + lapses.credit > Usd::ZERO
-    }
-
-    /// Keeps in the margin to free the credit of `amount` that leaves a lapsed claim. What was seized
-    /// before any close is left out: it paid a debt, and so supported no margin.
-    pub(crate) fn carry_lapsed(&mut self, place: Place, amount: Amount, change: ClaimChange) {
-        let carry = &mut self.accounts[place.account].lapse_carry;
-        if change != ClaimChange::Seized || *carry < Usd::ZERO {
-            *carry += self.listings[place.asset].credit(amount);
-        }
-    }
-
-    /// Runs a forced close, and takes the initial margin that it frees off the margin to free.
-    pub(super) fn count_freed(&mut self, id: AccountId, close: impl FnOnce(&mut Self)) {
-        let initial = |venue: &mut Self| venue.accounts[id].exposure(&venue.listings).initial;
-        let before = initial(self);
-        close(self);
-        let freed = before - initial(self);
-        self.accounts[id].lapse_carry -= freed;
+    /// Whether the account has a lapsed claim that no grace excuses.
+    pub(super) fn has_lapse(&self, id: AccountId) -> bool {
+        self.accounts[id].holdings.iter().any(|it| self.unexcused_claims(it) > Amount::ZERO)
     }
 
     /// What to close next for a lapse: part of the position with the most gain for its margin.
@@ -88,10 +30,15 @@ impl Venue {
         &self,
         id: AccountId,
         standing: &Standing,
-        lapses: &Lapses,
     ) -> Option<(MarketId, Size)> {
-        let to_free = self.accounts[id].lapse_carry + lapses.credit;
-        let gap = gap(standing) - standing.unpriced;
+        if !standing.has_lapsed && self.accounts[id].lapse_carry <= Usd::ZERO {
+            return None;
+        }
+        let gap = match self.version.has(Change::BenefitOfDoubt) {
+            true => standing.better_gap(),
+            false => standing.gap(standing.excused_equity() + standing.benefit(), Usd::ZERO),
+        };
+        let to_free = self.margin_to_free(id);
         if to_free <= Usd::ZERO || gap <= Usd::ZERO {
             return None;
         }
@@ -119,12 +66,19 @@ impl Venue {
         Size((lots * lot) as i64)
     }
 
-    /// Whether an account that needs nothing closed can do without its lapsed claims.
+    /// Whether an account that needs nothing closed has lapsed claims that it can do without.
     pub(super) fn can_drop_lapsed(&self, id: AccountId, standing: &Standing) -> bool {
         let account = &self.accounts[id];
+        let is_droppable = |it: &Holding| it.lapsed() > Amount::ZERO && !self.is_in_grace(it);
+        if !standing.has_lapsed || !account.holdings.iter().any(is_droppable) {
+            return false;
+        }
+        let must_cover = self.version.has(Change::CoverAtWorseValues);
         let sound = match account.positions().is_empty() {
+            _ if must_cover && standing.owes() > Usd::ZERO => false,
             true => standing.equity() >= Usd::ZERO,
-            false => standing.is_priced(),
+            false if must_cover => !standing.is_unsure() || standing.worse_gap() <= Usd::ZERO,
+            false => !standing.in_doubt,
         };
         // If such a seizure turns out to be late, the debt comes back.
         let has_doubtful_seizure = |holding: &Holding| match self.backs_new_risk(holding) {
@@ -141,7 +95,7 @@ impl Venue {
         budget: &mut Budget,
     ) {
         let lapsed: Vec<_> = (self.accounts[id].holdings.iter())
-            .filter(|holding| !self.is_excused(holding))
+            .filter(|holding| !self.is_in_grace(holding))
             .flat_map(|holding| {
                 let bound = self.links.bound(self.listings[holding.asset].terms.ledger);
                 let [_, unlapsed, _] = self.links.thresholds(bound.upper);
@@ -158,9 +112,4 @@ impl Venue {
             });
         }
     }
-}
-
-fn gap(standing: &Standing) -> Usd {
-    let exposure = &standing.exposure;
-    exposure.initial + exposure.unrealised.max(Usd::ZERO) - standing.equity() - standing.excused
 }

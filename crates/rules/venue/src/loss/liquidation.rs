@@ -2,11 +2,11 @@
 //! follows decides whether another is needed, so no more is taken than cures the trouble.
 
 use ledger::Context;
-use wire::{MarketId, SeizureReason, Size, Usd};
+use wire::{Change, MarketId, SeizureReason, Size, Usd};
 
 use crate::Venue;
 use crate::budget::{Budget, Task};
-use crate::margin::Standing;
+use crate::standing::Standing;
 use crate::state::account::AccountId;
 
 /// What the venue must do next about an account.
@@ -14,7 +14,7 @@ use crate::state::account::AccountId;
 pub(super) enum Need {
     Seize,
     CancelOrders,
-    /// One step of a liquidation. With a lapsed claim it does not wait for the book.
+    /// One step of a liquidation. One that a lapse caused does not wait for the book.
     Liquidate {
         lapsed: bool,
     },
@@ -26,15 +26,19 @@ pub(super) enum Need {
 impl Venue {
     pub(super) fn need(&self, id: AccountId, standing: &Standing) -> Option<Need> {
         let seizure = self.reason_to_seize(standing).map(|_| Need::Seize);
-        seizure.or_else(|| self.need_after_seizing(id, standing))
+        let last = || self.plan_last_seizures(id, standing, &mut Budget::new(1)).map(|_| Need::Seize);
+        seizure.or_else(last).or_else(|| self.need_after_seizing(id, standing))
     }
 
     fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
-        // Just after an outage, a lapse waits for prices that have been reported since.
-        let lapsed = standing.has_lapsed && (standing.is_priced() || !self.links.follows_outage());
+        // A sure debt needs no wait for the marks, and just after an outage no old price is used.
+        let waits = standing.in_doubt
+            && self.links.follows_outage()
+            && !self.version.has(Change::SureDebt);
+        let lapsed = standing.has_lapsed && !waits;
         let equity =
             if standing.has_lapsed { standing.lenient_equity() } else { standing.equity() };
-        if standing.owes() == Usd::ZERO {
+        if self.seizable_debt(standing) == Usd::ZERO {
             None
         } else if lapsed {
             Some(SeizureReason::Lapse)
@@ -53,24 +57,40 @@ impl Venue {
     fn remedy(&self, id: AccountId, standing: &Standing) -> Option<Need> {
         let account = &self.accounts[id];
         let short_with_lapsed = standing.is_surely_short(standing.lenient_equity());
-        if self.links.in_grace() && self.links.follows_outage() {
-            let deep = 3 * standing.lenient_equity().0 < 2 * standing.exposure.maintenance.0;
-            if !(short_with_lapsed && deep) {
-                return None; // Its top-up may be waiting on a link.
-            }
-        }
-        let lapses = self.lapses(id, standing);
-        if !short_with_lapsed && let Some((market, size)) = self.lapse_close(id, standing, &lapses)
+        if self.links.in_grace()
+            && self.links.follows_outage()
+            && !(short_with_lapsed && self.is_deep(standing, standing.lenient_equity()))
         {
+            return None; // Its top-up may be waiting on a link.
+        }
+        let is_short = standing.is_surely_short(standing.excused_equity());
+        // Credit that was never used makes no liquidation a lapse's.
+        let counts_use = self.version.has(Change::UsedCredit);
+        let short_anyway = match counts_use {
+            true => {
+                let equity = || standing.excused_equity() + standing.overdue + self.lost_credit(id);
+                is_short && (short_with_lapsed || standing.is_surely_short(equity()))
+            }
+            false => short_with_lapsed,
+        };
+        if !short_anyway && let Some((market, size)) = self.lapse_close(id, standing) {
             return Some(Need::Close(market, size));
         }
-        if !standing.is_surely_short(self.liquidation_equity(standing)) {
-            return (lapses.any && self.can_drop_lapsed(id, standing)).then_some(Need::DropLapsed);
+        if !is_short {
+            return self.can_drop_lapsed(id, standing).then_some(Need::DropLapsed);
         }
         if account.positions().is_empty() || standing.shortfall() > Usd::ZERO {
             return (account.open_orders > 0).then_some(Need::CancelOrders);
         }
-        Some(Need::Liquidate { lapsed: lapses.any })
+        Some(Need::Liquidate { lapsed: self.has_lapse(id) && !(counts_use && short_anyway) })
+    }
+
+    /// Whether `equity` is so far below maintenance margin that nothing can be waited for.
+    pub(super) fn is_deep(&self, standing: &Standing, mut equity: Usd) -> bool {
+        if self.version.has(Change::BenefitOfDoubt) {
+            equity += standing.benefit();
+        }
+        3 * equity.0 < 2 * standing.exposure.maintenance.0
     }
 
     pub(crate) fn work_off_trouble(&mut self, context: &mut Context) {
@@ -107,9 +127,12 @@ impl Venue {
     fn attend(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
         let standing = self.current_standing(id);
         if let Some(reason) = self.reason_to_seize(&standing)
-            && self.seize(context, id, standing.owes(), reason, budget)
+            && self.seize(context, id, self.seizable_debt(&standing), reason, budget)
         {
             return;
+        }
+        if let Some(plan) = self.plan_last_seizures(id, &standing, budget) {
+            return self.issue_seizures(context, id, &plan);
         }
         match self.need_after_seizing(id, &standing) {
             Some(Need::CancelOrders) => self.clear_orders(context, id, budget),

@@ -7,6 +7,8 @@ mod backstop;
 mod closing;
 pub(crate) mod fund;
 mod lapses;
+mod last_seizure;
+mod margin_to_free;
 pub(crate) mod liquidation;
 pub(crate) mod review;
 pub(crate) mod sweep;

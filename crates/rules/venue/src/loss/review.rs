@@ -14,7 +14,7 @@ use super::liquidation::Need;
 use super::watch::Threshold;
 use crate::Venue;
 use crate::budget::Budget;
-use crate::margin::Standing;
+use crate::standing::Standing;
 use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId, FUND};
 use crate::state::queue::Queue;

@@ -59,6 +59,13 @@ impl Guard {
         }
     }
 
+    /// Holds `price` back whatever it is, unless it is the accepted one.
+    pub fn note(&mut self, price: Price) {
+        let confirmed = self.hold.and_then(|hold| hold.confirmed);
+        let hold = Hold { since: None, mildest: price, latest: price, confirmed };
+        self.hold = (price != self.accepted).then_some(hold);
+    }
+
     fn turn_minute(&mut self, now: Stamp) {
         let (minute, still) = (now.0 / MINUTE.0, [self.accepted; 2]);
         if minute != self.minute {

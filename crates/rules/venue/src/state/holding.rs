@@ -1,11 +1,13 @@
 //! An account's claims and unconfirmed seizures in one asset, totalled by phase.
 
+use std::io;
 use std::ops::{AddAssign, Index, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::RowHint;
 use wire::{Amount, AssetId, Height, Seizure, Usd};
 
+use super::added::{read_flag_and, write_flag_and};
 use super::collections::Inline;
 use super::links::{Links, Phase};
 use super::upgrade::same;
@@ -18,7 +20,7 @@ pub(crate) struct Tally {
     pub seized_value: Usd,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub(crate) struct Holding {
     pub asset: AssetId,
     /// The upper height that its tallies are right for.
@@ -30,8 +32,9 @@ pub(crate) struct Holding {
     later: Option<Box<[Tally; 3]>>,
     /// The room under the asset's cap that is kept for it. It is never more than its claims.
     pub reserve: Amount,
-    /// Where its owner's totals for this asset were last found. It only saves a search.
-    #[borsh(skip)]
+    /// The part of its claims that no position or withdrawal has come to rest on.
+    pub unused: Amount,
+    /// Where its owner's totals for this asset were last found. It only saves a search, and is not stored.
     pub totals: RowHint,
 }
 
@@ -74,8 +77,8 @@ impl Holding {
     }
 
     fn empty(asset: AssetId, soonest: Height) -> Self {
-        let (backing, reserve, totals) = Default::default();
-        Self { asset, staged_at: None, soonest, backing, later: None, reserve, totals }
+        let (backing, reserve, unused, totals) = Default::default();
+        Self { asset, staged_at: None, soonest, backing, later: None, reserve, unused, totals }
     }
 
     /// In order of phase.
@@ -157,5 +160,25 @@ impl Index<Phase> for Holding {
                 &Tally { claimed: Amount::ZERO, seized: Amount::ZERO, seized_value: Usd::ZERO }
             }
         }
+    }
+}
+
+impl BorshSerialize for Holding {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { asset, staged_at, soonest, backing, later, reserve, unused, totals: _ } = self;
+        (asset, staged_at, soonest, backing).serialize(writer)?;
+        write_flag_and(later.is_some(), unused, writer)?;
+        later.iter().try_for_each(|later| later.serialize(writer))?;
+        reserve.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Holding {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (asset, staged_at, soonest, backing) = BorshDeserialize::deserialize_reader(reader)?;
+        let (has_later, unused) = read_flag_and(reader)?;
+        let later = has_later.then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        let (reserve, totals) = (Amount::deserialize_reader(reader)?, RowHint::default());
+        Ok(Self { asset, staged_at, soonest, backing, later, reserve, unused, totals })
     }
 }

@@ -141,6 +141,11 @@ impl Links {
         self.outage_wait > Span(0)
     }
 
+    /// Whether a link is neither fresh nor awaited.
+    pub fn is_dark(&self, ledger: LedgerId) -> bool {
+        !self.bound(ledger).fresh && !self.awaited.contains(ledger)
+    }
+
     pub fn any_awaited(&self) -> bool {
         self.awaited.first().is_some()
     }

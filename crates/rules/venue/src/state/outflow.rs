@@ -34,6 +34,11 @@ impl Outflow {
         self.add_seizure(Amount(amount.0 / POOL_DIVISOR));
     }
 
+    /// Follows a payout that has left `pool`, so that money which only passed through sets no size.
+    pub fn shrink(&mut self, pool: Amount, price: Price) {
+        self.size = self.size.min(size_for(pool, price));
+    }
+
     /// Whether `amount` may leave now. If not, the bucket does not shrink when the hour ends.
     pub fn allows(&mut self, amount: Amount) -> bool {
         self.refused |= amount > self.tokens;
@@ -42,7 +47,7 @@ impl Outflow {
 
     /// Adds the tokens of the last `elapsed`, and returns whether a new hour has begun.
     pub fn refill(&mut self, now: Stamp, elapsed: Span, pool: Amount, price: Price) -> bool {
-        let new_size = || Amount(pool.0 / POOL_DIVISOR).max(amount_floor(SIZE_MIN, price));
+        let new_size = || size_for(pool, price);
         let Some(hour) = self.hour else {
             let size = new_size();
             *self = Self { size, tokens: size, hour: Some(now), refused: false };
@@ -63,4 +68,8 @@ impl Outflow {
         *self = Self { size, tokens: self.tokens.min(size), hour, refused: false };
         true
     }
+}
+
+fn size_for(pool: Amount, price: Price) -> Amount {
+    Amount(pool.0 / POOL_DIVISOR).max(amount_floor(SIZE_MIN, price))
 }

@@ -100,6 +100,11 @@ impl Pricing {
         self.guard.suspect().map_or(least, |reported| reported.max(least))
     }
 
+    /// What the reporters last agreed on, if the price is in doubt.
+    pub fn reported(&self) -> Price {
+        self.doubt.and(self.guard.suspect()).unwrap_or(self.price)
+    }
+
     /// Makes the price too old until a majority reports again.
     pub fn forget(&mut self) {
         self.reports.clear();
@@ -130,6 +135,17 @@ impl Pricing {
         self.heard = Some(heard);
         self.guard.judge(median, now);
         before != (self.guard.accepted, self.guard.suspect())
+    }
+
+    /// Notes the median of a halted market, for its worse values only. Returns whether it has moved.
+    pub fn read_halted(&mut self, now: Stamp, terms: &VenueTerms) -> bool {
+        let before = self.guard.suspect();
+        if let Some((median, _)) = self.take_median(now, terms) {
+            self.guard.note(median);
+            // When the market reopens, its price is old until these reports have been judged.
+            (self.heard, self.unread) = (None, true);
+        }
+        before != self.guard.suspect()
     }
 
     /// The median, and the stamp of the report that made a majority.

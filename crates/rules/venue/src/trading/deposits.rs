@@ -5,7 +5,7 @@ use ledger::Context;
 use wire::{OrderChange, Refusal, Usd};
 
 use crate::budget::Budget;
-use crate::margin::Standing;
+use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::{ACCOUNT_ORDERS_MAX, VENUE_ORDERS_MAX, Venue};
 
@@ -47,7 +47,7 @@ impl Venue {
         id: AccountId,
         standing: &Standing,
     ) {
-        let worth = (standing.solvency() + standing.unpriced).max(Usd::ZERO);
+        let worth = (standing.solvency() + standing.benefit()).max(Usd::ZERO);
         let is_short = |count| worth + worth < deposit(count);
         if is_short(self.accounts[id].open_orders as usize) && !standing.in_breach() {
             self.void_orders(context, id, None, OrderChange::MarginShort, &mut Budget::new(0));

@@ -109,5 +109,8 @@ impl Venue {
             cash: account.cash,
         };
         context.emit(Event::Fill { account: account.key, fill });
+        if deal.size > before.net().reducible(side) {
+            self.use_credit(owner.id());
+        }
     }
 }

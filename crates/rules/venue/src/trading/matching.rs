@@ -2,16 +2,20 @@
 //! that fails is cancelled and matching goes on, and a taker that fails stops.
 
 use ledger::Context;
-use wire::{FillKind, MarketId, MarketStatus, OrderChange, Price, Refusal, Side, Size, Usd};
+use wire::{Change, FillKind, MarketId, MarketStatus, OrderChange, Price, Rate, Refusal, Side, Size, Usd};
 
 use super::fills::{Deal, OrderIds, Party};
 use crate::Venue;
 use crate::budget::Budget;
 use crate::margin::Staged;
-use crate::math::{magnitude, mul_div_ceil, value_floor};
+use crate::math::{magnitude, mul_div_ceil, share_floor, value_floor};
 use crate::state::account::AccountId;
 use crate::state::listings::is_within;
 use crate::state::orders::Slot;
+
+/// Ordinary bids lie a little under the mark. So an account whose worth is unsure may still close
+/// this far from it.
+pub(crate) const NEAR_MARK: Rate = Rate(2_500);
 
 /// An incoming order. Without an `order`, it is the venue's own and closes a position.
 pub(crate) struct Taker {
@@ -171,8 +175,8 @@ impl Venue {
         self.check_fill(deal, &deal.taker, deal.side, false)
     }
 
-    /// A fill must leave initial margin covered, or else reduce the position without worsening the
-    /// ratio of equity to maintenance margin. `reserved` says whether the order reserves margin.
+    /// A fill must leave initial margin covered, or else reduce the position without giving away
+    /// what the rest of the account needs. `reserved` says whether the order reserves margin.
     fn check_fill(
         &mut self,
         deal: &Deal,
@@ -201,9 +205,20 @@ impl Venue {
             return Err(refusal);
         }
         let standing = self.last_standing(account);
-        let equity = self.liquidation_equity(&standing);
-        let equity_then = equity - standing.balance + cash + then.funding + then.unrealised;
-        let least = mul_div_ceil(equity.0, then.maintenance.0, exposure.maintenance.0);
-        if equity_then.0 >= least { Ok(()) } else { Err(refusal) }
+        let change = cash + then.funding + then.unrealised - standing.balance;
+        let keeps_ratio = |equity: Usd| {
+            (equity + change).0 >= mul_div_ceil(equity.0, then.maintenance.0, exposure.maintenance.0)
+        };
+        let is_allowed = if self.version.has(Change::CoverAtWorseValues) {
+            let size = side.signed(deal.size);
+            let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
+            let is_near = standing.is_unsure() && loss <= share_floor(deal.notional, NEAR_MARK);
+            loss <= Usd::ZERO
+                || keeps_ratio(standing.worse_equity())
+                || is_near && standing.solvency() + change >= Usd::ZERO
+        } else {
+            keeps_ratio(standing.excused_equity())
+        };
+        if is_allowed { Ok(()) } else { Err(refusal) }
     }
 }
