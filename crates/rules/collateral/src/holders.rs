@@ -124,6 +124,15 @@ impl Holders {
         }
     }
 
+    /// A keeper's locks end in drops too, so drops spend no more than the keeper's half.
+    pub fn charge_drop(&mut self, owner: Key, asset: AssetId, now: Stamp) {
+        let cost = self.command_cost(asset);
+        if let Some(holder) = self.holders.get_mut(&(owner, asset)) {
+            let room = (holder.held.0 / 2).saturating_sub(holder.spent_by(now).0);
+            holder.spend(cost.min(Amount(room)), now);
+        }
+    }
+
     /// Refuses a transfer that would add to the small holders, once there are too many.
     pub fn check_transfer(
         &self,

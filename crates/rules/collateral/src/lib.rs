@@ -184,7 +184,11 @@ impl Collateral {
         }
         if why == LienChange::Released && context.version != Version::V1 {
             // A release at the venue costs nothing there, so it is charged like one asked here.
-            self.funds.holders.charge_command(lien.owner, lien.asset, context.block.stamp);
+            let (holders, now) = (&mut self.funds.holders, context.block.stamp);
+            match context.version.has(wire::Change::DropsSpareOwner) {
+                true => holders.charge_drop(lien.owner, lien.asset, now),
+                false => holders.charge_command(lien.owner, lien.asset, now),
+            }
         }
         self.liens.put(lien);
         context.emit(Event::Lien { lien, change: why, amount });

@@ -3,21 +3,21 @@
 //! That price is one more mark, so the sweep has already closed everyone whom it made bankrupt.
 
 use ledger::Context;
-use wire::{FillKind, MarketId, MarketStatus, OrderChange, Side, Size};
+use wire::{Change, FillKind, MarketId, OrderChange, Side, Size};
 
 use crate::Venue;
 use crate::budget::Budget;
 use crate::math::{magnitude, value_floor};
+use crate::state::account::AccountId;
 use crate::state::listings::MarketState;
+use crate::state::stake::NetPosition;
 use crate::trading::fills::{Deal, Party};
 
 impl Venue {
     /// A delisted market whose final price is in force, and which is not empty yet.
     pub(crate) fn market_to_empty(&self) -> Option<MarketId> {
         let is_due = |it: &&MarketState| {
-            it.status == MarketStatus::Delisted
-                && !it.pricing.in_doubt()
-                && (it.open_interest > Size::ZERO || !it.book.is_empty())
+            it.is_at_final_price() && (it.open_interest > Size::ZERO || !it.book.is_empty())
         };
         self.listings.markets.iter().find(is_due).map(|it| it.terms.id)
     }
@@ -28,16 +28,37 @@ impl Venue {
         {
             match self.listings[market].book.any_order() {
                 Some(slot) => self.cancel_order(context, slot, OrderChange::Delisted),
-                None => self.close_one_pair(context, market),
+                None => self.close_one_pair(context, market, None),
             }
         }
     }
 
-    fn close_one_pair(&mut self, context: &mut Context, market: MarketId) {
+    /// Closes part of one of the account's delisted positions out of turn, and returns whether it had
+    /// any. They carry no more risk, so nothing else may be closed for their margin.
+    pub(crate) fn close_delisted_first(&mut self, context: &mut Context, id: AccountId) -> bool {
+        let is_final = |it: &NetPosition| self.listings[it.market].is_at_final_price();
+        let position = self.accounts[id].positions().nets().find(is_final);
+        let Some(position) = position.filter(|_| self.version.has(Change::DelistedFirst)) else {
+            return false;
+        };
+        self.close_one_pair(context, position.market, Some((id, position.closing_side())));
+        true
+    }
+
+    /// Closes the first holder of each side against the other. `chosen` goes first on its side.
+    fn close_one_pair(
+        &mut self,
+        context: &mut Context,
+        market: MarketId,
+        chosen: Option<(AccountId, Side)>,
+    ) {
         let listed = &mut self.listings[market];
-        let [long, short] = [Side::Sell, Side::Buy].map(|side| {
-            let first = listed.holders.closing_from(side, Default::default()).next();
-            first.expect("sizes sum to zero in each market").account
+        let [long, short] = [Side::Sell, Side::Buy].map(|side| match chosen {
+            Some((id, closing)) if closing == side => id,
+            _ => {
+                let first = listed.holders.closing_from(side, Default::default()).next();
+                first.expect("sizes sum to zero in each market").account
+            }
         });
         let held = |id| magnitude(self.accounts[id].net(market).size);
         let (size, price) = (held(long).min(held(short)), listed.mark());

@@ -3,7 +3,7 @@
 
 use ledger::Context;
 use wire::{
-    AssetPrice, Change, Done, Event, Key, MarketPrice, MarketStatus, Outcome, Price, Priced, Rate, Refusal,
+    AssetPrice, Change, Command, Done, Event, Key, MarketPrice, MarketStatus, Outcome, Price, Priced, Rate, Refusal,
     Span, Stamp,
 };
 
@@ -12,7 +12,19 @@ use crate::loss::watch::Moves;
 use crate::math::{fine, gap, magnitude, value_ceil, worth_floor};
 use crate::state::pricing::{Pricing, Report};
 
+/// However short `price_age_max` is, a report's deadline may be this far ahead.
+const REPORT_LIFE_ASSURED: Span = Span::seconds(5);
+
 impl Venue {
+    /// A report does not say when it was signed, so only a short deadline shows that it is not old.
+    pub(crate) fn require_short_lived(&self, report: &Command) -> Result<(), Refusal> {
+        let most = self.terms.price_age_max.max(REPORT_LIFE_ASSURED);
+        Refusal::unless(
+            report.deadline.since(self.now) <= most || !self.version.has(Change::ShortLivedReports),
+            format_args!("a report's deadline must be at most {most} ahead"),
+        )
+    }
+
     pub(crate) fn report(
         &mut self,
         signer: &Key,
@@ -52,12 +64,12 @@ impl Venue {
         let markets = self.listings.markets.iter_mut();
         let markets = markets.filter(|it| it.takes_reports()).map(|it| &mut it.pricing);
         let pricings = markets.chain(self.listings.assets.iter_mut().map(|it| &mut it.pricing));
-        pricings.fold(moved, |moved, pricing| pricing.read(self.now, &self.terms) | moved)
+        pricings.fold(moved, |moved, pricing| pricing.read(self.now, &self.terms, self.version) | moved)
     }
 
     fn read_halted_markets(&mut self) -> bool {
         let halted = self.listings.markets.iter_mut().filter(|it| it.status == MarketStatus::Halted);
-        let moved = halted.fold(false, |moved, it| it.pricing.read_halted(self.now, &self.terms) | moved);
+        let moved = halted.fold(false, |moved, it| it.pricing.read_halted(self.now, &self.terms, self.version) | moved);
         self.listings.epoch += u64::from(moved);
         moved
     }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Event, SeizureReason, Span, Stamp, Usd};
+use wire::{Change, Event, SeizureReason, Span, Stamp, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
@@ -51,7 +51,7 @@ impl Venue {
         let due = self.now >= self.next_settlement()
             && !self.links.in_grace()
             && self.pause().is_none()
-            && self.listings.pricings().any(|pricing| !pricing.in_doubt());
+            && self.has_prices_to_settle();
         if due || self.since(self.settlement.sampled) >= SAMPLE_INTERVAL {
             self.settlement.sampled = self.now;
             self.begin_samples();
@@ -66,6 +66,16 @@ impl Venue {
             self.renew_fund_caps();
             self.write_downs.make_repayment_due();
         }
+    }
+
+    /// A round can seize nothing without both the marks and the collateral's prices.
+    fn has_prices_to_settle(&mut self) -> bool {
+        if !self.version.has(Change::SettlementAwaitsPrices) {
+            return self.listings.pricings().any(|pricing| !pricing.in_doubt());
+        }
+        let mut markets = self.listings.markets.iter().filter(|it| it.takes_reports()).peekable();
+        (markets.peek().is_none() || markets.any(|it| !it.pricing.in_doubt()))
+            && self.listings.assets.iter().any(|it| !it.pricing.in_doubt())
     }
 
     /// Continues the round, if one is running.

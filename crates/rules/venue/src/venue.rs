@@ -131,7 +131,10 @@ impl Rules for Venue {
         // Prices first, wherever the reports stand in the block.
         let reported: Vec<_> = (commands.iter())
             .filter(|command| is_report(command))
-            .map(|command| self.act(context, &command.signer, &command.action))
+            .map(|command| {
+                self.require_short_lived(command)?;
+                self.act(context, &command.signer, &command.action)
+            })
             .collect();
         self.update_prices(context);
         self.set_default_caps(context);

@@ -45,10 +45,26 @@ changes! {
     ShrinkingOutflow,
     /// Rounding to whole units neither cuts a payout nor passes a payment's limit.
     ExactPayments,
+    /// Drops spend only the half of an owner's commands that its keeper may.
+    DropsSpareOwner,
 
     // Markets, prices and orders.
     /// A halted market's reports set its worse values.
     HaltedReports,
+    /// An account in trouble has its delisted positions closed before any other.
+    DelistedFirst,
+    /// In a sweep, a holder takes all that its gain from the move can pay for.
+    WinnersPayFirst,
+    /// Settlement waits for both marks and collateral prices.
+    SettlementAwaitsPrices,
+    /// With no reporter silent, the median is always taken.
+    MedianOfAll,
+    /// A report with a long deadline is refused.
+    ShortLivedReports,
+    /// A lapse passes over its account's orders, and a post-only order is not refused by its owner's.
+    OwnOrders,
+    /// For funding, all of an account's orders that only reduce share its position.
+    FirmDepth,
 
     // Repairs and restores.
 

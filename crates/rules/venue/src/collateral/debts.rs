@@ -2,7 +2,7 @@
 //! price and fee, so the choice is limited only to liens that it will surely reach in time.
 
 use ledger::Context;
-use wire::{Done, Key, LienId, Outcome, Priced, Refusal, SeizureReason, Stage, Usd};
+use wire::{Amount, Change, Done, Key, LienId, Outcome, Priced, Refusal, SeizureReason, Stage, Usd};
 
 use super::seizure::Plan;
 use crate::Venue;
@@ -41,9 +41,13 @@ impl Venue {
         }
         let (part, asset) = (value.filter(|value| *value < owed), &self.listings[place.asset]);
         let paying = part.unwrap_or(owed);
-        let needed =
+        let mut needed =
             amount_ceil(paying, asset.pricing.price, asset.terms.conversion_fee).min(claimed);
-        let amount = self.without_dust(place, part.map(|_| needed), needed, claimed)?;
+        if value.is_some_and(|most| asset.fetch(needed) > most) && self.version.has(Change::ExactPayments) {
+            needed -= Amount(1);
+        }
+        let is_part = part.is_some() || needed == Amount::ZERO;
+        let amount = self.without_dust(place, is_part.then_some(needed), needed, claimed)?;
 
         let mut plan = Plan::new(paying, SeizureReason::Chosen);
         self.add_to_plan(&mut plan, place, amount);

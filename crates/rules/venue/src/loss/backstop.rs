@@ -5,7 +5,7 @@
 
 use ledger::Context;
 use smallvec::SmallVec;
-use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Usd};
+use wire::{Change, FillKind, MICRO, MarketId, Price, Rate, Side, Size, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
@@ -126,12 +126,13 @@ impl Venue {
         for (_, holder) in self.rank(closing.market, &holders) {
             let position = self.accounts[holder].net(closing.market);
             let most = match last_unasked {
-                Some(_) if holder != FUND => self.unhedged(&self.accounts[holder], &position),
+                Some(_) if holder != FUND => self.unhedged(holder, &position),
                 _ => magnitude(position.size),
             };
             let size = most.min(wanted - closed);
             if size > Size::ZERO {
-                self.hand_over(context, closing, FillKind::Deleverage, holder, size);
+                let notional = self.hand_over(context, closing, FillKind::Deleverage, holder, size);
+                self.count_realised(holder, closing, size, notional);
                 budget.spend(1);
                 closed += size;
             }
@@ -163,16 +164,29 @@ impl Venue {
         ranked
     }
 
-    /// How much of `position` can go while the rest of the account loses nothing in this move.
-    fn unhedged(&self, account: &Account, position: &NetPosition) -> Size {
+    /// Remembers the part of this move's result that `holder` has just realised.
+    fn count_realised(&mut self, holder: AccountId, closing: &Closing, size: Size, notional: Usd) {
+        if self.sweep.current.has_begun && self.version.has(Change::WinnersPayFirst) {
+            let rise = notional - value_floor(size, self.listings[closing.market].pricing.before);
+            let gain = if closing.side == Side::Buy { rise } else { -rise };
+            *self.sweep.current.realised.entry(holder).or_default() += gain;
+        }
+    }
+
+    /// How much of `position` can go at the anchor while its account loses nothing in this move.
+    fn unhedged(&self, id: AccountId, position: &NetPosition) -> Size {
         let (market, whole) = (&self.listings[position.market], magnitude(position.size));
-        let rise = market.mark().wide() - market.pricing.before.wide();
-        let each = position.size.wide().signum() * rise;
+        let from = match self.version.has(Change::WinnersPayFirst) {
+            true => market.anchor,
+            false => fine(market.pricing.before),
+        };
+        let each = position.size.wide().signum() * (fine(market.mark()).0 - from.0);
         if each <= 0 {
             return whole;
         }
-        let gain = self.gain_in_move(account) + ROUNDING_ALLOWANCE;
-        let size = mul_div_floor(gain.0, MICRO, each).clamp(0, whole.wide());
+        let realised = self.sweep.current.realised.get(&id).copied().unwrap_or_default();
+        let gain = self.gain_in_move(&self.accounts[id]) + realised + ROUNDING_ALLOWANCE;
+        let size = mul_div_floor(gain.0, FINE_UNIT, each).clamp(0, whole.wide());
         lots_floor(Size(size as i64), market.terms.lot)
     }
 

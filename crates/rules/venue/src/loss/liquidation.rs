@@ -125,6 +125,9 @@ impl Venue {
     }
 
     fn attend(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
+        if self.close_delisted_first(context, id) {
+            return;
+        }
         let standing = self.current_standing(id);
         if let Some(reason) = self.reason_to_seize(&standing)
             && self.seize(context, id, self.seizable_debt(&standing), reason, budget)

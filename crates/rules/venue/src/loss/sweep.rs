@@ -4,6 +4,8 @@
 //! marks move, all anchors travel to them together, in a straight line, and stop for each account
 //! that fails on the way. So however far prices jump, a market leaves no debt behind.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{Anchor, Event, FinePrice, MICRO, MarketId, Pause, Rate, Side, Size, Usd};
@@ -15,6 +17,7 @@ use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::math::gap;
 use crate::math::{FINE_UNIT, fine, fine_value_floor, magnitude, mul_div_floor, value_floor};
 use crate::state::account::{Account, AccountId, FUND};
+use crate::state::added::{read_flag_and, write_flag_and};
 use crate::state::collections::Sorted;
 use crate::state::holders::Place;
 use crate::state::listings::MarketState;
@@ -30,8 +33,7 @@ const SEARCHED_AT_ONCE: u64 = 65_536;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sweep {
-    /// Whether prices or funding have moved since the last sweep ended.
-    moved: bool,
+    pub(super) current: Move,
     unfinished: bool,
     /// After a large jump: the next account to search.
     search: Option<u32>,
@@ -46,6 +48,27 @@ pub(crate) struct Sweep {
     pub(super) payers: Sorted<(MarketId, Side), Place>,
     /// The debtors that gain by this move. Their debts count at the anchors until it ends.
     pub(super) recovering: Sorted<AccountId>,
+}
+
+/// The move in prices or funding that is being swept.
+#[derive(Clone, Default)]
+pub(super) struct Move {
+    /// Whether anything has moved since the last sweep ended.
+    pub has_begun: bool,
+    /// What the move had added to the contracts that each holder has given up in it.
+    pub realised: Sorted<AccountId, Usd>,
+}
+
+impl BorshSerialize for Move {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_flag_and(self.has_begun, &self.realised, writer)
+    }
+}
+
+impl BorshDeserialize for Move {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        read_flag_and(reader).map(|(has_begun, realised)| Self { has_begun, realised })
+    }
 }
 
 /// A share of what is left of the way: `part` ÷ `whole`, from 0 to 1.
@@ -85,7 +108,7 @@ impl Sweep {
 
     /// Notes that funding has moved anchors off their marks.
     pub fn note_funding(&mut self) {
-        self.moved = true;
+        self.current.has_begun = true;
     }
 
     fn place(&mut self, id: AccountId, fraction: Option<Fraction>) {
@@ -113,7 +136,7 @@ impl Venue {
                 .map(|it| it.holders.count())
                 .sum(),
         };
-        self.sweep.moved = true;
+        self.sweep.current.has_begun = true;
         self.sweep.search = (affected.min(accounts) > SEARCHED_AT_ONCE).then_some(0);
     }
 
@@ -139,7 +162,7 @@ impl Venue {
 
     /// What an account's balance at the marks exceeds its balance at the anchors by.
     pub(super) fn gain_from_anchors(&self, account: &Account) -> Usd {
-        if !self.sweep.moved {
+        if !self.sweep.current.has_begun {
             return Usd::ZERO;
         }
         let gain = |position: NetPosition| {
@@ -156,7 +179,7 @@ impl Venue {
             return;
         }
         self.sweep.unfinished = !(self.search(context, budget) && self.close_all(context, budget));
-        if !self.sweep.unfinished && self.sweep.moved {
+        if !self.sweep.unfinished && self.sweep.current.has_begun {
             self.listings.markets.iter_mut().for_each(|it| it.anchor = fine(it.mark()));
             self.listings.pricings().for_each(|pricing| pricing.before = pricing.price);
             let recovering = std::mem::take(&mut self.sweep).recovering;

@@ -191,6 +191,11 @@ impl MarketState {
         }
     }
 
+    /// Whether it is delisted, and its final price is in force.
+    pub fn is_at_final_price(&self) -> bool {
+        self.status == MarketStatus::Delisted && !self.pricing.in_doubt()
+    }
+
     pub fn takes_reports(&self) -> bool {
         matches!(self.status, MarketStatus::Open | MarketStatus::ReduceOnly)
     }

@@ -4,7 +4,7 @@
 //! only if nothing that they could say would move it far.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Doubt, MICRO, MarketStatus, Price, Rate, Refusal, Span, Stamp, VenueTerms};
+use wire::{Change, Doubt, MICRO, MarketStatus, Price, Rate, Refusal, Span, Stamp, VenueTerms, Version};
 
 use super::guard::Guard;
 use crate::math::gap;
@@ -129,8 +129,8 @@ impl Pricing {
     }
 
     /// Judges the median of any new reports. Returns whether it differs from the last.
-    pub fn read(&mut self, now: Stamp, terms: &VenueTerms) -> bool {
-        let Some((median, heard)) = self.take_median(now, terms) else { return false };
+    pub fn read(&mut self, now: Stamp, terms: &VenueTerms, version: Version) -> bool {
+        let Some((median, heard)) = self.take_median(now, terms, version) else { return false };
         let before = (self.guard.accepted, self.guard.suspect());
         self.heard = Some(heard);
         self.guard.judge(median, now);
@@ -138,9 +138,9 @@ impl Pricing {
     }
 
     /// Notes the median of a halted market, for its worse values only. Returns whether it has moved.
-    pub fn read_halted(&mut self, now: Stamp, terms: &VenueTerms) -> bool {
+    pub fn read_halted(&mut self, now: Stamp, terms: &VenueTerms, version: Version) -> bool {
         let before = self.guard.suspect();
-        if let Some((median, _)) = self.take_median(now, terms) {
+        if let Some((median, _)) = self.take_median(now, terms, version) {
             self.guard.note(median);
             // When the market reopens, its price is old until these reports have been judged.
             (self.heard, self.unread) = (None, true);
@@ -149,7 +149,7 @@ impl Pricing {
     }
 
     /// The median, and the stamp of the report that made a majority.
-    fn take_median(&mut self, now: Stamp, terms: &VenueTerms) -> Option<(Price, Stamp)> {
+    fn take_median(&mut self, now: Stamp, terms: &VenueTerms, version: Version) -> Option<(Price, Stamp)> {
         if !std::mem::take(&mut self.unread) {
             return None;
         }
@@ -160,7 +160,8 @@ impl Pricing {
         prices.sort_unstable();
         let (lowest, highest) = (prices[prices.len() - majority], prices[majority - 1]);
         let agreed = gap(lowest, highest).wide() * MICRO <= lowest.wide() * SPREAD_MAX.wide();
-        agreed.then(|| (prices[(prices.len() - 1) / 2], decisive.stamp))
+        let all_heard = prices.len() == terms.reporters.len() && version.has(Change::MedianOfAll);
+        (agreed || all_heard).then(|| (prices[(prices.len() - 1) / 2], decisive.stamp))
     }
 
     /// Puts the accepted price in force, and returns the old one if it differs.

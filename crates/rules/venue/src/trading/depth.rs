@@ -6,24 +6,23 @@
 use std::collections::BTreeMap;
 
 use ledger::Context;
-use wire::{FillKind, MICRO, MarketId, NewOrder, OrderChange, Price, Refusal, Side, Size};
+use wire::{Change, FillKind, MICRO, MarketId, NewOrder, OrderChange, Price, Refusal, Side, Size};
 
-use super::matching::Taker;
+use super::matching::{Offer, Taker};
 use crate::budget::Budget;
 use crate::funding::IMPACT_NOTIONAL;
 use crate::math::mul_div_ceil;
-use crate::state::account::FUND;
+use crate::state::account::{AccountId, FUND};
 use crate::state::listings::is_within;
 use crate::state::orders::Slot;
 use crate::{MAKERS_MAX, Venue};
 
 impl Venue {
-    /// How much of `wanted` the order in `slot` could fill, or why it would be cancelled instead.
-    fn fillable(&mut self, slot: Slot, price: Price, wanted: Size) -> Result<Size, OrderChange> {
+    /// What the order in `slot` could do for `id`, or why it would be cancelled instead.
+    fn fillable(&mut self, id: AccountId, slot: Slot, price: Price, wanted: Size) -> Result<Offer, OrderChange> {
         let NewOrder { market, side, .. } = self.orders[slot].terms;
-        // The fund has no resting orders, so it stands for any other account.
         let taker = Taker {
-            id: FUND,
+            id,
             order: None,
             kind: FillKind::Order,
             market,
@@ -31,21 +30,23 @@ impl Venue {
             size: wanted,
             limit: price,
         };
-        self.offer(&taker, wanted, slot, price).map(|deal| deal.size)
+        self.offer(&taker, wanted, slot, price)
     }
 
     /// Refuses a post-only order that would fill. Makers in its way that could not fill are cancelled.
     pub(super) fn check_no_cross(
         &mut self,
         context: &mut Context,
+        id: AccountId,
         order: &NewOrder,
         limit: Price,
         budget: &mut Budget,
     ) -> Result<(), Refusal> {
+        let taker = if self.version.has(Change::OwnOrders) { id } else { FUND };
         while let Some((price, slot)) = self.listings[order.market].book.best(order.side.opposite())
             && is_within(order.side, price, limit)
         {
-            let Err(change) = self.fillable(slot, price, order.size) else {
+            let Err(change) = self.fillable(taker, slot, price, order.size) else {
                 return Err(Refusal::WouldCross);
             };
             if !budget.step() {
@@ -93,12 +94,12 @@ impl Venue {
             let (price, slot) = next?;
             budget.spend(1);
             next = self.listings[market].book.after(&self.orders, slot, price);
-            let (owner, reduce_only) =
-                (self.orders[slot].account, self.orders[slot].terms.reduce_only);
+            let owner = self.orders[slot].account;
             let needed = mul_div_ceil(left, 1, price.wide());
             let wanted = Size(needed.min(Size::MAX.wide()) as i64).max(lot);
-            let mut firm = match self.fillable(slot, price, wanted) {
-                Ok(firm) => firm,
+            // The fund has no resting orders, so it stands for any other account.
+            let (mut firm, only_reduces) = match self.fillable(FUND, slot, price, wanted) {
+                Ok(offer) => (offer.deal.size, offer.only_reduces),
                 // These pass by themselves, and nobody has asked to trade.
                 Err(OrderChange::LinkStale | OrderChange::PricesStale) => continue,
                 Err(change) => {
@@ -106,8 +107,8 @@ impl Venue {
                     continue;
                 }
             };
-            // One position stands behind all of an account's reduce-only orders.
-            if reduce_only {
+            // One position stands behind all of an account's orders that only reduce it.
+            if only_reduces {
                 let position = self.accounts[owner].net(market).reducible(side);
                 let unused = reduced.entry(owner).or_insert(position);
                 firm = firm.min(*unused);

@@ -141,7 +141,7 @@ impl Venue {
             self.check_margin(id, &order, limit, replaced)?;
         }
         if matches!(order.kind, OrderKind::PostOnly { .. }) {
-            self.check_no_cross(context, &order, limit, budget)?;
+            self.check_no_cross(context, id, &order, limit, budget)?;
         }
         Ok(Admitted { ticket, limit })
     }

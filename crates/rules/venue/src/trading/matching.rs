@@ -17,6 +17,9 @@ use crate::state::orders::Slot;
 /// this far from it.
 pub(crate) const NEAR_MARK: Rate = Rate(2_500);
 
+/// A close for a lapse passes over at most this many of its account's own orders.
+const OWN_ORDERS_PASSED_MAX: usize = 64;
+
 /// An incoming order. Without an `order`, it is the venue's own and closes a position.
 pub(crate) struct Taker {
     pub id: AccountId,
@@ -34,6 +37,20 @@ pub(crate) struct Taken {
     pub notional: Usd,
     /// Why it stopped, if the book still had more within its limit.
     pub stopped: Option<Refusal>,
+}
+
+/// What a resting order can do.
+pub(super) struct Offer {
+    pub deal: Deal,
+    /// Whether it may fill only because that reduces its owner's position.
+    pub only_reduces: bool,
+}
+
+/// On what ground a fill is allowed.
+#[derive(PartialEq)]
+enum Ground {
+    Margin,
+    Reducing,
 }
 
 /// What an order's owner is told when `refusal` takes the order away.
@@ -60,8 +77,7 @@ impl Venue {
     ) -> Taken {
         let mut taken = Taken::default();
         while taken.filled < taker.size
-            && let Some((price, slot)) =
-                self.listings[taker.market].book.best(taker.side.opposite())
+            && let Some((price, slot)) = self.next_maker(taker)
             && is_within(taker.side, price, taker.limit)
         {
             if !budget.step() {
@@ -71,7 +87,7 @@ impl Venue {
             let wanted = taker.size - taken.filled;
             let next = self.warm_maker(slot, price, wanted);
             let deal = match self.offer(taker, wanted, slot, price) {
-                Ok(deal) => deal,
+                Ok(Offer { deal, .. }) => deal,
                 Err(change) => match self.remove_maker(context, slot, change) {
                     Ok(()) => continue,
                     Err(refusal) => {
@@ -97,6 +113,18 @@ impl Venue {
         taken
     }
 
+    /// The best resting order that `taker` may meet. A lapse cancels none of its account's orders.
+    fn next_maker(&self, taker: &Taker) -> Option<(Price, Slot)> {
+        let book = &self.listings[taker.market].book;
+        let best = book.best(taker.side.opposite());
+        if taker.kind != FillKind::Lapse || !self.version.has(Change::OwnOrders) {
+            return best;
+        }
+        let makers = std::iter::successors(best, |(price, slot)| book.after(&self.orders, *slot, *price));
+        let is_open_and_own = |slot| self.orders[slot].account == taker.id && self.why_void(slot).is_none();
+        makers.take(OWN_ORDERS_PASSED_MAX + 1).find(|(_, slot)| !is_open_and_own(*slot))
+    }
+
     /// Cancels a resting order that could not fill, unless an awaited link may be all that it lacks.
     pub(super) fn remove_maker(
         &mut self,
@@ -118,7 +146,7 @@ impl Venue {
         wanted: Size,
         slot: Slot,
         price: Price,
-    ) -> Result<Deal, OrderChange> {
+    ) -> Result<Offer, OrderChange> {
         let (maker, market) = (self.orders[slot], &self.listings[taker.market]);
         if let Some(change) = self.why_void(slot) {
             return Err(change);
@@ -155,7 +183,11 @@ impl Venue {
         };
         let reserved = !maker.terms.reduce_only;
         let verdict = self.check_fill(&deal, &deal.maker, maker.terms.side, reserved);
-        verdict.map(|()| deal).map_err(|refusal| change_for(&refusal))
+        let ground = verdict.map_err(|refusal| change_for(&refusal))?;
+        let must_reduce = ground == Ground::Reducing
+            || self.listings[taker.market].status == MarketStatus::ReduceOnly;
+        let only_reduces = !reserved || must_reduce && self.version.has(Change::FirmDepth);
+        Ok(Offer { deal, only_reduces })
     }
 
     fn check_taker(&mut self, deal: &Deal) -> Result<(), Refusal> {
@@ -172,7 +204,7 @@ impl Venue {
         if growth > Size::ZERO && market.open_interest + growth > market.terms.open_interest_cap {
             return Err(Refusal::OpenInterestCap);
         }
-        self.check_fill(deal, &deal.taker, deal.side, false)
+        self.check_fill(deal, &deal.taker, deal.side, false).map(drop)
     }
 
     /// A fill must leave initial margin covered, or else reduce the position without giving away
@@ -183,7 +215,7 @@ impl Venue {
         party: &Party,
         side: Side,
         reserved: bool,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Ground, Refusal> {
         let staged @ Staged { exposure, .. } = self.staged(party.id);
         let (account, market) = (&self.accounts[party.id], &self.listings[deal.market]);
         let before = account.stake(deal.market);
@@ -199,7 +231,7 @@ impl Venue {
         }
         let cash = account.cash + funding + realised - party.fee;
         let then = exposure - before.exposure(market) + after.exposure(market);
-        let Err(refusal) = self.check_new_risk(&staged, cash, &then) else { return Ok(()) };
+        let Err(refusal) = self.check_new_risk(&staged, cash, &then) else { return Ok(Ground::Margin) };
 
         if !reduces {
             return Err(refusal);
@@ -219,6 +251,6 @@ impl Venue {
         } else {
             keeps_ratio(standing.excused_equity())
         };
-        if is_allowed { Ok(()) } else { Err(refusal) }
+        if is_allowed { Ok(Ground::Reducing) } else { Err(refusal) }
     }
 }
