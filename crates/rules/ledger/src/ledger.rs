@@ -229,8 +229,14 @@ impl<R: Rules> Ledger<R> {
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 
         let (allowance, version) = (block.allowance, block.version);
-        let mut context =
-            Context { version, upgraded_from, allowance, restored, interrupted, ..Context::default() };
+        let mut context = Context {
+            version,
+            upgraded_from,
+            allowance,
+            restored,
+            interrupted,
+            ..Context::default()
+        };
         if upgraded_from == Some(Version::V1) {
             self.begin_totals(&mut context);
         }

@@ -88,7 +88,8 @@ impl Venue {
     /// all that has aged them, or may hide their extensions.
     fn aged_unheard(&self, holding: &Holding) -> Usd {
         let asset = &self.listings[holding.asset];
-        if !self.version.has(Change::TrueCauses) || self.links.bound(asset.terms.ledger).is_retired()
+        if !self.version.has(Change::TrueCauses)
+            || self.links.bound(asset.terms.ledger).is_retired()
         {
             return Usd::ZERO;
         }

@@ -3,8 +3,8 @@
 
 use ledger::Context;
 use wire::{
-    AssetPrice, Change, Command, Done, Event, Key, MarketPrice, MarketStatus, Outcome, Price, Priced, Rate, Refusal,
-    Span, Stamp,
+    AssetPrice, Change, Command, Done, Event, Key, MarketPrice, MarketStatus, Outcome, Price,
+    Priced, Rate, Refusal, Span, Stamp,
 };
 
 use crate::Venue;
@@ -64,12 +64,16 @@ impl Venue {
         let markets = self.listings.markets.iter_mut();
         let markets = markets.filter(|it| it.takes_reports()).map(|it| &mut it.pricing);
         let pricings = markets.chain(self.listings.assets.iter_mut().map(|it| &mut it.pricing));
-        pricings.fold(moved, |moved, pricing| pricing.read(self.now, &self.terms, self.version) | moved)
+        pricings
+            .fold(moved, |moved, pricing| pricing.read(self.now, &self.terms, self.version) | moved)
     }
 
     fn read_halted_markets(&mut self) -> bool {
-        let halted = self.listings.markets.iter_mut().filter(|it| it.status == MarketStatus::Halted);
-        let moved = halted.fold(false, |moved, it| it.pricing.read_halted(self.now, &self.terms, self.version) | moved);
+        let halted =
+            self.listings.markets.iter_mut().filter(|it| it.status == MarketStatus::Halted);
+        let moved = halted.fold(false, |moved, it| {
+            it.pricing.read_halted(self.now, &self.terms, self.version) | moved
+        });
         self.listings.epoch += u64::from(moved);
         moved
     }

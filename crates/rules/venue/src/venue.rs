@@ -5,8 +5,8 @@ use std::{io, thread};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules};
 use wire::{
-    Action, Change, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause, Query,
-    Refusal, Span, Stamp, VenueTerms, Version, View,
+    Action, Change, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
+    Query, Refusal, Span, Stamp, VenueTerms, Version, View,
 };
 
 use crate::budget::{Allowance, Task};

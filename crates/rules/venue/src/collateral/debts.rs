@@ -2,7 +2,9 @@
 //! price and fee, so the choice is limited only to liens that it will surely reach in time.
 
 use ledger::Context;
-use wire::{Amount, Change, Done, Key, LienId, Outcome, Priced, Refusal, SeizureReason, Stage, Usd};
+use wire::{
+    Amount, Change, Done, Key, LienId, Outcome, Priced, Refusal, SeizureReason, Stage, Usd,
+};
 
 use super::seizure::Plan;
 use crate::Venue;
@@ -43,7 +45,9 @@ impl Venue {
         let paying = part.unwrap_or(owed);
         let mut needed =
             amount_ceil(paying, asset.pricing.price, asset.terms.conversion_fee).min(claimed);
-        if value.is_some_and(|most| asset.fetch(needed) > most) && self.version.has(Change::ExactPayments) {
+        if value.is_some_and(|most| asset.fetch(needed) > most)
+            && self.version.has(Change::ExactPayments)
+        {
             needed -= Amount(1);
         }
         let is_part = part.is_some() || needed == Amount::ZERO;

@@ -2,8 +2,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Change, Done, Event, Key, Message, Outcome, Payout, PayoutId, Rate,
-    Refusal, Span, Usd,
+    Amount, AssetId, CashReason, Change, Done, Event, Key, Message, Outcome, Payout, PayoutId,
+    Rate, Refusal, Span, Usd,
 };
 
 use super::release::check_backlog;
@@ -58,7 +58,8 @@ impl Venue {
             self.pay_funding(context, id, position.market);
         }
         self.use_credit(id);
-        let paid = if self.version.has(Change::ExactPayments) { share.of(value) } else { payout.value };
+        let paid =
+            if self.version.has(Change::ExactPayments) { share.of(value) } else { payout.value };
         Ok(self.issue_payout(context, id, Payout { cut: value - paid, ..payout }))
     }
 

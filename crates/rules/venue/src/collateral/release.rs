@@ -3,7 +3,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, Change, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal, SeizureReason, Usd,
+    Amount, Change, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal,
+    SeizureReason, Usd,
 };
 
 use crate::math::{amount_ceil, share_ceil};

@@ -5,8 +5,8 @@
 use ledger::Context;
 use table::RowHint;
 use wire::{
-    Amount, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Rate, Refusal, Seizure,
-    SeizureId, SeizureReason, Usd,
+    Amount, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Rate, Refusal,
+    Seizure, SeizureId, SeizureReason, Usd,
 };
 
 use crate::Venue;

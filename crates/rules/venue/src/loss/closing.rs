@@ -9,8 +9,8 @@ use wire::{Change, FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd
 use super::backstop::Closing;
 use crate::Venue;
 use crate::budget::Budget;
-use crate::standing::Standing;
 use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, share_floor, value_floor};
+use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::state::listings::{MarketState, is_within};
 use crate::state::stake::NetPosition;
@@ -108,7 +108,8 @@ impl Venue {
         let notional = position.notional(market);
         let mut room = standing.share_behind(standing.solvency(), notional);
         if self.version.has(Change::CoverAtWorseValues) {
-            let sure = standing.share_behind(self.sure_solvency(&self.accounts[id], standing), notional);
+            let sure =
+                standing.share_behind(self.sure_solvency(&self.accounts[id], standing), notional);
             room = room.min(sure.max(share_floor(notional, NEAR_MARK)));
         }
         let room = mul_div_floor(room.0, MICRO, magnitude(position.size).wide());
@@ -133,7 +134,8 @@ impl Venue {
         }
         let (standing, mark) = (self.current_standing(id), self.listings[market].mark());
         // The rest of the account keeps its share, as it may close at the same price.
-        let mut spare = standing.share_behind(standing.solvency(), value_floor(magnitude(size), mark));
+        let mut spare =
+            standing.share_behind(standing.solvency(), value_floor(magnitude(size), mark));
         if liquidated {
             spare = spare.min(standing.excused_equity());
         }

@@ -11,11 +11,13 @@
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{ASSETS_MAX, Amount, AssetId, Change, LedgerId, MICRO, Priced, Rate, Refusal, Span, Usd};
+use wire::{
+    ASSETS_MAX, Amount, AssetId, Change, LedgerId, MICRO, Priced, Rate, Refusal, Span, Usd,
+};
 
 use crate::Venue;
-use crate::standing::Standing;
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
+use crate::standing::Standing;
 use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, BadDebt, FUND};
 use crate::state::collections::Sorted;
@@ -224,7 +226,11 @@ impl Venue {
 
     /// The first stale link that has anything on it.
     pub(crate) fn stale_link_in_fund(&self) -> Option<LedgerId> {
-        let held = self.listings.assets.iter().filter(|it| it.claimed + it.pool + it.in_flight > Amount::ZERO);
+        let held = self
+            .listings
+            .assets
+            .iter()
+            .filter(|it| it.claimed + it.pool + it.in_flight > Amount::ZERO);
         held.map(|it| it.terms.ledger).find(|ledger| !self.links.bound(*ledger).fresh)
     }
 
@@ -241,7 +247,8 @@ impl Venue {
         let unpaid_without = |lost: Usd| (lost - solvency).max(Usd::ZERO);
         let certain = unpaid_without(Usd::ZERO);
         let doubtful = unpaid_without(standing.stale_fetch) - certain;
-        let lost = if self.version.has(Change::WorstDeficit) { standing.stale_fetch } else { Usd::ZERO };
+        let lost =
+            if self.version.has(Change::WorstDeficit) { standing.stale_fetch } else { Usd::ZERO };
         let unpriced = unpaid_without(lost + standing.fetch_at_risk) - unpaid_without(lost);
         let (old, new) = (self.accounts[id].bad_debt, BadDebt { certain, doubtful, unpriced });
         if old != new {
@@ -309,7 +316,8 @@ impl Venue {
     pub(crate) fn doubt_in_fund(&self) -> Refusal {
         let at_risk =
             |it: &&AssetState| it.at_risk(it.claimed + it.pool + it.in_flight, Rate::ZERO);
-        let counted = self.listings.assets.iter().filter(|it| self.counts_doubt_on(it.terms.ledger));
+        let counted =
+            self.listings.assets.iter().filter(|it| self.counts_doubt_on(it.terms.ledger));
         let asset = counted.filter(|it| at_risk(it) > Usd::ZERO).max_by_key(at_risk);
         let doubt =
             asset.and_then(|it| self.listings.doubt_about(Priced::Asset { asset: it.terms.id }));

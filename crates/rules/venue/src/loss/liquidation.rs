@@ -26,15 +26,15 @@ pub(super) enum Need {
 impl Venue {
     pub(super) fn need(&self, id: AccountId, standing: &Standing) -> Option<Need> {
         let seizure = self.reason_to_seize(standing).map(|_| Need::Seize);
-        let last = || self.plan_last_seizures(id, standing, &mut Budget::new(1)).map(|_| Need::Seize);
+        let last =
+            || self.plan_last_seizures(id, standing, &mut Budget::new(1)).map(|_| Need::Seize);
         seizure.or_else(last).or_else(|| self.need_after_seizing(id, standing))
     }
 
     fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
         // A sure debt needs no wait for the marks, and just after an outage no old price is used.
-        let waits = standing.in_doubt
-            && self.links.follows_outage()
-            && !self.version.has(Change::SureDebt);
+        let waits =
+            standing.in_doubt && self.links.follows_outage() && !self.version.has(Change::SureDebt);
         let lapsed = standing.has_lapsed && !waits;
         let equity =
             if standing.has_lapsed { standing.lenient_equity() } else { standing.equity() };
@@ -50,7 +50,8 @@ impl Venue {
 
     fn need_after_seizing(&self, id: AccountId, standing: &Standing) -> Option<Need> {
         // Makers cannot fill until their links are heard, and the bounds may yet go back.
-        let can_go_on = |need: &Need| matches!(need, Need::CancelOrders) || !self.links.any_awaited();
+        let can_go_on =
+            |need: &Need| matches!(need, Need::CancelOrders) || !self.links.any_awaited();
         self.remedy(id, standing).filter(can_go_on)
     }
 

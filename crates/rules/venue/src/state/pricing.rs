@@ -4,7 +4,9 @@
 //! only if nothing that they could say would move it far.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Change, Doubt, MICRO, MarketStatus, Price, Rate, Refusal, Span, Stamp, VenueTerms, Version};
+use wire::{
+    Change, Doubt, MICRO, MarketStatus, Price, Rate, Refusal, Span, Stamp, VenueTerms, Version,
+};
 
 use super::guard::Guard;
 use crate::math::gap;
@@ -149,7 +151,12 @@ impl Pricing {
     }
 
     /// The median, and the stamp of the report that made a majority.
-    fn take_median(&mut self, now: Stamp, terms: &VenueTerms, version: Version) -> Option<(Price, Stamp)> {
+    fn take_median(
+        &mut self,
+        now: Stamp,
+        terms: &VenueTerms,
+        version: Version,
+    ) -> Option<(Price, Stamp)> {
         if !std::mem::take(&mut self.unread) {
             return None;
         }

@@ -19,7 +19,13 @@ use crate::{MAKERS_MAX, Venue};
 
 impl Venue {
     /// What the order in `slot` could do for `id`, or why it would be cancelled instead.
-    fn fillable(&mut self, id: AccountId, slot: Slot, price: Price, wanted: Size) -> Result<Offer, OrderChange> {
+    fn fillable(
+        &mut self,
+        id: AccountId,
+        slot: Slot,
+        price: Price,
+        wanted: Size,
+    ) -> Result<Offer, OrderChange> {
         let NewOrder { market, side, .. } = self.orders[slot].terms;
         let taker = Taker {
             id,

@@ -2,7 +2,9 @@
 //! that fails is cancelled and matching goes on, and a taker that fails stops.
 
 use ledger::Context;
-use wire::{Change, FillKind, MarketId, MarketStatus, OrderChange, Price, Rate, Refusal, Side, Size, Usd};
+use wire::{
+    Change, FillKind, MarketId, MarketStatus, OrderChange, Price, Rate, Refusal, Side, Size, Usd,
+};
 
 use super::fills::{Deal, OrderIds, Party};
 use crate::Venue;
@@ -120,8 +122,10 @@ impl Venue {
         if taker.kind != FillKind::Lapse || !self.version.has(Change::OwnOrders) {
             return best;
         }
-        let makers = std::iter::successors(best, |(price, slot)| book.after(&self.orders, *slot, *price));
-        let is_open_and_own = |slot| self.orders[slot].account == taker.id && self.why_void(slot).is_none();
+        let makers =
+            std::iter::successors(best, |(price, slot)| book.after(&self.orders, *slot, *price));
+        let is_open_and_own =
+            |slot| self.orders[slot].account == taker.id && self.why_void(slot).is_none();
         makers.take(OWN_ORDERS_PASSED_MAX + 1).find(|(_, slot)| !is_open_and_own(*slot))
     }
 
@@ -231,7 +235,9 @@ impl Venue {
         }
         let cash = account.cash + funding + realised - party.fee;
         let then = exposure - before.exposure(market) + after.exposure(market);
-        let Err(refusal) = self.check_new_risk(&staged, cash, &then) else { return Ok(Ground::Margin) };
+        let Err(refusal) = self.check_new_risk(&staged, cash, &then) else {
+            return Ok(Ground::Margin);
+        };
 
         if !reduces {
             return Err(refusal);
@@ -239,7 +245,8 @@ impl Venue {
         let standing = self.last_standing(account);
         let change = cash + then.funding + then.unrealised - standing.balance;
         let keeps_ratio = |equity: Usd| {
-            (equity + change).0 >= mul_div_ceil(equity.0, then.maintenance.0, exposure.maintenance.0)
+            (equity + change).0
+                >= mul_div_ceil(equity.0, then.maintenance.0, exposure.maintenance.0)
         };
         let is_allowed = if self.version.has(Change::CoverAtWorseValues) {
             let size = side.signed(deal.size);

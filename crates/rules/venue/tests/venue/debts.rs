@@ -71,3 +71,12 @@ fn an_owner_cannot_pile_up_seizures_for_each_extension_of_a_lien_to_move() {
     desk.confirm('A', true);
     desk.run('A', release).unwrap();
 }
+
+#[test]
+fn a_payment_never_passes_its_limit_to_reach_a_whole_unit() {
+    let mut desk = Desk::new();
+    let lien = desk.lock('A', ETH, "10");
+    desk.lose('A', 100);
+    desk.run('A', Action::PayDebt { lien, value: Some(n("10")) }).unwrap();
+    assert_eq!(desk.margin('A').cash, n("-90.0004"));
+}

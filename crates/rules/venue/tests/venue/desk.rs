@@ -83,6 +83,8 @@ pub struct Desk {
     /// Whether each ledger's echoes are arriving.
     pub fresh: Vec<bool>,
     pub backlogged: bool,
+    /// How far ahead the deadlines of commands are.
+    pub command_life: Span,
     /// The steps of background work that each block may do.
     pub allowance: u32,
     /// Whether blocks say that they are the first after a restore from a backup.
@@ -138,6 +140,7 @@ impl Desk {
             now: START,
             fresh: vec![true; 4],
             backlogged: false,
+            command_life: Span(0),
             allowance: 1_024,
             restored: false,
             interrupted: false,
@@ -170,7 +173,8 @@ impl Desk {
 
     pub fn command(&self, (signer, action): (Key, Action)) -> Command {
         let (deployment, request) = (self.deployment.id, RequestId([0; 16]));
-        Command { deployment, ledger: LedgerId::VENUE, signer, request, deadline: self.now, action }
+        let deadline = self.now.after(self.command_life);
+        Command { deployment, ledger: LedgerId::VENUE, signer, request, deadline, action }
     }
 
     pub fn context(&self) -> Context {

@@ -139,14 +139,12 @@ fn j_nothing_is_released_against_a_seizure_that_may_be_late() {
         let other = desk.lock('A', USD2, "1000");
         desk.lose('A', 800);
         // The venue is down until the first lien has a second left.
-        desk.set_link(USD, false);
         desk.block_after(Span::seconds(3_598), vec![]);
         assert_eq!(desk.account('A').seizures[0].amount, n("800"));
         let refusal = if ask.is_some() { "margin_short" } else { "backlogged" };
         assert_eq!(code(desk.release('A', other, ask)), refusal);
 
         desk.wait(Span::seconds(2));
-        desk.set_link(USD, true);
         desk.confirm('A', false);
         assert_eq!(desk.release('A', other, ask), Ok(n("200")));
         assert_eq!((desk.claimed('A'), desk.margin('A').cash), (n("0"), n("0")));
@@ -275,8 +273,8 @@ fn p_a_position_cannot_live_on_a_seizure_that_may_never_land() {
     while desk.peers[3].bound.upper < Some(expiry) {
         desk.tick();
     }
-    // It has paid the lapse fee of 500, and 48 minutes of funding.
-    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("0"), n("4499.499983")));
+    // It has paid 48 minutes of funding, and no fee for a lapse on a dark link.
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("0"), n("4999.499983")));
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct History {
     pub random: ChaCha8Rng,
     /// Whether numbers are drawn from their whole ranges.
     absurd: bool,
+    /// Whether the fund gets deposits, which keep deficits away.
+    funded: bool,
 }
 
 pub fn seeds() -> impl Iterator<Item = u64> {
@@ -38,7 +40,7 @@ impl History {
             it.markets
                 .extend([2, 3, 4].map(|id| Market::standard(MarketId(id), &format!("M{id}"))));
         });
-        Self { desk, random: ChaCha8Rng::seed_from_u64(seed), absurd }
+        Self { desk, random: ChaCha8Rng::seed_from_u64(seed), absurd, funded: true }
     }
 
     /// A number from 1 to `usual`, or in an absurd history sometimes one of any size.
@@ -72,6 +74,7 @@ impl History {
         if self.one_in(100) {
             self.desk.stalled.0 += after.0;
         }
+        self.desk.interrupted = after > Span::millis(390);
         (after, actions)
     }
 
@@ -107,7 +110,9 @@ impl History {
                 "0.5",
                 life,
             ),
-            9 => self.desk.inbox.push((ledger_of(asset), Message::PoolFunded { asset, amount })),
+            9 if self.funded => {
+                self.desk.inbox.push((ledger_of(asset), Message::PoolFunded { asset, amount }))
+            }
             _ => {
                 let seizure = account.seizures.choose(&mut self.random)?;
                 let result =
@@ -198,8 +203,8 @@ pub fn kind_of(event: &Event) -> Option<String> {
 #[test]
 fn money_is_conserved_and_events_rebuild_every_account() {
     let mut reached = BTreeSet::new();
-    for seed in seeds() {
-        let mut history = History::new(seed, false);
+    for (seed, funded) in seeds().flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut history = History { funded, ..History::new(seed, false) };
         for _ in 0..BLOCKS {
             let (after, actions) = history.draw();
             history.desk.block_after(after, actions);
@@ -210,8 +215,8 @@ fn money_is_conserved_and_events_rebuild_every_account() {
     assert_eq!(
         Vec::from_iter(reached).join(" "),
         "Deleverage Funding Lapse Lapsed LateSeizure Liquidation Locked Order Payout PayoutCut \
-         PoolFunded Released Rounding SeizeBreach SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
-         Seizure Stage Takeover WrittenOff"
+         PoolFunded Released Repayment Rounding SeizeBreach SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
+         Seizure Stage Takeover WriteDown WrittenOff"
     );
 }
 

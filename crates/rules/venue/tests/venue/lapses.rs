@@ -6,13 +6,6 @@ use wire::*;
 use crate::desk::*;
 use crate::usual::*;
 
-/// Lets a new lien of `A`'s lapse, and confirms whatever is seized from it.
-fn lapse(desk: &mut Desk, amount: &str) -> LienId {
-    let lien = desk.lock_for('A', USD, amount, Span::seconds(30 * 60 + 2));
-    pass(desk, Span::seconds(2));
-    lien
-}
-
 fn pass(desk: &mut Desk, span: Span) {
     desk.wait(span);
     desk.finish_work();
@@ -26,21 +19,131 @@ fn gap(desk: &Desk) -> Usd {
         + positions.iter().map(|it| it.unrealised).sum::<Usd>().max(n("0"))
 }
 
+/// `A` is long 950 with a gap of 500, and 1 of its collateral lapses in 16 minutes.
+fn long_with_a_gap() -> (Desk, LienId) {
+    let mut desk = usual();
+    let lien = desk.lock_for('A', USD, "1", minutes(46));
+    let mut desk = desk.with_long(FERRO, "12500", "950", DAY);
+    desk.price(FERRO, "0.9");
+    (desk, lien)
+}
+
 #[test]
 fn a_dollar_that_lapses_closes_a_dollars_worth_of_margin() {
-    let mut desk = usual().with_long(FERRO, "12500", "950", DAY);
-    desk.price(FERRO, "0.9");
+    let (mut desk, lien) = long_with_a_gap();
     desk.place('B', limit(Buy, "2000", "97")).unwrap();
     desk.place('A', NewOrder { reduce_only: true, ..limit(Side::Sell, "1", "104") }).unwrap();
-    let lien = lapse(&mut desk, "1");
+    pass(&mut desk, minutes(16));
     assert_eq!((desk.position('A'), desk.account('A').orders.len()), (n("949.902"), 1));
     assert_eq!((seized(&desk), desk.dropped(lien)), (vec![(lien, n("0.38906"))], n("0.61094")));
 }
 
 #[test]
-fn a_lapse_closes_nothing_where_the_rest_covers_initial_margin() {
+fn a_lapse_passes_over_its_accounts_own_bids() {
+    let mut desk = usual();
+    desk.lock_for('A', USD, "1", minutes(46));
+    let mut desk = desk.with_long(FERRO, "12500", "950", DAY);
+    (0..10).for_each(|_| _ = desk.place('A', limit(Buy, "1", "98")).unwrap());
+    desk.place('B', limit(Buy, "2000", "97")).unwrap();
+    desk.price(FERRO, "0.9");
+    pass(&mut desk, minutes(16));
+    assert_eq!((desk.position('A'), desk.account('A').orders.len()), (n("949.902"), 10));
+    assert_eq!(desk.account('B').orders[0].order.size, n("1999.902"));
+}
+
+#[test]
+fn a_lock_that_was_never_used_closes_nothing_whatever_its_price_does() {
+    for life in [minutes(10), minutes(46)] {
+        let mut desk = usual().with_long(FERRO, "12500", "1000", DAY);
+        desk.price(FERRO, "0.7");
+        let lien = desk.lock_for('A', QUILL, "100000", life);
+        desk.price(QUILL, "1.03");
+        desk.pass(minutes(17));
+        assert_eq!((desk.position('A'), desk.dropped(lien)), (n("1000"), n("100000")));
+    }
+}
+
+#[test]
+fn a_replacement_that_dips_in_price_does_not_excuse_the_lapse() {
+    let mut desk = usual().with_long(USD, "10300", "1000", minutes(50));
+    desk.mark("110");
+    desk.lock_for('A', FERRO, "1000000", minutes(55));
+    desk.price(FERRO, "0.98");
+    desk.pass(minutes(56));
+    assert!(desk.claimed('A') == n("0") && gap(&desk) <= n("0"));
+}
+
+#[test]
+fn a_liquidation_does_not_excuse_a_later_lapse() {
+    let mut desk = usual().with_long(USD, "61300", "6000", minutes(50));
+    desk.place('B', limit(Buy, "6000", "93")).unwrap();
+    desk.mark("93");
+    desk.pass(Span::seconds(1));
+    assert!((n("1")..n("6000")).contains(&desk.position('A')));
+    desk.run('B', trade([Instruction::CancelAll { market: None }])).unwrap();
+    desk.mark("106");
+    desk.pass(minutes(51));
+    assert!(desk.claimed('A') == n("0") && gap(&desk) <= n("0"));
+}
+
+#[test]
+fn a_rescue_that_arrives_lapsed_does_not_end_the_wait_for_the_book() {
     let mut desk = usual().with_long(FERRO, "12500", "1000", DAY);
-    let lien = lapse(&mut desk, "5000");
+    desk.price(FERRO, "0.6");
+    desk.price(FERRO, "0.45");
+    desk.lock_for('A', USD, "5000", minutes(20));
+    desk.pass(minutes(1));
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("1000"), n("0")));
+}
+
+#[test]
+fn a_dollar_that_lapses_adds_no_fee_to_a_free_liquidation() {
+    let (mut desk, _) = long_with_a_gap();
+    let market = Market { maintenance_margin: n("0.099"), ..desk.deployment.markets[0].clone() };
+    desk.run('o', desk.propose(Operation::SetMarket { market })).unwrap();
+    desk.pass(minutes(17));
+    assert_eq!(desk.position('A'), n("950"), "it waits for the book");
+    desk.place('B', limit(Buy, "950", "100")).unwrap();
+    desk.pass(Span::seconds(1));
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("0"), n("0")));
+}
+
+#[test]
+fn a_claim_that_lapses_twice_frees_its_credit_once() {
+    let mut desk = usual();
+    desk.lock_for('A', USD, "500", minutes(46));
+    let mut desk = desk.with_long(FERRO, "12500", "1000", DAY);
+    desk.price(FERRO, "0.7");
+    desk.wait(minutes(16));
+    assert_eq!(desk.position('A'), n("951"));
+    desk.stalled = minutes(1);
+    desk.tick();
+    assert_eq!(desk.account('A').claims[0].stage, Stage::Expiring);
+    desk.pass(minutes(2));
+    assert_eq!((desk.position('A'), desk.claimed('A')), (n("951"), n("12500")));
+}
+
+#[test]
+fn a_spare_lien_that_lapsed_beside_dust_in_doubt_closes_no_more_than_that_dust_later() {
+    for (ferro, left) in [("12600", "1000"), ("12520", "997.2")] {
+        let mut desk = usual();
+        desk.lock_for('A', USD, "5000", minutes(46));
+        let mut desk = desk.with_long(FERRO, ferro, "1000", DAY);
+        desk.cross_in(SOL, 'A', 'B', "0.4");
+        desk.set_status(SOL, MarketStatus::Halted);
+        desk.pass(minutes(47));
+        desk.price(FERRO, "0.7");
+        desk.pass(minutes(1));
+        assert_eq!(desk.position('A'), n(left));
+    }
+}
+
+#[test]
+fn a_lapse_closes_nothing_where_the_rest_covers_initial_margin() {
+    let mut desk = usual();
+    let lien = desk.lock_for('A', USD, "5000", minutes(46));
+    let mut desk = desk.with_long(FERRO, "12500", "1000", DAY);
+    pass(&mut desk, minutes(16));
     assert_eq!((desk.position('A'), desk.dropped(lien)), (n("1000"), n("5000")));
 }
 
@@ -77,10 +180,15 @@ fn lapses_of_less_than_a_lot_add_up() {
         desk.wait(minutes(2));
         desk.mark(price);
     }
+    for second in 0..50 {
+        desk.queue_lock(key('A'), USD, n("0.01"), Span::seconds(46 * 60 + 1 + 2 * second));
+    }
+    let first_lapse = desk.now.after(minutes(16));
     let mut desk = desk.with_long(USD, "42000", "100", DAY);
     desk.mark("4600");
+    desk.wait(first_lapse.since(desk.now));
     let positions = (0..50).map(|_| {
-        lapse(&mut desk, "0.01");
+        desk.wait(Span::seconds(2));
         desk.position('A')
     });
     assert_eq!(positions.collect::<Vec<_>>(), [vec![n("100"); 46], vec![n("99.999"); 4]].concat());
@@ -105,7 +213,7 @@ fn a_stage_that_goes_back_takes_its_margin_to_free_with_it() {
 }
 
 #[test]
-fn a_claim_that_expires_while_prices_are_in_doubt_is_made_good_when_they_return() {
+fn a_claim_that_would_expire_while_prices_are_in_doubt_is_kept_as_cash() {
     let mut desk = usual();
     desk.lock('B', USD, "10000000");
     desk.lock('A', FERRO, "12500");
@@ -117,7 +225,7 @@ fn a_claim_that_expires_while_prices_are_in_doubt_is_made_good_when_they_return(
     assert_eq!((desk.claimed('A'), desk.account('A').positions[0].size), (n("12500"), n("1000")));
     desk.dead_feeds = false;
     pass(&mut desk, Span::seconds(2));
-    assert_eq!(desk.account('A').positions[0].size, n("951"));
+    assert_eq!((desk.margin('A').cash, desk.account('A').positions[0].size), (n("500"), n("1000")));
 }
 
 #[test]

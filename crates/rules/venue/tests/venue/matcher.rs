@@ -47,7 +47,8 @@ impl Naive {
             return true;
         }
         while let Some(index) = self.best_against(order).filter(|_| order.post_only) {
-            if self.reducible(&self.orders[index]) > Size::ZERO {
+            let maker = &self.orders[index];
+            if maker.owner != order.owner && self.reducible(maker) > Size::ZERO {
                 return true;
             }
             self.orders.remove(index);

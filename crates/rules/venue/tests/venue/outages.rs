@@ -53,8 +53,23 @@ fn nothing_is_seized_at_last_nights_prices() {
 
 #[test]
 fn a_lapse_waits_only_30_s_for_prices() {
+    let mut desk = usual();
+    desk.lock_for('A', FERRO, "100000", minutes(50));
+    desk.lose('A', 5_000);
+    (desk.fresh, desk.reporting) = (vec![false; 4], false);
+    desk.block_after(minutes(25), vec![]);
+    desk.wait(Span::millis(29_900));
+    assert_eq!(seized(&desk), []);
+    desk.tick();
+    assert_eq!(seized(&desk)[0].1, n("5128.205129"));
+}
+
+#[test]
+fn a_loss_at_last_nights_mark_is_seized_half_way_through_the_window() {
     let mut desk = long_night();
-    desk.wait(Span::seconds(30));
+    desk.wait(minutes(9));
+    assert_eq!(seized(&desk), []);
+    desk.wait(minutes(1));
     assert_eq!(seized(&desk)[0].1, n("5128.205129"));
 }
 
@@ -82,7 +97,7 @@ fn a_ledger_that_returns_six_minutes_after_the_venue_finds_its_claims_whole() {
 fn a_dead_link_puts_off_another_links_lapses_for_only_a_tenth_of_the_window() {
     let mut desk = usual().with_long(FERRO, "12500", "40", minutes(60));
     desk.set_link(QUILL, false);
-    desk.block_after(minutes(45), vec![]);
+    desk.block_after(minutes(35), vec![]);
     desk.wait(Span::millis(179_900));
     assert_eq!(desk.position('A'), n("40"));
     desk.tick();

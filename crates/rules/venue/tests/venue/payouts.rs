@@ -105,19 +105,20 @@ fn only_winner() -> Desk {
 }
 
 #[test]
-fn a_quarter_of_a_pool_leaves_around_the_hour_and_the_rest_takes_three_hours() {
+fn a_quarter_of_a_pool_leaves_around_the_hour_and_the_rest_takes_eleven_hours() {
     let mut desk = only_winner();
     let burst = drain(&mut desk);
     desk.wait(Span::millis(900));
     let mut paid = burst + drain(&mut desk);
-    assert_eq!(paid, n("250069.444444"));
+    assert_eq!(paid, n("250052.083333"));
+    desk.shadow = None;
     let mut waited = 0;
     while paid < n("950000") {
         desk.wait(Span::millis(59_900));
         paid += drain(&mut desk);
         waited += 1;
     }
-    assert_eq!(waited, 168);
+    assert_eq!(waited, 649);
 }
 
 #[test]
@@ -157,4 +158,17 @@ fn a_small_bucket_refills_in_full_however_short_the_blocks() {
     let before = risk_of(&desk, ETH).outflow_available;
     (0..3_600).for_each(|_| drop(desk.block_after(Span(100), vec![])));
     assert_eq!(risk_of(&desk, ETH).outflow_available - before, n("0.0005"));
+}
+
+#[test]
+fn money_that_only_passes_through_a_pool_does_not_lift_its_limit() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "200000");
+    desk.join(&[('W', USD, "10000000"), ('L', USD, "10000000")]);
+    hand_over(&mut desk, 'L', 'W', 4_000_000);
+    settle_up(&mut desk, 'L');
+    desk.fund_pool(USD, "4");
+    assert_eq!(risk_of(&desk, USD).outflow_limit, n("1050001"));
+    desk.payout('W', USD, "4000000", "0").unwrap();
+    assert_eq!(risk_of(&desk, USD).outflow_limit, n("50001"));
 }

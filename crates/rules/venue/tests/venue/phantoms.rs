@@ -66,3 +66,27 @@ fn funding_goes_by_what_could_fill() {
     assert_eq!(funding_rate(reduce_only_bids(57)), interest, "$5,928 of the $104,000 is real");
     assert_eq!(funding_rate(reduce_only_bids(58)), four_percent_premium);
 }
+
+#[test]
+fn bids_that_could_only_reduce_one_small_short_set_no_premium() {
+    let mut desk = Desk::new();
+    desk.lock('A', USD, "10000");
+    desk.lock('B', USD, "10000");
+    desk.cross('B', 'A', "1");
+    (0..100).for_each(|_| _ = desk.place('A', limit(Buy, "1", "100.1")).unwrap());
+    desk.set_status(BTC, MarketStatus::ReduceOnly);
+    desk.wait(minutes(61));
+    desk.wait(minutes(1));
+    assert_eq!(desk.listings().markets[0].funding_rate, n("0.0001"));
+}
+
+#[test]
+fn a_post_only_order_cancels_its_owners_order_and_rests() {
+    let mut desk = Desk::new();
+    desk.lock('A', USD, "10000");
+    let post_only =
+        |side| NewOrder::new(BTC, side, n("1"), OrderKind::PostOnly { price: n("101") });
+    desk.place('A', post_only(Sell)).unwrap();
+    desk.place('A', post_only(Buy)).unwrap();
+    assert_eq!(desk.order_changes('A'), [OrderChange::SelfTrade, OrderChange::Opened]);
+}

@@ -200,14 +200,16 @@ fn a_payout_waits_while_a_debt_rests_on_a_suspect_price() {
 }
 
 #[test]
-fn a_position_can_be_closed_while_its_collateral_is_suspect() {
+fn a_position_can_be_closed_near_the_mark_while_its_collateral_is_suspect() {
     let mut desk = usual();
     desk.join(&[('X', FERRO, "10000"), ('F', USD, "100000")]);
     desk.cross('X', 'F', "790");
     desk.report_price(FERRO, "0.2");
-    cross_at(&mut desk, 'F', 'X', "790", "95");
+    desk.place('F', limit(Buy, "790", "95")).unwrap();
+    assert_eq!(code(desk.place('X', market_order(Sell, "790"))), "price_in_doubt");
+    cross_at(&mut desk, 'F', 'X', "790", "99.99");
     desk.wait(Span::seconds(62));
-    assert_eq!(desk.solvency('X'), n("-2000"));
+    assert_eq!(desk.solvency('X'), n("1942.1"));
 }
 
 #[test]
@@ -274,4 +276,62 @@ fn a_proposal_to_reopen_cannot_undo_a_later_halt() {
         desk.propose(Operation::SetMarketStatus { market: BTC, status: MarketStatus::Open });
     desk.set_status(BTC, MarketStatus::Halted);
     assert_eq!(desk.run('o', reopen), Err(Refusal::ProposalOutdated));
+}
+
+#[test]
+fn a_delisting_closes_nothing_in_other_markets_for_margin_that_it_ends() {
+    for allowance in [1, 1_024] {
+        let mut desk = usual().with_long(USD, "26000", "500", DAY);
+        desk.join(&[('C', USD, "100000"), ('D', USD, "100000")]);
+        desk.cross_in(SOL, 'C', 'D', "100");
+        "BCD".chars().for_each(|short| desk.cross_in(SOL, 'A', short, "600"));
+        desk.place('A', limit(Buy, "1", "90")).unwrap();
+        desk.place('B', limit(Buy, "500", "99.5")).unwrap();
+        desk.allowance = allowance;
+        desk.operate(Operation::Delist { market: SOL, price: n("90") }).unwrap();
+        desk.tick();
+        desk.finish_work();
+        assert_eq!((desk.position('A'), desk.account('A').orders.len()), (n("500"), 1));
+        assert_eq!((desk.account('A').positions.len(), desk.margin('A').cash), (1, n("-18000")));
+    }
+}
+
+#[test]
+fn settlement_waits_for_live_prices_after_a_delisting() {
+    let mut desk = usual_with(2, |it| it.venue.settlement_interval = minutes(1));
+    desk.lock('A', USD, "10000");
+    desk.lose('A', 800);
+    desk.operate(Operation::Delist { market: SOL, price: n("100") }).unwrap();
+    desk.reporting = false;
+    desk.wait(Span::seconds(70));
+    desk.reporting = true;
+    desk.tick();
+    assert_eq!(desk.margin('A').cash, n("0"));
+}
+
+#[test]
+fn four_reporters_give_the_lower_of_their_middle_two() {
+    let mut desk = usual_with(2, |it| it.venue.reporters.truncate(4));
+    desk.reporting = false;
+    let reporters = desk.deployment.venue.reporters.clone();
+    let reports =
+        reporters.into_iter().zip(["105", "105.5", "107", "107.5"]).map(|(key, price)| {
+            let markets = vec![MarketPrice { market: BTC, price: n(price) }];
+            (key, Action::Report { markets, assets: vec![] })
+        });
+    desk.block_after(PACE, reports.collect());
+    assert_eq!(desk.btc(), (n("105.5"), None));
+}
+
+#[test]
+fn a_report_whose_deadline_would_let_it_outlast_its_age_is_refused() {
+    let mut desk = usual();
+    (desk.reporting, desk.marks[0]) = (false, n("92"));
+    let reports =
+        Vec::from_iter(desk.deployment.venue.reporters.iter().map(|it| (*it, desk.report())));
+    for (life, answer, mark) in [(10_001, "invalid", "100"), (10_000, "ok", "92")] {
+        desk.command_life = Span::millis(life);
+        assert_eq!(code(desk.block_after(PACE, reports.clone()).remove(0)), answer);
+        assert_eq!(desk.btc().0, n(mark));
+    }
 }

@@ -367,3 +367,20 @@ fn a_debt_that_a_move_clears_is_gone_when_its_sweep_ends() {
     desk.report_marks(&["199"]);
     assert_eq!(desk.risk().fund_value - before, n("4025"));
 }
+
+#[test]
+fn a_partly_hedged_winner_gives_all_that_it_can_before_a_hedger_pays() {
+    let mut desk = usual();
+    desk.join(&[('X', USD, "6000"), ('Y', USD, "6300"), ('R', USD, "10000000")]);
+    desk.join(&[('P', USD, "100000"), ('H', USD, "22000")]);
+    desk.cross('X', 'P', "400");
+    desk.cross('Y', 'P', "350");
+    desk.cross('R', 'P', "250");
+    desk.cross('R', 'H', "1000");
+    desk.cross_in(SOL, 'P', 'R', "650");
+    desk.cross_in(SOL, 'H', 'R', "1000");
+    // The move gives `P` 10,500. The positions of `X` and `Y` cost it 6,000 and 4,200.
+    desk.report_marks(&["70", "70"]);
+    assert_eq!((desk.position('P'), desk.margin('P').balance), (n("-250"), n("300")));
+    assert_eq!((desk.position('H'), desk.margin('H').balance), (n("-1000"), n("0")));
+}

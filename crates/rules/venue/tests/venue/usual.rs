@@ -85,6 +85,22 @@ impl Desk {
         self
     }
 
+    /// Lets time pass, and confirms each of `A`'s seizures that is on a fresh link.
+    pub fn pass(&mut self, span: Span) {
+        let end = self.now.after(span);
+        while self.now < end {
+            self.wait(end.since(self.now).min(Span::seconds(10)));
+            self.finish_work();
+            for Seizure { id, lien, .. } in self.account('A').seizures {
+                if self.fresh[lien.ledger.index() - 1] {
+                    let result = Message::SeizureResult { seizure: id, executed: true };
+                    self.inbox.push((lien.ledger, result));
+                }
+            }
+            self.tick();
+        }
+    }
+
     /// Runs one block at these marks, and confirms nothing.
     pub fn report_marks(&mut self, marks: &[&str]) {
         self.marks.iter_mut().zip(marks).for_each(|(mark, text)| *mark = n(text));
