@@ -86,9 +86,9 @@ class Client:
         )
         return value
 
-    async def submit(self, key: Key, ledger: int, action: Json) -> Json:
+    async def submit(self, key: Key, ledger: int, action: Json, life_s: float = 50) -> Json:
         """Sends a command until its answer is final. Returns `done`, or None if it was refused."""
-        return await self._until_final(*await self._sign(key, ledger, action, 50))
+        return await self._until_final(*await self._sign(key, ledger, action, life_s))
 
     async def submit_roughly(self, key: Key, ledger: int, action: Json) -> Json:
         """As `submit`, with the habits of a nervous client on a bad network."""

@@ -124,8 +124,8 @@ impl Holders {
         }
     }
 
-    /// A keeper's locks end in drops too, so drops spend no more than the keeper's half.
-    pub fn charge_drop(&mut self, owner: Key, asset: AssetId, now: Stamp) {
+    /// Charges a command that a keeper may have caused, and so only within the keeper's half.
+    pub fn charge_first_half(&mut self, owner: Key, asset: AssetId, now: Stamp) {
         let cost = self.command_cost(asset);
         if let Some(holder) = self.holders.get_mut(&(owner, asset)) {
             let room = (holder.held.0 / 2).saturating_sub(holder.spent_by(now).0);

@@ -45,7 +45,7 @@ changes! {
     ShrinkingOutflow,
     /// Rounding to whole units neither cuts a payout nor passes a payment's limit.
     ExactPayments,
-    /// Drops spend only the half of an owner's commands that its keeper may.
+    /// The drops that a keeper causes cannot use up its owner's commands.
     DropsSpareOwner,
 
     // Markets, prices and orders.

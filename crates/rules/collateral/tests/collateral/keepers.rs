@@ -104,3 +104,24 @@ fn a_keeper_leaves_its_owner_half_of_the_hours_commands() {
     assert_eq!((0..30).filter(|_| world.ask(lock.into()).is_ok()).count(), 10);
     assert_eq!(code(world.ask(Action::ApproveKeeper { asset: USD, terms: None })), "ok");
 }
+
+#[test]
+fn the_drops_of_a_keepers_locks_and_top_ups_do_not_shut_its_owner_out() {
+    for (tops_up, left) in [(false, 10), (true, 5)] {
+        let mut world = World::new();
+        let (to, amount) = (keeper().public(), usd(1_000) - Amount(2_000));
+        world.ask(Action::Transfer { asset: USD, to, amount }).unwrap();
+        let lock = Upkeep::Lock { asset: USD, amount: Amount(1), life: Span::hours(6) };
+        let Ok(Done::Lien { lien }) = world.ask(lock.into()) else { panic!() };
+        world.ask(approval(50)).unwrap();
+        world.home.wait(HOUR);
+        let top_up = Upkeep::TopUp { lien: lien.id, amount: Amount(1), life: None };
+        let sent = (0..30).flat_map(|_| keep(&mut world, if tops_up { top_up } else { lock }));
+        let returns = Vec::from_iter(sent.map(|done| match done {
+            Done::Lien { lien } => Message::Drop { lien: lien.id, amount: Amount(1) },
+            other => panic!("{other:?}"),
+        }));
+        world.prove(returns);
+        assert_eq!((0..30).filter(|_| world.ask(lock.into()).is_ok()).count(), left);
+    }
+}
