@@ -11,6 +11,7 @@ use crate::Venue;
 use crate::loss::watch::Moves;
 use crate::math::{fine, gap, magnitude, value_ceil, worth_floor};
 use crate::state::pricing::{Pricing, Report};
+use crate::state::stops::Due;
 
 /// However short `price_age_max` is, a report's deadline may be this far ahead.
 const REPORT_LIFE_ASSURED: Span = Span::seconds(5);
@@ -85,6 +86,10 @@ impl Venue {
             let (id, price) = (market.terms.id, market.pricing.price);
             if old == Price::ZERO {
                 market.anchor = fine(price);
+            }
+            if market.is_open() && self.version.has(Change::StopsRememberDips) {
+                let [old, new] = [old, price].map(|mark| Due::at(mark, self.now));
+                market.book.stops.leave(old, new, self.orders.count);
             }
             markets.push(MarketPrice { market: id, price });
             moves.market(id, old, price);

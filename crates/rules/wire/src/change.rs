@@ -65,6 +65,8 @@ changes! {
     OwnOrders,
     /// For funding, all of an account's orders that only reduce share its position.
     FirmDepth,
+    /// A stop fires even if the mark has left its level before its turn.
+    StopsRememberDips,
 
     // Repairs and restores.
 

@@ -48,13 +48,13 @@ impl Venue {
         let stops = &mut self.listings[market].book.stops;
         let Some(id) = stops.begin_turn(due) else { return };
         budget.spend(TURN_STEPS);
-        if let Some(slot) = stops.due_order(id, due) {
+        if let Some(slot) = stops.due_order(id, due, &self.orders) {
             match self.why_void(slot) {
                 Some(change) => self.cancel_order(context, slot, change),
                 None => self.try_held(context, slot, due, budget),
             }
         }
-        self.listings[market].book.stops.end_turn(id, due);
+        self.listings[market].book.stops.end_turn(id, due, &self.orders);
     }
 
     fn try_held(&mut self, context: &mut Context, slot: Slot, due: Due, budget: &mut Budget) {

@@ -154,3 +154,24 @@ fn stops_that_can_never_fill_are_tried_a_hundred_times_a_second_in_all() {
     assert!((200..250).contains(&steps), "{steps} steps, at two a try");
     assert_eq!(desk.account('A').fired.len(), 2_000);
 }
+
+#[test]
+fn every_stop_that_a_short_dip_reached_fires_and_no_other() {
+    let mut desk = Desk::new();
+    "ABCM".chars().for_each(|name| _ = desk.lock(name, USD, "1000000"));
+    desk.place('M', limit(Buy, "1000", "98")).unwrap();
+    let sell = |mark| NewOrder { trigger: Some(Trigger::Stop { mark: n(mark) }), ..market_order(Sell, "1") };
+    for (name, mark, count) in [('A', "99", 40), ('A', "98", 1), ('B', "98.6", 40), ('C', "98.5", 1)] {
+        desk.run(name, trade(vec![Instruction::Place { order: sell(mark) }; count])).unwrap();
+    }
+    desk.allowance = 1;
+    desk.mark("98.5");
+    desk.mark("100");
+    for name in ['A', 'C'] {
+        desk.place(name, sell("99.5")).unwrap();
+    }
+    desk.venue = reload(&desk.venue);
+    desk.finish_work();
+    assert_eq!(['A', 'B', 'C'].map(|name| desk.position(name)), ["-40", "-40", "-1"].map(n));
+    assert_eq!(['A', 'B', 'C'].map(|name| desk.account(name).orders.len()), [2, 0, 1]);
+}
