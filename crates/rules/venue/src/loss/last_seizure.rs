@@ -61,10 +61,13 @@ impl Venue {
     /// in time, if it has any. That is negative if it has cash to spare.
     fn margin_to_keep(&self, id: AccountId, standing: &Standing) -> Option<Usd> {
         let account = &self.accounts[id];
-        // On a dark link, an excused claim may only seem to have lapsed.
-        let (mut counted, mut is_stuck) = (Usd::ZERO, standing.in_doubt);
-        for holding in account.holdings.iter() {
-            let excused = self.listings[holding.asset].credit(self.excused_claims(holding));
+        let (mut counted, mut is_stuck) = (Usd::ZERO, standing.exposure.unpriced > Usd::ZERO);
+        for holding in account.holdings.iter().filter(|holding| !holding.is_pending()) {
+            let asset = &self.listings[holding.asset];
+            // Doubt about a lapsed claim's own price holds up no close.
+            is_stuck |= asset.pricing.in_doubt() && asset.credit(holding.live()) > Usd::ZERO;
+            // On a dark link, an excused claim may only seem to have lapsed.
+            let excused = asset.credit(self.excused_claims(holding));
             match self.is_dark(holding) || self.links.follows_outage() {
                 true => counted += excused,
                 false => is_stuck |= excused > Usd::ZERO,

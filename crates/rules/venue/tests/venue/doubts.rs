@@ -298,3 +298,14 @@ fn a_write_off_takes_no_room_under_the_cap_for_a_loss_at_a_halted_mark() {
     desk.block_after(minutes(60), vec![]);
     assert_eq!((desk.claimed('A'), risk_of(&desk, FERRO).room), (n("0"), n("100000")));
 }
+
+#[test]
+fn a_late_lock_of_collapsed_collateral_is_not_turned_into_margin_at_its_old_price() {
+    let mut desk = usual().with_long(FERRO, "12500", "1000", DAY);
+    desk.price(FERRO, "0.6");
+    desk.price(FERRO, "0.45");
+    desk.report_price(QUILL, "0.001");
+    desk.lock_for('A', QUILL, "5000", minutes(10));
+    desk.pass(minutes(1));
+    assert_eq!(seized(&desk), []);
+}
