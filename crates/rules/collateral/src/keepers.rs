@@ -73,7 +73,9 @@ impl Collateral {
         let done =
             self.run(context, &Command { signer: owner, action: upkeep.into(), ..*command })?;
         // A top-up that is sent back costs the owner a drop, so the keeper gets half as many.
-        if matches!(upkeep, Upkeep::TopUp { .. }) && context.version.has(wire::Change::DropsSpareOwner) {
+        if matches!(upkeep, Upkeep::TopUp { .. })
+            && context.version.has(wire::Change::DropsSpareOwner)
+        {
             self.funds.holders.charge_first_half(owner, asset, now);
         }
         self.keepers.insert((owner, asset), Keeper { budget: budget - added, ..keeper });

@@ -186,7 +186,9 @@ impl Collateral {
             // A release at the venue costs nothing there, so it is charged like one asked here.
             let (holders, now) = (&mut self.funds.holders, context.block.stamp);
             // Every lock ends in one such drop, even a keeper's.
-            match lien.remaining == Amount::ZERO && context.version.has(wire::Change::DropsSpareOwner) {
+            match lien.remaining == Amount::ZERO
+                && context.version.has(wire::Change::DropsSpareOwner)
+            {
                 true => holders.charge_first_half(lien.owner, lien.asset, now),
                 false => holders.charge_command(lien.owner, lien.asset, now),
             }

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Work;
+use wire::Change;
 
 use crate::state::account::AccountId;
 use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
@@ -68,6 +69,10 @@ const ACCOUNT_MAKERS_MAX: u32 = MAKERS_MAX;
 /// ...and the same for all accounts together.
 const BLOCK_MAKERS_MAX: u32 = 4 * ACCOUNT_MAKERS_MAX;
 
+/// The leader prices an order as one that meets a single maker. Once one account's orders have met
+/// this many more of those assured in a block, each is assured only that one.
+const ACCOUNT_ASSURED_MAX: u32 = MAKERS_MAX;
+
 /// Looking at this many accounts takes about as long as one fill.
 pub(crate) const VISITS_PER_STEP: usize = 16;
 
@@ -91,6 +96,8 @@ struct Matching {
     /// The makers met beyond those assured, in all and by each account.
     extra: u32,
     extra_by_account: BTreeMap<AccountId, u32>,
+    /// The assured makers that each account's orders met after their first.
+    assured_by_account: BTreeMap<AccountId, u32>,
 }
 
 impl Allowance {
@@ -158,10 +165,17 @@ impl Venue {
         let matching = &self.allowance.matching;
         let own = matching.extra_by_account.get(&id).copied().unwrap_or(0);
         let extra = (ACCOUNT_MAKERS_MAX - own).min(BLOCK_MAKERS_MAX - matching.extra);
-        let mut budget = Budget::new(MAKERS_MAX.min(MAKERS_ASSURED + extra));
+        let used = matching.assured_by_account.get(&id).copied().unwrap_or(0);
+        let assured = if used < ACCOUNT_ASSURED_MAX { MAKERS_ASSURED } else { 1 };
+        let mut budget = Budget::new(MAKERS_MAX.min(assured + extra));
         let result = work(self, &mut budget);
         self.allowance.count_matching(&budget);
-        if let extra @ 1.. = budget.spent.saturating_sub(MAKERS_ASSURED) {
+        if let met @ 2.. = budget.spent.min(assured)
+            && self.version.has(Change::BoundedWork)
+        {
+            self.allowance.matching.assured_by_account.insert(id, used + met - 1);
+        }
+        if let extra @ 1.. = budget.spent.saturating_sub(assured) {
             self.allowance.matching.extra += extra;
             self.allowance.matching.extra_by_account.insert(id, own + extra);
         }

@@ -67,6 +67,8 @@ changes! {
     FirmDepth,
     /// A stop fires even if the mark has left its level before its turn.
     StopsRememberDips,
+    /// One account's assured makers are limited, and an account that must wait is not queued again.
+    BoundedWork,
 
     // Repairs and restores.
 

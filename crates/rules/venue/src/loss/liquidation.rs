@@ -116,8 +116,9 @@ impl Venue {
             warm -= 1;
             let before = budget.left();
             self.attend(context, id, budget);
-            budget.spend(usize::from(budget.left() == before));
-            if budget.is_spent() {
+            let was_free = budget.left() == before;
+            budget.spend(usize::from(was_free));
+            if budget.is_spent() && !(was_free && self.version.has(Change::BoundedWork)) {
                 // The step may have been cut short before it changed anything.
                 self.touch(id);
             }

@@ -154,7 +154,8 @@ impl Stops {
         let (highest, _) = *levels.first()?;
         let key = |place| (account, wait as Wait, place);
         let held = self.held.range(key((0, 0))..=key((highest, u64::MAX))).take(HIDING_MAX + 1);
-        let was_there = |(rank, arrival): Place| levels.iter().any(|it| rank <= it.0 && arrival <= it.1);
+        let was_there =
+            |(rank, arrival): Place| levels.iter().any(|it| rank <= it.0 && arrival <= it.1);
         let mut slots = held.filter(|((_, _, place), _)| was_there(*place)).map(|(_, slot)| *slot);
         slots.find(|slot| matches!(orders[*slot].terms.trigger, Some(Trigger::Stop { .. })))
     }

@@ -290,3 +290,31 @@ fn an_upgrade_gives_each_holder_its_reserve_under_a_cap_of_four_times_what_is_he
     assert_eq!([supply_cap, room, outflow_available], ["400000000", "210000000", "2500000"].map(n));
     assert_eq!(risk.assets[FERRO.index()].supply_cap, n("50000000"));
 }
+
+/// A known issue: the venue returns such a lock, though its own ledger has acknowledged it.
+#[test]
+#[should_panic = "the lock was returned"]
+fn a_lock_just_before_its_assets_first_price_gives_credit_once_there_is_one() {
+    let mut desk = Desk::new();
+    let asset = Asset::stable(AssetId(4), "NEW", ledger_of(USD), desk.deployment.assets[0].issuer);
+    desk.run('o', desk.propose(Operation::SetAsset { asset })).unwrap();
+    let (lien, expiry) = (LienId { ledger: ledger_of(USD), serial: 1 }, desk.height_in(DAY));
+    let lock =
+        Message::Locked { lien, owner: key('A'), asset: AssetId(4), added: n("1000"), expiry };
+    desk.inbox.push((lien.ledger, lock));
+    desk.tick();
+    desk.prices.push(n("1"));
+    desk.tick();
+    assert_eq!(desk.margin('A').credit, n("980"), "the lock was returned");
+}
+
+/// A known issue: a supply cap cannot tell an idle lock from one that will be traded on.
+#[test]
+#[should_panic = "the newcomer was shut out"]
+fn idle_locks_do_not_shut_a_newcomer_out_of_an_asset() {
+    let mut desk = Desk::new();
+    desk.set_cap(USD, "1000000");
+    desk.lock('X', USD, "500000");
+    desk.lock('A', USD, "1000");
+    assert_eq!(desk.claimed('A'), n("1000"), "the newcomer was shut out");
+}

@@ -160,8 +160,13 @@ fn every_stop_that_a_short_dip_reached_fires_and_no_other() {
     let mut desk = Desk::new();
     "ABCM".chars().for_each(|name| _ = desk.lock(name, USD, "1000000"));
     desk.place('M', limit(Buy, "1000", "98")).unwrap();
-    let sell = |mark| NewOrder { trigger: Some(Trigger::Stop { mark: n(mark) }), ..market_order(Sell, "1") };
-    for (name, mark, count) in [('A', "99", 40), ('A', "98", 1), ('B', "98.6", 40), ('C', "98.5", 1)] {
+    let sell = |mark| NewOrder {
+        trigger: Some(Trigger::Stop { mark: n(mark) }),
+        ..market_order(Sell, "1")
+    };
+    for (name, mark, count) in
+        [('A', "99", 40), ('A', "98", 1), ('B', "98.6", 40), ('C', "98.5", 1)]
+    {
         desk.run(name, trade(vec![Instruction::Place { order: sell(mark) }; count])).unwrap();
     }
     desk.allowance = 1;

@@ -167,3 +167,25 @@ fn a_restart_changes_no_count_of_steps_when_a_sample_finds_a_lapse_in_a_prices_b
     assert!(desk.events.iter().any(|it| matches!(it, Event::Breach { .. })));
     assert_eq!((desk.work, desk.events), (restarted.work, restarted.events));
 }
+
+#[test]
+fn one_account_cannot_make_each_order_of_a_block_meet_ten_makers() {
+    let mut desk = traders();
+    desk.shadow = None;
+    desk.lock('C', USD, "1000000");
+    place_hundreds(&mut desk, 'B', 100, limit(Sell, "1", "100"));
+    let batch = trade([Instruction::Place { order: market_order(Buy, "10") }; 100]);
+    desk.block_after(PACE, vec![(key('C'), batch); 10]);
+    // One for each order, nine more for the first 112, and the account's 1,000 beyond those.
+    assert_eq!(desk.work.matching, 1_000 + 112 * 9 + 1_000);
+}
+
+#[test]
+fn an_account_that_waits_for_the_book_calls_for_no_more_blocks_at_any_allowance() {
+    let mut desk = Desk::long(ALT, "10000", "1000");
+    desk.allowance = 1;
+    desk.price(ALT, "0.6");
+    desk.price(ALT, "0.4");
+    assert!(desk.finish_work() < 10);
+    assert_eq!((desk.risk().in_breach, desk.position('A')), (1, n("1000")));
+}
