@@ -91,12 +91,41 @@ class Prices:
         self._prices: Steps[dict[int | None, int]] = Steps({})
         #: The first block in which the checker's market paid funding.
         self.first_funding = FOREVER
+        #: The prices that are in doubt.
+        self._doubts: Steps[frozenset[str]] = Steps(frozenset())
+        #: Whether a link may be in a grace, which no feed tells.
+        self._grace = Steps(False)
+        last = previous = grace_ends = 0
         for message in feed.messages:
             self._note(message, facts.record.market)
+            self._note_doubts(message)
+            stamp = message["at"]["stamp"]
+            if last and stamp - last > facts.stale_after:
+                self._grace.set(previous + 1, True)
+                grace_ends = stamp + facts.window // 2
+            last, previous = stamp, message["at"]["number"]
+            self._grace.set(previous, stamp <= grace_ends)
 
     def at(self, block: int, asset: int | None = None) -> int | None:
         """An asset's price, or else the mark of the checker's market."""
         return self._prices.at(block).get(asset) if self._covered.at(block) else None
+
+    def is_unsure(self, block: int) -> bool:
+        """Whether some price was in doubt, or the venue may just have come back from an outage."""
+        return bool(self._doubts.at(block)) or self._grace.at(block)
+
+    def _note_doubts(self, message: Json) -> None:
+        doubts = self._doubts.last
+        if message["type"] == "snapshot":
+            listings = message["view"]["value"]
+            listed = [(kind, it) for kind in ("market", "asset") for it in listings[f"{kind}s"]]
+            doubts = frozenset(f"{kind} {it[kind]['id']}" for kind, it in listed if it.get("doubt"))
+        for event in message.get("events", []):
+            if event["type"] == "doubt":
+                kind = event["of"]["type"]
+                name = {f"{kind} {event['of'][kind]}"}
+                doubts = doubts | name if event.get("doubt") else doubts - name
+        self._doubts.set(message["at"]["number"], doubts)
 
     def _note(self, message: Json, market: int) -> None:
         block, moved = message["at"]["number"], {}

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from checker.checks.books import Account, after_event
+from checker.checks.credit import INITIAL_MARGIN
 from checker.checks.facts import Facts, Findings
 from checker.checks.feeds import Prices
 from checker.units import ONE, Json, millionths, span
@@ -144,6 +145,10 @@ def _judge_seizure(
         return
     facts.judged["seizures valued"] += 1
     owed = account.cost - account.size * mark // ONE - account.cash
+    if seizure["reason"] == "lapse" and prices.is_unsure(block):
+        # A lien that is about to expire also pays the margin of a position that cannot be closed.
+        loss = max(0, account.cost - account.size * mark // ONE)
+        owed = abs(account.size) * mark // ONE // INITIAL_MARGIN + loss - account.cash
     value, rounding = millionths(seizure["value"]), ROUNDING + price // ONE
     if value > owed + rounding:
         yield f"{seizure} at block {block} is more than the {owed} that was owed"

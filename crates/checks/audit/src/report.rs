@@ -81,6 +81,8 @@ checks! {
     WrongCredit = P2 "wrong_credit",
     /// New risk left initial margin uncovered.
     UncoveredRisk = P2 "uncovered_risk",
+    /// A position outlived its collateral, or rests on a lien that is being left to expire.
+    UnbackedPosition = P2 "unbacked_position",
     /// Collateral left a lien with no proof and no expiry.
     ReleasedWithoutProof = P3 "released_without_proof",
     /// A lien broke the rules on its id, life or expiry.

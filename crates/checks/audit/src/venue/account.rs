@@ -88,6 +88,11 @@ impl Book {
         self.seizures.iter().any(|(_, expiry)| *expiry == UNKNOWN_EXPIRY)
     }
 
+    pub fn is_short_of(&self, priced: Priced) -> bool {
+        self.positions()
+            .any(|it| priced == Priced::Market { market: it.market } && it.size < Size::ZERO)
+    }
+
     pub fn has_positions(&self) -> bool {
         self.positions().next().is_some()
     }

@@ -165,6 +165,7 @@ impl Venue {
                 "payout {id} left {account} with ${left} of cash"
             );
             self.require_withdrawable(account, "a payout", Check::UnbackedPayout, out);
+            self.use_credit(account);
         }
         let home = self.world.home(asset).unwrap_or(LedgerId::VENUE);
         self.block.due.push((home, Message::Payout { payout: id, to, asset, amount }));

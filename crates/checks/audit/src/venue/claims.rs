@@ -20,6 +20,7 @@ impl Venue {
         out: &mut Findings,
     ) {
         let (lien, before) = (claim.lien, self.book(account).claim(claim.lien));
+        self.let_unused_stand_in(account);
         let model = match change {
             // Its statement began before the audit's exported state.
             ClaimChange::Locked if self.block.restated.get(&lien.ledger) == Some(&false) => {
@@ -74,14 +75,35 @@ impl Venue {
                 );
             }
         }
+        self.follow_margin_to_free(account, claim, change, amount);
+        self.forget_if_empty(account);
+    }
+
+    fn follow_margin_to_free(
+        &mut self,
+        account: Key,
+        claim: &Claim,
+        change: ClaimChange,
+        amount: Amount,
+    ) {
         let is_lapse =
             matches!(change, ClaimChange::Lapsed | ClaimChange::WrittenOff | ClaimChange::Lost)
                 || change == ClaimChange::Seized && claim.stage == Stage::Lapsed;
-        if is_lapse && !self.is_v1() && self.book(account).has_positions() {
-            self.lapses
-                .carry(account, self.world.now().after_haircut(claim.asset, amount) + Wide(1));
+        let used = match change {
+            // A statement puts back claims that may have been used.
+            ClaimChange::Locked if self.is_v3() && self.block.restated.is_empty() => {
+                return self.add_unused(account, claim.asset, amount);
+            }
+            ClaimChange::Locked | ClaimChange::Stage => return,
+            _ => self.take_unused(account, claim.asset, amount),
+        };
+        if is_lapse && !self.is_v1() && used > Amount::ZERO && self.book(account).has_positions() {
+            self.lapses.carry(account, self.world.now().after_haircut(claim.asset, used) + Wide(1));
+            self.block.carrying.insert(account);
         }
-        self.forget_if_empty(account);
+        if change == ClaimChange::Released {
+            self.use_credit(account);
+        }
     }
 
     /// A lock that version 1 could not keep has a `Locked` event, and at once a `Released` one.
@@ -188,10 +210,11 @@ impl Venue {
     fn release(&mut self, account: Key, lien: LienId, amount: Amount, out: &mut Findings) {
         out.count().releases += 1;
         self.require_running("a release", out);
+        let is_unseen = self.may_have_missed_request();
         let allowed = self.block.releases.entry((account, lien)).or_default();
         require!(
             out,
-            wide(amount) <= *allowed,
+            is_unseen || wide(amount) <= *allowed,
             UncoveredRelease,
             "{amount} of {lien} was released, and {allowed} was asked for"
         );

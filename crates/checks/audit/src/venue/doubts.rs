@@ -9,7 +9,7 @@ use wire::*;
 use super::Venue;
 use super::account::Book;
 use super::margin::Scene;
-use super::prices::Named;
+use super::prices::{Named, priced};
 use crate::report::{Findings, require};
 
 /// A price this many times above or below a recent one is suspect.
@@ -29,6 +29,9 @@ pub struct Doubts {
     final_prices: BTreeMap<MarketId, Price>,
     /// An exported state has no reports, so until this stamp some that count may be unknown.
     pub reports_unknown_until: Stamp,
+    /// The lowest and highest reports of each price since it came into doubt, if the audit saw that.
+    #[borsh(skip)]
+    reported: BTreeMap<Priced, (Price, Price)>,
 }
 
 /// The lowest and highest prices that were taken in one minute, and in the minute before.
@@ -69,6 +72,12 @@ impl Doubts {
         self.declared.extend(doubt.map(|doubt| (of, (doubt, since))));
     }
 
+    pub fn note_reports(&mut self, markets: &[MarketPrice], assets: &[AssetPrice]) {
+        for (of, price) in priced(markets, assets) {
+            self.reported.entry(of).and_modify(|it| *it = (it.0.min(price), it.1.max(price)));
+        }
+    }
+
     pub fn operate(&mut self, operation: &Operation) {
         match *operation {
             Operation::ConfirmPrice { of, price } => _ = self.confirmed.insert(of, price),
@@ -88,6 +97,15 @@ impl Doubts {
 }
 
 impl Venue {
+    pub(super) fn declare_doubt(&mut self, of: Priced, doubt: Option<Doubt>) {
+        if doubt.is_none() {
+            self.doubts.reported.remove(&of);
+        } else if self.doubts.of(of).is_none() && !self.lacks_reports() {
+            self.doubts.reported.extend(self.reports.range(of).map(|range| (of, range)));
+        }
+        self.doubts.declare(of, doubt, self.now.stamp);
+    }
+
     /// Checks a move from `old`, and says whether it has to be the median of today's reports.
     pub(super) fn check_step(
         &mut self,
@@ -146,21 +164,37 @@ impl Venue {
 
     /// Today's prices with those in doubt at their worse values for an account, if it has any.
     pub(super) fn worse_scene(&self, book: &Book) -> Option<Scene> {
-        if !self.has_price_in_doubt(book) {
-            return None;
+        self.has_price_in_doubt(book).then(|| self.all_worse_for(book))
+    }
+
+    /// Today's prices with those in doubt at the worst that has been reported for an account.
+    pub(super) fn reported_scene(&self, book: &Book) -> Scene {
+        let mut scene = self.world.scene.clone();
+        for &priced in self.doubts.declared.keys() {
+            let (low, high) =
+                self.doubts.reported.get(&priced).copied().unwrap_or((Price::ZERO, Price::MAX));
+            let price = scene.price_mut(priced);
+            *price = if book.is_short_of(priced) { high.max(*price) } else { low.min(*price) };
         }
+        scene
+    }
+
+    pub(super) fn has_any_doubt(&self) -> bool {
+        !self.doubts.declared.is_empty()
+    }
+
+    /// Every price in doubt at its worse value for an account, whether it holds that or not.
+    pub(super) fn all_worse_for(&self, book: &Book) -> Scene {
         let mut scene = self.world.scene.clone();
         for (&priced, &(doubt, _)) in &self.doubts.declared {
-            let is_short = matches!(priced, Priced::Market { market }
-                if book.positions().any(|it| it.market == market && it.size < Size::ZERO));
             let price = scene.price_mut(priced);
-            *price = match (doubt, is_short) {
+            *price = match (doubt, book.is_short_of(priced)) {
                 (Doubt::Suspect { reported }, true) => reported.max(*price),
                 (Doubt::Suspect { reported }, false) => reported.min(*price),
                 (_, true) => Price(price.0.saturating_mul(2)),
                 (_, false) => Price::ZERO,
             };
         }
-        Some(scene)
+        scene
     }
 }

@@ -4,9 +4,10 @@
 use wire::*;
 
 use super::Venue;
-use super::account::{Book, Held};
+use super::account::{Book, EMPTY, Held};
 use super::cash::Asked;
 use super::limits::Stock;
+use super::margin::Scene;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
 
@@ -47,11 +48,15 @@ impl Venue {
 
     /// Counting only what is on the ledgers whose bounds are `trusted`.
     pub(super) fn value_fund(&self, trusted: fn(Bound) -> bool) -> Valuation {
-        let scene = &self.world.scene;
+        self.value_fund_under(&self.world.scene, trusted)
+    }
+
+    /// The same with other prices for the assets.
+    fn value_fund_under(&self, scene: &Scene, trusted: fn(Bound) -> bool) -> Valuation {
         let counts = |asset| self.world.home(asset).is_some_and(|home| trusted(scene.bound(home)));
         let worth = |asset, amount| if counts(asset) { scene.worth(asset, amount) } else { ZERO };
         let fetches = |it: &Held| match scene.bound(it.lien.ledger).upper {
-            Some(_) if counts(it.asset) => self.world.fetches(it.asset, it.amount),
+            Some(_) if counts(it.asset) => self.world.fetches_under(scene, it.asset, it.amount),
             _ => ZERO,
         };
         let pools = self.stocks.iter().map(|(asset, it)| worth(asset, Amount(it.pool.0 as u64)));
@@ -72,6 +77,14 @@ impl Venue {
 
     pub(super) fn value_fund_on_fresh_links(&self) -> Valuation {
         self.value_fund(|bound| bound.fresh)
+    }
+
+    /// With stale links lost and, from version 3, the other assets in doubt at their worse values.
+    pub(super) fn value_fund_at_worst(&self) -> Valuation {
+        match self.is_v3() {
+            true => self.value_fund_under(&self.all_worse_for(&EMPTY), |bound| bound.fresh),
+            false => self.value_fund_on_fresh_links(),
+        }
     }
 
     /// The venue may overstate a deficit while a link is stale.
@@ -99,7 +112,7 @@ impl Venue {
         require!(out, repaid, UnbackedPayout, "draw {id} came before a write-down was repaid");
         let pause = Span(MICROS_PER_ACCOUNT * self.accounts.len() as u64);
         self.next_valuation = self.now.stamp.after(pause);
-        let fund = self.value_fund_on_fresh_links();
+        let fund = self.value_fund_at_worst();
         let most = if is_draw { fund.value + fund.rounding } else { fund.share(whole, 1) };
         require!(
             out,
@@ -108,7 +121,7 @@ impl Venue {
             "payout {id} pays ${paid}, and with the fund worth ${} the most is ${most}",
             fund.value
         );
-        if self.is_deficit_exact() {
+        if self.is_deficit_exact() && !(self.is_v3() && self.has_any_doubt()) {
             least(fund.share(whole, -1), out);
         }
     }

@@ -143,6 +143,13 @@ impl Venue {
         let before = if self.block.settles { interval } else { self.longest_interval };
         self.longest_interval = interval.max(before);
         let longest = self.longest_interval.0 * 2 + self.world.protocol.stale_after.0;
+        // A settlement waits for an asset that it could seize.
+        let is_priced = |of| {
+            matches!(of, Priced::Asset { asset } if self.world.scene.price(asset) > Price::ZERO)
+                && self.doubts.of(of).is_none()
+        };
+        let waits =
+            self.sweep.pause.is_some() || self.is_v3() && !self.world.priced().any(is_priced);
         for market in self.world.markets() {
             let priced = Priced::Market { market };
             let is_open = self.world.scene.mark(market) > Price::ZERO
@@ -157,7 +164,7 @@ impl Venue {
             accrual.sampled.0 += passed.0 * u64::from(self.block.has_room);
             require!(
                 out,
-                !overdue || self.sweep.pause.is_some(),
+                !overdue || waits || self.block.settles,
                 WrongFunding,
                 "market {market} has paid nothing for {}",
                 accrual.open

@@ -71,6 +71,7 @@ impl Venue {
         self.add_up();
         self.orders.forget_turns();
         self.lapses.graces_unknown = true;
+        (self.interruptions, self.requests) = Default::default();
         self.premiums = Premiums::default();
         self.past.start_afresh(self.now.number);
         self.doubts.reports_unknown_until = self.now.stamp.after(self.world.terms.price_age_max);

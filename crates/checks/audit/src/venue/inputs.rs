@@ -4,6 +4,7 @@
 use wire::*;
 
 use super::cash::Asked;
+use super::requests::Request;
 use super::{Premiums, Venue, Verdict};
 use crate::Check;
 use crate::money::Executed;
@@ -18,7 +19,10 @@ impl Venue {
     pub(super) fn open(&mut self, block: &Executed, out: &mut Findings) -> Span {
         let Record { number, term, block: Block { stamp, height, .. }, .. } = *block.record;
         let passed = if self.now.number == 0 { Span(0) } else { stamp.since(self.now.stamp) };
+        self.follow_interruptions(block.record, passed);
         self.now = BlockInfo { number, term, stamp, height };
+        self.unused.follow(&self.world.scene.bounds);
+        self.unused.follow(&block.bounds);
         if self.world.scene.bounds != block.bounds {
             self.world.scene.bounds.clone_from(&block.bounds);
             self.past.remember(number, &self.world.scene);
@@ -29,6 +33,7 @@ impl Venue {
         self.reports.start_block(stamp);
         self.takeovers.start_block(stamp, self.world.terms.settlement_interval);
         block.operations().for_each(|operation| self.repairs.operate(operation));
+        self.recall_requests();
         for (source, message) in &block.arrived {
             match self.block.after_statement.get_mut(source) {
                 Some(later) => later.push(message.clone()),
@@ -73,9 +78,7 @@ impl Venue {
                 self.allow_release(owner, lien, amount, None)
             }
             Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => {
-                if self.world.scene.bound(source).upper.is_some_and(|upper| upper <= deadline) {
-                    self.allow_release(owner, lien, amount, seize_max)
-                }
+                self.request_release(Request { lien, owner, amount, deadline, seize_max })
             }
             // A repair sends again the results that were not acknowledged, known here or not.
             Message::SeizureResult { seizure, .. }
@@ -112,7 +115,10 @@ impl Venue {
                 value,
                 cut_max,
             }),
-            Action::Report { markets, assets } => self.reports.take(signer, markets, assets),
+            Action::Report { markets, assets } => {
+                self.reports.take(signer, markets, assets);
+                self.doubts.note_reports(markets, assets);
+            }
             Action::Operate { operation } | Action::Propose { operation, .. } => {
                 if let Operation::DrawFund { asset, value, to } = **operation {
                     let (account, cut_max) = (Key::FUND, Rate::ZERO);

@@ -8,16 +8,16 @@ use wire::*;
 
 use super::Venue;
 use super::account::{Book, Held};
+use super::links::Lean;
 use super::margin::Counting;
 use crate::Map;
+use crate::money::Executed;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 
 /// Work per block is bounded, so a lapse may be announced late, but not after this many blocks in
 /// which no claim changed its stage.
 const IDLE_BLOCKS_MAX: u64 = 20;
-/// Early in a grace only a deep breach closes anything: for this long, or a tenth of the window.
-const EARLY_GRACE: Span = Span::seconds(30);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Watch {
@@ -35,7 +35,8 @@ pub struct Lapses {
     graces: BTreeMap<LedgerId, Span>,
     /// An exported state does not give them, so any may be running until all links are fresh.
     pub graces_unknown: bool,
-    /// For each account, at least the margin that lapsed claims which are gone may still free.
+    /// For each account, at least the margin that lapsed claims which are gone may still free. It
+    /// is negative if margin has been freed for claims that the account still holds.
     carried: Map<Key, Wide>,
 }
 
@@ -61,8 +62,15 @@ impl Lapses {
         *self.carried.entry(account).or_default() += credit;
     }
 
-    pub fn is_carrying(&self, account: Key) -> bool {
-        self.carried.get(&account).is_some_and(|carried| *carried > ZERO)
+    pub fn carried(&self, account: Key) -> Wide {
+        self.carried.get(&account).copied().unwrap_or(ZERO)
+    }
+
+    /// Claims that have been closed for count afresh.
+    pub fn forget_freed(&mut self, account: Key) {
+        if self.carried(account) < ZERO {
+            self.forget(account);
+        }
     }
 
     pub fn forget(&mut self, account: Key) {
@@ -165,7 +173,7 @@ impl Venue {
             true => balance,
             false => {
                 now.cover(book, balance, needed, Counting::Credit)
-                    + self.lapsed_credit(book, |ledger| self.is_in_grace(ledger))
+                    + self.excused_credit(book, Lean::Maybe)
             }
         };
         // Dust that would fetch nothing is of no use against a debt.
@@ -176,16 +184,65 @@ impl Venue {
             UncoveredRelease,
             "dropping {amount} of lapsed {lien} left {account} needing ${needed}, with ${had}"
         );
-        self.require_fresh_marks(account, "the drop of a lapsed claim", out);
+        match self.is_v3() {
+            true if !is_dust => self.require_spare(account, lien, out),
+            true => {}
+            false => self.require_fresh_marks(account, "the drop of a lapsed claim", out),
+        }
     }
 
-    /// The credit that an account's lapsed claims on the `wanted` ledgers would otherwise give.
-    fn lapsed_credit(&self, book: &Book, wanted: impl Fn(LedgerId) -> bool) -> Wide {
+    /// A lapsed claim goes home only if no debt and no doubt could still call for it.
+    fn require_spare(&self, account: Key, lien: LienId, out: &mut Findings) {
+        self.require_no_wait("the drop of a lapsed claim", out);
+        let book = self.book(account);
+        let owed = -self.world.now().standing(book).balance();
+        let unconfirmed = self.unconfirmed_in_the_dark(book, Lean::Surely);
+        require!(
+            out,
+            owed <= book.rounding() && unconfirmed == ZERO,
+            UncoveredRelease,
+            "{lien} was dropped while {account} owed ${}, with ${unconfirmed} of seizures unconfirmed",
+            owed.max(ZERO)
+        );
+        let is_excused = self.excused_credit(book, Lean::Surely) > book.rounding();
+        if book.has_positions() && (is_excused || self.has_price_in_doubt(book)) {
+            let gap = self.worse_gap(book);
+            require!(
+                out,
+                gap <= book.rounding(),
+                UncoveredRelease,
+                "{lien} was dropped while {account} lacked ${gap} of margin at the worse values"
+            );
+        }
+    }
+
+    /// The venue looks at each account that a block changes, and clears its margin to free if it
+    /// has no gap. Only an operation can change the terms after that look.
+    pub(super) fn clear_covered_lapses(&mut self, block: &Executed) {
+        let carrying = std::mem::take(&mut self.block.carrying);
+        if !self.is_v3() || block.operations().next().is_some() {
+            return;
+        }
+        for account in carrying {
+            self.let_unused_stand_in(account);
+            let book = self.book(account);
+            let is_sure = !self.has_price_in_doubt(book) && !book.is_uncertain();
+            if is_sure
+                && self.worse_gap(book) < -book.rounding()
+                && self.lapses.carried(account) > ZERO
+            {
+                self.lapses.forget(account);
+            }
+        }
+    }
+
+    /// The credit of an account's lapsed claims that a grace excuses.
+    fn excused_credit(&self, book: &Book, lean: Lean) -> Wide {
         let now = self.world.now();
-        let lapsed = book
-            .claims
-            .iter()
-            .filter(|it| wanted(it.lien.ledger) && now.stage(it.lien, it.expiry) == Stage::Lapsed);
+        let lapsed = book.claims.iter().filter(|it| {
+            now.stage(it.lien, it.expiry) == Stage::Lapsed
+                && self.is_excused(it.lien, it.expiry, lean)
+        });
         lapsed.map(|claim| now.after_haircut(claim.asset, claim.amount)).sum()
     }
 
@@ -201,9 +258,14 @@ impl Venue {
         if book.is_uncertain() {
             return true;
         }
-        let now = self.world.now();
-        let slack = book.rounding() - self.lapsed_credit(book, |ledger| self.is_in_grace(ledger));
-        let early = EARLY_GRACE.min(Span(self.world.protocol.seizure_window.0 / 10));
+        if self.is_v3() {
+            let waits = self.is_in_any_grace() && self.follows_outage(Lean::Surely);
+            let depth = || self.outlook_with(book, Lean::Surely, |_, _| true).sure_depth();
+            return self.outlook(book, Lean::Surely).sure_lack() > -book.rounding()
+                && (!waits || depth() > -book.rounding());
+        }
+        let (now, early) = (self.world.now(), self.outage_wait());
+        let slack = book.rounding() - self.excused_credit(book, Lean::Surely);
         let is_early = |lasted: &Span| lasted.0 + self.world.protocol.pace.0 < early.0;
         match self.lapses.graces.values().any(is_early) {
             true => now.is_deep_in_breach(book, slack),
@@ -222,10 +284,9 @@ impl Venue {
         let (book, mark) = (self.book(account), self.world.scene.mark(fill.market));
         let rate = self.world.market(fill.market).map_or(Rate::ZERO, |it| it.initial_margin);
         let freed = wide(fill.size).abs().times(mark).times(rate);
-        let carried = self.lapses.carried.get(&account).copied();
+        let carried = self.lapses.carried(account);
         if !has_cause {
-            let most = self.lapsed_credit(book, |ledger| !self.is_in_grace(ledger))
-                + carried.unwrap_or(ZERO);
+            let most = self.margin_to_free(account).max(ZERO);
             require!(
                 out,
                 freed <= most + book.rounding(),
@@ -233,8 +294,32 @@ impl Venue {
                 "{account} is not in breach, and a close freed ${freed} of margin for ${most} of lapsed credit"
             );
         }
-        if let Some(carried) = carried {
-            self.lapses.carried.insert(account, (carried - freed + Wide(2)).max(ZERO));
+        if self.is_v3() && fill.kind != FillKind::Liquidation {
+            self.check_lapse_fee(account, fill, out);
         }
+        // A liquidation frees nothing toward a lapse that has yet to come, and version 2 forgot
+        // what it had freed for a claim whose stage went back.
+        let floor = if self.is_v3() && !has_cause { -freed } else { ZERO };
+        let left = (carried - freed + Wide(2)).max(carried.min(ZERO) + floor);
+        if left != carried {
+            self.lapses.carried.insert(account, left);
+        }
+    }
+
+    /// A lapse that a dark link may have caused pays no fee.
+    fn check_lapse_fee(&self, account: Key, fill: &Fill, out: &mut Findings) {
+        let now = self.world.now();
+        let lapsed = self.book(account).claims.iter().filter(|it| {
+            now.stage(it.lien, it.expiry) == Stage::Lapsed
+                && now.after_haircut(it.asset, it.amount) > Wide(2)
+        });
+        let is_free = lapsed.map(|it| self.is_dark(it.lien.ledger, Lean::Surely)).min();
+        require!(
+            out,
+            fill.fee == Usd::ZERO || is_free != Some(true),
+            Overcharged,
+            "{account} paid a fee of ${} for a lapse on a dark link",
+            fill.fee
+        );
     }
 }

@@ -146,6 +146,7 @@ impl Venue {
 
     pub(super) fn take_from_pool(&mut self, payout: &Payout, out: &mut Findings) {
         let (Payout { id, asset, amount, .. }, is_v1) = (*payout, self.is_v1());
+        let least = self.is_v3().then(|| self.units_for(asset, BUCKET_VALUE_MIN));
         let (stock, units) = (self.stocks.of_mut(asset), wide(amount));
         require!(
             out,
@@ -163,5 +164,8 @@ impl Venue {
             "payout {id} takes {amount} of asset {asset}, and only {} may leave now",
             left + units
         );
+        if let Some((bucket, least)) = stock.bucket.as_mut().zip(least) {
+            bucket.size = bucket.size.min((stock.pool / POOL_PARTS + Wide(1)).max(least));
+        }
     }
 }

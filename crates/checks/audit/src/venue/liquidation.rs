@@ -6,6 +6,7 @@ use wire::*;
 
 use super::Venue;
 use super::account::Book;
+use super::links::Lean;
 use super::margin::slot;
 use crate::Check;
 use crate::report::{Findings, require};
@@ -45,6 +46,12 @@ impl Takeovers {
 /// What a fill cost its account beyond the mark. It is negative for a better price.
 fn overpaid(fill: &Fill, mark: Price) -> Wide {
     wide(fill.notional) - wide(fill.size).times(mark)
+}
+
+/// Whether a fill loses at most 0.25% of its value against the mark.
+pub fn is_near_mark(fill: &Fill, mark: Price) -> bool {
+    let value = wide(fill.notional).abs().max(wide(fill.size).abs().times(mark));
+    (overpaid(fill, mark) - Wide(2)) * Wide(400) <= value
 }
 
 /// A bankruptcy price may be rounded by a micro-dollar for each contract, both in a position's
@@ -100,10 +107,12 @@ impl Venue {
     /// Checks the fill of a trader that is being closed, before it is booked.
     pub(super) fn check_forced_close(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
         let off_book = matches!(fill.kind, FillKind::Takeover | FillKind::Deleverage);
+        self.let_unused_stand_in(account);
         if self.block.closing.replace((account, off_book)) != Some((account, off_book)) {
             self.block.in_breach = self.check_cause(account, fill.kind, out);
             self.block.price_rounding = price_rounding(self.book(account));
             self.patrol.note_close(account);
+            self.require_no_wait("a forced close", out);
         }
         if !self.is_v1() {
             let has_cause = self.block.in_breach || self.is_closed_for_breach(self.book(account));
@@ -121,6 +130,15 @@ impl Venue {
                 "{account} was closed at {price}, ${} past its bankruptcy price",
                 -left
             );
+            if let Some(worse) = self.worse_scene(book).filter(|_| self.is_v3()) {
+                let most = self.world.under(&worse).solvency(book).1.max(ZERO);
+                require!(
+                    out,
+                    is_near_mark(fill, mark) || loss <= most + self.block.price_rounding,
+                    Overcharged,
+                    "{account} was closed at {price} for a loss of ${loss}, and has ${most} at the worse values"
+                );
+            }
             return;
         }
         require!(
@@ -145,12 +163,20 @@ impl Venue {
     /// Checks why a run of closes begins, and says whether it is for a breach.
     fn check_cause(&mut self, account: Key, kind: FillKind, out: &mut Findings) -> bool {
         let (book, now) = (self.book(account), self.world.now());
-        let may_be_lapse = kind != FillKind::Liquidation
-            && (now.has_lapsed_claim(book) || self.lapses.is_carrying(account));
+        let has_lapse = match self.is_v3() {
+            true => self.has_used_lapse(account),
+            false => now.has_lapsed_claim(book),
+        };
+        let may_be_lapse =
+            kind != FillKind::Liquidation && (has_lapse || self.lapses.carried(account) > ZERO);
+        let is_deep = || match self.is_v3() {
+            true => self.outlook(book, Lean::Surely).sure_depth() > -book.rounding(),
+            false => now.is_deep_in_breach(book, book.rounding()),
+        };
         if !may_be_lapse && !book.is_uncertain() {
             let waits = matches!(kind, FillKind::Takeover | FillKind::Deleverage)
                 && self.accounts.len() <= CROWD
-                && !now.is_deep_in_breach(book, book.rounding());
+                && !is_deep();
             require!(out, !waits, FalseBreach, "{account} was closed without waiting for the book");
             self.check_breach(account, out);
         }
@@ -165,8 +191,11 @@ impl Venue {
             return true;
         }
         let book = self.book(account);
-        let (in_breach, has_gap) =
-            (self.is_closed_for_breach(book), self.has_gap(book, book.rounding()));
+        let in_breach = self.is_closed_for_breach(book);
+        let has_gap = match self.is_v3() {
+            true => self.outlook(book, Lean::Surely).sure_gap() > -book.rounding(),
+            false => self.has_gap(book, book.rounding()),
+        };
         require!(
             out,
             in_breach || has_gap,

@@ -71,6 +71,16 @@ impl Standing {
         cash + (funding + unrealised.min(ZERO)).max((funding + unrealised).min(ZERO))
     }
 
+    /// The net unrealised loss, or zero.
+    pub fn net_loss(&self) -> Wide {
+        (-self.unrealised).max(ZERO)
+    }
+
+    /// Below this much equity, a breach is deep.
+    pub fn deep_margin(&self) -> Wide {
+        self.maintenance.share(Wide(2), Wide(3))
+    }
+
     /// The balance without any net unrealised gain, with unpaid funding as cash.
     pub fn without_any_gain(&self) -> Wide {
         self.cash + self.funding + self.unrealised.min(ZERO)
@@ -161,8 +171,12 @@ impl World {
 
     /// What a seizure of `amount` fetches: its value less the conversion fee.
     pub fn fetches(&self, asset: AssetId, amount: Amount) -> Wide {
+        self.fetches_under(&self.scene, asset, amount)
+    }
+
+    pub fn fetches_under(&self, scene: &Scene, asset: AssetId, amount: Amount) -> Wide {
         let fee = self.assets.get(&asset).map_or(Rate::ONE, |asset| asset.conversion_fee);
-        self.scene.worth(asset, amount).times(ONE - wide(fee))
+        scene.worth(asset, amount).times(ONE - wide(fee))
     }
 
     /// Under the current prices and bounds.
@@ -178,6 +192,11 @@ impl World {
 impl Scene {
     pub fn bound(&self, ledger: LedgerId) -> Bound {
         self.bounds.get(ledger.index()).copied().unwrap_or_default()
+    }
+
+    /// The collateral ledgers.
+    pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> + use<> {
+        (1..self.bounds.len() as u16).map(LedgerId)
     }
 
     pub fn mark(&self, market: MarketId) -> Price {
@@ -274,7 +293,7 @@ impl Valuer<'_> {
     }
 
     /// How much of the cash from unconfirmed seizures does not count.
-    fn doubtful_cash(self, book: &Book, counting: Counting) -> Wide {
+    pub fn doubtful_cash(self, book: &Book, counting: Counting) -> Wide {
         let doubt = |&(Seizure { lien, asset, amount, value, .. }, expiry): &(Seizure, Height)| {
             let worth = if counting == Counting::Credit {
                 let may_be_late = self.scene.bound(lien.ledger).upper >= Some(expiry);
@@ -315,7 +334,7 @@ impl Valuer<'_> {
     pub fn solvency(self, book: &Book) -> (Wide, Wide) {
         let balance = self.standing(book).balance();
         book.claims.iter().fold((balance, balance), |(least, most), claim| {
-            let fetches = self.world.fetches(claim.asset, claim.amount);
+            let fetches = self.world.fetches_under(self.scene, claim.asset, claim.amount);
             (least + if self.is_live(claim) { fetches } else { ZERO }, most + fetches)
         })
     }
@@ -323,7 +342,7 @@ impl Valuer<'_> {
     /// Whether equity is below two thirds of maintenance margin, plus `slack`.
     pub fn is_deep_in_breach(self, book: &Book, slack: Wide) -> bool {
         let standing = self.standing(book);
-        let needed = standing.maintenance.share(Wide(2), Wide(3)) + slack;
+        let needed = standing.deep_margin() + slack;
         self.cover(book, standing.balance(), needed, Counting::Credit) < needed
     }
 

@@ -108,7 +108,9 @@ impl Venue {
             order.kind,
             fill.size
         );
-        if let Some(first) = self.orders.ahead_of(&order) {
+        // A close for a lapse passes over its account's own orders.
+        let closing = self.block.closing.filter(|_| self.is_v3() && fill.kind == FillKind::Lapse);
+        if let Some(first) = self.orders.ahead_of(&order, closing.map(|(account, _)| account)) {
             out.violate(
                 Check::WrongMatch,
                 format_args!("order {id} filled ahead of order {first}"),

@@ -15,16 +15,20 @@ mod import;
 mod inputs;
 mod lapses;
 mod limits;
+mod links;
 mod liquidation;
 mod margin;
 mod matching;
 mod orders;
+mod outlook;
 mod patrol;
 mod prices;
 mod repair;
+mod requests;
 mod seizures;
 mod sweep;
 mod trading;
+mod unused;
 mod views;
 mod write_down;
 
@@ -45,6 +49,7 @@ use self::fees::Fees;
 use self::funding::Premiums;
 use self::lapses::{Lapses, Watch};
 use self::limits::Limits;
+use self::links::Interruptions;
 use self::liquidation::Takeovers;
 use self::margin::World;
 use self::matching::Taking;
@@ -52,7 +57,9 @@ use self::orders::Orders;
 use self::patrol::Patrol;
 use self::prices::Reports;
 use self::repair::Repairs;
+use self::requests::Requests;
 use self::sweep::Sweep;
+use self::unused::Unused;
 use self::write_down::WriteDowns;
 use crate::money::Executed;
 use crate::report::{Findings, require};
@@ -101,6 +108,12 @@ pub struct Venue {
     repairs: Repairs,
     /// The stamp from which the next payout is checked against the fund's value.
     next_valuation: Stamp,
+    #[borsh(skip)]
+    interruptions: Interruptions,
+    #[borsh(skip)]
+    requests: Requests,
+    #[borsh(skip)]
+    unused: Unused,
     #[borsh(skip)]
     patrol: Patrol,
     #[borsh(skip)]
@@ -156,6 +169,8 @@ struct Open {
     resumed: bool,
     /// Whether its leader allowed it enough background work to attend to an account.
     has_room: bool,
+    /// The accounts that it has changed, of those whose lapses may still free margin.
+    carrying: BTreeSet<Key>,
     /// Cash that is due to move, and whose event has not come yet.
     cash_due: BTreeMap<Key, Wide>,
     /// Cash that moved between accounts, which must come to nothing.
@@ -202,6 +217,9 @@ impl Venue {
             repairs: Repairs::default(),
             watch: Watch::default(),
             next_valuation: Stamp(0),
+            interruptions: Interruptions::founded(),
+            requests: Requests::founded(),
+            unused: Unused::default(),
             patrol: Patrol::default(),
             block: Open::default(),
         }
@@ -227,12 +245,14 @@ impl Venue {
         }
         self.accrue(out);
         self.watch_lapses(out);
+        self.clear_covered_lapses(block);
         if !self.is_v1() {
             self.watch_deficit(out);
         }
         self.sweep.end_block();
         self.patrol(passed, out);
         self.look_for_debtors(block.record);
+        self.forget_answered_requests(block);
         self.close(out)
     }
 
@@ -253,6 +273,10 @@ impl Venue {
 
     fn is_v1(&self) -> bool {
         self.version == Version::V1
+    }
+
+    fn is_v3(&self) -> bool {
+        self.version >= Version::V3
     }
 
     pub fn unconfirmed(&self, id: SeizureId) -> Option<Seizure> {
@@ -323,7 +347,7 @@ impl Venue {
                 self.block.settles = true;
             }
             Event::OrdersVoided { account, market, .. } => self.void_orders(account, market),
-            Event::Doubt { of, doubt } => self.doubts.declare(of, doubt, self.now.stamp),
+            Event::Doubt { of, doubt } => self.declare_doubt(of, doubt),
             Event::Paused { pause } => self.change_pause(pause),
             Event::Bankruptcy { account, ref anchors, .. } => {
                 self.check_bankruptcy(account, anchors, out)

@@ -120,10 +120,12 @@ impl Orders {
         id < self.untold.below
     }
 
-    /// The first order in the queue, if it is known to be ahead of a resting `order`.
-    pub fn ahead_of(&self, order: &Open) -> Option<OrderId> {
-        let ((price, turn), (first, id)) =
-            (order.place()?, self.queue(order.market, order.side)?.first_key_value()?);
+    /// The first order in the queue that is not `passed_over`'s, if it is known to be ahead of a
+    /// resting `order`.
+    pub fn ahead_of(&self, order: &Open, passed_over: Option<Key>) -> Option<OrderId> {
+        let counts = |id| passed_over.is_none_or(|owner| self.open[id].account != owner);
+        let mut queue = self.queue(order.market, order.side)?.iter();
+        let ((price, turn), (first, id)) = (order.place()?, queue.find(|(_, id)| counts(*id))?);
         (first.0 < price || first.1 < turn && turn > self.untimed).then_some(*id)
     }
 

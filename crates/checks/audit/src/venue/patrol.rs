@@ -5,7 +5,9 @@ use wire::*;
 
 use super::Venue;
 use super::account::{Book, Held};
+use super::links::Lean;
 use super::margin::Counting;
+use super::outlook::Outlook;
 use crate::Check;
 use crate::report::Findings;
 use crate::wide::{ONE, Wide, ZERO, wide};
@@ -45,6 +47,10 @@ enum Duty {
     SeizeInBreach,
     Close,
     SeizeAtSettlement,
+    /// A lien is about to expire, and its owner has a debt.
+    SeizeBeforeExpiry,
+    /// Its positions have no collateral, or rest on a lien that is about to expire.
+    Back,
     /// A payout found the pool short of at least this many units.
     SeizeForPool(AssetId, Wide),
 }
@@ -67,7 +73,8 @@ impl Venue {
     pub(super) fn patrol(&mut self, passed: Span, out: &mut Findings) {
         let idle = std::mem::take(&mut self.patrol.steps) < BUSY_STEPS
             && self.block.has_room
-            && self.sweep.pause.is_none();
+            && self.sweep.pause.is_none()
+            && !self.awaits_a_link(Lean::Maybe);
         let blocks_max = IDLE_BLOCKS_MAX + self.accounts.len() as u64 / ACCOUNTS_SEARCHED;
         let mut suspects = std::mem::take(&mut self.patrol.suspects);
         suspects.retain_mut(|it| {
@@ -86,7 +93,7 @@ impl Venue {
             !overdue
         });
         self.patrol.suspects = suspects;
-        self.look_for(&[Duty::SeizeInBreach, Duty::Close]);
+        self.look_for(&[Duty::Back, Duty::SeizeInBreach, Duty::Close, Duty::SeizeBeforeExpiry]);
     }
 
     /// A settlement, and a payout that finds its pool short, call in debts.
@@ -124,6 +131,15 @@ impl Venue {
             Duty::SeizeInBreach => "has been in breach",
             Duty::SeizeAtSettlement => "has not been settled",
             Duty::SeizeForPool(..) => "a pool has been short",
+            Duty::SeizeBeforeExpiry => "a lien has been about to expire",
+            Duty::Back => {
+                return out.violate(
+                    Check::UnbackedPosition,
+                    format_args!(
+                        "{account} has had positions without collateral that will last since block {since}"
+                    ),
+                );
+            }
             Duty::Close => {
                 return out.violate(
                     Check::MissedLiquidation,
@@ -141,20 +157,92 @@ impl Venue {
 
     fn is_due(&self, account: Key, duty: Duty) -> bool {
         let (book, now) = (self.book(account), self.world.now());
-        let owes = || now.standing(book).balance() + book.rounding() < ZERO;
+        if account == Key::FUND || !self.is_v3() && !self.is_freshly_priced(book) {
+            return false;
+        }
+        let outlook = std::cell::LazyCell::new(|| self.outlook(book, Lean::Maybe));
+        let owes = || outlook.sure_debt() > book.rounding();
         let can_pay = || owes() && book.claims.iter().any(|claim| self.is_seizable(claim));
-        let due = match duty {
+        match duty {
+            Duty::SeizeInBreach if self.is_v3() => {
+                outlook.sure_lack() > book.rounding() && can_pay() && !self.waits_for_prices(book)
+            }
             Duty::SeizeInBreach => now.is_in_breach(book, -book.rounding()) && can_pay(),
             // The round runs before the block's stops and commands, which may have made the debt.
             Duty::SeizeAtSettlement => book.changed_in < self.now.number && can_pay(),
             Duty::SeizeForPool(asset, wanted) => {
                 let backs =
                     |it: &Held| it.asset == asset && now.credit(it, Counting::Backing) > ZERO;
-                self.stocks.of(asset).held() < wanted && owes() && book.claims.iter().any(backs)
+                self.stocks.of(asset).held() < wanted
+                    && !self.is_in_doubt(Priced::Asset { asset }, Lean::Maybe)
+                    && owes()
+                    && book.claims.iter().any(backs)
             }
             Duty::Close => self.can_be_closed(book),
+            Duty::SeizeBeforeExpiry => self.owes_before_expiry(book),
+            Duty::Back => self.is_v3() && self.is_unbacked(book, &outlook),
+        }
+    }
+
+    /// Just after an outage, a lapse waits for prices that have been reported since.
+    fn waits_for_prices(&self, book: &Book) -> bool {
+        self.follows_outage(Lean::Maybe) && !self.is_freshly_priced(book)
+    }
+
+    /// The claims that must now pay for what is unsure, and surely can.
+    fn ending_claims<'a>(&'a self, book: &'a Book) -> impl Iterator<Item = &'a Held> {
+        book.claims.iter().filter(|it| {
+            self.is_v3()
+                && self.is_ending(it)
+                && self.world.now().heights_left(it) > 0
+                && self.world.fetches(it.asset, it.amount) > ZERO
+                && !self.waits_for_prices(book)
+        })
+    }
+
+    fn owes_before_expiry(&self, book: &Book) -> bool {
+        let can_arrive =
+            self.ending_claims(book).map(|it| !self.is_dark(it.lien.ledger, Lean::Maybe));
+        can_arrive.max().is_some_and(|can_arrive| {
+            let unconfirmed =
+                if can_arrive { self.unconfirmed_in_the_dark(book, Lean::Surely) } else { ZERO };
+            unconfirmed - self.world.now().standing(book).balance() > book.rounding()
+        })
+    }
+
+    /// Whether positions have outlived their collateral, or are about to. In an open market they
+    /// must then be closed, and in any other the lien that they rest on must pay for them first.
+    fn is_unbacked(&self, book: &Book, outlook: &Outlook) -> bool {
+        let now = self.world.now();
+        if book.claims.iter().all(|it| now.credit(it, Counting::Credit) == ZERO)
+            && self.must_close_now(book, outlook)
+        {
+            return true;
+        }
+        let lasting = || {
+            let counted = |lien: LienId, expiry| {
+                self.is_excused(lien, expiry, Lean::Maybe) && self.is_dark(lien.ledger, Lean::Maybe)
+            };
+            let overdue = now.doubtful_cash(book, Counting::Credit);
+            self.outlook_with(book, Lean::Maybe, counted).equity() + overdue
         };
-        due && account != Key::FUND && self.is_freshly_priced(book)
+        book.has_positions()
+            && self.ending_claims(book).next().is_some()
+            && !self.follows_outage(Lean::Maybe)
+            && lasting() + book.rounding() < outlook.standing.deep_margin()
+    }
+
+    /// Whether an account is surely too far in breach to wait, and has a position in an open market.
+    fn must_close_now(&self, book: &Book, outlook: &Outlook) -> bool {
+        let is_open = |market| !self.is_in_doubt(Priced::Market { market }, Lean::Maybe);
+        let waits = || {
+            self.may_be_in_grace()
+                && self.follows_outage(Lean::Maybe)
+                && self.outlook_with(book, Lean::Maybe, |_, _| true).sure_depth() <= book.rounding()
+        };
+        outlook.sure_depth() > book.rounding()
+            && book.positions().any(|it| is_open(it.market))
+            && !waits()
     }
 
     /// Whether an account is in breach, and either too far to wait or met by an order on the book.
@@ -162,6 +250,9 @@ impl Venue {
         let now = self.world.now();
         if !book.has_positions() || !now.is_in_breach(book, -book.rounding()) {
             return false;
+        }
+        if self.is_v3() && (self.may_be_in_grace() || !self.is_freshly_priced(book)) {
+            return self.must_close_now(book, &self.outlook(book, Lean::Maybe));
         }
         if self.may_be_in_grace() {
             return !self.is_v1() && now.solvency(book).1 + book.rounding() < ZERO;

@@ -64,6 +64,12 @@ impl Reports {
         quotes.filter(counts).map(range)
     }
 
+    /// The lowest and highest of the reporters' latest words, however old.
+    pub fn range(&self, priced: Priced) -> Option<(Price, Price)> {
+        let ranges = self.quotes.get(&priced)?.iter().map(|quote| quote.range);
+        ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
+    }
+
     pub fn is_fresh(&self, priced: Priced, terms: &VenueTerms) -> bool {
         self.recent(priced, terms).count() > terms.reporters.len() / 2
     }
@@ -125,7 +131,7 @@ impl Venue {
         self.past.remember(self.now.number, &self.world.scene);
     }
 
-    fn lacks_reports(&self) -> bool {
+    pub(super) fn lacks_reports(&self) -> bool {
         self.now.stamp <= self.doubts.reports_unknown_until
     }
 
@@ -152,7 +158,10 @@ impl Venue {
     }
 }
 
-fn priced(markets: &[MarketPrice], assets: &[AssetPrice]) -> impl Iterator<Item = (Priced, Price)> {
+pub fn priced(
+    markets: &[MarketPrice],
+    assets: &[AssetPrice],
+) -> impl Iterator<Item = (Priced, Price)> {
     let markets = markets.iter().map(|it| (Priced::Market { market: it.market }, it.price));
     markets.chain(assets.iter().map(|it| (Priced::Asset { asset: it.asset }, it.price)))
 }

@@ -3,6 +3,7 @@
 use wire::*;
 
 use super::account::Held;
+use super::links::Lean;
 use super::margin::Counting;
 use super::{Venue, Verdict, take_first};
 use crate::Check;
@@ -27,7 +28,7 @@ impl Venue {
                 format_args!("{account} has no claim for {seizure:?}"),
             );
         };
-        self.check_amount_seized(account, &seizure, out);
+        self.check_amount_seized(account, &claim, &seizure, out);
         self.check_lien_seized(account, &claim, seizure.reason, out);
         self.check_reason(account, &seizure, out);
         self.note_cause(account, &seizure);
@@ -41,10 +42,42 @@ impl Venue {
         self.expect_cash(account, wide(seizure.value));
     }
 
-    fn check_amount_seized(&self, account: Key, seizure: &Seizure, out: &mut Findings) {
+    /// Whether a seizure may be the last before its lien expires, which pays for what is unsure.
+    fn may_be_last(&self, claim: &Held, reason: SeizureReason) -> bool {
+        self.is_v3() && reason == SeizureReason::Lapse && self.is_ending(claim)
+    }
+
+    /// The most that a seizure may raise.
+    fn seizable_debt(&self, account: Key, claim: &Held, reason: SeizureReason) -> Wide {
+        let book = self.book(account);
+        let owed = -self.world.now().standing(book).balance();
+        let most = if self.may_be_last(claim, reason) {
+            let is_stuck =
+                book.has_positions() && (self.has_price_in_doubt(book) || self.may_be_in_grace());
+            let gap = is_stuck.then(|| self.gap_under(book, &self.reported_scene(book)));
+            let unconfirmed = match self.is_dark(claim.lien.ledger, Lean::Surely) {
+                true => ZERO,
+                false => self.unconfirmed_in_the_dark(book, Lean::Maybe),
+            };
+            owed.max(gap.unwrap_or(owed)) + unconfirmed
+        } else if self.is_v3() && reason != SeizureReason::Chosen && self.has_price_in_doubt(book) {
+            self.outlook(book, Lean::Surely).sure_debt()
+        } else {
+            owed
+        };
+        most - self.cash_due(account)
+    }
+
+    fn check_amount_seized(
+        &self,
+        account: Key,
+        claim: &Held,
+        seizure: &Seizure,
+        out: &mut Findings,
+    ) {
         let Seizure { id, lien, asset, amount, value, .. } = *seizure;
         let book = self.book(account);
-        let owed = -(self.world.now().standing(book).balance() + self.cash_due(account));
+        let owed = self.seizable_debt(account, claim, seizure.reason);
         let fetches = |amount| match seizure.reason {
             SeizureReason::PoolShort if !self.is_v1() => self.world.scene.worth(asset, amount),
             _ => self.world.fetches(asset, amount),
@@ -72,7 +105,7 @@ impl Venue {
         let dust = self.world.scene.worth(asset, Amount(1)) + self.book(account).rounding();
         self.require_running("a seizure", out);
         match reason {
-            SeizureReason::Release => {
+            SeizureReason::Release if !self.may_have_missed_request() => {
                 let limit = self.block.seizure_limits.entry(account).or_insert(-dust);
                 require!(
                     out,
@@ -160,6 +193,9 @@ impl Venue {
             require!(out, is_sure, SeizedTooMuch, "{lien} was chosen under {bound:?}");
             return;
         }
+        if self.may_be_last(claim, reason) {
+            return;
+        }
         let is_call = reason == SeizureReason::PoolShort && !self.is_v1();
         let serves = |it: &Held| {
             it.asset == claim.asset && now.counts(it.lien, it.expiry, Counting::Backing)
@@ -170,14 +206,24 @@ impl Venue {
             SeizedTooMuch,
             "a short pool took {lien}, which backs no new risk"
         );
-        // Version 2 leaves until last the prices in doubt, and the liens that may be gone.
-        let turn = |it: &Held| {
+        // Version 2 leaves until last the prices in doubt and the liens that may be gone, and
+        // version 3 the dark links as well.
+        let turn = |it: &Held, lean| {
             let (left, in_doubt) =
                 (now.heights_left(it), self.doubts.of(Priced::Asset { asset: it.asset }).is_some());
-            (in_doubt, left == 0 && !self.is_v1(), left)
+            (
+                in_doubt,
+                self.is_v3() && self.is_dark(it.lien.ledger, lean),
+                left == 0 && !self.is_v1(),
+                left,
+            )
         };
         let comes_first = |other: &&Held| {
-            turn(other) < turn(claim) && self.is_seizable(other) && (!is_call || serves(other))
+            let is_earlier = |lean| turn(other, lean) < turn(claim, lean);
+            is_earlier(Lean::Surely)
+                && is_earlier(Lean::Maybe)
+                && self.is_seizable(other)
+                && (!is_call || serves(other))
         };
         if let Some(Held { lien: earlier, .. }) = self.book(account).claims.iter().find(comes_first)
         {

@@ -3,7 +3,10 @@
 use wire::*;
 
 use super::Venue;
+use super::links::Lean;
+use super::liquidation::is_near_mark;
 use super::margin::{Counting, Standing};
+use super::matching::reduces;
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
@@ -32,6 +35,11 @@ impl Venue {
         out: &mut Findings,
     ) {
         self.check_order(open, out);
+        let is_any_dark = || self.world.scene.ledgers().any(|it| self.is_dark(it, Lean::Maybe));
+        if change == OrderChange::LinkStale && self.orders.get(open.id).is_some() && !is_any_dark()
+        {
+            self.require_no_wait("the cancelling of an order for a stale link", out);
+        }
         let (market, grew) = (open.order.market, self.set_order(account, open, change));
         if matches!(change, OrderChange::Opened | OrderChange::Amended | OrderChange::Triggered) {
             self.check_uncrossed(market, out);
@@ -121,6 +129,9 @@ impl Venue {
             }
         }
         self.check_fee(account, fill, is_taker, out);
+        if fill.kind == FillKind::Order && account != Key::FUND && reduces(fill) {
+            self.check_loss_in_doubt(account, fill, out);
+        }
         let before = self.book_fill(account, fill, out);
         let after = wide(fill.position);
         if after.abs() > before.abs() || after * before < ZERO {
@@ -133,8 +144,38 @@ impl Venue {
             );
             if account != Key::FUND {
                 self.require_cover(account, "a fill", Check::UncoveredRisk, |it| it.initial, out);
+                self.use_credit(account);
             }
         }
+    }
+
+    /// A reducing fill far from the mark may not spend value that exists only at a price in doubt,
+    /// or only in a grace. It may lose no more than its share of equity at the worse values, unless
+    /// that leaves initial margin covered.
+    fn check_loss_in_doubt(&self, account: Key, fill: &Fill, out: &mut Findings) {
+        let (book, mark) = (self.book(account), self.world.scene.mark(fill.market));
+        let is_unsure = self.is_v3() && (self.has_price_in_doubt(book) || self.is_in_any_grace());
+        if !is_unsure || is_near_mark(fill, mark) {
+            return;
+        }
+        let (worse, standing) = (self.worse_scene(book), self.world.now().standing(book));
+        let then = self.world.under(worse.as_ref().unwrap_or(&self.world.scene));
+        let equity =
+            then.cover(book, then.standing(book).balance(), Wide(i128::MAX), Counting::Credit);
+        let closed = wide(fill.size).abs().times(mark);
+        let margin = |rate: fn(&Market) -> Rate| {
+            self.world.market(fill.market).map_or(ZERO, |it| closed.times(rate(it)))
+        };
+        let share =
+            equity.share(margin(|it| it.maintenance_margin) + Wide(2), standing.maintenance);
+        let most = share.max(equity - standing.initial + margin(|it| it.initial_margin));
+        let loss = wide(fill.notional) - wide(fill.size).times(mark);
+        require!(
+            out,
+            loss <= most + book.rounding(),
+            UncoveredRisk,
+            "{account} lost ${loss} against the mark, and at the worse values its equity is ${equity}"
+        );
     }
 
     /// Checks a fill against its trade and the other fill, and says whether it is the taker's.

@@ -92,7 +92,8 @@ impl Venue {
     }
 
     pub(super) fn start_repayment(&mut self, value: Usd, owed: Usd, out: &mut Findings) {
-        let (fund, due) = (self.value_fund_on_fresh_links(), self.write_downs.owed());
+        self.require_no_wait("a repayment", out);
+        let (fund, due) = (self.value_fund_at_worst(), self.write_downs.owed());
         require!(
             out,
             wide(owed) == due && wide(value) <= due.min(fund.value + fund.rounding),

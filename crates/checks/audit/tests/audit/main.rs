@@ -1,5 +1,6 @@
 //! The audit against the real ledgers: honest histories are clean, and each doctored one is caught.
 
+mod backing;
 mod doctored;
 mod extremes;
 mod false_alarms;

@@ -25,6 +25,8 @@ pub struct World {
     /// For each collateral ledger, whether relays carry proofs to it and from it.
     pub relayed: [(bool, bool); 2],
     pub reporting: bool,
+    /// The assets that the reporters leave out.
+    pub unreported: Vec<AssetId>,
     pub marks: [Price; 2],
     pub coin_price: Price,
     /// How much background work each of the venue's blocks may do.
@@ -86,6 +88,7 @@ impl World {
             tape: Tape { deployment, records: vec![], told: vec![], told_last: vec![] },
             relayed: [(true, true); 2],
             reporting: true,
+            unreported: vec![],
             marks: [Price::whole(100); 2],
             coin_price: Price::whole(10),
             followed: vec![],
@@ -93,6 +96,8 @@ impl World {
             repairs: 0,
             moment: Moment(0),
         };
+        world.venue.version = version;
+        world.collateral.iter_mut().for_each(|solo| solo.version = version);
         // No two clocks agree, and nothing may depend on that.
         world.collateral[0].now.stamp.0 -= Span::hours(30).0;
         world.collateral[1].now.stamp.0 += Span::hours(7).0;
@@ -231,9 +236,10 @@ impl World {
         let markets =
             (0..).zip(self.marks).map(|(id, price)| MarketPrice { market: MarketId(id), price });
         let assets = [(DOLLARS, Price::whole(1)), (COINS, self.coin_price)];
+        let assets = assets.into_iter().filter(|(asset, _)| !self.unreported.contains(asset));
         Action::Report {
             markets: markets.collect(),
-            assets: assets.map(|(asset, price)| AssetPrice { asset, price }).into(),
+            assets: assets.map(|(asset, price)| AssetPrice { asset, price }).collect(),
         }
     }
 

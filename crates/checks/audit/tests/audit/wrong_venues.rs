@@ -431,9 +431,11 @@ fn one_that_runs_a_home_release_after_its_deadline() {
 #[test]
 fn one_that_closes_a_position_for_a_dollars_lapse() {
     let mut world = long_and_short(Version::CURRENT, |_| {});
-    world.lock(&trader("long"), DOLLARS, 20, Span::seconds(6));
+    world.lock(&trader("long"), DOLLARS, 20, Span::seconds(7));
+    world.pass(2);
+    world.trade(&trader("long"), &trader("short"), 1);
     world.marks[0] = Price::whole(110);
-    world.pass(25);
+    world.pass(33);
     catches(
         &world,
         Check::FalseBreach,

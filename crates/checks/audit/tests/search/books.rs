@@ -7,12 +7,16 @@ use std::collections::BTreeMap;
 use fixtures::Solo;
 use wire::*;
 
+#[derive(Clone)]
 pub struct Books {
     pub accounts: BTreeMap<Key, Account>,
     pub fund: Account,
     pub risk: Risk,
     pub listings: Listings,
-    /// Views do not say this, so it is taken from events.
+    pub links: Vec<LinkView>,
+    /// Views say neither of these, so the judge works them out. A link is awaited for this much
+    /// longer whenever it is not fresh.
+    pub awaited: BTreeMap<LedgerId, Span>,
     pub in_grace: bool,
 }
 
@@ -28,12 +32,63 @@ impl Books {
             View::Account(it) => *it,
             other => panic!("{other:?}"),
         };
-        let (View::Risk(risk), View::Listings(listings)) = (ask(Query::Risk), ask(Query::Listings))
+        let (View::Risk(risk), View::Listings(listings), View::Ledger(overview)) =
+            (ask(Query::Risk), ask(Query::Listings), ask(Query::Ledger))
         else {
             panic!("the wrong views")
         };
         let accounts = traders.iter().map(|key| (*key, account(*key))).collect();
-        Self { accounts, fund: account(Key::FUND), risk: *risk, listings, in_grace: false }
+        let (links, awaited) = (overview.links, BTreeMap::new());
+        let fund = account(Key::FUND);
+        Self { accounts, fund, risk: *risk, listings, links, awaited, in_grace: false }
+    }
+
+    pub fn bound(&self, ledger: LedgerId) -> Bound {
+        self.links[ledger.index() - 1].bound.unwrap_or_default()
+    }
+
+    /// Whether a link is neither fresh, nor waiting for its first echo after an election.
+    pub fn is_down(&self, ledger: LedgerId) -> bool {
+        !self.bound(ledger).fresh && !self.awaited.contains_key(&ledger)
+    }
+
+    pub fn is_any_awaited(&self) -> bool {
+        self.awaited.keys().any(|it| !self.bound(*it).fresh)
+    }
+
+    /// Works out which links are awaited, `passed` after the books `before`.
+    pub fn await_links(&mut self, before: &Self, passed: Span, is_new_term: bool, longest: Span) {
+        let is_interrupted = is_new_term || passed.0 > longest.0 / 2;
+        let used = if is_interrupted { passed.0.min(longest.0 / 4) } else { passed.0 };
+        for link in &self.links {
+            let left = match before.awaited.get(&link.peer) {
+                _ if is_interrupted && before.bound(link.peer).fresh => longest.0,
+                left => left.map_or(0, |left| left.0.saturating_sub(used)),
+            };
+            self.awaited.extend((left > 0).then_some((link.peer, Span(left))));
+        }
+    }
+
+    /// How many heights a claim's lien surely has left.
+    pub fn heights_left(&self, claim: &Claim) -> u64 {
+        self.bound(claim.lien.ledger).upper.unwrap_or_default().until(claim.expiry)
+    }
+
+    pub fn doubt(&self, of: Priced) -> Option<Doubt> {
+        match of {
+            Priced::Market { market } => self.listings.markets[market.index()].doubt,
+            Priced::Asset { asset } => self.listings.assets[asset.index()].doubt,
+        }
+    }
+
+    pub fn has_doubt(&self, account: &Account) -> bool {
+        let markets = account.positions.iter().map(|it| Priced::Market { market: it.market });
+        let assets = account.claims.iter().map(|it| Priced::Asset { asset: it.asset });
+        markets.chain(assets).any(|of| self.doubt(of).is_some())
+    }
+
+    pub fn is_delisted(&self, market: MarketId) -> bool {
+        self.listings.markets[market.index()].status == MarketStatus::Delisted
     }
 
     pub fn mark(&self, market: MarketId) -> f64 {

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use wire::*;
 
 use crate::Counts;
+use crate::backing::{Backing, Scene};
 use crate::books::{Books, holding, real};
 use crate::world::PACE;
 
 /// More than rounding can explain, in dollars.
-const CENT: f64 = 0.01;
+pub const CENT: f64 = 0.01;
 const MINUTE: Span = Span::seconds(60);
 const HOUR: Span = Span::hours(1);
 
@@ -29,8 +30,10 @@ pub struct Bounds {
     pub books: Books,
     pub fault: Option<String>,
     pub counts: Counts,
+    backing: Backing,
     protocol: Protocol,
     block: u64,
+    term: u64,
     now: Stamp,
     traders: BTreeMap<Key, Trader>,
     assets: BTreeMap<AssetId, Pool>,
@@ -53,9 +56,11 @@ pub struct Bounds {
 struct Trader {
     /// What it owed beyond its claims when the venue last ran, plus the collateral lost since.
     excused: f64,
-    /// The most credit that each claim has had since it lapsed.
+    /// The liens that it has taken risk or withdrawn with, or that have stood in for one of those.
+    used: BTreeSet<LienId>,
+    /// The most credit that each of those has had while lapsed, since it was last used.
     lapsed: BTreeMap<LienId, f64>,
-    /// The margin freed for lapses, less the credit of those whose stage has gone back.
+    /// The margin freed for those lapses.
     freed: f64,
     /// How much more of each asset it can surely add.
     reserves: BTreeMap<AssetId, Amount>,
@@ -88,14 +93,25 @@ struct Interval {
 }
 
 /// One block, and the books on either side of it.
-struct Change<'a> {
-    before: &'a Books,
-    after: &'a Books,
-    events: &'a [Event],
+pub struct Change<'a> {
+    pub before: &'a Books,
+    pub after: &'a Books,
+    pub events: &'a [Event],
 }
 
 impl Change<'_> {
-    fn has(&self, wanted: impl Fn(&Event) -> bool) -> bool {
+    pub fn has_operation(&self) -> bool {
+        self.has(|it| matches!(it, Event::Operated { .. }))
+    }
+
+    /// Whether an account took new risk, or withdrew.
+    pub fn uses_credit(&self, key: Key) -> bool {
+        self.fills(key).any(|it| it.position.0.signum() == it.size.0.signum())
+            || self.claims(key).any(|it| it.1 == ClaimChange::Released)
+            || self.has(|it| matches!(it, Event::Payout { account, .. } if *account == key))
+    }
+
+    pub fn has(&self, wanted: impl Fn(&Event) -> bool) -> bool {
         self.events.iter().any(wanted)
     }
 
@@ -103,14 +119,14 @@ impl Change<'_> {
         self.events.iter().filter_map(part).sum()
     }
 
-    fn fills(&self, key: Key) -> impl Iterator<Item = &Fill> {
+    pub fn fills(&self, key: Key) -> impl Iterator<Item = &Fill> {
         self.events.iter().filter_map(move |event| match event {
             Event::Fill { account, fill } if *account == key => Some(fill),
             _ => None,
         })
     }
 
-    fn claims(&self, key: Key) -> impl Iterator<Item = (&Claim, ClaimChange, Amount)> {
+    pub fn claims(&self, key: Key) -> impl Iterator<Item = (&Claim, ClaimChange, Amount)> {
         self.events.iter().filter_map(move |event| match event {
             Event::Claim { account, claim, change, amount } if *account == key => {
                 Some((claim, *change, *amount))
@@ -133,6 +149,18 @@ impl Change<'_> {
     }
 }
 
+impl Trader {
+    /// Its live claims count afresh once it has taken risk or withdrawn with them.
+    fn note_use(&mut self, change: &Change, key: Key, account: &Account) {
+        let live = account.claims.iter().filter(|it| it.stage != Stage::Lapsed);
+        for claim in live.filter(|_| change.uses_credit(key)) {
+            self.used.insert(claim.lien);
+            self.freed =
+                (self.freed - self.lapsed.remove(&claim.lien).unwrap_or_default()).max(0.0);
+        }
+    }
+}
+
 impl Bounds {
     pub fn new(protocol: Protocol, books: Books) -> Self {
         let (traders, assets, interval, reports, orders, requests, heights, graces) =
@@ -142,8 +170,10 @@ impl Bounds {
             books,
             fault,
             counts,
+            backing: Backing::new(protocol),
             protocol,
             block,
+            term: 0,
             now,
             traders,
             assets,
@@ -175,16 +205,17 @@ impl Bounds {
         }
     }
 
-    pub fn judge(&mut self, record: &Record, after: Books) {
+    pub fn judge(&mut self, record: &Record, mut after: Books) {
+        let is_new_term = std::mem::replace(&mut self.term, record.term) != record.term;
+        let passed = record.block.stamp.since(self.now);
+        after.await_links(&self.books, passed, is_new_term, self.protocol.stale_after);
         if record.block.stamp.since(self.now) > self.protocol.stale_after {
             self.came_back = record.block.stamp;
             self.sound_at = record.block.stamp;
         }
         (self.block, self.now) = (record.number, record.block.stamp);
-        let (accounts, fund, risk) = Default::default();
-        let blank =
-            Books { accounts, fund, risk, listings: after.listings.clone(), in_grace: false };
-        let before = std::mem::replace(&mut self.books, blank);
+        let accounts = std::mem::take(&mut self.books.accounts);
+        let before = Books { accounts, ..self.books.clone() };
         let change = Change { before: &before, after: &after, events: &record.effects.events };
         self.note_commands(record, &change);
         record.effects.events.iter().for_each(|event| self.note_event(event));
@@ -196,10 +227,13 @@ impl Bounds {
             self.pool_is_within_its_limits(&change, risk);
         }
         let new = Account::default();
+        let has_room = record.block.allowance == Block::ALLOWANCE_USUAL && passed >= PACE;
         for (&key, account) in &after.accounts {
             let old = before.accounts.get(&key).unwrap_or(&new);
             self.only_lost_collateral_leaves_debt(&change, key, old, account);
             self.closes_are_in_proportion(&change, key, old, account);
+            self.traders.entry(key).or_default().note_use(&change, key, account);
+            self.margin_is_backed(&change, key, has_room);
             self.holders_can_double(&change, key, account);
             if !record.block.proofs.is_empty() {
                 self.home_releases_keep_their_limits(&change, key);
@@ -207,6 +241,19 @@ impl Bounds {
         }
         self.note_stricter_terms(&change);
         self.books = Books { in_grace: !self.graces.is_empty(), ..after };
+    }
+
+    fn margin_is_backed(&mut self, change: &Change, key: Key, has_room: bool) {
+        let scene = Scene {
+            change,
+            heights: &self.heights,
+            reports: &self.reports,
+            graces: &self.graces,
+            since_outage: self.now.since(self.came_back),
+            has_room,
+        };
+        let verdict = self.backing.judge(&scene, key, &mut self.counts);
+        require!(self, verdict.is_ok(), "{}", verdict.unwrap_err());
     }
 
     fn note_commands(&mut self, record: &Record, change: &Change) {
@@ -254,6 +301,9 @@ impl Bounds {
             *self.counts.entry(refusal.into()).or_default() += 1;
         }
         *self.counts.entry("blocks").or_default() += 1;
+        if change.after.is_any_awaited() {
+            *self.counts.entry("blocks that await a link").or_default() += 1;
+        }
     }
 
     fn note_event(&mut self, event: &Event) {
@@ -292,6 +342,7 @@ impl Bounds {
             Event::Order { change: OrderChange::Amended, .. } => "amendments",
             Event::Doubt { doubt: Some(_), .. } => "prices in doubt",
             Event::Paused { pause: Some(_) } => "pauses",
+            Event::Bound { bound, .. } if bound.is_retired() => "retirements",
             Event::WriteDown { .. } => "write-downs",
             Event::Repayment { .. } => "repayments",
             _ => return,
@@ -524,6 +575,7 @@ impl Bounds {
     }
 
     /// A sound account is closed only for a lapse, and by no more than the lapsed credit supported.
+    /// Credit that was never used supported nothing, and a claim that lapses twice counts once.
     /// Stricter terms cost no fee, and after an outage top-ups have time to arrive.
     fn closes_are_in_proportion(
         &mut self,
@@ -536,16 +588,18 @@ impl Bounds {
         let trader = self.traders.entry(key).or_default();
         let cut =
             change.claims(key).map(|(it, _, amount)| Claim { amount: it.amount + amount, ..*it });
-        for claim in old.claims.iter().filter(|it| it.stage != Stage::Lapsed) {
-            trader.freed -= trader.lapsed.remove(&claim.lien).unwrap_or_default();
+        let claims = Vec::from_iter(old.claims.iter().chain(&new.claims).copied().chain(cut));
+        let is_lapsed = |it: &&Claim| it.stage == Stage::Lapsed;
+        let has_lapsed = claims.iter().any(|it| is_lapsed(&it));
+        let loses_used = change.claims(key).any(|it| it.1 == ClaimChange::Seized)
+            || trader.lapsed.values().sum::<f64>() > trader.freed
+            || claims.iter().filter(is_lapsed).any(|it| trader.used.contains(&it.lien));
+        if loses_used && !trader.used.is_empty() {
+            trader.used.extend(claims.iter().map(|it| it.lien));
         }
-        let mut has_lapsed = false;
-        for claim in old.claims.iter().chain(&new.claims).copied().chain(cut) {
-            if claim.stage == Stage::Lapsed {
-                let most = trader.lapsed.entry(claim.lien).or_default();
-                *most = most.max(books.credit(claim.asset, claim.amount));
-                has_lapsed = true;
-            }
+        for claim in claims.iter().filter(is_lapsed).filter(|it| trader.used.contains(&it.lien)) {
+            let most = trader.lapsed.entry(claim.lien).or_default();
+            *most = most.max(books.credit(claim.asset, claim.amount));
         }
         let was_swept = trader.swept;
         trader.swept &= books.risk.pause.is_some();

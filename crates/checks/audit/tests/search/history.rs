@@ -12,6 +12,8 @@ use crate::Counts;
 use crate::books::real;
 use crate::world::{PACE, World};
 
+mod faults;
+
 pub const STEPS: u64 = 40;
 const TRADERS_MAX: usize = 32;
 /// A stablecoin on the first ledger, and two volatile assets on the second.
@@ -53,6 +55,40 @@ const THEMES: [(&str, &str); 12] = [
     ("stop quote amend slide allowance", "link flood blackout outage"),
 ];
 
+/// The steps that a search draws from, and its themes.
+pub struct Mix {
+    /// The test that runs it.
+    pub name: &'static str,
+    kinds: &'static [Step],
+    themes: &'static [(&'static str, &'static str)],
+    /// How likely faults may be to be mended after each step.
+    diligence: [f64; 3],
+}
+
+pub const ATTACKS: Mix =
+    Mix { name: "no_history", kinds: KINDS, themes: &THEMES, diligence: [0.05, 0.3, 0.6] };
+
+/// Faults that overlap, and last until liens expire.
+pub const FAULTS: Mix = Mix {
+    name: "margin_is_backed",
+    kinds: steps![
+        open 4, open_briefly 10, hedge 2, quote 4, stop 2, leave 4, withdraw 5, jump 3, drift 6,
+        collapse 2, glitch 1, wait 2, age 10, silence 5, halt 5, halt_and_move 3, delist 1, terms 1,
+        link 5, blackout 1, outage 3, election 4, retire 1, top_up 2, lapse 2, lock_late 2, renew 2,
+        release_at_home 1, allowance 1
+    ],
+    themes: &[
+        ("", ""),
+        ("halt halt_and_move", "retire allowance"),
+        ("silence collapse", "retire allowance"),
+        ("link outage", "allowance"),
+        ("election quote stop", "retire allowance"),
+        ("retire delist", ""),
+        ("link lock_late renew lapse", "retire delist halt halt_and_move silence allowance"),
+    ],
+    diligence: [0.0, 0.1, 0.3],
+};
+
 pub struct History {
     world: World,
     rng: ChaCha8Rng,
@@ -61,18 +97,18 @@ pub struct History {
 }
 
 impl History {
-    pub fn run(seed: u64, steps: &[u64], verbose: bool) -> Result<Counts, String> {
-        let (favoured, dropped) = THEMES[seed as usize % THEMES.len()];
+    pub fn run(mix: &Mix, seed: u64, steps: &[u64], verbose: bool) -> Result<Counts, String> {
+        let (favoured, dropped) = mix.themes[seed as usize % mix.themes.len()];
         let weight = |(name, weight, _): &Step| {
             let is_in = |names: &str| names.split(' ').any(|it| it == *name);
             weight * u32::from(!is_in(dropped)) * if is_in(favoured) { 5 } else { 1 }
         };
         let mut history = Self::found(seed, verbose);
-        let diligence = history.pick(&[0.05, 0.3, 0.6]);
+        let diligence = history.pick(&mix.diligence);
         for step in steps {
             history.rng = ChaCha8Rng::seed_from_u64(seed);
             history.rng.set_stream(step + 1);
-            let (name, _, take) = KINDS.choose_weighted(&mut history.rng, weight).unwrap();
+            let (name, _, take) = mix.kinds.choose_weighted(&mut history.rng, weight).unwrap();
             if verbose {
                 println!("== step {step}: {name}");
             }

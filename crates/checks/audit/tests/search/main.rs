@@ -3,6 +3,7 @@
 //! Each history runs the real venue and two real collateral ledgers, with the audit beside them.
 //! `SEARCH_HISTORIES=20000` runs more. `SEARCH_SEED=7` shrinks one history and prints its blocks.
 
+mod backing;
 mod books;
 mod bounds;
 mod history;
@@ -11,9 +12,8 @@ mod world;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use history::{History, STEPS};
+use history::{ATTACKS, FAULTS, History, Mix, STEPS};
 
-const HISTORIES_USUAL: u64 = 36;
 const THREADS_MAX: usize = 8;
 
 /// How often each thing happened.
@@ -23,38 +23,59 @@ fn setting(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|it| it.parse().expect("a whole number"))
 }
 
-fn run(seed: u64, steps: &[u64], verbose: bool) -> Result<Counts, String> {
-    std::panic::catch_unwind(|| History::run(seed, steps, verbose))
+fn run(mix: &Mix, seed: u64, steps: &[u64], verbose: bool) -> Result<Counts, String> {
+    std::panic::catch_unwind(|| History::run(mix, seed, steps, verbose))
         .unwrap_or_else(|_| Err("panic: see above".into()))
 }
 
 /// Leaves out every step that the same bound fails without, and prints what remains.
-fn explain(seed: u64) {
+fn explain(mix: &Mix, seed: u64) {
     let mut steps = Vec::from_iter(0..STEPS);
-    let Err(fault) = run(seed, &steps, false) else { return };
+    let Err(fault) = run(mix, seed, &steps, false) else { return };
     let bound = fault.split(':').next().unwrap();
     for step in (0..STEPS).rev() {
         let fewer = Vec::from_iter(steps.iter().copied().filter(|it| *it != step));
-        if run(seed, &fewer, false).is_err_and(|it| it.starts_with(bound)) {
+        if run(mix, seed, &fewer, false).is_err_and(|it| it.starts_with(bound)) {
             steps = fewer;
         }
     }
-    panic!("steps {steps:?}: {}", run(seed, &steps, true).unwrap_err());
+    panic!("steps {steps:?}: {}", run(mix, seed, &steps, true).unwrap_err());
 }
 
 #[test]
 fn no_history_has_a_loss_past_the_bounds() {
+    let wanted = ["bankruptcies", "takeovers", "lapse closes", "write-downs", "payouts", "graces"];
+    search(&ATTACKS, 36, &wanted);
+}
+
+#[test]
+fn margin_is_backed_through_faults_that_overlap() {
+    let wanted = [
+        "seizures before an expiry",
+        "blocks that await a link",
+        "retirements",
+        "closes at a delisting",
+        "late seizures",
+        "lapse closes",
+        "graces",
+    ];
+    search(&FAULTS, 140, &wanted);
+}
+
+/// Requires that no history fails, and that each of the `wanted` things happens in one.
+fn search(mix: &Mix, histories_usual: u64, wanted: &[&str]) {
     if let Some(seed) = setting("SEARCH_SEED") {
-        return explain(seed);
+        return explain(mix, seed);
     }
-    let histories = setting("SEARCH_HISTORIES").unwrap_or(HISTORIES_USUAL);
+    let histories = setting("SEARCH_HISTORIES").unwrap_or(histories_usual);
     let (steps, next) = (Vec::from_iter(0..STEPS), AtomicU64::new(0));
     let search = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         let results = seeds.take_while(|seed| *seed < histories).map(|seed| {
-            run(seed, &steps, false).inspect_err(|fault| {
+            run(mix, seed, &steps, false).inspect_err(|fault| {
                 eprintln!(
-                    "{fault}\n  SEARCH_SEED={seed} cargo test -p tidewater-audit --test search"
+                    "{fault}\n  SEARCH_SEED={seed} cargo test -p tidewater-audit --test search {}",
+                    mix.name
                 )
             })
         });
@@ -72,7 +93,7 @@ fn no_history_has_a_loss_past_the_bounds() {
     println!("{counts:#?}");
     let failures = results.iter().filter(|it| it.is_err()).count();
     assert!(failures == 0, "{failures} of {histories} histories failed");
-    for what in ["bankruptcies", "takeovers", "lapse closes", "write-downs", "payouts", "graces"] {
+    for what in wanted {
         assert!(counts.contains_key(what), "the search reached no {what}");
     }
 }

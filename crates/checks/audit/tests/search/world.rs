@@ -95,6 +95,14 @@ impl World {
         }
     }
 
+    /// Lets `paces` pass, with relays that carry every checkpoint that they can.
+    pub fn pass_promptly(&mut self, paces: u64) {
+        for _ in 0..paces {
+            self.homes.iter_mut().for_each(|home| home.has_mail = true);
+            self.pass(1);
+        }
+    }
+
     /// Lets `paces` pass in which the venue makes no block.
     pub fn pass_without_venue(&mut self, paces: u64) {
         for _ in 0..paces {

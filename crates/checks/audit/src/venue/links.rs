@@ -1,0 +1,129 @@
+//! What an interruption makes of each link. The records do not always tell, so each question can be
+//! asked both ways: whether something is surely so, and whether it may be.
+
+use std::collections::BTreeMap;
+
+use wire::*;
+
+use super::Venue;
+use super::account::Held;
+use crate::report::{Findings, require};
+
+/// After an outage the venue waits this long for top-ups and prices, or for a tenth of the window.
+const OUTAGE_WAIT: Span = Span::seconds(30);
+
+/// Which way to settle what the audit cannot tell.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lean {
+    Surely,
+    Maybe,
+}
+
+/// None of this is saved or exported, so an audit that has only just begun assumes either way.
+#[derive(Default)]
+pub struct Interruptions {
+    /// For how long the audit has followed the venue.
+    followed: Span,
+    since_outage: Option<Span>,
+    /// For how much longer each link is awaited whenever it is not fresh.
+    awaited: BTreeMap<LedgerId, Span>,
+    /// Whether a link has frozen or been repaired during these waits, which may have ended one.
+    is_disturbed: bool,
+}
+
+impl Interruptions {
+    pub fn founded() -> Self {
+        Self { followed: Span::hours(1), ..Self::default() }
+    }
+}
+
+impl Venue {
+    /// Starts a block, while the model still has the last block's term and bounds.
+    pub(super) fn follow_interruptions(&mut self, record: &Record, passed: Span) {
+        let stale_after = self.world.protocol.stale_after;
+        let is_interrupted = record.term != self.now.term || passed.0 > stale_after.0 / 2;
+        let was_down = passed > stale_after || self.sweep.pause == Some(Pause::Restored);
+        let it = &mut self.interruptions;
+        it.followed.0 += if is_interrupted { 0 } else { passed.0 };
+        it.since_outage = match was_down {
+            true => Some(Span(0)),
+            false => it.since_outage.map(|since| Span(since.0 + passed.0)),
+        };
+        let used = if is_interrupted { passed.0.min(stale_after.0 / 4) } else { passed.0 };
+        it.awaited.values_mut().for_each(|left| left.0 = left.0.saturating_sub(used));
+        it.is_disturbed &= !it.awaited.is_empty();
+        for ledger in self.world.scene.ledgers() {
+            if is_interrupted && self.world.scene.bound(ledger).fresh {
+                it.awaited.insert(ledger, stale_after);
+            }
+            if it.awaited.get(&ledger) == Some(&Span(0)) {
+                it.awaited.remove(&ledger);
+            }
+        }
+        let closes_link = |event: &Event| match event {
+            Event::Operated { operation } => matches!(**operation, Operation::RepairLink { .. }),
+            _ => matches!(event, Event::Frozen { .. }),
+        };
+        it.is_disturbed |= !it.awaited.is_empty() && record.effects.events.iter().any(closes_link);
+    }
+
+    pub(super) fn outage_wait(&self) -> Span {
+        OUTAGE_WAIT.min(Span(self.world.protocol.seizure_window.0 / 10))
+    }
+
+    /// Whether the venue came back from an outage only moments ago.
+    pub(super) fn follows_outage(&self, lean: Lean) -> bool {
+        let Interruptions { followed, since_outage, .. } = self.interruptions;
+        let since = since_outage.or((lean == Lean::Maybe).then_some(followed));
+        since.is_some_and(|since| since < self.outage_wait())
+    }
+
+    fn is_awaited(&self, ledger: LedgerId, lean: Lean) -> bool {
+        let (it, bound) = (&self.interruptions, self.world.scene.bound(ledger));
+        if !self.is_v3() || bound.fresh || bound.upper.is_none() {
+            return false;
+        }
+        let is_unknown = it.followed <= self.world.protocol.stale_after;
+        match lean {
+            Lean::Surely => it.awaited.contains_key(&ledger) && !it.is_disturbed,
+            Lean::Maybe => it.awaited.contains_key(&ledger) || is_unknown,
+        }
+    }
+
+    pub(super) fn awaits_a_link(&self, lean: Lean) -> bool {
+        self.world.scene.ledgers().any(|it| self.is_awaited(it, lean))
+    }
+
+    /// Whether a link is neither fresh nor awaited.
+    pub(super) fn is_dark(&self, ledger: LedgerId, lean: Lean) -> bool {
+        !self.world.scene.bound(ledger).fresh && !self.is_awaited(ledger, lean.opposite())
+    }
+
+    /// Whether a grace excuses a lapsed claim, or a seizure, on a lien with this expiry.
+    pub(super) fn is_excused(&self, lien: LienId, expiry: Height, lean: Lean) -> bool {
+        let may_have_expired = self.world.scene.bound(lien.ledger).upper >= Some(expiry);
+        (self.is_in_grace(lien.ledger) || lean == Lean::Maybe && self.lapses.graces_unknown)
+            && (!may_have_expired || !self.is_v3() || self.follows_outage(lean))
+    }
+
+    /// Whether a claim's lien may have only half a seizure window left.
+    pub(super) fn is_ending(&self, claim: &Held) -> bool {
+        let now = self.world.now();
+        now.stage(claim.lien, claim.expiry) == Stage::Lapsed
+            && now.heights_left(claim) <= self.world.protocol.window() / 2
+    }
+
+    pub(super) fn require_no_wait(&self, what: &str, out: &mut Findings) {
+        let waits = self.awaits_a_link(Lean::Surely);
+        require!(out, !waits, StaleLink, "{what} went ahead while a link was awaited");
+    }
+}
+
+impl Lean {
+    pub fn opposite(self) -> Self {
+        match self {
+            Self::Surely => Self::Maybe,
+            Self::Maybe => Self::Surely,
+        }
+    }
+}

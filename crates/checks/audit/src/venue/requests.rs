@@ -1,0 +1,86 @@
+//! Releases that were asked on a lien's own ledger. Each may run until its deadline, at once or,
+//! from version 3, after it has waited for a link.
+
+use wire::*;
+
+use super::Venue;
+use super::links::Lean;
+use crate::Map;
+use crate::money::Executed;
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub lien: LienId,
+    pub owner: Key,
+    pub amount: Option<Amount>,
+    pub deadline: Height,
+    pub seize_max: Option<Usd>,
+}
+
+/// The requests that may still be waiting. They are not saved or exported.
+#[derive(Default)]
+pub struct Requests {
+    waiting: Vec<Request>,
+    /// Whether the audit has seen all that wait.
+    are_known: bool,
+}
+
+impl Requests {
+    pub fn founded() -> Self {
+        Self { are_known: true, ..Self::default() }
+    }
+}
+
+impl Venue {
+    /// Allows a release in this block, unless the bound has passed its deadline.
+    pub(super) fn request_release(&mut self, request: Request) {
+        let Request { lien, owner, amount, deadline, seize_max } = request;
+        if self.world.scene.bound(lien.ledger).upper.is_some_and(|upper| upper <= deadline) {
+            self.allow_release(owner, lien, amount, seize_max);
+        }
+        self.requests.waiting.push(request);
+    }
+
+    pub(super) fn recall_requests(&mut self) {
+        let waiting = std::mem::take(&mut self.requests.waiting);
+        waiting.into_iter().for_each(|request| self.request_release(request));
+    }
+
+    /// Whether a release may answer a request from before the audit began.
+    pub(super) fn may_have_missed_request(&self) -> bool {
+        self.is_v3() && !self.requests.are_known
+    }
+
+    /// Ends a block. Once one that had room has answered none, no request is waiting.
+    pub(super) fn forget_answered_requests(&mut self, block: &Executed) {
+        if self.requests.are_known && self.requests.waiting.is_empty() {
+            return;
+        }
+        let effects = &block.record.effects;
+        let released = effects.events.iter().filter_map(|event| match event {
+            Event::Claim { claim, change: ClaimChange::Released, .. } => Some(claim.lien),
+            _ => None,
+        });
+        let refused = effects.sent.iter().filter_map(|sent| match sent.message {
+            Message::ReleaseRefused { lien, .. } => Some(lien),
+            _ => None,
+        });
+        let mut answers = Map::<LienId, i64>::default();
+        released.chain(refused).for_each(|lien| *answers.entry(lien).or_default() += 1);
+        for (_, done) in &block.accepted {
+            if let Done::Released { lien, .. } = done {
+                *answers.entry(*lien).or_default() -= 1;
+            }
+        }
+        let may_wait = self.awaits_a_link(Lean::Maybe)
+            || !self.block.has_room
+            || answers.values().any(|count| *count > 0);
+        let may_wait = may_wait && self.is_v3();
+        self.requests.are_known |= !may_wait;
+        self.requests.waiting.retain(|request| {
+            let count = answers.entry(request.lien).or_default();
+            *count -= 1;
+            may_wait && *count < 0
+        });
+    }
+}

@@ -1,0 +1,124 @@
+//! The margin that lapses may free. Only credit that an account has used counts, and only once.
+//!
+//! The audit cannot see each time that the venue looks at an account, so it keeps an upper bound:
+//! units count as used whenever they may have been.
+
+use wire::*;
+
+use super::Venue;
+use super::account::{Book, Held};
+use super::links::Lean;
+use super::margin::{Counting, slot};
+use crate::Map;
+use crate::wide::{Wide, ZERO, wide};
+
+/// It is not saved or exported, so earlier locks count as used.
+#[derive(Default)]
+pub struct Unused {
+    /// The units of each asset that an account has surely not used.
+    units: Map<Key, Map<AssetId, Wide>>,
+    /// The highest that the bound on each ledger has been. Any claim that it passed may have lapsed.
+    highest: Vec<Height>,
+}
+
+impl Unused {
+    pub fn follow(&mut self, bounds: &[Bound]) {
+        for (place, bound) in bounds.iter().enumerate() {
+            let highest = slot(&mut self.highest, place);
+            *highest = bound.upper.unwrap_or_default().max(*highest);
+        }
+    }
+
+    fn of(&self, account: Key, asset: AssetId) -> Wide {
+        self.units.get(&account).and_then(|it| it.get(&asset)).copied().unwrap_or(ZERO)
+    }
+
+    fn set(&mut self, account: Key, asset: AssetId, units: Wide) {
+        let all = self.units.entry(account).or_default();
+        all.insert(asset, units);
+        all.retain(|_, units| *units > ZERO);
+        if all.is_empty() {
+            self.units.remove(&account);
+        }
+    }
+}
+
+/// The units of each asset in the claims that are `wanted`.
+fn units_in(book: &Book, wanted: impl Fn(&Held) -> bool) -> Map<AssetId, Wide> {
+    let mut units = Map::<AssetId, Wide>::default();
+    for claim in book.claims.iter().filter(|it| wanted(it)) {
+        *units.entry(claim.asset).or_default() += wide(claim.amount);
+    }
+    units
+}
+
+impl Venue {
+    fn has_lapsed(&self, claim: &Held) -> bool {
+        self.world.now().stage(claim.lien, claim.expiry) == Stage::Lapsed
+    }
+
+    /// The most credit that an account had used, of its claims that are `wanted`.
+    fn used_credit(&self, account: Key, wanted: impl Fn(&Held) -> bool) -> Wide {
+        let credit = |(asset, units): (AssetId, Wide)| {
+            let used = (units - self.unused.of(account, asset)).max(ZERO);
+            self.world.now().after_haircut(asset, Amount(used.0 as u64))
+        };
+        units_in(self.book(account), wanted).into_iter().map(credit).sum()
+    }
+
+    /// Whether an account has a lapsed claim, and has lost by its lapses something that it may have
+    /// used: credit, or the cash from a seizure that may be late.
+    pub(super) fn has_used_lapse(&self, account: Key) -> bool {
+        let (book, now) = (self.book(account), self.world.now());
+        self.used_credit(account, |it| self.has_lapsed(it)) > ZERO
+            || now.has_lapsed_claim(book) && now.doubtful_cash(book, Counting::Credit) > ZERO
+    }
+
+    /// The most margin that an account's lapses may still free.
+    pub(super) fn margin_to_free(&self, account: Key) -> Wide {
+        let counts =
+            |it: &Held| self.has_lapsed(it) && !self.is_excused(it.lien, it.expiry, Lean::Surely);
+        self.lapses.carried(account) + self.used_credit(account, counts)
+    }
+
+    /// Once used credit may have lapsed, the account's other claims may have stood in for it. This
+    /// must be called before its claims change, and before a close is judged.
+    pub(super) fn let_unused_stand_in(&mut self, account: Key) {
+        if !self.unused.units.contains_key(&account) {
+            return;
+        }
+        let window = self.world.protocol.window();
+        let may_have_lapsed = |it: &Held| {
+            let highest = self.unused.highest.get(it.lien.ledger.index());
+            highest.is_some_and(|highest| highest.until(it.expiry) <= window)
+        };
+        if self.lapses.carried(account) > ZERO || self.used_credit(account, may_have_lapsed) > ZERO
+        {
+            self.unused.units.remove(&account);
+        }
+    }
+
+    pub(super) fn add_unused(&mut self, account: Key, asset: AssetId, amount: Amount) {
+        self.unused.set(account, asset, self.unused.of(account, asset) + wide(amount));
+    }
+
+    /// Takes `amount` that leaves a claim from the unused units first, and returns the rest.
+    pub(super) fn take_unused(&mut self, account: Key, asset: AssetId, amount: Amount) -> Amount {
+        let unused = self.unused.of(account, asset);
+        if unused > ZERO {
+            self.unused.set(account, asset, unused - wide(amount));
+        }
+        Amount((wide(amount) - unused).max(ZERO).0 as u64)
+    }
+
+    /// The account has taken new risk or withdrawn, with all the credit that it has.
+    pub(super) fn use_credit(&mut self, account: Key) {
+        self.lapses.forget_freed(account);
+        self.let_unused_stand_in(account);
+        let Some(unused) = self.unused.units.remove(&account) else { return };
+        let lapsed = units_in(self.book(account), |it| self.has_lapsed(it));
+        for (asset, units) in unused {
+            self.unused.set(account, asset, lapsed.get(&asset).map_or(ZERO, |it| units.min(*it)));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Version 2 let positions outlive their collateral, and closed or seized others for nothing. Each
+//! history here is run under both versions. The audit must accept both, and must catch version 2
+//! once its blocks claim to be of version 3.
+
+use tidewater_audit::Check;
+use wire::*;
+
+use crate::world::*;
+
+const HOUR: Span = Span::hours(1);
+/// A lien of this life backs new risk for a second, lapses after three, and has expired after seven.
+const BRIEF: Span = Span::seconds(7);
+const OTHER: MarketId = MarketId(1);
+
+#[track_caller]
+fn version_2_is_caught(check: Check, words: &str, history: impl Fn(&mut World)) {
+    let run = |version| {
+        let mut world = World::found_with(version, |deployment| {
+            for market in &mut deployment.markets {
+                (market.taker_fee, market.maker_fee) = (Rate::ZERO, Rate::ZERO);
+            }
+        });
+        world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+        history(&mut world);
+        assert_eq!(world.tape.audit().violations, [], "under {version:?}");
+        world.tape
+    };
+    run(Version::CURRENT);
+    let mut tape = run(Version::V2);
+    tape.of(VENUE).for_each(|record| record.block.version = Version::V3);
+    let report = tape.audit();
+    let found = report.violations.iter().any(|it| it.check == check && it.detail.contains(words));
+    assert!(found, "no {check:?} that says {words:?}:\n{report}");
+}
+
+/// "long" locks, and buys 100 contracts at 100.
+fn buy_on(world: &mut World, asset: AssetId, units: u64, life: Span) -> LienId {
+    let lien = world.lock(&trader("long"), asset, units, life);
+    world.pass(2);
+    world.trade(&trader("long"), &trader("short"), 100);
+    lien
+}
+
+fn limit(market: MarketId, side: Side, contracts: i64, price: u64) -> NewOrder {
+    let kind = OrderKind::Limit { price: Price::whole(price) };
+    NewOrder::new(market, side, Size::whole(contracts), kind)
+}
+
+fn halt(world: &mut World, market: MarketId) {
+    let status = MarketStatus::Halted;
+    world.operate(VENUE, Operation::SetMarketStatus { market, status }).unwrap();
+}
+
+fn move_to(world: &mut World, mark: u64) {
+    world.marks[0] = Price::whole(mark);
+    world.pass(2);
+}
+
+#[test]
+fn a_position_outlives_a_lien_whose_asset_has_no_price() {
+    version_2_is_caught(Check::UnbackedPosition, "without collateral", |world| {
+        buy_on(world, COINS, 200, BRIEF);
+        world.unreported.push(COINS);
+        world.relayed[1] = (false, false);
+        world.pass(100);
+    });
+}
+
+#[test]
+fn a_halt_outlasts_a_lien() {
+    version_2_is_caught(Check::UnbackedPosition, "without collateral", |world| {
+        buy_on(world, DOLLARS, 2_000, BRIEF);
+        halt(world, MARKET);
+        world.pass(80);
+    });
+}
+
+#[test]
+fn a_halt_in_one_market_keeps_a_position_in_another_unbacked() {
+    version_2_is_caught(Check::UnbackedPosition, "without collateral", |world| {
+        buy_on(world, DOLLARS, 2_000, BRIEF);
+        world.place(&trader("short"), limit(OTHER, Side::Sell, 20, 100)).unwrap();
+        world.place(&trader("long"), limit(OTHER, Side::Buy, 20, 100)).unwrap();
+        halt(world, OTHER);
+        world.pass(80);
+    });
+}
+
+#[test]
+fn a_grace_outlives_a_lien() {
+    version_2_is_caught(Check::UnbackedPosition, "without collateral", |world| {
+        buy_on(world, COINS, 200, BRIEF);
+        world.relayed[1] = (false, false);
+        // The link is dark already, so it is not awaited after the outage.
+        world.pass(22);
+        world.venue.now.stamp = world.venue.now.stamp.after(Span::seconds(60));
+        world.pass(40);
+    });
+}
+
+#[test]
+fn a_lien_expires_while_a_seizure_on_a_dark_link_may_be_late() {
+    version_2_is_caught(Check::MissedSeizure, "a lien has been about to expire", |world| {
+        let long = trader("long");
+        world.lock(&long, DOLLARS, 2_000, Span::seconds(10));
+        let coins = buy_on(world, COINS, 200, HOUR);
+        move_to(world, 95);
+        world.trade(&trader("short"), &long, 100);
+        world.relayed[1] = (false, false);
+        world.run(VENUE, &long, Action::PayDebt { lien: coins, value: None }).unwrap();
+        world.pass(110);
+    });
+}
+
+#[test]
+fn an_election_closes_a_position_off_the_book() {
+    version_2_is_caught(Check::StaleLink, "while a link was awaited", |world| {
+        buy_on(world, DOLLARS, 1_100, HOUR);
+        world.place(&trader("short"), limit(MARKET, Side::Buy, 300, 92)).unwrap();
+        world.venue.now.term += 1;
+        move_to(world, 92);
+        world.pass(3);
+    });
+}
+
+#[test]
+fn a_claim_that_lapses_twice_frees_its_credit_twice() {
+    version_2_is_caught(Check::FalseBreach, "for $0 of lapsed credit", |world| {
+        world.lock(&trader("long"), DOLLARS, 1_000, HOUR);
+        let lien = buy_on(world, COINS, 10, Span::seconds(10));
+        // A seizure that the lien's ledger has yet to hear of keeps the claim from being dropped.
+        move_to(world, 99);
+        world.relayed[1] = (false, true);
+        let payment = Action::PayDebt { lien, value: Some(Usd::whole(1)) };
+        world.run(VENUE, &trader("long"), payment).unwrap();
+        move_to(world, 130);
+        world.pass(60);
+        let extension = Action::Extend { lien, life: Span::seconds(8) };
+        world.run(SECOND, &trader("long"), extension).unwrap();
+        world.relayed[1] = (true, true);
+        world.pass(50);
+    });
+}
+
+#[test]
+fn a_lock_that_arrives_lapsed_closes_a_position() {
+    version_2_is_caught(Check::FalseBreach, "for $0 of lapsed credit", |world| {
+        buy_on(world, DOLLARS, 1_100, HOUR);
+        move_to(world, 130);
+        world.relayed[1] = (true, false);
+        world.lock(&trader("long"), COINS, 10, BRIEF);
+        world.pass(35);
+        world.relayed[1] = (true, true);
+        world.pass(5);
+    });
+}
+
+#[test]
+fn a_release_seizes_for_a_loss_at_a_halted_price() {
+    version_2_is_caught(Check::SeizedTooMuch, "owes $0", |world| {
+        let lien = buy_on(world, DOLLARS, 50_000, HOUR);
+        move_to(world, 90);
+        halt(world, MARKET);
+        let release = Action::Release { lien, amount: Some(Amount::whole(100)) };
+        world.run(VENUE, &trader("long"), release).unwrap();
+    });
+}
+
+#[test]
+fn a_close_spends_collateral_that_has_collapsed() {
+    version_2_is_caught(Check::UncoveredRisk, "lost $400 against the mark", |world| {
+        buy_on(world, COINS, 200, HOUR);
+        world.coin_price = Price(100_000);
+        world.pass(2);
+        world.place(&trader("short"), limit(MARKET, Side::Buy, 100, 96)).unwrap();
+        world.place(&trader("long"), limit(MARKET, Side::Sell, 100, 96)).unwrap();
+    });
+}
+
+#[test]
+fn a_lapse_on_a_dark_link_pays_the_fee() {
+    version_2_is_caught(Check::Overcharged, "for a lapse on a dark link", |world| {
+        buy_on(world, COINS, 200, BRIEF);
+        world.relayed[1] = (false, false);
+        world.pass(40);
+    });
+}

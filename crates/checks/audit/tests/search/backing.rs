@@ -1,0 +1,303 @@
+//! What margin is for, judged after each of the venue's blocks: no position outlives its collateral,
+//! no collateral leaves past a debt, and nobody is closed or seized for nothing.
+//!
+//! Whether a lien exists is taken from its own ledger, and not from the venue's bound.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wire::*;
+
+use crate::Counts;
+use crate::books::{Books, real};
+use crate::bounds::{CENT, Change};
+
+/// The venue must have acted by the time that it has had this many blocks in which it could.
+const CHANCES_MAX: u32 = 2;
+
+pub struct Backing {
+    protocol: Protocol,
+    /// For each account, the chances that the venue has let pass to do something.
+    missed: BTreeMap<(Key, &'static str), u32>,
+}
+
+/// What the judge knows beyond the books.
+pub struct Scene<'a> {
+    pub change: &'a Change<'a>,
+    /// The real height of each collateral ledger.
+    pub heights: &'a BTreeMap<LedgerId, Height>,
+    /// The latest report of each price.
+    pub reports: &'a BTreeMap<Priced, (Stamp, Price)>,
+    pub graces: &'a BTreeSet<LedgerId>,
+    pub since_outage: Span,
+    /// Whether the block is a pace after the last, and may do the usual amount of work.
+    pub has_room: bool,
+}
+
+type Verdict = Result<(), String>;
+
+fn require(holds: bool, fault: impl FnOnce() -> String) -> Verdict {
+    if holds { Ok(()) } else { Err(fault()) }
+}
+
+/// An account's positions, at the last marks.
+struct Exposure {
+    balance: f64,
+    unrealised: f64,
+    maintenance: f64,
+    initial: f64,
+    /// The value of the positions whose marks are in doubt.
+    in_doubt: f64,
+    has_open_market: bool,
+}
+
+impl Exposure {
+    fn of(books: &Books, account: &Account) -> Self {
+        let (mut initial, mut in_doubt, mut has_open_market) = (0.0, 0.0, false);
+        for it in account.positions.iter().filter(|it| !books.is_delisted(it.market)) {
+            let notional = real(it.size.wide().abs()) * books.mark(it.market);
+            initial += notional * real(books.market(it.market).initial_margin.wide());
+            match books.doubt(Priced::Market { market: it.market }) {
+                Some(_) => in_doubt += notional,
+                None => has_open_market = true,
+            }
+        }
+        Self {
+            balance: real(account.margin.balance.0),
+            unrealised: account.positions.iter().map(|it| real(it.unrealised.0)).sum(),
+            maintenance: real(account.margin.maintenance.0),
+            initial,
+            in_doubt,
+            has_open_market,
+        }
+    }
+}
+
+fn credit(books: &Books, account: &Account, counts: impl Fn(&Claim) -> bool) -> f64 {
+    let claims = account.claims.iter().filter(|it| counts(it));
+    claims.map(|it| books.credit(it.asset, it.amount)).sum()
+}
+
+fn is_live(claim: &Claim) -> bool {
+    matches!(claim.stage, Stage::Backing | Stage::Expiring)
+}
+
+/// The cash from seizures that a link which is down has yet to confirm.
+fn unconfirmed(books: &Books, account: &Account) -> f64 {
+    let seizures = account.seizures.iter().filter(|it| books.is_down(it.lien.ledger));
+    seizures.map(|it| real(it.value.0)).sum()
+}
+
+impl Backing {
+    pub fn new(protocol: Protocol) -> Self {
+        Self { protocol, missed: BTreeMap::new() }
+    }
+
+    pub fn judge(&mut self, scene: &Scene, key: Key, counts: &mut Counts) -> Verdict {
+        let account = &scene.change.after.accounts[&key];
+        let exposure = Exposure::of(scene.change.after, account);
+        self.positions_have_collateral(scene, key, account, &exposure)?;
+        self.liens_pay_before_they_expire(scene, key, account, &exposure)?;
+        // Its own trades come after the venue's work, so the books would not show what that saw.
+        if scene.change.fills(key).all(|it| it.kind != FillKind::Order)
+            && !scene.change.has_operation()
+        {
+            collateral_leaves_only_if_spare(scene, key, account, &exposure)?;
+            self.seizures_are_needed(scene, key, account, &exposure, counts)?;
+        }
+        nothing_is_lost_to_an_election(scene, key)
+    }
+
+    /// Fails once the venue has let too many chances pass while `is_due`.
+    fn wait(&mut self, scene: &Scene, key: Key, what: &'static str, is_due: bool) -> bool {
+        let books = scene.change.after;
+        let is_chance = scene.has_room
+            && books.risk.pause.is_none()
+            && scene.since_outage.0 >= self.protocol.seizure_window.0 / 10
+            && !books.is_any_awaited();
+        let missed = self.missed.entry((key, what)).or_default();
+        // It takes one step at a time, and a close's fee is a new debt.
+        let has_acted = scene.change.claims(key).any(|it| it.1 == ClaimChange::Seized)
+            || scene.change.fills(key).any(|it| !it.maker && it.kind != FillKind::Order);
+        *missed = if is_due && !has_acted { *missed + u32::from(is_chance) } else { 0 };
+        *missed < CHANCES_MAX
+    }
+
+    /// Even at the best that a price in doubt could be, a position that can be closed needs
+    /// collateral that is really locked.
+    fn positions_have_collateral(
+        &mut self,
+        scene: &Scene,
+        key: Key,
+        account: &Account,
+        exposure: &Exposure,
+    ) -> Verdict {
+        let exists = |it: &Claim| scene.heights[&it.lien.ledger] < it.expiry;
+        let books = scene.change.after;
+        let may_have_doubled =
+            |it: &Claim| exists(it) && books.doubt(Priced::Asset { asset: it.asset }).is_some();
+        let locked = credit(books, account, exists) + credit(books, account, may_have_doubled);
+        let most = locked + exposure.balance + exposure.in_doubt;
+        let is_unbacked =
+            exposure.has_open_market && most + CENT < exposure.maintenance * 2.0 / 3.0;
+        require(self.wait(scene, key, "close", is_unbacked), || {
+            format!("unbacked position: {key} has {most} for {}", exposure.maintenance)
+        })
+    }
+
+    /// A lien near its expiry has paid its owner's debts, and for the positions that rest on it.
+    fn liens_pay_before_they_expire(
+        &mut self,
+        scene: &Scene,
+        key: Key,
+        account: &Account,
+        exposure: &Exposure,
+    ) -> Verdict {
+        let books = scene.change.after;
+        let is_ending = |it: &&Claim| {
+            (1..=self.protocol.window() / 2).contains(&books.heights_left(it))
+                && books.fetch(it.asset, it.amount) > CENT
+        };
+        let ending = Vec::from_iter(account.claims.iter().filter(is_ending));
+        let can_arrive = ending.iter().any(|it| books.bound(it.lien.ledger).fresh);
+        let debt = if can_arrive { unconfirmed(books, account) } else { 0.0 } - exposure.balance;
+        require(self.wait(scene, key, "debt", !ending.is_empty() && debt > CENT), || {
+            format!("expiry past a debt: {key} owes {debt}, and {:?} is not seized", ending[0])
+        })?;
+        let is_excused = |it: &Claim| {
+            scene.graces.contains(&it.lien.ledger) && !books.bound(it.lien.ledger).fresh
+        };
+        let stays =
+            |it: &Claim| !ending.contains(&it) && books.heights_left(it) > 0 || is_excused(it);
+        let left = credit(books, account, stays) + exposure.balance;
+        let rests_on_it = !ending.is_empty() && left + CENT < exposure.maintenance * 2.0 / 3.0;
+        require(self.wait(scene, key, "gap", rests_on_it && exposure.maintenance > 0.0), || {
+            let needed = exposure.maintenance;
+            format!("expiry past a position: {key} has {left} for {needed} without {:?}", ending[0])
+        })
+    }
+
+    /// A seizure leaves cash only for what is unsure, and only when its lien is about to expire.
+    fn seizures_are_needed(
+        &self,
+        scene: &Scene,
+        key: Key,
+        account: &Account,
+        exposure: &Exposure,
+        counts: &mut Counts,
+    ) -> Verdict {
+        let Change { after: books, events, .. } = scene.change;
+        let last = events.iter().rev().find_map(|event| match event {
+            Event::Seizure { account, seizure, figures } if *account == key => {
+                Some((seizure, real(figures.as_ref()?.balance().0)))
+            }
+            _ => None,
+        });
+        let Some((seizure, before)) = last.filter(|it| it.0.reason != SeizureReason::Chosen) else {
+            return Ok(());
+        };
+        let spare = before + real(seizure.value.0) - books.worth(seizure.asset, Amount(1)) - CENT;
+        let claim = scene.change.claims(key).map(|it| it.0).find(|it| it.lien == seizure.lien);
+        let is_ending = books.heights_left(claim.unwrap()) <= self.protocol.window() / 2;
+        // The positions that were closed after it were still there.
+        let closed = scene.change.fills(key).map(|it| real(it.notional.0.abs())).sum::<f64>();
+        let unsure = if is_ending {
+            *counts.entry("seizures before an expiry").or_default() += 1;
+            let is_stuck = books.has_doubt(account)
+                || books.doubt(Priced::Asset { asset: seizure.asset }).is_some()
+                || !scene.graces.is_empty()
+                || closed > 0.0;
+            let gap =
+                exposure.initial + exposure.unrealised.max(0.0) + reported_loss(scene, account);
+            let waiting = match books.is_down(seizure.lien.ledger) {
+                true => 0.0,
+                false => unconfirmed(books, account),
+            };
+            waiting + if is_stuck { gap + closed } else { 0.0 }
+        } else {
+            -exposure.in_doubt
+        };
+        require(spare <= unsure, || {
+            format!("needless seizure: {seizure:?} leaves {key} {spare}, and {unsure} is unsure")
+        })
+    }
+}
+
+/// What the positions in doubt would lose at the latest reports.
+fn reported_loss(scene: &Scene, account: &Account) -> f64 {
+    let books = scene.change.after;
+    let loss = |it: &Position| {
+        let of = Priced::Market { market: it.market };
+        let reported = match books.doubt(of)? {
+            Doubt::Suspect { reported } => reported,
+            _ => scene.reports[&of].1,
+        };
+        Some((real(it.size.wide()) * (books.mark(it.market) - real(reported.wide()))).max(0.0))
+    };
+    account.positions.iter().filter_map(loss).sum()
+}
+
+/// What is dropped or released is not needed, even at the worse values of prices in doubt, and even
+/// if the seizures on links that are down come too late.
+fn collateral_leaves_only_if_spare(
+    scene: &Scene,
+    key: Key,
+    account: &Account,
+    exposure: &Exposure,
+) -> Verdict {
+    let books = scene.change.after;
+    let is_let_go = |(claim, change, amount): &(&Claim, ClaimChange, Amount)| {
+        matches!(change, ClaimChange::Lapsed | ClaimChange::Released)
+            && books.fetch(claim.asset, *amount) > CENT
+    };
+    let Some((claim, change, _)) = scene.change.claims(key).find(is_let_go) else { return Ok(()) };
+    // Whoever is deleveraged later in the block may lose by it.
+    if scene.change.fills(key).any(|it| it.maker) {
+        return Ok(());
+    }
+    let worse = |of, price: f64, is_short| match (books.doubt(of), is_short) {
+        (None, _) => price,
+        (Some(Doubt::Suspect { reported }), false) => price.min(real(reported.wide())),
+        (Some(Doubt::Suspect { reported }), true) => price.max(real(reported.wide())),
+        (_, false) => 0.0,
+        (_, true) => 2.0 * price,
+    };
+    let mut had = exposure.balance - unconfirmed(books, account);
+    for it in &account.positions {
+        let (size, mark) = (real(it.size.wide()), books.mark(it.market));
+        had += size * (worse(Priced::Market { market: it.market }, mark, size < 0.0) - mark);
+    }
+    for it in account.claims.iter().filter(|it| is_live(it)) {
+        let price = books.price(it.asset);
+        had += books.credit(it.asset, it.amount)
+            * worse(Priced::Asset { asset: it.asset }, price, false)
+            / price;
+    }
+    let needed = exposure.maintenance;
+    require(had + CENT >= needed, || {
+        format!(
+            "collateral out past a debt: {} is {change:?}, and {key} has {had} for {needed}",
+            claim.lien
+        )
+    })
+}
+
+/// While every link is either fresh or waiting for its first echo of a term, the wait alone cancels
+/// no order and closes no solvent account.
+fn nothing_is_lost_to_an_election(scene: &Scene, key: Key) -> Verdict {
+    let Change { after: books, events, .. } = scene.change;
+    if !books.is_any_awaited() || books.links.iter().any(|it| books.is_down(it.peer)) {
+        return Ok(());
+    }
+    let is_swept =
+        scene.change.has(|it| matches!(it, Event::Bankruptcy { account, .. } if *account == key));
+    let is_harm = |event: &&Event| match event {
+        Event::Order { account, change: OrderChange::LinkStale, .. } => *account == key,
+        Event::Fill { account, fill } => {
+            let is_forced =
+                !fill.maker && !matches!(fill.kind, FillKind::Order | FillKind::Delisting);
+            *account == key && is_forced && !is_swept
+        }
+        _ => false,
+    };
+    events.iter().find(is_harm).map_or(Ok(()), |it| Err(format!("lost to an election: {it:?}")))
+}
