@@ -276,3 +276,23 @@ fn a_lapse_is_not_missed_when_the_bound_goes_back_and_returns_before_the_pass_ha
     desk.mark("97");
     assert_eq!(from_a(&desk), [(lien, n("10")), (lien, n("20"))]);
 }
+
+#[test]
+fn a_lapsed_claim_that_its_owner_released_closes_nothing_later() {
+    let mut desk = usual();
+    let lien = desk.lock_for('A', USD, "5000", minutes(46));
+    let mut desk = desk.with_long(FERRO, "12600", "1000", DAY);
+    desk.cross_in(SOL, 'A', 'B', "0.5");
+    desk.price(FERRO, "0.9");
+    desk.dead_feeds = true;
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.wait(minutes(17));
+    desk.price(FERRO, "1");
+    desk.set_status(BTC, MarketStatus::Open);
+    desk.inbox.push((lien.ledger, Message::ReleaseAsked { lien, owner: key('A'), amount: None }));
+    desk.tick();
+    assert_eq!(desk.dropped(lien), n("5000"));
+    desk.price(FERRO, "0.7");
+    desk.pass(minutes(1));
+    assert_eq!(desk.position('A'), n("1000"));
+}
