@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
 
-use crate::working::{Calculation, working};
+use crate::working::{Calculation, passes_debt, working};
 use crate::{Entry, Error, Filter, History, Kind, Names};
 
 /// What to explain.
@@ -111,6 +111,17 @@ fn summary(
 ) -> Vec<String> {
     let mut sentences = match seizure {
         None => vec!["The account was found in breach.".to_owned()],
+        Some(it @ Seizure { id, lien, asset, amount, value, .. })
+            if figures.is_some_and(|figures| passes_debt(&it, figures)) =>
+        {
+            let name = names.asset(asset);
+            vec![
+                format!("Seizure {id} took {amount} {name} of lien {lien}, and added ${value} to the account's cash."),
+                "The lien was about to expire, so it also paid for positions that could not be closed \
+                 or for seizures that may be late. What is not owed stays the account's."
+                    .to_owned(),
+            ]
+        }
         Some(Seizure { id, lien, asset, amount, value, reason }) => vec![
             format!(
                 "Seizure {id} took {amount} {} of lien {lien}, and paid ${value} of debt.",

@@ -39,6 +39,15 @@ pub(crate) fn working(
     working.steps
 }
 
+/// Whether a seizure took more than the debt called for, as the last from a lapsed claim may.
+pub(crate) fn passes_debt(seizure: &Seizure, figures: &Figures) -> bool {
+    let with_less = |it: &AssetFigures| {
+        worth(Amount(seizure.amount.0.saturating_sub(1)), it.price, it.conversion_fee)
+    };
+    seizure.reason == SeizureReason::Lapse
+        && figures.asset(seizure.asset).is_some_and(|it| with_less(it) >= figures.debt)
+}
+
 /// What `amount` is worth at `price` less `discount`, rounded down.
 pub(crate) fn worth(amount: Amount, price: Price, discount: Rate) -> Usd {
     let (gross, kept, scale) =
@@ -119,17 +128,17 @@ impl Working<'_> {
         let needed = Usd(divide_up(debt.0.saturating_mul(MICRO * MICRO), each.max(1)));
         let working = format_args!("{debt} ÷ ({price} × (1 - conversion fee {fee}))");
         self.step(format_args!("{name} to pay it all"), working, needed);
+        let is_last = passes_debt(seizure, self.figures);
         let limit = match reason {
+            _ if is_last => "that, and more for what was still unsure",
             _ if amount.wide() >= needed.0 => "all of that",
             SeizureReason::Chosen => "as much as was asked for and the lien could give",
             SeizureReason::PoolShort => "as much as the pool lacked and the lien held",
-            SeizureReason::Settlement => {
-                "as much as the lien held, for debt at prices not in doubt"
-            }
-            _ => "as much as the lien held",
+            _ => "as much as the lien held, for debt at prices not in doubt",
         };
         self.step(format_args!("{name} seized"), limit, amount);
-        self.step("Debt paid", format_args!("{amount} × {price} × (1 - {fee})"), value);
+        let raised = if is_last { "Cash raised" } else { "Debt paid" };
+        self.step(raised, format_args!("{amount} × {price} × (1 - {fee})"), value);
         let fee = worth(amount, price, Rate::ZERO) - value;
         self.step("Conversion fee", format_args!("{amount} × {price} - {value}"), fee);
     }

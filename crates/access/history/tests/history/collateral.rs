@@ -195,3 +195,18 @@ fn an_explanation_has_the_fee_the_positions_that_were_not_listed_and_a_late_resu
     );
     assert!(summary[3].starts_with("The account was bankrupt, so in block 2 "), "{summary:?}");
 }
+
+#[test]
+fn a_last_seizure_is_not_said_to_have_paid_a_debt() {
+    let (_folder, mut writer) = open();
+    let (price, haircut, conversion_fee) = (Price::whole(100), Rate(200_000), Rate(25_000));
+    let assets =
+        vec![AssetFigures { asset: FERRO, price, claimed: Amount::ZERO, haircut, conversion_fee }];
+    let figures = Some(Box::new(Figures { assets, ..Figures::default() }));
+    let (amount, value, reason) = (Amount::whole(4), usd("390"), SeizureReason::Lapse);
+    let seizure = Seizure { id: SeizureId(1), lien: LIEN, asset: FERRO, amount, value, reason };
+    writer.store(&[block(1, vec![Event::Seizure { account: ADA, seizure, figures }])]).unwrap();
+    let told = writer.history().explain(ADA, Incident::Latest).unwrap().unwrap();
+    assert!(told.summary[0].ends_with("and added $390 to the account's cash."), "{told:?}");
+    assert!(told.steps.iter().any(|it| it.what == "Cash raised" && it.result == "390"));
+}
