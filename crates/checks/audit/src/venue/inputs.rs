@@ -31,6 +31,7 @@ impl Venue {
         self.pass_time(passed, out);
         self.block.unaccrued = Some(passed);
         self.reports.start_block(stamp);
+        self.orders.start_block();
         self.takeovers.start_block(stamp, self.world.terms.settlement_interval);
         block.operations().for_each(|operation| self.repairs.operate(operation));
         self.recall_requests();

@@ -153,7 +153,7 @@ impl Venue {
                     let mark = self.world.scene.mark(it.market);
                     require!(
                         out,
-                        it.is_due(mark),
+                        it.is_due(mark) || self.is_v3() && self.orders.was_reached(&it),
                         WrongMatch,
                         "order {id} fired at a mark of {mark}"
                     );

@@ -1,6 +1,6 @@
 //! The open orders, rebuilt from their events, and the queue on each side of each market.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -10,6 +10,9 @@ use crate::Map;
 
 /// An order's place on its side of the book: by price, best first, and then by time.
 type Place = (u64, u64);
+
+/// How many of a market's marks are kept, for the stops that wait for their turn.
+const MARKS_KEPT: usize = 4_096;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Orders {
@@ -22,6 +25,12 @@ pub struct Orders {
     /// For an account in one market or in all, the turn up to which its orders are void.
     voided: Map<(Key, Option<MarketId>), u64>,
     pub untold: Untold,
+    /// Each market's earlier marks, with the last turn that was given while each held.
+    #[borsh(skip)]
+    marks: Map<MarketId, VecDeque<(u64, Price)>>,
+    /// The turns that were given before the audit began to keep those.
+    #[borsh(skip)]
+    unmarked: Option<u64>,
 }
 
 /// An order on the book, or held for its trigger.
@@ -110,6 +119,28 @@ impl Orders {
             let voided = std::mem::take(&mut self.voided);
             self.open.values_mut().for_each(|order| *order = marked(&voided, *order));
         }
+    }
+
+    /// Notes that a market's mark is about to move on from `old`.
+    pub fn leave_mark(&mut self, market: MarketId, old: Price) {
+        let marks = self.marks.entry(market).or_default();
+        if marks.len() == MARKS_KEPT {
+            marks.pop_front();
+        }
+        marks.push_back((self.turns, old));
+    }
+
+    /// Must be called at the start of each block.
+    pub fn start_block(&mut self) {
+        self.unmarked.get_or_insert(self.turns);
+    }
+
+    /// Whether an earlier mark may have reached a stop while it was held.
+    pub fn was_reached(&self, order: &Open) -> bool {
+        let marks = self.marks.get(&order.market).into_iter().flatten();
+        let mut held_at = marks.filter(|(turn, _)| order.turn <= *turn);
+        matches!(order.trigger, Some(Trigger::Stop { .. }))
+            && (Some(order.turn) <= self.unmarked || held_at.any(|(_, mark)| order.is_due(*mark)))
     }
 
     pub fn forget_turns(&mut self) {

@@ -125,6 +125,7 @@ impl Venue {
             if let Priced::Market { market } = priced {
                 // A market's first price is also its first anchor.
                 self.sweep.leave(market, if old == Price::ZERO { price } else { old }, ZERO);
+                self.orders.leave_mark(market, old);
                 self.note_premium(market);
             }
         }
