@@ -98,7 +98,7 @@ impl Venue {
             _ => self.take_unused(account, claim.asset, amount),
         };
         if is_lapse && !self.is_v1() && used > Amount::ZERO && self.book(account).has_positions() {
-            self.lapses.carry(account, self.world.now().after_haircut(claim.asset, used) + Wide(1));
+            self.lapses.carry(account, self.lapsed_credit(claim.asset, used) + Wide(1));
             self.block.carrying.insert(account);
         }
         if change == ClaimChange::Released {

@@ -75,10 +75,15 @@ impl Venue {
                 self.move_seizures(owner, lien, expiry);
                 self.block.locks.entry(lien).or_default().push_back(message.clone());
             }
-            Message::ReleaseAsked { lien, owner, amount } => {
-                self.allow_release(owner, lien, amount, None)
-            }
+            Message::ReleaseAsked { lien, owner, amount } => self.request_release(Request {
+                lien,
+                owner,
+                amount,
+                deadline: None,
+                seize_max: None,
+            }),
             Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => {
+                let deadline = Some(deadline);
                 self.request_release(Request { lien, owner, amount, deadline, seize_max })
             }
             // A repair sends again the results that were not acknowledged, known here or not.
@@ -147,6 +152,7 @@ impl Venue {
 
     pub(super) fn operate(&mut self, operation: &Operation) {
         self.note_loss_terms(operation);
+        self.note_unit_credits();
         self.world.operate(operation);
         self.doubts.operate(operation);
         self.stocks.operate(operation);

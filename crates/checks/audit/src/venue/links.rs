@@ -53,7 +53,10 @@ impl Venue {
         it.awaited.values_mut().for_each(|left| left.0 = left.0.saturating_sub(used));
         it.is_disturbed &= !it.awaited.is_empty();
         for ledger in self.world.scene.ledgers() {
-            if is_interrupted && self.world.scene.bound(ledger).fresh {
+            if is_interrupted
+                && record.block.version >= Version::V3
+                && self.world.scene.bound(ledger).fresh
+            {
                 it.awaited.insert(ledger, stale_after);
             }
             if it.awaited.get(&ledger) == Some(&Span(0)) {

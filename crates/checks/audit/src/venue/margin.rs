@@ -127,8 +127,12 @@ impl World {
         self.markets.iter().flatten().map(|listed| listed.terms.id)
     }
 
+    pub fn assets(&self) -> impl Iterator<Item = AssetId> {
+        self.assets.keys().copied()
+    }
+
     pub fn priced(&self) -> impl Iterator<Item = Priced> {
-        let assets = self.assets.keys().map(|&asset| Priced::Asset { asset });
+        let assets = self.assets().map(|asset| Priced::Asset { asset });
         self.markets().map(|market| Priced::Market { market }).chain(assets)
     }
 

@@ -4,6 +4,7 @@
 use wire::*;
 
 use super::Venue;
+use super::links::Lean;
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
@@ -32,6 +33,9 @@ impl Venue {
             else {
                 continue;
             };
+            if self.awaits_a_link(Lean::Surely) {
+                self.block.incoming.insert(id);
+            }
             let most = match instruction {
                 Instruction::Place { order } => Some(order.size),
                 Instruction::Amend { size, .. } => Some(size),

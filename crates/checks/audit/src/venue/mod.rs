@@ -156,6 +156,8 @@ struct Open {
     price_rounding: Wide,
     /// The orders that filled at once, in the order of their commands.
     takers: VecDeque<Taking>,
+    /// The orders that its commands placed or amended, while a link was awaited.
+    incoming: BTreeSet<OrderId>,
     /// A resting order that has just filled, and what it should have left.
     maker: Option<(OrderId, Wide)>,
     /// Whether the block began a settlement.

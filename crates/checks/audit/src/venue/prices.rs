@@ -110,6 +110,7 @@ impl Venue {
         out: &mut Findings,
     ) {
         self.require_running("a move of prices", out);
+        self.note_unit_credits();
         for (priced, price) in priced(markets, assets) {
             let old = std::mem::replace(self.world.scene.price_mut(priced), price);
             let is_median = self.is_v1() || self.check_step(priced, old, price, out);

@@ -13,7 +13,8 @@ pub struct Request {
     pub lien: LienId,
     pub owner: Key,
     pub amount: Option<Amount>,
-    pub deadline: Height,
+    /// A ledger on version 1 gives none.
+    pub deadline: Option<Height>,
     pub seize_max: Option<Usd>,
 }
 
@@ -35,7 +36,8 @@ impl Venue {
     /// Allows a release in this block, unless the bound has passed its deadline.
     pub(super) fn request_release(&mut self, request: Request) {
         let Request { lien, owner, amount, deadline, seize_max } = request;
-        if self.world.scene.bound(lien.ledger).upper.is_some_and(|upper| upper <= deadline) {
+        let upper = self.world.scene.bound(lien.ledger).upper;
+        if deadline.is_none_or(|deadline| upper.is_some_and(|upper| upper <= deadline)) {
             self.allow_release(owner, lien, amount, seize_max);
         }
         self.requests.waiting.push(request);

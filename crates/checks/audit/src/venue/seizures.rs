@@ -219,11 +219,11 @@ impl Venue {
             )
         };
         let comes_first = |other: &&Held| {
-            let is_earlier = |lean| turn(other, lean) < turn(claim, lean);
-            is_earlier(Lean::Surely)
-                && is_earlier(Lean::Maybe)
-                && self.is_seizable(other)
-                && (!is_call || serves(other))
+            let is_earlier = match other.lien.ledger == lien.ledger {
+                true => turn(other, Lean::Surely) < turn(claim, Lean::Surely),
+                false => turn(other, Lean::Maybe) < turn(claim, Lean::Surely),
+            };
+            is_earlier && self.is_seizable(other) && (!is_call || serves(other))
         };
         if let Some(Held { lien: earlier, .. }) = self.book(account).claims.iter().find(comes_first)
         {

@@ -36,7 +36,10 @@ impl Venue {
     ) {
         self.check_order(open, out);
         let is_any_dark = || self.world.scene.ledgers().any(|it| self.is_dark(it, Lean::Maybe));
-        if change == OrderChange::LinkStale && self.orders.get(open.id).is_some() && !is_any_dark()
+        if change == OrderChange::LinkStale
+            && self.orders.get(open.id).is_some()
+            && !self.block.incoming.contains(&open.id)
+            && !is_any_dark()
         {
             self.require_no_wait("the cancelling of an order for a stale link", out);
         }

@@ -19,7 +19,14 @@ pub struct Unused {
     units: Map<Key, Map<AssetId, Wide>>,
     /// The highest that the bound on each ledger has been. Any claim that it passed may have lapsed.
     highest: Vec<Height>,
+    /// The most credit that `MANY` units of each asset gave in this period, and in the one before.
+    /// The venue may have fixed a margin to free at any of those prices.
+    credits: [Map<AssetId, Wide>; 2],
+    period: u64,
 }
+
+/// Enough units that rounding their credit loses nothing that matters.
+const MANY: Amount = Amount(1_000_000_000_000_000_000);
 
 impl Unused {
     pub fn follow(&mut self, bounds: &[Bound]) {
@@ -53,6 +60,28 @@ fn units_in(book: &Book, wanted: impl Fn(&Held) -> bool) -> Map<AssetId, Wide> {
 }
 
 impl Venue {
+    /// Must be called before any price or haircut changes. A period is a seizure window long.
+    pub(super) fn note_unit_credits(&mut self) {
+        let (period, it) =
+            (self.now.stamp.0 / self.world.protocol.seizure_window.0, &mut self.unused);
+        for _ in 0..period.saturating_sub(it.period).min(2) {
+            it.credits = [Map::default(), std::mem::take(&mut it.credits[0])];
+        }
+        it.period = period;
+        for asset in self.world.assets() {
+            let most = it.credits[0].entry(asset).or_default();
+            *most = self.world.now().after_haircut(asset, MANY).max(*most);
+        }
+    }
+
+    /// The most credit that `amount` may have had when it lapsed.
+    pub(super) fn lapsed_credit(&self, asset: AssetId, amount: Amount) -> Wide {
+        let earlier =
+            self.unused.credits.iter().filter_map(|it| it.get(&asset)).filter(|_| self.is_v3());
+        let earlier = earlier.map(|credit| credit.share(wide(amount), wide(MANY)));
+        earlier.fold(self.world.now().after_haircut(asset, amount), Wide::max)
+    }
+
     fn has_lapsed(&self, claim: &Held) -> bool {
         self.world.now().stage(claim.lien, claim.expiry) == Stage::Lapsed
     }
@@ -61,7 +90,7 @@ impl Venue {
     fn used_credit(&self, account: Key, wanted: impl Fn(&Held) -> bool) -> Wide {
         let credit = |(asset, units): (AssetId, Wide)| {
             let used = (units - self.unused.of(account, asset)).max(ZERO);
-            self.world.now().after_haircut(asset, Amount(used.0 as u64))
+            self.lapsed_credit(asset, Amount(used.0 as u64))
         };
         units_in(self.book(account), wanted).into_iter().map(credit).sum()
     }
