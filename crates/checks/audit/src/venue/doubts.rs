@@ -19,6 +19,10 @@ const HOLD: Span = Span::seconds(60);
 /// unless it is this many times off, which only the operators can confirm.
 const FAR_FACTOR: i128 = 10;
 
+/// An exported state gives neither a price that the operators have confirmed, nor a final price
+/// that has yet to become the mark. This stands for either, until the price next moves.
+pub const UNKNOWN_PRICE: Price = Price::ZERO;
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Doubts {
     /// Each with the stamp since which the price may have been suspect.
@@ -114,6 +118,15 @@ impl Venue {
         new: Price,
         out: &mut Findings,
     ) -> bool {
+        match (priced, self.doubts.final_price(priced)) {
+            (Priced::Market { market }, Some(UNKNOWN_PRICE)) => {
+                self.doubts.operate(&Operation::Delist { market, price: new })
+            }
+            _ if self.doubts.confirmed.get(&priced) == Some(&UNKNOWN_PRICE) => {
+                self.doubts.operate(&Operation::ConfirmPrice { of: priced, price: new })
+            }
+            _ => {}
+        }
         if let Some(last) = self.doubts.final_price(priced) {
             require!(
                 out,

@@ -6,6 +6,7 @@ use borsh::BorshDeserialize;
 use wire::*;
 
 use super::account::{Held, UNKNOWN_EXPIRY};
+use super::doubts::UNKNOWN_PRICE;
 use super::limits::Bucket;
 use super::orders::Untold;
 use super::{Premiums, Venue};
@@ -91,6 +92,9 @@ impl Venue {
                 (MarketStatus::Delisted, None) => {
                     self.operate(&Operation::Delist { market: id, price })
                 }
+                (MarketStatus::Delisted, Some(_)) => {
+                    self.operate(&Operation::Delist { market: id, price: UNKNOWN_PRICE })
+                }
                 _ => self.operate(&Operation::SetMarketStatus { market: id, status }),
             }
         }
@@ -103,6 +107,9 @@ impl Venue {
     fn import_price(&mut self, priced: Priced, price: Price, doubt: Option<Doubt>) {
         *self.world.scene.price_mut(priced) = price;
         self.doubts.declare(priced, doubt, Stamp(0));
+        if doubt.is_some() {
+            self.doubts.operate(&Operation::ConfirmPrice { of: priced, price: UNKNOWN_PRICE });
+        }
     }
 
     fn import_risk(&mut self, risk: &Risk) {

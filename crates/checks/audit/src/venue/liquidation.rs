@@ -6,6 +6,7 @@ use wire::*;
 
 use super::Venue;
 use super::account::Book;
+use super::doubts::UNKNOWN_PRICE;
 use super::links::Lean;
 use super::margin::slot;
 use crate::Check;
@@ -241,6 +242,8 @@ impl Venue {
     /// Every position in a delisted market closes at its final price.
     pub(super) fn check_delisting(&self, account: Key, fill: &Fill, out: &mut Findings) {
         let last = self.doubts.final_price(Priced::Market { market: fill.market });
+        let last = last
+            .map(|it| if it == UNKNOWN_PRICE { self.world.scene.mark(fill.market) } else { it });
         let right = last.is_some_and(|last| overpaid(fill, last).abs() <= Wide(1));
         require!(
             out,

@@ -101,6 +101,21 @@ fn a_seizure_runs_in_the_block_that_freezes_its_link() {
 }
 
 #[test]
+fn a_state_is_exported_before_a_confirmed_or_final_price_has_become_the_mark() {
+    let (market, price) = (MARKET, Price::whole(3_000));
+    let of = Priced::Market { market };
+    for operation in [Operation::ConfirmPrice { of, price }, Operation::Delist { market, price }] {
+        let mut world = long_and_short(World::found(Span::hours(1)));
+        world.marks[0] = price;
+        world.pass(2);
+        world.operate(VENUE, operation).unwrap();
+        let state = world.export(VENUE);
+        world.pass(3);
+        assert_eq!(world.tape.audit_from(&state).violations, []);
+    }
+}
+
+#[test]
 fn a_ledger_is_restored_from_a_backup_that_has_no_block() {
     let mut world = long_and_short(World::found(Span::hours(1)));
     let founding = Solo::found(&world.tape.deployment, FIRST);
