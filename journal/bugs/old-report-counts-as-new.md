@@ -4,14 +4,15 @@
 
 **How it showed.** A report signed 25 s before liquidated a solvent long.
 
-**Cause.** A report's age counts from its block, and its deadline could be 60 s.
+**Cause.** A report's age counts from its block, and its deadline may be 60 s.
 
-**Fix.** A report whose deadline is further ahead than `price_age_max`, or 5 s, is refused. A program that signs such
-reports fails from its first, and not only after an outage.
+**Fix.** The venue remembers how much time each reporter's last report had left. After an outage longer than `price_age_max`, it refuses
+a long-lived report whose time left differs from that by more.
 
-**Cost.** Reporters with programs of their own must use short deadlines. A report carries no time of signing, so a
-long-lived one that first arrives in its last seconds still counts.
+**Cost.** A reporter that changes to a long deadline during such an outage is refused for up to a minute. A report carries no time of
+signing, so a long-lived one still counts if it arrives in its last 5 s, or was held up while the venue ran.
 
-**What failed on the way.** The checker and the test fixtures signed reports with long deadlines, and had to change.
+**What failed on the way.** The first fix refused every report with a long deadline. That broke the checker, the test fixtures and an
+outside load script, and would have broken any such reporter that works today.
 
-**Test.** `a_report_whose_deadline_would_let_it_outlast_its_age_is_refused`.
+**Test.** `a_report_that_waited_out_an_outage_is_refused_and_a_new_one_is_not`.

@@ -13,17 +13,19 @@ use crate::math::{fine, gap, magnitude, value_ceil, worth_floor};
 use crate::state::pricing::{Pricing, Report};
 use crate::state::stops::Due;
 
-/// However short `price_age_max` is, a report's deadline may be this far ahead.
-const REPORT_LIFE_ASSURED: Span = Span::seconds(5);
-
 impl Venue {
-    /// A report does not say when it was signed, so only a short deadline shows that it is not old.
-    pub(crate) fn require_short_lived(&self, report: &Command) -> Result<(), Refusal> {
-        let most = self.terms.price_age_max.max(REPORT_LIFE_ASSURED);
+    /// Runs a report, unless it may have waited out an outage.
+    pub(crate) fn take_report(&mut self, context: &mut Context, report: &Command) -> Outcome {
+        let Command { signer, deadline, action, .. } = report;
         Refusal::unless(
-            report.deadline.since(self.now) <= most || !self.version.has(Change::ShortLivedReports),
-            format_args!("a report's deadline must be at most {most} ahead"),
-        )
+            !self.reporting.ages.may_be_old(signer, *deadline, self.now, self.terms.price_age_max),
+            "this report may have waited out an outage; send a new one, with a deadline of 2 s",
+        )?;
+        let done = self.act(context, signer, action)?;
+        if self.version.has(Change::OldReports) {
+            self.reporting.ages.learn(*signer, deadline.since(self.now));
+        }
+        Ok(done)
     }
 
     pub(crate) fn report(
@@ -50,8 +52,8 @@ impl Venue {
 
     /// Sets the prices that this whole block is judged at.
     pub(crate) fn update_prices(&mut self, context: &mut Context) {
-        if self.since(self.prices_moved) >= self.links.protocol.pace && self.read_reports() {
-            self.prices_moved = self.now;
+        if self.since(self.reporting.moved) >= self.links.protocol.pace && self.read_reports() {
+            self.reporting.moved = self.now;
         }
         if self.pause.is_none() {
             self.move_prices(context);

@@ -11,6 +11,7 @@ use crate::settlement::Settlement;
 use crate::state::account::Accounts;
 use crate::state::links::Links;
 use crate::state::listings::Listings;
+use crate::state::reporting::Reporting;
 use crate::state::upgrade::same;
 
 impl Venue {
@@ -21,7 +22,7 @@ impl Venue {
             terms: old.terms.clone(),
             links: Links::upgraded(&old.links),
             listings: Listings::upgraded(old),
-            prices_moved: old.prices_moved,
+            reporting: Reporting { moved: old.prices_moved, ..Reporting::default() },
             accounts: Accounts::upgraded(old),
             claims: same(&old.claims),
             repairs: Repairs::upgraded(old.links.bounds.len()),

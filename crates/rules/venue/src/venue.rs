@@ -27,6 +27,7 @@ use crate::state::links::Links;
 use crate::state::listings::Listings;
 use crate::state::orders::Orders;
 use crate::state::pricing::Pricing;
+use crate::state::reporting::Reporting;
 use crate::trading::Timers;
 
 /// The most room that is kept for the next block's events, which is about 10 MB.
@@ -43,7 +44,7 @@ pub struct Venue {
     pub(crate) terms: VenueTerms,
     pub(crate) links: Links,
     pub(crate) listings: Listings,
-    pub(crate) prices_moved: Stamp,
+    pub(crate) reporting: Reporting,
     pub(crate) accounts: Accounts,
     pub(crate) claims: Claims,
     pub(crate) repairs: Repairs,
@@ -93,7 +94,7 @@ impl Rules for Venue {
             terms: deployment.venue.clone(),
             links: Links::new(deployment.protocol, collateral_ledgers),
             listings: Listings::new(&deployment.markets, &deployment.assets),
-            prices_moved: Stamp(0),
+            reporting: Reporting::default(),
             accounts: Accounts::with_fund(),
             claims: Claims::default(),
             repairs: Repairs::new(collateral_ledgers),
@@ -131,10 +132,7 @@ impl Rules for Venue {
         // Prices first, wherever the reports stand in the block.
         let reported: Vec<_> = (commands.iter())
             .filter(|command| is_report(command))
-            .map(|command| {
-                self.require_short_lived(command)?;
-                self.act(context, &command.signer, &command.action)
-            })
+            .map(|command| self.take_report(context, command))
             .collect();
         self.update_prices(context);
         self.set_default_caps(context);
@@ -285,6 +283,9 @@ impl Venue {
         self.links.advance(context, elapsed, self.pause == Some(Pause::Restored));
         if self.links.is_jump(elapsed) {
             self.listings.pricings().for_each(Pricing::forget);
+        }
+        if elapsed > self.terms.price_age_max && self.version.has(Change::OldReports) {
+            self.reporting.ages.came_back = self.now;
         }
         if self.was_stopped(context, elapsed) {
             self.settlement.skip(elapsed);

@@ -59,8 +59,8 @@ changes! {
     SettlementAwaitsPrices,
     /// With no reporter silent, the median is always taken.
     MedianOfAll,
-    /// A report with a long deadline is refused.
-    ShortLivedReports,
+    /// A report that may have waited out an outage is refused.
+    OldReports,
     /// A lapse passes over its account's orders, and a post-only order is not refused by its owner's.
     OwnOrders,
     /// For funding, all of an account's orders that only reduce share its position.

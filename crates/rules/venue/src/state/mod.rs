@@ -26,6 +26,7 @@ pub(crate) mod outflow;
 mod positions;
 pub(crate) mod pricing;
 pub(crate) mod queue;
+pub(crate) mod reporting;
 pub(crate) mod stake;
 pub(crate) mod stops;
 mod stripes;

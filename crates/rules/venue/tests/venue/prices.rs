@@ -324,14 +324,19 @@ fn four_reporters_give_the_lower_of_their_middle_two() {
 }
 
 #[test]
-fn a_report_whose_deadline_would_let_it_outlast_its_age_is_refused() {
-    let mut desk = usual();
-    (desk.reporting, desk.marks[0]) = (false, n("92"));
-    let reports =
-        Vec::from_iter(desk.deployment.venue.reporters.iter().map(|it| (*it, desk.report())));
-    for (life, answer, mark) in [(10_001, "invalid", "100"), (10_000, "ok", "92")] {
-        desk.command_life = Span::millis(life);
-        assert_eq!(code(desk.block_after(PACE, reports.clone()).remove(0)), answer);
-        assert_eq!(desk.btc().0, n(mark));
+fn a_report_that_waited_out_an_outage_is_refused_and_a_new_one_is_not() {
+    for usual_life in [2, 55].map(Span::seconds) {
+        let mut desk = usual();
+        desk.command_life = usual_life;
+        desk.tick();
+        (desk.marks[0], desk.command_life) = (n("92"), Span::seconds(30));
+        desk.block_after(Span::seconds(25), vec![]);
+        assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
+        desk.venue = reload(&desk.venue);
+        let reporter = desk.deployment.venue.reporters[0];
+        assert_eq!(code(desk.run_as(reporter, desk.report())), "invalid");
+        (desk.marks[0], desk.command_life) = (n("99"), usual_life);
+        desk.tick();
+        assert_eq!(desk.btc(), (n("99"), None));
     }
 }

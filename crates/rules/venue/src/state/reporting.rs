@@ -1,0 +1,64 @@
+//! When prices last moved, and what tells a new report from one that has waited out an outage.
+//!
+//! A report does not say when it was signed. But a reporter gives all its reports much the same
+//! life, so the time left to the deadline shows the age.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{DEADLINE_MAX, Key, Span, Stamp};
+
+use super::collections::Sorted;
+
+/// A report with no more than this left is taken for a short-lived one, whoever sent it.
+const SHORT_LIFE: Span = Span::seconds(5);
+/// In the encoding, this stands before `moved` if `ages` comes between them.
+const AGES_FOLLOW: Stamp = Stamp(u64::MAX);
+
+#[derive(Clone, Default)]
+pub(crate) struct Reporting {
+    pub moved: Stamp,
+    pub ages: Ages,
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ages {
+    /// When the venue last came back from an outage that was longer than a report may be old.
+    pub came_back: Stamp,
+    /// The time that each reporter's last report had left.
+    lives: Sorted<Key, Span>,
+}
+
+impl Ages {
+    /// Whether a report may have been signed during that outage, and does not look new.
+    pub fn may_be_old(&self, reporter: &Key, deadline: Stamp, now: Stamp, age_max: Span) -> bool {
+        let (left, usual) = (deadline.since(now), self.lives.get(reporter).copied());
+        deadline < self.came_back.after(DEADLINE_MAX)
+            && left > SHORT_LIFE
+            && left.0.abs_diff(usual.unwrap_or_default().0) > age_max.0
+    }
+
+    pub fn learn(&mut self, reporter: Key, left: Span) {
+        self.lives.insert(reporter, left);
+    }
+}
+
+/// Version 2 has no ages, so they are left out when there are none.
+impl BorshSerialize for Reporting {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.ages != Ages::default() {
+            (AGES_FOLLOW, &self.ages).serialize(writer)?;
+        }
+        self.moved.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Reporting {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (ages, moved) = match Stamp::deserialize_reader(reader)? {
+            AGES_FOLLOW => BorshDeserialize::deserialize_reader(reader)?,
+            moved => (Ages::default(), moved),
+        };
+        Ok(Self { moved, ages })
+    }
+}
