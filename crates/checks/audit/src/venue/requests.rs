@@ -22,6 +22,9 @@ pub struct Request {
 #[derive(Default)]
 pub struct Requests {
     waiting: Vec<Request>,
+    /// How many of each lien's have been answered. An answer does not say which it is for, so they
+    /// are all kept until each has one.
+    answered: Map<LienId, i64>,
     /// Whether the audit has seen all that wait.
     are_known: bool,
 }
@@ -79,10 +82,14 @@ impl Venue {
             || answers.values().any(|count| *count > 0);
         let may_wait = may_wait && self.is_v3();
         self.requests.are_known |= !may_wait;
-        self.requests.waiting.retain(|request| {
-            let count = answers.entry(request.lien).or_default();
-            *count -= 1;
-            may_wait && *count < 0
-        });
+        let Requests { waiting, answered, .. } = &mut self.requests;
+        answers
+            .into_iter()
+            .for_each(|(lien, count)| *answered.entry(lien).or_default() += count.max(0));
+        let mut asked = Map::<LienId, i64>::default();
+        waiting.iter().for_each(|request| *asked.entry(request.lien).or_default() += 1);
+        asked.retain(|lien, count| may_wait && answered.get(lien).is_none_or(|it| it < count));
+        waiting.retain(|request| asked.contains_key(&request.lien));
+        answered.retain(|lien, _| asked.contains_key(lien));
     }
 }

@@ -116,6 +116,25 @@ fn a_state_is_exported_before_a_confirmed_or_final_price_has_become_the_mark() {
 }
 
 #[test]
+fn a_home_release_waits_for_a_link_while_a_later_one_is_refused() {
+    let (mut world, owner) = (World::found(Span::hours(1)), trader("owner"));
+    let lien = world.lock(&owner, DOLLARS, 100, Span::hours(1));
+    world.pass(2);
+    world.venue.now.term += 1;
+    world.relayed[1] = (false, false);
+    for within in [Span::seconds(10), Span::millis(1)] {
+        let (amount, within) = (Some(Amount::whole(10)), Some(within));
+        let release = Action::ReleaseWithLimits { lien, amount, seize_max: None, within };
+        world.run(FIRST, &owner, release).unwrap();
+        world.pass(2);
+    }
+    world.relayed[1] = (true, true);
+    world.pass(3);
+    let report = world.tape.audit();
+    assert_eq!((report.violations, report.coverage.releases), (vec![], 1));
+}
+
+#[test]
 fn a_ledger_is_restored_from_a_backup_that_has_no_block() {
     let mut world = long_and_short(World::found(Span::hours(1)));
     let founding = Solo::found(&world.tape.deployment, FIRST);

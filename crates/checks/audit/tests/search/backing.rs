@@ -284,14 +284,18 @@ fn collateral_leaves_only_if_spare(
 /// While every link is either fresh or waiting for its first echo of a term, the wait alone cancels
 /// no order and closes no solvent account.
 fn nothing_is_lost_to_an_election(scene: &Scene, key: Key) -> Verdict {
-    let Change { after: books, events, .. } = scene.change;
+    let Change { before, after: books, events } = scene.change;
     if !books.is_any_awaited() || books.links.iter().any(|it| books.is_down(it.peer)) {
         return Ok(());
     }
     let is_swept =
         scene.change.has(|it| matches!(it, Event::Bankruptcy { account, .. } if *account == key));
     let is_harm = |event: &&Event| match event {
-        Event::Order { account, change: OrderChange::LinkStale, .. } => *account == key,
+        // An order that has just been placed or amended stops at an awaited one, and goes no further.
+        Event::Order { account, order, change: OrderChange::LinkStale } if *account == key => {
+            let mut open = before.accounts.get(&key).into_iter().flat_map(|it| &it.orders);
+            open.any(|it| (it.id, it.order.kind) == (order.id, order.order.kind))
+        }
         Event::Fill { account, fill } => {
             let is_forced =
                 !fill.maker && !matches!(fill.kind, FillKind::Order | FillKind::Delisting);

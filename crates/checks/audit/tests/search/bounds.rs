@@ -342,7 +342,11 @@ impl Bounds {
             Event::Order { change: OrderChange::Amended, .. } => "amendments",
             Event::Doubt { doubt: Some(_), .. } => "prices in doubt",
             Event::Paused { pause: Some(_) } => "pauses",
-            Event::Bound { bound, .. } if bound.is_retired() => "retirements",
+            Event::Operated { ref operation }
+                if matches!(**operation, Operation::RetireLedger { .. }) =>
+            {
+                "retirements"
+            }
             Event::WriteDown { .. } => "write-downs",
             Event::Repayment { .. } => "repayments",
             _ => return,
