@@ -20,7 +20,11 @@ impl Venue {
         out: &mut Findings,
     ) {
         let (lien, before) = (claim.lien, self.book(account).claim(claim.lien));
-        self.let_unused_stand_in(account);
+        // Only a cut can change the answer within a block, and an account may have many claims.
+        let is_cut = !matches!(change, ClaimChange::Locked | ClaimChange::Stage);
+        if self.block.restaged.insert(account) || is_cut {
+            self.let_unused_stand_in(account);
+        }
         let model = match change {
             // Its statement began before the audit's exported state.
             ClaimChange::Locked if self.block.restated.get(&lien.ledger) == Some(&false) => {

@@ -171,6 +171,8 @@ struct Open {
     resumed: bool,
     /// Whether its leader allowed it enough background work to attend to an account.
     has_room: bool,
+    /// The accounts whose claims it has changed.
+    restaged: BTreeSet<Key>,
     /// The accounts that it has changed, of those whose lapses may still free margin.
     carrying: BTreeSet<Key>,
     /// Cash that is due to move, and whose event has not come yet.

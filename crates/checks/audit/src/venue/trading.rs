@@ -157,8 +157,8 @@ impl Venue {
     /// that leaves initial margin covered.
     fn check_loss_in_doubt(&self, account: Key, fill: &Fill, out: &mut Findings) {
         let (book, mark) = (self.book(account), self.world.scene.mark(fill.market));
-        let is_unsure = self.is_v3() && (self.has_price_in_doubt(book) || self.is_in_any_grace());
-        if !is_unsure || is_near_mark(fill, mark) {
+        let is_unsure = || self.has_price_in_doubt(book) || self.is_in_any_grace();
+        if !self.is_v3() || is_near_mark(fill, mark) || !is_unsure() {
             return;
         }
         let (worse, standing) = (self.worse_scene(book), self.world.now().standing(book));

@@ -113,7 +113,7 @@ impl Venue {
     /// Once used credit may have lapsed, the account's other claims may have stood in for it. This
     /// must be called before its claims change, and before a close is judged.
     pub(super) fn let_unused_stand_in(&mut self, account: Key) {
-        if !self.unused.units.contains_key(&account) {
+        if !self.unused.units.contains_key(&account) || !self.book(account).has_positions() {
             return;
         }
         let window = self.world.protocol.window();

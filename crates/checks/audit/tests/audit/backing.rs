@@ -185,3 +185,17 @@ fn a_lapse_on_a_dark_link_pays_the_fee() {
         world.pass(40);
     });
 }
+
+#[test]
+fn a_pool_that_has_shrunk_keeps_its_old_limit_on_outflow() {
+    version_2_is_caught(Check::LimitPassed, "may leave now", |world| {
+        let (asset, to) = (DOLLARS, trader("donor").public());
+        let draw = |dollars| Operation::DrawFund { asset, value: Usd::whole(dollars), to };
+        world.fund(DOLLARS, 1_000_000);
+        world.pass(3);
+        world.operate(VENUE, draw(249_000)).unwrap();
+        world.venue.now.stamp = world.venue.now.stamp.after(Span::seconds(1_800));
+        world.pass(30);
+        _ = world.operate(VENUE, draw(120_000));
+    });
+}

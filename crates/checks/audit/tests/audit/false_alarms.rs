@@ -135,6 +135,32 @@ fn a_home_release_waits_for_a_link_while_a_later_one_is_refused() {
 }
 
 #[test]
+fn a_stop_fires_after_the_mark_has_left_its_level() {
+    let mut world = long_and_short(World::found(Span::hours(1)));
+    world.lock(&trader("long"), DOLLARS, 5_000, Span::hours(1));
+    world.pass(2);
+    let order = |side, price| {
+        let kind = OrderKind::Limit { price: Price::whole(price) };
+        NewOrder::new(MARKET, side, Size::whole(100), kind)
+    };
+    let trigger = Some(Trigger::Stop { mark: Price::whole(99) });
+    world.place(&trader("short"), order(Side::Buy, 98)).unwrap();
+    world.place(&trader("long"), NewOrder { trigger, ..order(Side::Sell, 97) }).unwrap();
+    // Stops wait while a link is awaited.
+    world.venue.now.term += 1;
+    world.relayed[0] = (false, false);
+    for mark in [99, 100] {
+        world.marks[0] = Price::whole(mark);
+        world.pass(2);
+    }
+    assert_eq!(world.tape.audit().coverage.fills, 2);
+    world.relayed[0] = (true, true);
+    world.pass(3);
+    let report = world.tape.audit();
+    assert_eq!((report.violations, report.coverage.fills), (vec![], 4));
+}
+
+#[test]
 fn a_ledger_is_restored_from_a_backup_that_has_no_block() {
     let mut world = long_and_short(World::found(Span::hours(1)));
     let founding = Solo::found(&world.tape.deployment, FIRST);
