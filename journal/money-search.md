@@ -38,8 +38,8 @@ The audit was off for those runs, so each count is the bound's own.
 | Venue | Found while mending the audit: a write-down whose first round spanned an outage went ahead in the grace |
 | Audit | Five false alarms: a hedger that was short before a sweep, a premium sample that had no allowance, a called pool that another winner emptied, a write-down announced in its own pause, and a sweep that finished after a price came into doubt |
 
-A claim that lapses, goes back a stage and lapses again adds to the margin to free twice. The rules say so, and the bound counts
-each lapse. Keeping the first charge would need a negative margin to free, which a later lapse could hide behind.
+In version 2, a claim that lapsed, went back a stage and lapsed again added to the margin to free twice. The bound counted each lapse
+too, so it could not see that fault. It now counts only liens that were used, and each of them once.
 
 ## Counts
 
@@ -57,6 +57,30 @@ took 6 to 9 minutes on 7 or 8 shared cores, and reached:
 **Not searched.** These histories are too small to pause the venue, because a block has 4,096 extra steps for bankruptcies.
 A build with none ran 3,000 histories through 2,602 pauses. It found the last two false alarms, and is clean now. Nor are there
 restores, upgrades, lying ledgers or several reporters.
+
+## Faults that overlap
+
+The first search mended its faults too soon for a lien to end during one, and it judged by the manual, which shared the venue's mistakes.
+A second mix of steps lets short liens lapse and expire during halts, dead prices, broken links, elections, outages, retirements and
+delistings. `backing.rs` judges both mixes by outcomes, and takes from each collateral ledger whether a lien exists.
+
+| Outcome | Histories of 2,000 that fail under version 2 |
+| --- | --- |
+| A position in an open market has collateral that is really locked | 2, with the rows on expiry and seizure left out |
+| A lien near its expiry has paid its owner's debts, and for the positions on it | 8, 23 |
+| A seizure leaves cash only for what is unsure | 297 |
+| A lapse frees no more than the used credit, once | 50 |
+| An election alone cancels no order and closes no solvent account | 114 |
+| What is dropped or released is spare at the worse values | None. With that guard taken out of version 3, 176 of 1,000 |
+
+Under version 3 it found that the last seizure took margin when the only price in doubt was the lapsed claim's own. That turned
+collapsed collateral into cash at its old price, where the account could have been closed. The rule now leaves that case out.
+The judge itself was wrong three times. It forgot that a claim in doubt may be worth double, it expected the venue to act between two
+paces, and it took an incoming order that stopped at an awaited one for a cancelled order.
+
+None of 20,000 histories of either mix fails under version 3. The second mix reached 4,095,290 venue blocks, 156,816 of them with a link
+awaited, and 146,121 prices in doubt, 53,978 graces, 13,207 lapse closes, 11,753 seizures before an expiry, 7,754 orders to retire a ledger,
+4,044 closes at a delisting and 2,565 late seizures. It has no restores, repairs or frozen links.
 
 ## Work in a block
 

@@ -199,3 +199,33 @@ fn a_pool_that_has_shrunk_keeps_its_old_limit_on_outflow() {
         _ = world.operate(VENUE, draw(120_000));
     });
 }
+
+#[test]
+fn a_liquidation_far_from_the_mark_spends_collateral_that_has_collapsed() {
+    version_2_is_caught(Check::Overcharged, "at the worse values", |world| {
+        world.lock(&trader("long"), DOLLARS, 800, HOUR);
+        buy_on(world, COINS, 30, HOUR);
+        world.place(&trader("short"), limit(MARKET, Side::Buy, 100, 90)).unwrap();
+        world.coin_price = Price(100_000);
+        world.pass(2);
+        move_to(world, 91);
+    });
+}
+
+/// No version pays in full out of a pool whose price is suspect, so the doubt is planted.
+#[test]
+fn a_payout_ignores_what_a_price_in_doubt_may_cost_the_pool() {
+    let mut world = World::found(HOUR);
+    world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+    world.fund(DOLLARS, 100);
+    buy_on(&mut world, COINS, 130, HOUR);
+    move_to(&mut world, 90);
+    world.pass(3);
+    let payout = Action::Payout { asset: DOLLARS, value: Usd::whole(50), cut_max: Rate::ZERO };
+    world.run(VENUE, &trader("short"), payout).unwrap();
+    assert_eq!(world.tape.audit().violations, []);
+    let doubt = Event::Doubt { of: Priced::Asset { asset: COINS }, doubt: Some(Doubt::Old) };
+    world.tape.of(VENUE).next_back().unwrap().effects.events.insert(0, doubt);
+    let report = world.tape.audit();
+    assert_eq!(Vec::from_iter(report.counts.keys()), [&Check::UnbackedPayout], "{report}");
+}
