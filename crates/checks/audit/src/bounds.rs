@@ -107,6 +107,12 @@ impl Knowledge {
         }
     }
 
+    /// Learns a bound from a checkpoint of a repaired link. Any echo gives one, though not a fresh link.
+    pub fn learn_after_repair(&mut self, checkpoint: &Checkpoint, pace: Span) {
+        let pair = checkpoint.echo.map(|echo| Pair { height: checkpoint.height, echo: echo.stamp });
+        self.inherited = self.inherited.into_iter().chain(pair).min_by_key(|it| it.looseness(pace));
+    }
+
     fn pairs(&self) -> impl Iterator<Item = Pair> + use<> {
         self.tightest.into_iter().chain(self.inherited)
     }

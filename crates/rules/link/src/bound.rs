@@ -42,6 +42,17 @@ impl HeightBound {
         (self.proven, self.seen) = Default::default();
     }
 
+    /// Takes the bound that a repaired peer's checkpoint gives, if it is lower than the one from
+    /// before the repair, which may be of heights that were lost. Any echo gives a true bound, but
+    /// this one is kept with no term, so that it never makes the link fresh.
+    pub fn lower(&mut self, checkpoint: &Checkpoint, now: &BlockInfo, protocol: &Protocol) {
+        let Some(echo) = checkpoint.echo.filter(|echo| echo.stamp <= now.stamp) else { return };
+        let lower = Self { pair: Some((checkpoint.height, Echo { term: 0, ..echo })), ..*self };
+        if lower.at(now, protocol).upper < self.at(now, protocol).upper {
+            *self = lower;
+        }
+    }
+
     /// The age of the newest echo.
     pub fn lag(&self, now: &BlockInfo) -> Option<Span> {
         self.pair.map(|(_, echo)| now.stamp.since(echo.stamp))

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Certificate, Checkpoint, Deployment, DeploymentId, Freeze, FreezeCause,
-    Frontier, Height, KeySet, LedgerId, LinkView, Payload, Proof, ProofFault, Protocol,
-    RUN_MESSAGES_MIN, Stamp, URGENT_LANE, Version, lanes_from,
+    BlockInfo, Bound, Certificate, Change, Checkpoint, Deployment, DeploymentId, Freeze,
+    FreezeCause, Frontier, Height, KeySet, LedgerId, LinkView, Payload, Proof, ProofFault,
+    Protocol, RUN_MESSAGES_MIN, Stamp, URGENT_LANE, Version, lanes_from,
 };
 
 use crate::bound::HeightBound;
@@ -112,7 +112,9 @@ impl Link {
             return Err(ProofFault::ShortRun);
         }
         match proposed.is_news(proof) {
-            Ok(true) if self.has_room_to_reply(proposed, proof) => Ok(true),
+            Ok(true) if self.has_room_to_reply(proposed, proof) && !self.lacks_echo(proof) => {
+                Ok(true)
+            }
             _ if self.outbox.is_contradicted_by(checkpoint) => Ok(true),
             Ok(true) => Err(ProofFault::Backlogged),
             verdict => verdict,
@@ -182,10 +184,17 @@ impl Link {
             self.freeze(FreezeCause::Contradiction, Some(certificate.clone()));
             return Ok(Received::Froze(FreezeCause::Contradiction));
         }
+        let needs_echo = version.has(Change::RepairNeedsEcho);
+        if needs_echo && self.lacks_echo(checked.proof()) {
+            return Err(ProofFault::Backlogged);
+        }
         let before = self.inbox.lanes[usize::from(run.lane)].frontier().clone();
         let accepted = self.inbox.accept(authentic, version)?;
         self.outbox.prune_to(checkpoint);
         self.bound.see(checkpoint);
+        if needs_echo && self.is_restating() {
+            self.bound.lower(checkpoint, now, &self.protocol);
+        }
         if accepted.is_newest {
             self.bound.complete(checkpoint, now, &self.protocol);
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Certificate, Freeze, FreezeCause, KeySet, LedgerId, Refusal, Repair};
+use wire::{Certificate, Freeze, FreezeCause, KeySet, LedgerId, Proof, Refusal, Repair};
 
 use crate::lane::Lane;
 use crate::link::Link;
@@ -37,6 +37,13 @@ impl Link {
     /// Whether this is the venue's end, and it waits for the statement that ends a repair.
     pub fn is_restating(&self) -> bool {
         !self.is_frozen() && self.recovery.open_from == AFTER_THE_STATEMENT
+    }
+
+    /// Whether `proof` has part of a statement, and no echo. The statement's expiries may be in other
+    /// heights than this end knows, and only an echo bounds those.
+    pub(crate) fn lacks_echo(&self, proof: &Proof) -> bool {
+        let has_echo = proof.certificate.checkpoint.echo.is_some();
+        self.is_restating() && !has_echo && !proof.run.messages.is_empty()
     }
 
     /// Whether the link keys may sign nothing, because the ledger was restored.

@@ -71,6 +71,16 @@ changes! {
     BoundedWork,
 
     // Repairs and restores.
+    /// A statement leaves each owner the units that were counted for it, whatever the supply cap.
+    RepairMovesClaims,
+    /// A statement is refused if it differs in an asset that is not listed or has no price.
+    RepairNeedsPrices,
+    /// A statement is taken only under a checkpoint that bounds its ledger's present height.
+    RepairNeedsEcho,
+    /// A repair lists lost renewals, and its row for a pool always adds up.
+    RepairListsAll,
+    /// A statement sets the deposits that wait for their asset to be listed.
+    RepairKeepsUnlistedPools,
 
     // Operators and keys.
 }

@@ -164,7 +164,9 @@ pub enum ProofFault {
     WrongRoot,
     #[error("the link is frozen until its operators repair it")]
     Frozen,
-    #[error("too many results of seizures are unacknowledged; bring a newer checkpoint")]
+    #[error(
+        "its ledger has not heard enough from this one; relay the other way, and bring a newer checkpoint"
+    )]
     Backlogged,
     #[error("its ledger still runs version 1 of the rules, and must be upgraded")]
     OldVersion,

@@ -41,7 +41,7 @@ pub enum FreezeCause {
     Suspended,
     /// This ledger was restored or overridden.
     Restored,
-    /// The peer's statement would have moved more cash than the repair allowed.
+    /// The peer's statement would have moved more cash than the repair allowed, or had no price.
     PastLimit,
 }
 
@@ -82,7 +82,8 @@ pub struct Statement {
     pub height: Height,
     /// Whether it showed that nothing was lost.
     pub agreed: bool,
-    /// If not, `cash_moved` was past `cash_max`, so nothing changed and the link froze again.
+    /// If not, nothing changed and the link froze again. Either `cash_moved` was past `cash_max`, or
+    /// the venue had no price for an asset that differs.
     pub applied: bool,
     /// The sum of the differences' cash, without their signs.
     pub cash_moved: Usd,
@@ -107,7 +108,7 @@ pub struct Difference {
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Subject {
-    /// A claim that was larger than its lien. This moves no cash.
+    /// A claim that was larger than its lien, or else lasted longer. This moves no cash.
     Claim { lien: LienId },
     /// The total seized from the account.
     Seized,

@@ -70,7 +70,8 @@ async fn catch_up(client: &Client, carried: &mut Carried) -> Result<()> {
                 _ = freeze::carry(source, destination, proof).await;
                 return Err(Refusal::from(ProofFault::Frozen).into());
             }
-            let is_last = proof.is_caught_up() && proof.certificate.checkpoint.block >= present;
+            let is_current = proof.certificate.checkpoint.block >= present;
+            let is_last = proof.is_caught_up() && is_current;
             let reach = added.with(cursor, &proof);
             match destination.deliver(proof).await {
                 Ok(delivered) => {
@@ -80,6 +81,11 @@ async fn catch_up(client: &Client, carried: &mut Carried) -> Result<()> {
                 Err(Error::Refused(Refusal::BadProof { fault }))
                     if matches!(fault, ProofFault::Gap | ProofFault::WrongEpoch)
                         && destination.cursor(route.source, route.lane).await? != cursor =>
+                {
+                    break false;
+                }
+                Err(Error::Refused(Refusal::BadProof { fault: ProofFault::Backlogged }))
+                    if !is_current =>
                 {
                     break false;
                 }

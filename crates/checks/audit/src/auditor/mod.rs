@@ -323,6 +323,12 @@ impl Auditor {
             for checkpoint in offered.iter().filter(|it| it.source == chain.ledger()) {
                 knowledge.learn(checkpoint, now, &self.protocol);
             }
+            let is_repaired = |it: &&Checkpoint| it.source == chain.ledger() && it.lane_epoch > 0;
+            for checkpoint in checkpoints(record).filter(is_repaired) {
+                if record.block.version >= Version::V3 {
+                    knowledge.learn_after_repair(checkpoint, self.protocol.pace);
+                }
+            }
             if self.money.is_some() {
                 knowledge.check(chain.ledger(), now, &self.protocol, &mut self.findings);
             }

@@ -38,6 +38,9 @@ impl Venue {
                 self.claim_after_lock(account, lien, amount, before)
             }
             ClaimChange::Stage => before,
+            ClaimChange::Lost if self.version >= Version::V3 => before
+                .filter(|it| amount <= it.amount && claim.expiry <= it.expiry)
+                .map(|it| Held { amount: it.amount - amount, expiry: claim.expiry, ..it }),
             _ => before
                 .filter(|it| amount <= it.amount)
                 .map(|it| Held { amount: it.amount - amount, ..it }),

@@ -84,7 +84,7 @@ impl Venue {
             Some(stated) => self.check_differences(ledger, statement, stated, &differences, out),
             None => out.count().unchecked += 1,
         }
-        differences.iter().for_each(|difference| self.check_correction(difference, out));
+        differences.iter().for_each(|it| self.check_correction(ledger, it, out));
         let behind = self.block.after_statement.remove(&ledger).unwrap_or_default();
         if !statement.applied {
             return;
@@ -122,7 +122,7 @@ impl Venue {
             out,
             stated.end == Some(height)
                 && wide(cash_moved) == moved
-                && applied == (cash_moved <= stated.cash_max),
+                && applied == (cash_moved <= stated.cash_max && self.can_value(ledger, said)),
             WrongRepair,
             "{statement:?} ended at {:?}, moves ${moved}, and may move ${}",
             stated.end,
@@ -156,13 +156,27 @@ impl Venue {
         }
     }
 
+    /// From version 3, a statement is applied only if each unit that moves cash has a price.
+    fn can_value(&self, ledger: LedgerId, said: &[Difference]) -> bool {
+        let has_price = |asset| {
+            self.world.is_home(asset, ledger) && self.world.scene.price(asset) > Price::ZERO
+        };
+        let is_valued =
+            |it: &Difference| matches!(it.subject, Subject::Claim { .. }) || has_price(it.asset);
+        self.version < Version::V3 || said.iter().all(is_valued)
+    }
+
     /// If the statement agrees, what is unpaid is sent again, and so is no difference.
     fn totals_that_differ(&self, ledger: LedgerId, stated: &Stated, agreed: bool) -> Found {
         let mut found = Found::new();
-        let all = self.repairs.totals.iter().chain(stated.totals.iter());
-        for Totals { owner, asset, .. } in all.filter(|it| self.world.is_home(it.asset, ledger)) {
-            let (booked, stated) =
-                (self.repairs.totals.get(owner, asset), stated.totals.get(owner, asset));
+        let is_home = |it: &Totals| self.world.is_home(it.asset, ledger);
+        let counted = stated.totals.iter().filter(|it| is_home(it) || self.version >= Version::V3);
+        let all = self.repairs.totals.iter().filter(is_home).chain(counted);
+        for Totals { owner, asset, .. } in all {
+            let none = Totals { owner, asset, seized: Amount::ZERO, paid: Amount::ZERO };
+            let booked =
+                Some(self.repairs.totals.get(owner, asset)).filter(is_home).unwrap_or(none);
+            let stated = stated.totals.get(owner, asset);
             if booked.seized != stated.seized {
                 found.insert(
                     (owner, asset, encode(&Subject::Seized)),
@@ -185,7 +199,9 @@ impl Venue {
                 .get(&claim.lien)
                 .filter(|(whose, it)| (*whose, it.asset) == (owner, claim.asset));
             let held = lien.map_or(Amount::ZERO, |(_, lien)| lien.amount);
-            if claim.amount > held && (claim.expiry > height || lien.is_some()) {
+            let is_shorter =
+                self.version >= Version::V3 && lien.is_some_and(|(_, it)| it.expiry < claim.expiry);
+            if (claim.amount > held || is_shorter) && (claim.expiry > height || lien.is_some()) {
                 let subject = encode(&Subject::Claim { lien: claim.lien });
                 found.insert((owner, claim.asset, subject), (claim.amount, held));
             }
@@ -194,11 +210,12 @@ impl Venue {
     }
 
     /// A difference moves its account's cash by what it is worth at the last price.
-    fn check_correction(&self, difference: &Difference, out: &mut Findings) {
+    fn check_correction(&self, ledger: LedgerId, difference: &Difference, out: &mut Findings) {
         let Difference { account, asset, subject, booked, stated, cash } = *difference;
         let worth = excess(booked, stated).times(self.world.scene.price(asset));
         let due = match subject {
             Subject::Claim { .. } => ZERO,
+            _ if !self.world.is_home(asset, ledger) => ZERO,
             Subject::Seized | Subject::Pool => worth,
             Subject::Paid => -worth,
         };

@@ -12,6 +12,15 @@ use crate::change::Changing;
 use crate::state::claims::Place;
 use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN, Venue};
 
+/// What a lien holds beyond its claim.
+#[derive(Clone, Copy)]
+pub(super) struct Addition {
+    pub added: Amount,
+    /// How much of that a repair has moved from where the venue was counting it. It is kept whatever
+    /// the supply cap, and however little it is worth.
+    pub moved: Amount,
+}
+
 impl Venue {
     /// Applies any message but a request for a release, which runs later in the block.
     pub(crate) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
@@ -20,7 +29,8 @@ impl Venue {
         }
         match *message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == source => {
-                self.lock(context, lien, owner, asset, added, expiry);
+                let addition = Addition { added, moved: Amount::ZERO };
+                self.lock(context, lien, owner, asset, addition, expiry);
             }
             Message::SeizureResult { seizure, executed } => {
                 self.settle_seizure(context, source, seizure, executed);
@@ -30,13 +40,13 @@ impl Venue {
         }
     }
 
-    fn lock(
+    pub(super) fn lock(
         &mut self,
         context: &mut Context,
         lien: LienId,
         owner: Key,
         asset: AssetId,
-        added: Amount,
+        addition: Addition,
         expiry: Height,
     ) {
         let listed = self.listings.asset(asset).ok();
@@ -50,17 +60,17 @@ impl Venue {
             || mismatched
             || is_endless
             || owner == Key::FUND
-            || known.is_none() && added == Amount::ZERO
+            || known.is_none() && addition.added == Amount::ZERO
         {
             return;
         }
         let account = known.map_or_else(|| self.accounts.open(owner), |known| known.account);
         self.change(account, |venue, owner| {
             let place = match known {
-                Some(known) => venue.extend(owner, known, expiry),
+                Some(known) => venue.move_claim(owner, known, expiry.max(known.expiry)),
                 None => Place { account, asset, expiry, ledger, serial },
             };
-            venue.admit_claim(context, owner, place, added);
+            venue.admit_claim(context, owner, place, addition);
         });
     }
 
@@ -70,7 +80,7 @@ impl Venue {
         context: &mut Context,
         owner: &Changing,
         place: Place,
-        added: Amount,
+        Addition { added, moved }: Addition,
     ) {
         let Place { account: id, asset, .. } = place;
         let (account, lien) = (self.accounts[id].key, place.lien());
@@ -79,7 +89,7 @@ impl Venue {
             self.free_reserve(id, asset);
         }
         let claimed = self.claims.get(&place);
-        let (amount, cause) = self.admissible(place, claimed.is_none(), added);
+        let (amount, cause) = self.admissible(place, claimed.is_none(), added, moved);
         let total = claimed.map_or(Amount::ZERO, |it| it.amount) + amount;
         let claim = self.claim_view(place, total);
         if total > Amount::ZERO || added == Amount::ZERO {
@@ -99,14 +109,22 @@ impl Venue {
     }
 
     /// How much of `added` can be kept, and why any more cannot.
-    fn admissible(&self, place: Place, is_new: bool, added: Amount) -> (Amount, ReturnCause) {
+    fn admissible(
+        &self,
+        place: Place,
+        is_new: bool,
+        added: Amount,
+        moved: Amount,
+    ) -> (Amount, ReturnCause) {
         let Ok(asset) = self.listings.asset(place.asset) else {
             return (Amount::ZERO, ReturnCause::UnlistedAsset);
         };
         let is_dust = |amount| {
-            is_new && asset.pricing.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN
+            let is_small =
+                asset.pricing.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN;
+            is_new && is_small && moved == Amount::ZERO
         };
-        let fitting = added.min(asset.room());
+        let fitting = added.min(asset.room().max(moved));
         if is_new && self.accounts[place.account].claims >= ACCOUNT_CLAIMS_MAX {
             (Amount::ZERO, ReturnCause::TooManyClaims)
         } else if !is_dust(fitting) {
@@ -118,9 +136,9 @@ impl Venue {
         }
     }
 
-    /// Moves a lien's claim and seizures to `expiry`, if that is later, and returns their place.
-    fn extend(&mut self, owner: &Changing, old: Place, expiry: Height) -> Place {
-        if expiry <= old.expiry {
+    /// Moves a lien's claim and seizures to `expiry`, and returns their place.
+    pub(super) fn move_claim(&mut self, owner: &Changing, old: Place, expiry: Height) -> Place {
+        if expiry == old.expiry {
             return old;
         }
         let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, ClaimChange, Difference, Event, Height, Key, LedgerId, LienId,
-    Message, PayoutId, Seizure, Statement, Usd,
+    Amount, AssetId, CashReason, Change, ClaimChange, Difference, Event, Height, Key, LedgerId,
+    LienId, Message, PayoutId, Seizure, Statement, Usd,
 };
 
-use super::comparison::Comparison;
+use super::comparison::{Comparison, Cut};
+use super::inbox::Addition;
 use super::statement::{Stated, StatedLien};
 use crate::Venue;
 
@@ -28,7 +29,7 @@ impl Venue {
             stamp: self.now,
             height,
             agreed: comparison.agreed,
-            applied: cash_moved <= stated.cash_max,
+            applied: comparison.is_valued && cash_moved <= stated.cash_max,
             cash_moved,
             cash_max: stated.cash_max,
             differences: differences.len() as u64,
@@ -62,6 +63,9 @@ impl Venue {
                 false => self.settle_seizure(context, ledger, id, false),
             }
         }
+        for (&asset, &amount) in &comparison.recovered {
+            self.listings[asset].supply.recover(amount);
+        }
         for &(to, asset, amount) in &comparison.resent {
             self.resend_payout(context, ledger, to, asset, amount);
         }
@@ -69,19 +73,47 @@ impl Venue {
             let asset = &mut self.listings[asset];
             (asset.pool, asset.supply.deposits_waiting) = (pool, waiting);
         }
+        if self.version.has(Change::RepairKeepsUnlistedPools) {
+            for (&asset, &pool) in stated.pools.iter() {
+                if self.listings.asset(asset).is_err() {
+                    self.fund.take_unlisted(ledger, asset);
+                    self.fund.keep_unlisted(ledger, asset, pool);
+                }
+            }
+        }
         for difference in comparison.differences.iter().filter(|it| it.cash != Usd::ZERO) {
             self.book_difference(context, difference);
         }
-        for &(place, amount) in &comparison.cuts {
+        for &Cut { place, amount, expiry } in &comparison.cuts {
             self.change(place.account, |venue, owner| {
+                let place = venue.move_claim(owner, place, expiry);
                 venue.cut_claim(context, owner, place, amount, ClaimChange::Lost)
             });
         }
-        // Liens that are claimed already go first, in case not all fit under a cap.
+        // The room of units that move is reserved until their turn, so that no other lien takes it.
+        let liens = self.in_order_of_admission(ledger, &stated);
+        let moved = |id: &LienId| comparison.moved.get(&id.serial).copied();
+        for (lien, amount) in liens.iter().filter_map(|(id, lien)| Some((lien, moved(id)?))) {
+            self.listings[lien.asset].supply.reserved += amount;
+        }
+        for (id, lien) in liens {
+            if let Some(amount) = moved(&id) {
+                self.listings[lien.asset].supply.reserved -= amount;
+            }
+            self.raise_claim(context, id, lien, moved(&id).unwrap_or_default());
+        }
+    }
+
+    /// Liens that are claimed already go first, in case not all fit under a cap.
+    pub(super) fn in_order_of_admission<'a>(
+        &self,
+        ledger: LedgerId,
+        stated: &'a Stated,
+    ) -> Vec<(LienId, &'a StatedLien)> {
         let liens = stated.liens.iter().map(|(&serial, lien)| (LienId { ledger, serial }, lien));
         let (known, new): (Vec<_>, Vec<_>) =
             liens.partition(|(id, _)| self.claims.place(*id).is_some());
-        known.into_iter().chain(new).for_each(|(id, lien)| self.raise_claim(context, id, lien));
+        [known, new].concat()
     }
 
     /// The cash and the pool were charged when it was first issued.
@@ -109,20 +141,14 @@ impl Venue {
         });
     }
 
-    /// Claims whatever more the lien holds, or lasts, as if that had just been locked.
-    fn raise_claim(&mut self, context: &mut Context, id: LienId, lien: &StatedLien) {
+    /// Claims whatever more the lien holds, or lasts. All but `moved` counts as if just locked.
+    fn raise_claim(&mut self, context: &mut Context, id: LienId, lien: &StatedLien, moved: Amount) {
         let StatedLien { owner, asset, remaining, expiry } = *lien;
         let place = self.claims.place(id);
-        let counted = place.map_or(Amount::ZERO, |place| {
-            self.claims.amount(&place) + self.claims.seizures_on(place).map(|it| it.amount).sum()
-        });
+        let counted = place.map_or(Amount::ZERO, |place| self.counted_on(place));
         let added = remaining - counted.min(remaining);
         if added > Amount::ZERO || place.is_some_and(|place| place.expiry < expiry) {
-            self.receive(
-                context,
-                id.ledger,
-                &Message::Locked { lien: id, owner, asset, added, expiry },
-            );
+            self.lock(context, id, owner, asset, Addition { added, moved }, expiry);
         }
     }
 }

@@ -19,7 +19,7 @@ const DEFAULT_CAP: Usd = Usd::whole(50_000_000);
 /// of that is left for newcomers, once the holders have their reserves.
 const HEADROOM: i128 = 4;
 /// Keeps every sum of an asset's units within 64 bits.
-const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
+pub(super) const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
 
 impl AssetState {
     fn default_cap(&self) -> Option<Amount> {

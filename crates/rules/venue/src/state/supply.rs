@@ -29,6 +29,11 @@ impl Supply {
     pub fn lose(&mut self, amount: Amount) {
         self.lost = Amount(self.lost.0.saturating_add(amount.0));
     }
+
+    /// Takes back a loss, because a repair has found those units.
+    pub fn recover(&mut self, amount: Amount) {
+        self.lost = Amount(self.lost.0.saturating_sub(amount.0));
+    }
 }
 
 impl AssetState {

@@ -2,6 +2,7 @@
 
 mod freezes;
 mod histories;
+mod moves;
 mod restores;
 mod statements;
 mod upgrades;

@@ -50,7 +50,8 @@ fn the_claims_on_a_restored_ledger_lose_its_lost_locks_and_extensions() {
     world.repair(0);
     world.assert_sound();
     let lost = difference(public(ANN), Subject::Claim { lien }, [900, 0], 0);
-    assert_eq!(world.statement().1, [lost]);
+    let shortened = difference(public(BOB), Subject::Claim { lien: BOBS }, [5_000, 5_000], 0);
+    assert_eq!(world.statement().1, [lost, shortened]);
     assert!(world.lock(ANN, 10, DAY).unwrap().serial > lien.serial);
 }
 

@@ -72,6 +72,7 @@ fn with_a_long_statement() -> World {
 fn half_a_statement_changes_nothing() {
     let mut world = with_a_long_statement();
     world.begin_repair(0);
+    world.carry_to_home();
     let first = world.home.proofs_for(&world.venue, 0).remove(0);
     let effects = world.block(vec![first], vec![]);
     assert_eq!(effects.deliveries.len(), 1);
@@ -88,6 +89,7 @@ fn a_later_repair_discards_an_unfinished_statement() {
     let backup = world.clone();
     world.top_up(BOB, BOBS, 1_000).unwrap();
     world.begin_repair(0);
+    world.carry_to_home();
     let first = world.home.proofs_for(&world.venue, 0).remove(0);
     world.block(vec![first], vec![]);
     world.restore_home(&backup);
@@ -159,4 +161,93 @@ fn a_statement_cannot_pass_the_supply_cap_and_existing_claims_go_first() {
         [9_000, 0, 0].map(salt)
     );
     assert_eq!([world.risk().assets[0].pool, world.pool()], [2_500, 2_800].map(salt));
+}
+
+#[test]
+fn a_statement_waits_for_an_echo_so_that_lost_heights_lapse_nothing() {
+    let mut world = World::new();
+    world.ann_buys(400);
+    let backup = world.clone();
+    for (name, lien) in [(ANN, ANNS), (BOB, BOBS)] {
+        world.at_home(name, Action::Extend { lien, life: Span::hours(72) }).unwrap();
+    }
+    world.relay();
+    // The bound runs on by the clock, to well past the expiries in the backup.
+    world.pass(Span::hours(25));
+    (0..10).for_each(|_| world.relay());
+    world.restore_home(&backup);
+    world.begin_repair(0);
+    world.carry_to_venue();
+    assert!(world.venue.link(HOME).is_restating());
+
+    // Even an echo that has gone stale on the way gives a bound on the restored heights.
+    world.carry_to_home();
+    (0..5).for_each(|_| world.pass(Span::seconds(1)));
+    world.carry_to_venue();
+    assert!(world.statement().0.applied && !world.is_fresh());
+    assert_eq!(world.account(ANN).claims[0].stage, Stage::Backing);
+    world.relay();
+    world.assert_sound();
+    assert_eq!((world.risk().positions, world.cash(ANN)), (2, usd(0)));
+}
+
+const GOLD: AssetId = AssetId(1);
+
+fn gold() -> Operation {
+    Operation::SetAsset { asset: Asset::volatile(GOLD, "GOLD", HOME, public("donor")) }
+}
+
+fn price_gold(world: &mut World) {
+    let assets = vec![AssetPrice { asset: GOLD, price: Price::whole(2) }];
+    let report = Action::Report { markets: vec![], assets };
+    world.venue.run(&fixtures::key("reporter", VENUE, 0), report).unwrap();
+    world.relay();
+}
+
+/// GOLD was listed after the venue's backup, and 500 of it given to the pool.
+fn with_gold() -> (World, World) {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.operate_venue(gold()).unwrap();
+    world.home.operate(gold()).unwrap();
+    price_gold(&mut world);
+    let grants = vec![Grant { to: public("donor"), amount: salt(500) }];
+    world.at_home("donor", Action::Mint { asset: GOLD, grants }).unwrap();
+    world.at_home("donor", Action::FundPool { asset: GOLD, amount: salt(500) }).unwrap();
+    world.relay();
+    (world, backup)
+}
+
+#[test]
+fn a_statement_that_the_venue_cannot_value_is_refused() {
+    let (mut world, backup) = with_gold();
+    let draw = Operation::DrawFund { asset: GOLD, value: usd(100), to: public(BOB) };
+    world.operate_venue(draw).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    for _ in ["not listed", "listed with no price"] {
+        world.repair(NO_LIMIT);
+        let (statement, differences) = world.statement();
+        assert_eq!((statement.applied, world.freezes()[0]), (false, Some(PastLimit)));
+        let paid = difference(public(BOB), Subject::Paid, [0, 50], 0);
+        assert_eq!(differences[0], Difference { asset: GOLD, ..paid });
+        world.operate_venue(gold()).unwrap();
+    }
+    world.operate_venue(Operation::SuspendLink { peer: HOME }).unwrap();
+    price_gold(&mut world);
+    world.repair(NO_LIMIT);
+    let (statement, differences) = world.statement();
+    assert_eq!((statement.applied, world.cash(BOB)), (true, usd(-100)));
+    let pool = differences[1];
+    assert_eq!((pool.stated - pool.booked, pool.cash), (salt(500), usd(1_000)));
+}
+
+#[test]
+fn the_pool_of_an_asset_that_is_listed_after_the_repair_is_counted_then() {
+    let (mut world, backup) = with_gold();
+    world.restore_venue(&backup);
+    world.repair(0);
+    world.operate_venue(gold()).unwrap();
+    price_gold(&mut world);
+    assert_eq!(world.risk().assets[1].pool, salt(500));
 }

@@ -1,0 +1,110 @@
+//! A repair moves what the venue was counting, and admits only the rest through the supply cap.
+
+use wire::*;
+
+use crate::world::*;
+
+fn set_cap(world: &mut World, whole: u64) {
+    world.operate_venue(Operation::SetSupplyCap { asset: SALT, cap: salt(whole) }).unwrap();
+}
+
+fn claimed_and_locked(world: &World, name: &str) -> [Amount; 2] {
+    [world.claimed(name), world.locked(name)]
+}
+
+#[test]
+fn a_claim_whose_renewal_was_lost_stays_under_any_cap() {
+    for cap in [0, 12_000, 16_000] {
+        let mut world = World::new();
+        world.ann_buys(400);
+        let backup = world.clone();
+        for (name, lien) in [(ANN, ANNS), (BOB, BOBS)] {
+            world.at_home(name, Action::Extend { lien, life: Span::hours(48) }).unwrap();
+        }
+        world.relay();
+        set_cap(&mut world, cap);
+        world.restore_home(&backup);
+        world.repair(0);
+        world.assert_sound();
+        assert_eq!([ANN, BOB].map(|name| world.claimed(name)), [salt(5_000); 2]);
+        assert_eq!((world.risk().positions, world.statement().1.len()), (2, 2));
+    }
+}
+
+#[test]
+fn a_seizure_that_is_reversed_or_forgotten_is_claimed_again_under_any_cap() {
+    for has_run in [false, true] {
+        let mut world = World::new();
+        world.ann_loses();
+        let backup = world.clone();
+        world.at_home(BOB, Action::Extend { lien: BOBS, life: Span::hours(48) }).unwrap();
+        set_cap(&mut world, 0);
+        world.seize();
+        if has_run {
+            world.relay();
+        }
+        world.restore_home(&backup);
+        world.repair(400);
+        assert_eq!((world.free(ANN), world.risk().fund_balance), (salt(10_000), usd(2_000)));
+        world.seize();
+        world.relay();
+        world.assert_sound();
+        assert_eq!((world.locked(ANN), world.cash(ANN)), (salt(4_600), usd(0)));
+        // Nothing was lost, so only the claims, their reserves and the pool take room.
+        set_cap(&mut world, 100_000);
+        assert!(world.risk().assets[0].room >= salt(100_000 - 2 * 9_600 - 2_400));
+    }
+}
+
+#[test]
+fn a_lien_that_was_rolled_over_backs_its_owner_whichever_ledger_forgot() {
+    for restore in [World::restore_home, World::restore_venue] {
+        let mut world = World::new();
+        world.ann_buys(400);
+        let mut backup = world.clone();
+        set_cap(&mut backup, 0);
+        world.lock(ANN, 5_000, DAY).unwrap();
+        world.relay();
+        world.release(ANN, ANNS, 5_000).unwrap();
+        world.relay();
+        set_cap(&mut world, 0);
+        restore(&mut world, &backup);
+        world.repair(0);
+        world.assert_sound();
+        assert_eq!(claimed_and_locked(&world, ANN), [salt(5_000); 2]);
+    }
+}
+
+#[test]
+fn a_lien_takes_the_room_of_its_owners_expired_one_and_no_more() {
+    let mut world = World::new();
+    world.lock(ANN, 1_000, Span::hours(2)).unwrap();
+    world.relay();
+    set_cap(&mut world, 0);
+    let backup = world.clone();
+    world.lock(ANN, 1_500, DAY).unwrap();
+    world.lock(BOB, 700, DAY).unwrap();
+    world.pass(Span::hours(3));
+    world.restore_venue(&backup);
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!([ANN, BOB].map(|name| world.claimed(name)), [6_000, 5_000].map(salt));
+}
+
+#[test]
+fn units_that_move_leave_no_room_for_another_owner() {
+    let mut world = World::new();
+    set_cap(&mut world, 22_000);
+    let backup = world.clone();
+    set_cap(&mut world, 100_000);
+    world.lock("donor", 9_000, DAY).unwrap();
+    world.lock(ANN, 5_000, DAY).unwrap();
+    world.relay();
+    world.release(ANN, ANNS, 5_000).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    world.repair(0);
+    assert_eq!(claimed_and_locked(&world, ANN), [salt(5_000); 2]);
+    let asset = world.risk().assets.remove(0);
+    assert!(asset.claimed + asset.pool + salt(5_000) <= salt(22_000), "{asset:?}");
+}
