@@ -242,3 +242,54 @@ tests:
           - { labels: '{alertname="TidewaterHistoryStuck"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryNearLoss"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryGap"}', value: 1 }
+
+  - name: replicas that are cut off do not count toward a majority
+    interval: 5s
+    input_series:
+      - series: tidewater_sound{ledger="tidewater", instance="a"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="b"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="c"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="d"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="e"}
+        values: 1x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="d"}
+        values: 0+5x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="e"}
+        values: 0+5x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterMajorityAtRisk"}', value: 1 }
+
+  - name: a new replica does not hide the fund's fall
+    interval: 5s
+    input_series:
+      - series: tidewater_fund_value_dollars{ledger="tidewater", instance="a"}
+        values: 1000x4 650x20
+      - series: tidewater_fund_value_dollars{ledger="tidewater", instance="b"}
+        values: 1000x4 650x20
+      - series: tidewater_fund_value_dollars{ledger="tidewater", instance="new"}
+        values: _x12 650x12
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 110s
+        exp_samples:
+          - { labels: '{alertname="TidewaterFundFalling"}', value: 1 }
+
+  - name: a gap is an alert even if no sample came before it
+    interval: 5s
+    input_series:
+      - series: tidewater_gateway_history_gaps{ledger="tidewater", instance="g"}
+        values: 1x24
+      - series: tidewater_gateway_history_gap_found_seconds{ledger="tidewater", instance="g"}
+        values: 0x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterHistoryGap"}', value: 1 }

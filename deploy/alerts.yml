@@ -11,7 +11,7 @@ groups:
           summary: "{{ $labels.ledger }} has no leader"
           action: "Run `tidewater status`. It names the replicas that the others are waiting for."
       - alert: TidewaterMajorityAtRisk
-        expr: sum by (ledger) (tidewater_sound) <= 3 or sum by (ledger) (up{job="tidewater"}) <= 3
+        expr: sum by (ledger) (tidewater_sound unless on (instance) tidewater_block_age_seconds > 5) <= 3 or sum by (ledger) (tidewater_sound) <= 3 or sum by (ledger) (up{job="tidewater"}) <= 3
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -174,7 +174,7 @@ groups:
           summary: "{{ $value | humanize }} breaches in a minute"
           action: "`tidewater risk` lists who is next, and `tidewater what-if` says what a further move would cost."
       - alert: TidewaterFundFalling
-        expr: max by (ledger) (tidewater_fund_value_dollars / (max_over_time(tidewater_fund_value_dollars[1h]) > 0) unless on (instance) tidewater_block_age_seconds > 5) < 0.8
+        expr: max by (ledger) (tidewater_fund_value_dollars unless on (instance) tidewater_block_age_seconds > 5) / (quantile by (ledger) (0.5, max_over_time(tidewater_fund_value_dollars[1h])) > 0) < 0.8
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -251,7 +251,7 @@ groups:
           summary: "A history that is down for {{ $value | humanizeDuration }} loses blocks of {{ $labels.ledger }}"
           action: "Free space on the replicas' disks, or raise --summaries-mib."
       - alert: TidewaterHistoryGap
-        expr: tidewater_gateway_history_gaps > min_over_time(tidewater_gateway_history_gaps[1d])
+        expr: tidewater_gateway_history_gaps > min_over_time(tidewater_gateway_history_gaps[1d]) or time() - tidewater_gateway_history_gap_found_seconds < 86400
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has lost blocks of {{ $labels.ledger }}"

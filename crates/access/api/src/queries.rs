@@ -10,12 +10,13 @@ use client::{At, Whereabouts};
 use gateway::{Gateway, Permit};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouterExt};
 use utoipa_axum::routes;
 use wire::stream::Consistency;
 use wire::*;
 
 use crate::extract::{Body, Params, Path};
+use crate::issuers::Issuers;
 use crate::ledger_path::LedgerPath;
 use crate::market_path::MarketPath;
 use crate::problem::Problem;
@@ -28,7 +29,7 @@ const LIEN_JSON_BYTES: usize = 512;
 
 pub fn routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
-        .routes(routes!(listings))
+        .routes(routes!(listings).layer(Extension(Arc::<Issuers>::default())))
         .routes(routes!(book))
         .routes(routes!(trades))
         .routes(routes!(account))
@@ -107,7 +108,10 @@ impl Reader {
 
     /// Finds room for the answer before writing it, so that a crowd cannot fill memory meanwhile.
     async fn ask(self, ledger: LedgerId, query: Query) -> Rendered {
-        let At { at, value: view } = &*self.read(ledger, query).await?;
+        self.render(&*self.read(ledger, query).await?)
+    }
+
+    fn render(&self, At { at, value: view }: &At<View>) -> Rendered {
         let encoded = borsh::object_length(view).map_err(Refusal::unavailable)?;
         let _room = self.permit.room_for(JSON_GROWTH * encoded)?;
         Ok(Json(ReadView { at: *at, view }).into_response())
@@ -120,8 +124,12 @@ impl Reader {
 
 /// Markets and assets, with their prices
 #[utoipa::path(get, path = "/v1/listings", params(Freshness), responses((status = OK, body = Read<Listings>)))]
-async fn listings(reader: Reader) -> Rendered {
-    reader.ask_venue(Query::Listings).await
+async fn listings(reader: Reader, Extension(issuers): Extension<Arc<Issuers>>) -> Rendered {
+    let mut read = Arc::unwrap_or_clone(reader.read(LedgerId::VENUE, Query::Listings).await?);
+    if let View::Listings(listings) = &mut read.value {
+        issuers.correct(&reader.gateway, listings).await;
+    }
+    reader.render(&read)
 }
 
 /// A market's best prices

@@ -44,6 +44,10 @@ impl std::str::FromStr for Endpoint {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (identity, address) = match text.split_once('@') {
+            Some((_, address)) if stream::is_loopback(address) => {
+                let expected = "an address where a key can be checked, since loopback has no TLS";
+                return Err(wire::ParseError::new(address, expected));
+            }
             Some((identity, address)) => (Some(identity.parse()?), address),
             None => (None, text),
         };

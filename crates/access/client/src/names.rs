@@ -33,7 +33,7 @@ impl Client {
             _ => None,
         };
         let confirmed = self.direct().venue().agreed(Query::Listings, names).await?;
-        self.known.lock().listed.extend_from(confirmed);
+        self.known.lock().listed.update_from(confirmed);
         Ok(self.names())
     }
 

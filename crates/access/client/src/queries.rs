@@ -34,11 +34,16 @@ impl Ledger {
 
     /// The operators' action for `operation`, drawn up from the ledger's present state.
     pub async fn propose(&self, operation: Operation) -> Result<Action> {
+        let overview = self.overview().await?;
         let answer = match operation.basis_query(self.id()) {
             Some(query) => Some(self.query(query, Consistency::Linearizable).await?.value),
             None => None,
         };
-        Ok(operation.into_action(answer.as_ref(), &self.overview().await?.value.restores))
+        Ok(operation.into_action(
+            answer.as_ref(),
+            &overview.value.restores,
+            Some(overview.at.number),
+        ))
     }
 
     /// Draws up an operation and signs it, for a caller that holds a quorum of `operators`.
@@ -54,6 +59,10 @@ impl Ledger {
     typed! {
         /// Either ledger: its replicas, operators and links.
         overview(): Ledger -> Ledger(Box<LedgerView>);
+        /// Either ledger, from version 3: which link keys are the latest, and which are retired.
+        link_keys(): LinkKeys -> LinkKeys(Box<LinkKeys>);
+        /// Either ledger, from version 3: the block in which what `operation` is about last changed.
+        last_change(operation: Box<Operation>): LastChange -> LastChange(u64);
         /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
         handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);
         /// Either ledger: a page of its totals on the link with `peer`, from the one after `after` on.

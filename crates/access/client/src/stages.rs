@@ -1,7 +1,7 @@
 //! Every collateral ledger that a tool must account for: those in its deployment file, and those
 //! that the venue has added since.
 
-use wire::{Amount, Deployment, LedgerId, LedgerView, LinkView, Listings, Risk};
+use wire::{Deployment, LedgerId, LedgerView, Listings, Risk};
 
 use crate::Reading;
 use crate::survey::link_to;
@@ -40,10 +40,12 @@ pub fn list_ledgers(
     let in_file = deployment.peers_of(LedgerId::VENUE).map(|id| {
         let stage = match link_to(venue, id) {
             None => LedgerStage::NotAtVenue,
-            Some(link) if link.retired => match holds.map(|holds| left_on(link, holds)) {
-                Some(left) if left.is_empty() => LedgerStage::Gone,
-                left => LedgerStage::Retiring { left: left.unwrap_or_default() },
-            },
+            Some(link) if link.retired => {
+                match holds.map(|(risk, listings)| link.left_on_peer(risk, listings)) {
+                    Some(left) if left.is_empty() => LedgerStage::Gone,
+                    left => LedgerStage::Retiring { left: left.unwrap_or_default() },
+                }
+            }
             Some(link) if link.frozen.is_some() || link.restating => LedgerStage::Frozen,
             Some(_) => LedgerStage::Live,
         };
@@ -55,26 +57,6 @@ pub fn list_ledgers(
             ListedLedger { id, name: added.info.name.clone(), stage: LedgerStage::NotInFile }
         });
     in_file.chain(added).collect()
-}
-
-/// What the venue claims on a link's ledger, holds in its pools, or has yet to tell it.
-fn left_on(link: &LinkView, (risk, listings): (&Risk, &Listings)) -> Vec<String> {
-    let mut left = vec![];
-    for (held, listed) in
-        risk.assets.iter().zip(&listings.assets).filter(|it| it.1.asset.ledger == link.peer)
-    {
-        let parts = [
-            (held.claimed + held.seizures_in_flight, "claimed"),
-            (held.pool, "in the pool"),
-            (held.deposits_waiting, "waiting for a higher supply cap"),
-        ];
-        let parts = parts.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
-        left.extend(parts.map(|(amount, place)| format!("{amount} {} {place}", listed.asset.name)));
-    }
-    if let waiting @ 1.. = link.backlog() {
-        left.push(format!("{waiting} messages to deliver"));
-    }
-    left
 }
 
 /// A reading for each ledger that is not in the file. It is an error unless the ledger is retired.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
@@ -90,20 +90,24 @@ pub fn is_stuck(link: &LinkView, protocol: &Protocol) -> bool {
 }
 
 impl LinkState {
-    /// From what each end says, if its ledger answered.
+    /// From what each end says, if its ledger answered. A retired ledger's troubles count until it
+    /// [has left](LinkView::has_left).
     pub fn of(
         at_venue: Option<&LinkView>,
         at_home: Option<&LinkView>,
+        has_left: bool,
         protocol: &Protocol,
     ) -> Self {
         let any_end =
             |holds: &dyn Fn(&LinkView) -> bool| at_venue.into_iter().chain(at_home).any(holds);
         match at_venue {
-            Some(link) if link.retired => Self::Retired,
+            _ if has_left => Self::Retired,
             _ if any_end(&|link| link.frozen.is_some()) => Self::Frozen,
             None => Self::Unknown,
-            Some(link) if link.restating || !link.bound.is_some_and(|it| it.fresh) => Self::Stale,
+            Some(link) if link.restating => Self::Stale,
+            Some(link) if !link.retired && !link.bound.is_some_and(|it| it.fresh) => Self::Stale,
             Some(_) if any_end(&|link| is_stuck(link, protocol)) => Self::Stuck,
+            Some(link) if link.retired => Self::Retired,
             Some(_) => Self::Fresh,
         }
     }
@@ -115,10 +119,19 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
     let (mut ledgers, views): (Vec<_>, Vec<_>) = asked.into_iter().unzip();
     let link =
         |from: LedgerId, to| views[from.index()].as_deref().and_then(|view| link_to(view, to));
+    let any_retired = views[0].iter().flat_map(|it| &it.links).any(|link| link.retired);
+    let books = try_join(client.venue().risk(), client.venue().listings());
+    let books = match any_retired {
+        true => tokio::time::timeout(within, books).await.ok().and_then(Result::ok),
+        false => None,
+    };
+    let has_left = |link: &LinkView| {
+        books.as_ref().is_some_and(|(risk, listings)| link.has_left(&risk.value, &listings.value))
+    };
     let links: Vec<_> = (client.ledgers().iter().skip(1))
         .map(|home| {
             let ends = (link(LedgerId::VENUE, home.id()), link(home.id(), LedgerId::VENUE));
-            survey_link(home, ends, &client.deployment().protocol)
+            survey_link(home, ends, ends.0.is_some_and(has_left), &client.deployment().protocol)
         })
         .collect();
     let is_sound = |link: &LinkSurvey| match link.state {
@@ -171,13 +184,14 @@ async fn survey_ledger(
 fn survey_link(
     home: &Ledger,
     (at_venue, at_home): (Option<&LinkView>, Option<&LinkView>),
+    has_left: bool,
     protocol: &Protocol,
 ) -> LinkSurvey {
     let oldest_ms = |link: &LinkView| link.oldest_age().0 / 1_000;
     LinkSurvey {
         ledger: home.id(),
         name: home.name().to_owned(),
-        state: LinkState::of(at_venue, at_home, protocol),
+        state: LinkState::of(at_venue, at_home, has_left, protocol),
         lag_ms: at_venue.and_then(|link| link.lag).map(|lag| lag.0 / 1_000),
         bound: at_venue.and_then(|link| link.bound),
         backlog_to_venue: at_home.map(LinkView::backlog),

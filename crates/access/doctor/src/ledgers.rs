@@ -93,6 +93,7 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
     let absent: Vec<_> = status.waiting_for.iter().map(ToString::to_string).collect();
     let newest = ledger.replicas.iter().flatten().map(|it| it.executed.stamp).max()?;
     let lag = newest.since(status.executed.stamp);
+    let answers = |seat: &ReplicaId| ledger.replicas.get(seat.index()).is_some_and(Result::is_ok);
     let has_leader = ledger.view.is_some();
     let lost = ledger.replicas.iter().flatten().filter(|it| it.lost_data).count();
     let set_aside =
@@ -110,13 +111,28 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
             "delete nothing, and follow the runbook's \"Restore a ledger\": stop this replica if it \
              is one of those, move its files elsewhere, and run `tidewater operator restore`",
         ),
+        // An override would abandon the logs of replicas that are there.
+        Role::InDoubt | Role::CatchingUp
+            if !has_leader && !absent.is_empty() && status.waiting_for.iter().all(answers) =>
+        {
+            Finding::error(
+                "replica_waiting",
+                format!(
+                    "{who} cannot vouch for its disk, and waits for replicas {}, which are running{set_aside}",
+                    absent.join(", ")
+                ),
+                "do not override. If it lasts, open the peer ports between them. If one of them is a \
+             replacement, give all five the newest deployment file and restart them",
+            )
+        }
         Role::InDoubt | Role::CatchingUp if !has_leader && !absent.is_empty() => Finding::error(
             "replica_waiting",
             format!(
                 "{who} cannot vouch for its disk, and waits for replicas {}{set_aside}",
                 absent.join(", ")
             ),
-            "start those, with empty folders if their disks are lost. Only if they cannot be \
+            "start those, with empty folders if their disks are lost. If one was replaced, give all \
+             five the newest deployment file. Only if they cannot be \
              started, run `tidewater operator override` on the replicas that wait",
         ),
         Role::InDoubt | Role::CatchingUp => Finding::warning(

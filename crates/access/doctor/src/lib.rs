@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{At, Client, Ledger, LedgerStage, ListedLedger};
-use futures::future::{join, join_all, join3, join4};
+use futures::future::{join, join_all, join4};
 use serde::Serialize;
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -67,6 +67,7 @@ pub struct LedgerFacts {
     /// By seat: what the replica said, or why it said nothing.
     pub replicas: Vec<Result<ReplicaStatus, String>>,
     pub view: Option<Box<LedgerView>>,
+    pub link_keys: Option<Box<LinkKeys>>,
     /// How far its clock is from this machine's, in either direction.
     pub clock_error: Option<Span>,
     /// On a collateral ledger, the assets that it holds.
@@ -137,6 +138,7 @@ impl Facts {
             findings.extend(ledgers::check(ledger, listed, &self.deployment.protocol));
         }
         findings.extend(self.unlisted_ledgers());
+        findings.extend(self.renumbering());
         for home in self.deployment.peers_of(LedgerId::VENUE) {
             findings.extend(links::check(self, home));
         }
@@ -165,6 +167,18 @@ impl Facts {
             "deployment_outdated",
             format!("the venue has added {names} since this deployment file was written"),
             "run `tidewater operator refresh` wherever the file is kept, and restart relays and gateways",
+        ))
+    }
+
+    fn renumbering(&self) -> Option<Finding> {
+        let of_ledgers = self.deployment.conflict_with(&self.ledgers[0].view.as_ref()?.added);
+        let of_names = || self.deployment.names().conflict_with(&self.listings.as_ref()?.into());
+        let conflict = of_ledgers.map(|(_, conflict)| conflict).or_else(of_names)?;
+        Some(Finding::error(
+            "deployment_outdated",
+            format!("at the venue {conflict}, which this deployment file says it is"),
+            "run `tidewater operator refresh` wherever the file is kept, tell the traders to, and \
+             restart the programs that have read it",
         ))
     }
 
@@ -201,6 +215,12 @@ impl Facts {
 }
 
 impl LedgerFacts {
+    /// All its links but those that have signed nothing since a restore.
+    pub fn signing_links(&self) -> impl Iterator<Item = &LinkView> {
+        let silent = self.link_keys.as_ref().map_or(&[][..], |it| &it.silent);
+        self.view.iter().flat_map(|it| &it.links).filter(|link| !silent.contains(&link.peer))
+    }
+
     pub async fn gather(ledger: &Ledger, wait: Duration) -> Self {
         let clock = host::Host::real().clock;
         let timed = async {
@@ -209,9 +229,12 @@ impl LedgerFacts {
         };
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
-        let (overview, supply, statuses) =
-            join3(within(wait, timed), supply, ledger.current_statuses(wait)).await;
+        // A ledger of version 2 closes the connection that asks this.
+        let keys = async { within(wait, ledger.separate().link_keys()).await };
+        let (overview, supply, statuses, keys) =
+            join4(within(wait, timed), supply, ledger.current_statuses(wait), keys).await;
         Self {
+            link_keys: keys.map(|it| it.value),
             name: ledger.name().to_owned(),
             replicas: statuses
                 .into_iter()

@@ -26,15 +26,17 @@ pub(super) fn check(facts: &Facts, home: LedgerId) -> Vec<Finding> {
         at_home: facts.link(home, LedgerId::VENUE),
         protocol: facts.deployment.protocol,
     };
-    let state = match LinkState::of(ends.at_venue, ends.at_home, &ends.protocol) {
-        LinkState::Frozen => Some(ends.frozen()),
-        LinkState::Stale | LinkState::Unknown if facts.only.is_some() => ends.alone(),
-        LinkState::Stale => ends.stale(),
-        LinkState::Stuck => Some(ends.stuck()),
-        LinkState::Retired => facts.left_on(home).map(|left| ends.retiring(&left)),
-        LinkState::Fresh | LinkState::Unknown => None,
-    };
-    state.into_iter().chain(ends.backlogs()).chain(differences(facts, home)).collect()
+    let state =
+        match LinkState::of(ends.at_venue, ends.at_home, facts.has_left(home), &ends.protocol) {
+            LinkState::Frozen => Some(ends.frozen()),
+            LinkState::Stale | LinkState::Unknown if facts.only.is_some() => ends.alone(),
+            LinkState::Stale => ends.stale(),
+            LinkState::Stuck => Some(ends.stuck()),
+            LinkState::Fresh | LinkState::Retired | LinkState::Unknown => None,
+        };
+    let left = ends.at_venue.filter(|link| link.retired).and_then(|_| facts.left_on(home));
+    let others = [left.map(|left| ends.retiring(&left)), differences(facts, home)];
+    state.into_iter().chain(ends.backlogs()).chain(others.into_iter().flatten()).collect()
 }
 
 impl Ends<'_> {
@@ -51,7 +53,9 @@ impl Ends<'_> {
                 FreezeCause::Peer => format!("{own} has heard that {peer} froze it"),
                 FreezeCause::Suspended => format!("the operators of {own} suspended it"),
                 FreezeCause::Restored => format!("{own} was restored or overridden"),
-                FreezeCause::PastLimit => format!("{peer} stated more than the repair allowed"),
+                FreezeCause::PastLimit => {
+                    format!("{peer} stated more than the repair allowed or could value")
+                }
             })
         });
         let (home, causes) = (self.home, causes.collect::<Vec<_>>().join(", and "));
@@ -154,7 +158,17 @@ fn differences(facts: &Facts, home: LedgerId) -> Option<Finding> {
     let Statement { stamp, agreed, applied, cash_moved, cash_max, differences, .. } = *statement;
     let name = &ledger.name;
     let list = format!("`tidewater operator differences {name}` lists each account and amount");
-    if !applied {
+    if !applied && cash_moved <= cash_max {
+        Some(Finding::error(
+            "repair_unpriced",
+            format!(
+                "the repair with {name} found differences in an asset that the venue has no price for, so none was booked"
+            ),
+            format!(
+                "{list}. List the asset at the venue, report its price, and repair the link again"
+            ),
+        ))
+    } else if !applied {
         Some(Finding::error(
             "repair_past_limit",
             format!(

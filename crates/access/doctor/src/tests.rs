@@ -38,6 +38,7 @@ fn healthy() -> Facts {
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
             view: Some(Box::new(view)),
             statement: None,
+            link_keys: Some(Box::default()),
             clock_error: Some(Span::millis(100)),
             assets: (id != LedgerId::VENUE).then(|| deployment.assets.clone()),
         }
@@ -187,13 +188,14 @@ fn a_freeze_and_each_end_of_a_repair_are_reported() {
     let freeze = Some(Freeze { cause: FreezeCause::Suspended, evidence: None });
     check(|facts| view(facts, HOME).links[0].frozen = freeze, &["link_frozen"]);
     check(|facts| view(facts, 0).links[0].restating = true, &["repair_unfinished"]);
-    for (agreed, applied, hours_ago, expected) in [
-        (true, true, 0, &[][..]),
-        (false, true, 23, &["repair_differences"]),
-        (false, true, 24, &[]),
-        (false, false, 24, &["repair_past_limit"]),
+    for (agreed, applied, cash_moved, hours_ago, expected) in [
+        (true, true, Usd(5), 0, &[][..]),
+        (false, true, Usd(5), 23, &["repair_differences"]),
+        (false, true, Usd(5), 24, &[]),
+        (false, false, Usd(10), 24, &["repair_past_limit"]),
+        (false, false, Usd(5), 24, &["repair_unpriced"]),
     ] {
-        let (stamp, height, cash_moved, cash_max) = (Stamp(0), Height(0), Usd(5), Usd(9));
+        let (stamp, height, cash_max) = (Stamp(0), Height(0), Usd(9));
         let value =
             Statement { stamp, height, agreed, applied, cash_moved, cash_max, differences: 1 };
         let at = BlockInfo { stamp: stamp.after(Span::hours(hours_ago)), ..BlockInfo::default() };
@@ -233,4 +235,46 @@ fn a_replica_may_stop_only_while_the_other_four_are_in_good_order() {
     stop(&mut facts, 1);
     assert_eq!(blockers_to_stopping(&facts.ledgers[HOME], ReplicaId(4)), [""; 0]);
     assert_eq!(blockers_to_stopping(&facts.ledgers[HOME], ReplicaId(0)).len(), 1);
+}
+
+#[test]
+fn a_retired_ledgers_link_matters_until_nothing_is_left_there() {
+    let frozen = |facts: &mut Facts| {
+        let link = &mut view(facts, 0).links[0];
+        link.retired = true;
+        link.frozen = Some(Freeze { cause: FreezeCause::Peer, evidence: None });
+    };
+    check(frozen, &[]);
+    let waiting = |facts: &mut Facts| {
+        frozen(facts);
+        view(facts, 0).links[0].outbound[0].sent = 1;
+    };
+    check(waiting, &["link_frozen", "retirement_unfinished"]);
+}
+
+#[test]
+fn a_link_that_is_silent_after_a_restore_needs_no_key() {
+    let mut venue = healthy().ledgers.remove(0);
+    assert_eq!(venue.signing_links().count(), 1);
+    venue.link_keys = Some(Box::new(LinkKeys { silent: vec![LedgerId(1)], ..LinkKeys::default() }));
+    assert_eq!(venue.signing_links().count(), 0);
+}
+
+#[test]
+fn a_number_that_names_something_else_at_the_venue_is_an_error() {
+    let rename =
+        |facts: &mut Facts| facts.listings.as_mut().unwrap().assets[0].asset.name = "LEAD".into();
+    check(rename, &["deployment_outdated"]);
+}
+
+#[test]
+fn the_override_is_not_suggested_against_a_replica_that_runs() {
+    let mut facts = healthy();
+    (replica(&mut facts, 0).role, replica(&mut facts, 0).waiting_for) =
+        (Role::InDoubt, vec![ReplicaId(4)]);
+    facts.ledgers[HOME].view = None;
+    let suggests_it = |facts: &Facts| facts.diagnose()[1].fix.contains("operator override");
+    assert!(!suggests_it(&facts) && facts.diagnose()[1].fix.contains("deployment file"));
+    stop(&mut facts, 1);
+    assert!(suggests_it(&facts));
 }

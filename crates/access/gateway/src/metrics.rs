@@ -19,6 +19,7 @@ pub struct Metrics {
     pub(crate) executed: ByLedger,
     pub(crate) history_through: ByLedger,
     pub(crate) history_gaps: ByLedger,
+    pub(crate) history_gap_found: ByLedger,
     pub(crate) history_behind: ByLedger,
     pub(crate) history_stuck: ByLedger,
     pub(crate) history_failures: Counter,
@@ -54,6 +55,12 @@ impl Default for Metrics {
             executed: add(to, "executed_block", "The follower's newest block", Family::default()),
             history_through: add(to, "history_block", "The last block stored", Family::default()),
             history_gaps: add(to, "history_gaps", "Runs of blocks not stored", Family::default()),
+            history_gap_found: add(
+                to,
+                "history_gap_found_seconds",
+                "The Unix time at which this process last found one",
+                Family::default(),
+            ),
             history_behind: add(to, "history_behind_seconds", "Its lag", Family::default()),
             history_stuck: add(to, "history_stuck", "1 while it is stuck", Family::default()),
             history_damaged: add(

@@ -16,9 +16,12 @@ use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules};
 use serde::Serialize;
 use tempfile::TempDir;
-use wire::{BlockInfo, DeploymentId, Key, LedgerId, LogEntry, Query, Role, View};
+use tokio::time::{Instant, sleep};
+use wire::{
+    BlockInfo, Deployment, DeploymentId, Key, LedgerId, LogEntry, Query, ReplicaStatus, Role, View,
+};
 
-use crate::{Error, Result, files};
+use crate::{Error, Result, files, rehearsal};
 
 /// A running replica may retire a file in the middle of a copy, which then looks damaged.
 const ATTEMPTS: u32 = 3;
@@ -28,6 +31,8 @@ const WRITE_BYTES: usize = 1 << 20;
 const STATUS_WAIT: Duration = Duration::from_secs(2);
 /// A client looks for a leader for a second before it reads from a lone replica.
 const SURVIVOR_WAIT: Duration = Duration::from_secs(4);
+/// How long the survivors may take to notice that their leader has gone.
+const LEADER_FORGOTTEN: Duration = Duration::from_secs(2);
 /// Begins the name of the folder in which a copy is made.
 const STAGING: &str = ".copy-";
 /// Without this file a folder holds no ledger, so a restore moves it into place last.
@@ -82,7 +87,7 @@ pub struct Authority {
 /// Copies `backup` into `data`, which must be new or empty. It may be a mount point or a link.
 pub async fn restore<R: Rules>(
     ledger: &client::Ledger,
-    deployment: DeploymentId,
+    deployment: &Deployment,
     backup: &Path,
     data: &Path,
 ) -> Result<Restored> {
@@ -90,7 +95,8 @@ pub async fn restore<R: Rules>(
     require_empty(data)?;
     host.disk.folder(data).map_err(cluster::Error::io("create", data))?;
     let restored = async {
-        let copy = Copy::<R>::make((deployment, ledger.id()), backup, data).await?;
+        let copy = Copy::<R>::make((deployment.id, ledger.id()), backup, data).await?;
+        rehearsal::require_contained(deployment, ledger.id(), copy.state.replicas())?;
         require_stopped(ledger).await?;
         require_same_history(ledger, copy.state.restores(), backup).await?;
         let staged = copy.folder.path();
@@ -116,11 +122,18 @@ fn require_empty(data: &Path) -> Result<()> {
 
 /// A restored replica that joined a running ledger would make all of it count as restored.
 async fn require_stopped(ledger: &client::Ledger) -> Result<()> {
-    let statuses = ledger.statuses(STATUS_WAIT).await;
-    match statuses.iter().flatten().any(|status| status.role == Role::Leader) {
-        true => Err(Error::StillRunning(ledger.name().to_owned())),
-        false => Ok(()),
+    // The leader may be a replacement that this machine's file does not list.
+    let is_led = |it: &ReplicaStatus| {
+        it.role == Role::Leader || it.role == Role::Follower && it.leader.is_some()
+    };
+    let began = Instant::now();
+    while ledger.statuses(STATUS_WAIT).await.iter().flatten().any(is_led) {
+        if began.elapsed() >= LEADER_FORGOTTEN {
+            return Err(Error::StillRunning(ledger.name().to_owned()));
+        }
+        sleep(LEADER_FORGOTTEN / 10).await;
     }
+    Ok(())
 }
 
 /// Refuses a backup that has been through one of `restores`, if a survivor's history went on past
@@ -160,9 +173,9 @@ fn authorities<R: Rules>(state: &Ledger<R>) -> Vec<Authority> {
         let assets = supplies.into_iter().map(|supply| supply.asset);
         keys.extend(assets.map(|asset| (format!("issuer of {}", asset.name), asset.issuer)));
     }
-    if let Ok(View::Listings(listings)) = state.query(&Query::Listings) {
-        keys.extend(listings.terms.reporters.iter().map(|key| ("price reporter".to_owned(), *key)));
-    }
+    keys.extend(
+        state.rules().reporters().into_iter().map(|key| ("price reporter".to_owned(), key)),
+    );
     let seats = state.replicas().iter().enumerate();
     keys.extend(seats.map(|(seat, replica)| (format!("replica {seat}"), replica.identity)));
     keys.into_iter().map(|(role, key)| Authority { role, key }).collect()

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use cluster::keys;
 use serde::{Deserialize, Serialize};
-use wire::{Key, KeySet, LedgerView, Operation, Refusal, ReplicaId, ReplicaInfo};
+use wire::{Key, KeySet, LedgerInfo, LedgerView, Operation, Refusal, ReplicaId, ReplicaInfo};
 
 use crate::{Error, Result, files};
 
@@ -54,12 +54,22 @@ impl Card {
         files::create_with_keys(out, &card, &[(path, key)]).map(|()| card)
     }
 
-    /// The operation that gives `seat` to this card's replica.
-    pub fn replacing(&self, ledger: &LedgerView, seat: ReplicaId) -> Result<Operation> {
+    /// The operation that gives `seat` to this card's replica. `listed` is the ledger in the
+    /// deployment file.
+    pub fn replacing(
+        &self,
+        ledger: &LedgerView,
+        listed: &LedgerInfo,
+        seat: ReplicaId,
+    ) -> Result<Operation> {
         let mut replicas = ledger.replicas.clone();
         let holder =
             replicas.get_mut(seat.index()).ok_or(Refusal::out_of_range("replica number"))?;
-        let with = ReplicaInfo { generation: holder.generation + 1, ..self.replica.clone() };
+        // Replicas and files remember generations that a restore has lost, and ignore one that is no
+        // higher. So generations go on from the restore's stamp, as the ids of liens and orders do.
+        let restored = ledger.restores.iter().map(|it| it.stamp.0).max().unwrap_or(0);
+        let last = holder.generation.max(listed.replicas[seat.index()].generation).max(restored);
+        let with = ReplicaInfo { generation: last + 1, ..self.replica.clone() };
         *holder = with.clone();
         wire::check_replicas(&replicas)?;
         Ok(Operation::ReplaceReplica { replica: seat, with })

@@ -40,7 +40,7 @@ fn check_seat(facts: &Facts, identity: Key, held: &[Key]) -> Option<Finding> {
             "seat it with `tidewater operator propose replace-replica`, or retire this machine",
         ));
     };
-    let mut needed = ledger.view.as_ref()?.links.iter().map(|link| link.own_keys.0[seat]);
+    let mut needed = ledger.signing_links().map(|link| link.own_keys.0[seat]);
     let missing = needed.find(|key| !held.contains(key))?;
     Some(Finding::error(
         "link_key_missing",

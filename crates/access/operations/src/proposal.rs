@@ -112,6 +112,20 @@ impl Proposal {
         Ok(deployment.check()?)
     }
 
+    /// Why `ledger` would refuse it now, whatever it asks for and whoever has signed.
+    pub async fn obstacle(&self, ledger: &Ledger) -> Result<Option<Refusal>> {
+        let Command { action, deadline, .. } = &self.0.command;
+        let changed = ledger.last_change(self.operation().clone().into()).await?.value;
+        let client::At { at, value: view } = ledger.overview().await?;
+        Ok(if *deadline < at.stamp {
+            Some(Refusal::DeadlinePassed)
+        } else if changed > action.drawn_at(at.number) || !action.is_drawn_since(&view.restores) {
+            Some(Refusal::ProposalOutdated)
+        } else {
+            ledger::Gate::check_basis(&self.0.command).err()
+        })
+    }
+
     /// Runs it, and returns the block that did. Submitting it again gives the same answer.
     pub async fn submit(&self, ledger: &Ledger) -> Result<u64> {
         let receipt = ledger.submit(self.0.clone()).await?;

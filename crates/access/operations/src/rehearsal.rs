@@ -10,9 +10,6 @@ use crate::{Error, Result};
 const NOWHERE: &str = "127.0.0.1:0";
 
 /// `real`, with the `replicas` of `ledger` at the `spares`, and every other ledger nowhere.
-///
-/// `replicas` must be the present ones: a backup that named a later holder of a seat would
-/// overrule the file, and send the copy to that holder's real address.
 pub fn deployment(
     real: &Deployment,
     ledger: LedgerId,
@@ -42,6 +39,22 @@ pub fn deployment(
     Ok(copy)
 }
 
+/// Refuses a backup whose `holders` are later than those of a rehearsal's file. They would overrule
+/// it, and send the copy to their real addresses.
+pub(crate) fn require_contained(
+    file: &Deployment,
+    ledger: LedgerId,
+    holders: &[ReplicaInfo],
+) -> Result<()> {
+    let is_rehearsal =
+        file.ledgers.iter().flat_map(|it| &it.replicas).any(|it| it.peer_address == NOWHERE);
+    let mut seats = holders.iter().zip(&file.ledgers[ledger.index()].replicas);
+    let is_overruled = seats.any(|(held, listed)| held.generation > listed.generation);
+    let cause = "a replica was replaced after this rehearsal's file was written, so the copy would reach \
+                 the real ledger; run `tidewater operator plan-rehearsal` again";
+    Ok(Refusal::unless(!(is_rehearsal && is_overruled), cause)?)
+}
+
 fn place(replica: &mut ReplicaInfo, addresses: [String; 3]) {
     [replica.peer_address, replica.client_address, replica.metrics_address] = addresses;
 }
@@ -51,4 +64,16 @@ fn parse(spare: &str) -> Result<[String; 3]> {
     let (host, port) =
         parts.ok_or_else(|| Error::invalid(format!("{spare:?} is not host:port")))?;
     addresses(host, port)
+}
+
+#[test]
+fn a_rehearsal_refuses_a_backup_from_after_a_replacement() {
+    let (real, ledger) = (fixtures::deployment(1), LedgerId(1));
+    let mut holders = real.ledgers[1].replicas.clone();
+    let spares = Vec::from_iter((0..KEYS).map(|seat| format!("spare-{seat}:7000")));
+    let rehearsal = deployment(&real, ledger, holders.clone(), &spares).unwrap();
+    assert!(require_contained(&rehearsal, ledger, &holders).is_ok());
+    holders[2].generation += 1;
+    assert!(require_contained(&rehearsal, ledger, &holders).is_err());
+    assert!(require_contained(&real, ledger, &holders).is_ok());
 }

@@ -1,10 +1,20 @@
 //! Draws up both halves of a link's repair, from public information alone.
 
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
 use client::Ledger;
 use ledger::{TotalsByOwner, count_between};
+use serde_json::Value;
 use wire::*;
 
-use crate::{Card, Error, Result};
+use crate::{Card, Error, Result, files};
+
+/// How long a ledger has to say which keys are retired. One of version 2 never does.
+const KEYS_WAIT: Duration = Duration::from_secs(3);
+/// The field of a half's file that names its ledger. Every collateral ledger's half has the same peer.
+const LEDGER: &str = "ledger";
 
 /// One ledger's end of the link.
 pub struct End {
@@ -54,7 +64,8 @@ impl End {
 }
 
 /// The venue's half and the collateral ledger's. `cards` hold a new link key for all ten replicas.
-pub fn plan([venue, home]: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Repair; 2]> {
+pub async fn plan(ends: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Repair; 2]> {
+    let [venue, home] = ends;
     Refusal::unless(cash_max >= Usd::ZERO, "the limit on cash cannot be negative")?;
     let (venue_keys, home_keys) = (venue.new_keys(cards)?, home.new_keys(cards)?);
     let epochs = [venue, home].map(|end| end.link.own_epoch.max(end.link.peer_epoch));
@@ -66,37 +77,94 @@ pub fn plan([venue, home]: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[
         peer_keys,
         cash_max,
     };
-    Ok([half(venue, venue_keys, home_keys), half(home, home_keys, venue_keys)])
+    let halves = [half(venue, venue_keys, home_keys), half(home, home_keys, venue_keys)];
+    require_unretired([&venue.ledger, &home.ledger], &halves[0]).await.map(|()| halves)
+}
+
+/// Refuses a half that names a key which either end has retired. Each ledger checks its own keys, but
+/// cannot know which of its peer's were retired on another link.
+pub async fn require_unretired(ends: [&Ledger; 2], half: &Repair) -> Result<()> {
+    let ask = async |ledger: &Ledger| {
+        let answer = tokio::time::timeout(KEYS_WAIT, ledger.separate().link_keys()).await;
+        let keys = answer.ok().and_then(Result::ok).map(|it| *it.value).unwrap_or_default();
+        [keys.retired, keys.retired_by_peers].concat()
+    };
+    let retired = futures::future::join_all(ends.map(ask)).await.concat();
+    let mut keys = half.own_keys.0.iter().chain(&half.peer_keys.0);
+    match keys.find(|key| retired.contains(key)) {
+        Some(key) => Err(Error::invalid(format!(
+            "the link key {key} is retired; make a new one with `tidewater operator new-link-key`"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Writes `ledger`'s half to a new file.
+pub fn write_half(path: &Path, ledger: &Ledger, half: &Repair) -> Result<()> {
+    let mut fields = serde_json::to_value(half).expect("every field has a JSON form");
+    fields[LEDGER] = ledger.name().into();
+    files::create(path, &files::to_json(&fields))
+}
+
+/// Reads a half, unless it is another ledger's. One that was written by hand need not say whose it is.
+pub fn read_half(path: &Path, ledger: &Ledger, view: &LedgerView) -> Result<Repair> {
+    let mut fields: serde_json::Map<String, Value> = files::read_json(path)?;
+    let named = fields.remove(LEDGER);
+    let half: Repair = serde_json::from_value(fields.into()).map_err(cluster::bad_config(path))?;
+    let is_ours = named.is_none_or(|it| it == ledger.name())
+        && view.links.iter().any(|link| link.peer == half.peer);
+    Refusal::unless(is_ours, "that is another ledger's half of a repair")?;
+    Ok(half)
 }
 
 /// The most cash that a statement would move, going by both ends' totals and pools at present
-/// prices. It is too high by any results and payouts in flight, which a repair only sends again.
+/// prices. It is too high by any results and payouts in flight, which a repair only sends again, and
+/// may be when a supply cap is nearly full.
 ///
 /// It is [`Error::Invalid`] if the venue has no price for units that differ, as after a restore from
-/// before their listing. A repair would book those at nothing.
+/// before their listing. The venue would refuse the statement.
 pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
     let differences = venue.totals().await?.differences(&home.totals().await?);
-    let (listings, risk) = (venue.ledger.listings().await?, venue.ledger.risk().await?);
+    let (listings, risk) = (venue.ledger.listings().await?.value, venue.ledger.risk().await?.value);
+    let supplies = home.ledger.supply().await?.value;
+    let listed = listings.assets.iter().filter(|it| it.asset.ledger == home.ledger.id());
+    // Either ledger may have forgotten an asset that the other knows.
+    let assets = supplies.iter().map(|it| &it.asset).chain(listed.clone().map(|it| &it.asset));
     let mut cash = 0_i128;
-    for Supply { asset, pool, .. } in home.ledger.supply().await?.value {
-        let listed = listings.value.assets.iter().find(|it| it.asset.id == asset.id);
-        let booked = risk.value.assets.iter().find(|it| it.asset == asset.id);
-        let (mut units, mut unexplained) = (0, pool.wide() - booked.map_or(0, |it| it.pool.wide()));
-        for (own, stated) in differences.iter().filter(|(own, _)| own.asset == asset.id) {
+    for (id, name) in BTreeMap::from_iter(assets.map(|it| (it.id, &it.name))) {
+        let (listed, held) = (
+            listed.clone().find(|it| it.asset.id == id),
+            supplies.iter().find(|it| it.asset.id == id),
+        );
+        if let Some(Supply { asset, .. }) = held {
+            let cause =
+                format_args!("asset {id} is {name} at the venue, and {} on its ledger", asset.name);
+            Refusal::unless(asset.name == *name, cause)?;
+        }
+        let booked = listed.and(risk.assets.get(id.index()));
+        let (mut units, mut owed, mut unseized) = (0, 0, 0);
+        for (own, stated) in differences.iter().filter(|(own, _)| own.asset == id) {
             let seized = count_between(own.seized, stated.seized);
             let unpaid = count_between(stated.paid, own.paid);
             units += seized.abs() + unpaid.abs();
-            unexplained -= seized + unpaid;
+            owed += seized + unpaid;
+            unseized += (-seized).max(0);
+        }
+        // An asset with no cap yet counts nothing of its pool.
+        if let Some(booked) = booked.filter(|it| {
+            it.supply_cap > Amount::ZERO || listed.is_some_and(|it| it.price.is_some())
+        }) {
+            let unexplained = held.map_or(0, |it| it.pool.wide()) - booked.pool.wide() - owed;
+            // The fund is charged for what finds no room, once seizures that never ran are claims again.
+            units += unexplained.abs().max(owed + unseized - booked.room.wide());
         }
         let price = listed.and_then(|it| it.price);
         let cause = format_args!(
-            "the venue has no price for {}, so a repair would value its lost seizures and payouts \
-             at nothing; list it, suspend any link that keeps the venue paused, and report its price",
-            asset.name
+            "the venue has no price for {name}, so it cannot value the lost seizures and payouts; \
+             list it, suspend any link that keeps the venue paused, and report its price"
         );
         Refusal::unless(price.is_some() || units == 0, cause)?;
-        let price = price.unwrap_or_default().wide();
-        cash = cash.saturating_add((units + unexplained.abs()).saturating_mul(price) / MICRO);
+        cash = cash.saturating_add(units.saturating_mul(price.unwrap_or_default().wide()) / MICRO);
     }
     Ok(Usd(cash))
 }

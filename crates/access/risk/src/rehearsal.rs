@@ -80,7 +80,12 @@ fn report(paths: &[Path], passed: Span, over: Span) -> Action {
 
 impl<'a> Rehearsal<'a> {
     fn new(copy: &'a VenueCopy, scenario: &'a Scenario) -> Result<Self, Refusal> {
-        let (listings, darkness) = (listings(&copy.venue)?, scenario.darkness(&copy.deployment)?);
+        let (mut listings, darkness) =
+            (listings(&copy.venue)?, scenario.darkness(&copy.deployment)?);
+        // A halt holds the mark still, and the reporters go on from where they are.
+        for listed in listings.markets.iter_mut().filter(|it| it.status == MarketStatus::Halted) {
+            listed.mark = copy.venue.last_reported(listed.market.id).or(listed.mark);
+        }
         let home = |link: &Peer| {
             let seizing = copy.seizing.iter().filter(|(ledger, _)| *ledger == link.ledger);
             Home {

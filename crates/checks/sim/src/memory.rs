@@ -69,6 +69,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.query(context, query)
     }
 
+    fn reporters(&self) -> Vec<Key> {
+        self.rules.reporters()
+    }
+
     fn holders(&self) -> Vec<Key> {
         self.rules.holders()
     }

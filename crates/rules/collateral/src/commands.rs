@@ -89,7 +89,7 @@ impl Collateral {
                     Operation::SetMinimumBalance { asset, amount } => {
                         self.funds.supply(asset)?;
                         Basis::of(&self.funds.holders.minimum(asset), &amount)
-                            .require_unchanged(command)?;
+                            .require_unchanged(command, context.version)?;
                         self.funds.holders.set_minimum(asset, amount);
                     }
                     _ => return Err(Refusal::WrongLedger),
@@ -230,7 +230,7 @@ impl Collateral {
         command: &Command,
     ) -> Result<(), Refusal> {
         let current = self.funds.supply(asset.id).ok().map(|it| &it.asset);
-        Basis::of_asset(current, asset).require_unchanged(command)?;
+        Basis::of_asset(current, asset).require_unchanged(command, context.version)?;
         match context.version {
             Version::V1 => wire::v1::check_asset(asset)?,
             _ => asset.check()?,

@@ -7,13 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
 use table::Listed;
 use wire::{
-    AddedLedger, Basis, BlockInfo, Bound, Command, Delivery, Deployment, Done, Effects, Event, Key,
-    KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query,
-    Queued, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View,
-    latest_keys,
+    AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Effects,
+    Event, Key, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload,
+    Protocol, Query, Queued, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version,
+    View, latest_keys,
 };
 
 use crate::backlog::Backlog;
+use crate::changes::Changes;
 use crate::checked::CheckedBlock;
 use crate::gate::Gate;
 use crate::reading::Reading;
@@ -34,7 +35,7 @@ const PROOF_EFFORT: u64 = 8;
 pub const TERMS_SKIPPED_BY_RESTORE: u64 = 1_000_000;
 
 /// One ledger's whole replicated state. A clone copies every row, so a replica makes none.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub struct Ledger<R> {
     /// The version of the last block's rules.
     pub(crate) version: Version,
@@ -45,12 +46,73 @@ pub struct Ledger<R> {
     clock_offset: Span,
     effort: u64,
     pub(crate) links: Vec<Link>,
-    #[borsh(skip)]
+    /// It is not stored.
     pub(crate) backlog: Backlog,
     pub(crate) added: Arc<Vec<AddedLedger>>,
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
     rules: R,
+    /// It is stored from version 3 on.
+    changes: Changes,
+}
+
+impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            version,
+            gate,
+            protocol,
+            replicas,
+            last,
+            clock_offset,
+            effort,
+            links,
+            backlog: _,
+            added,
+            restores,
+            receipts,
+            rules,
+            changes,
+        } = self;
+        (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
+        (links, added, restores, receipts, rules).serialize(writer)?;
+        if version.has(Change::ProposalsExpireOnChange) {
+            changes.serialize(writer)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
+    fn deserialize_reader<T: io::Read>(reader: &mut T) -> io::Result<Self> {
+        let version = Version::deserialize_reader(reader)?;
+        let (gate, protocol, replicas, last, clock_offset, effort) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (links, added, restores, receipts, rules) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let changes = match version.has(Change::ProposalsExpireOnChange) {
+            true => Changes::deserialize_reader(reader)?,
+            false => Changes::default(),
+        };
+        let backlog = Backlog::default();
+        Ok(Self {
+            version,
+            gate,
+            protocol,
+            replicas,
+            last,
+            clock_offset,
+            effort,
+            links,
+            backlog,
+            added,
+            restores,
+            receipts,
+            rules,
+            changes,
+        })
+    }
 }
 
 /// What executing a block produced.
@@ -102,6 +164,7 @@ impl<R: Rules> Ledger<R> {
             restores: vec![],
             receipts: Receipts::default(),
             rules: R::found(deployment, ledger),
+            changes: Changes::default(),
         })
     }
 
@@ -160,6 +223,7 @@ impl<R: Rules> Ledger<R> {
             restores: vec![],
             receipts,
             rules,
+            changes: Changes::default(),
         })
     }
 
@@ -270,6 +334,9 @@ impl<R: Rules> Ledger<R> {
         }
         let outcomes = self.rules.execute(&mut context, &inbox, &new);
         self.end_statements(&context);
+        if self.version.has(Change::ProposalsExpireOnChange) {
+            self.changes.finish_block(number, &context.events);
+        }
 
         effects.receipts = receipts_of(verdicts, outcomes, &now);
         self.receipts.finish(&now, &effects.receipts);
@@ -301,6 +368,10 @@ impl<R: Rules> Ledger<R> {
                 restores: self.restores.clone(),
                 added: self.added.to_vec(),
             }))),
+            Query::LinkKeys => Ok(View::LinkKeys(Box::new(self.link_keys()))),
+            Query::LastChange { ref operation } => {
+                Ok(View::LastChange(self.changes.last(operation)))
+            }
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::Unacknowledged { peer, owner } => {
                 Ok(unacknowledged(&self.links[self.link_index(peer)?], owner))
@@ -312,7 +383,10 @@ impl<R: Rules> Ledger<R> {
     /// Begins to answer as [`query`](Self::query) would, in little time, and with no lasting change.
     pub fn read(&mut self, query: &Query) -> Reading<Self> {
         match *query {
-            Query::Ledger | Query::Handovers { .. } => Reading::now(self.query(query)),
+            Query::Ledger
+            | Query::LinkKeys
+            | Query::LastChange { .. }
+            | Query::Handovers { .. } => Reading::now(self.query(query)),
             Query::Unacknowledged { peer, owner } => {
                 let link = self.link_index(peer).map(|index| self.links[index].clone());
                 Reading::later(move || Ok(unacknowledged(&link?, owner)))
@@ -395,7 +469,7 @@ impl<R: Rules> Ledger<R> {
     ) -> Result<Verdict, Refusal> {
         let command = command.as_ref().map_err(Refusal::clone)?;
         self.gate.check(command.signed(), self.last.stamp)?;
-        let request = match self.receipts.find(command, &self.last)? {
+        let request = match self.receipts.find(command, &self.last, self.version)? {
             Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
             Found::Unseen(request) => request,
         };
@@ -413,10 +487,17 @@ impl<R: Rules> Ledger<R> {
         {
             return Ok(Verdict::Operated(Err(refusal)));
         }
+        let expires = self.version.has(Change::ProposalsExpireOnChange);
+        let drawn_at = command.action.drawn_at(self.last.number);
+        if expires && let Err(refusal) = self.changes.require_none_since(operation, drawn_at) {
+            return Ok(Verdict::Operated(Err(refusal)));
+        }
         let first_event = context.events.len();
-        let Some(result) = self.operate(context, operation, command) else {
-            return Ok(Verdict::New);
-        };
+        let result = self.operate(context, operation, command);
+        if expires && !matches!(result, Some(Err(_))) {
+            self.changes.expect(operation);
+        }
+        let Some(result) = result else { return Ok(Verdict::New) };
         if result.is_ok() {
             let operation = Box::new(operation.clone());
             context.events.insert(first_event, Event::Operated { operation });
@@ -459,14 +540,15 @@ impl<R: Rules> Ledger<R> {
     }
 
     fn set_operators(&mut self, operators: &KeySet, command: &Command) -> Result<(), Refusal> {
-        Basis::of(&self.gate.operators, operators).require_unchanged(command)?;
+        Basis::of(&self.gate.operators, operators).require_unchanged(command, self.version)?;
         operators.check()?;
         self.gate.former_operators = std::mem::replace(&mut self.gate.operators, *operators);
         Ok(())
     }
 
     fn rotate(&mut self, keys: &KeySet, command: &Command) -> Result<(), Refusal> {
-        Basis::of(&latest_keys(&self.link_views()), keys).require_unchanged(command)?;
+        Basis::of(&latest_keys(&self.link_views()), keys)
+            .require_unchanged(command, self.version)?;
         keys.check()?;
         if self.links.iter().all(Link::is_silent) {
             return Err(Refusal::AwaitingRepair);

@@ -5,11 +5,13 @@
 //! its effects and its replies all change in one call, which is why each message acts exactly once.
 
 mod backlog;
+mod changes;
 mod checked;
 mod copy;
 mod cut;
 mod export;
 mod gate;
+mod keys;
 mod ledger;
 mod membership;
 mod reading;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use link::Link;
-use wire::{AddedLedger, COLLATERAL_LEDGERS_MAX, LedgerId, LedgerInfo, Refusal};
+use wire::{AddedLedger, COLLATERAL_LEDGERS_MAX, Change, LedgerId, LedgerInfo, Refusal};
 
 use crate::{Ledger, Rules};
 
@@ -25,7 +25,11 @@ impl<R: Rules> Ledger<R> {
         // A frozen link's keys may be stolen, or shared with a copy of this ledger.
         let open = self.links.iter().filter(|link| !link.is_frozen()).map(Link::outbox);
         let latest = open.max_by_key(|outbox| outbox.epoch()).ok_or(Refusal::AwaitingRepair)?;
-        let venue_keys = *latest.keys();
+        let mut venue_keys = *latest.keys();
+        if self.version.has(Change::KeysRetireEverywhere) {
+            venue_keys = self.latest_keys_of(|link| !link.is_frozen()).unwrap_or(venue_keys);
+            self.require_unretired(&venue_keys)?;
+        }
         let (own, other) = ((LedgerId::VENUE, venue_keys), (peer, info.link_keys));
         self.links.push(Link::with_keys(self.gate().deployment, *self.protocol(), own, other));
         Arc::make_mut(&mut self.added).push(AddedLedger { info: info.clone(), venue_keys });

@@ -2,7 +2,7 @@
 
 use link::Link;
 use wire::{
-    Action, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, Restore,
+    Change, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, Restore,
     Version,
 };
 
@@ -28,11 +28,7 @@ impl<R: Rules> Ledger<R> {
     /// Refuses a proposal that was not drawn up since the last restore. It may have run in the lost
     /// blocks, or be meant for the ledger that this one is a copy of.
     pub(crate) fn require_drawn_since_restore(&self, command: &Command) -> Result<(), Refusal> {
-        let restored = match command.action {
-            Action::Propose { restored, .. } => restored,
-            _ => None,
-        };
-        let is_current = restored == self.restores.last().map(|it| it.stamp);
+        let is_current = command.action.is_drawn_since(&self.restores);
         if is_current { Ok(()) } else { Err(Refusal::ProposalOutdated) }
     }
 
@@ -47,6 +43,9 @@ impl<R: Rules> Ledger<R> {
     pub(crate) fn repair(&mut self, context: &mut Context, repair: &Repair) -> Result<(), Refusal> {
         Refusal::unless(repair.cash_max.0 >= 0, "the limit on cash cannot be negative")?;
         let index = self.link_index(repair.peer)?;
+        if self.version.has(Change::KeysRetireEverywhere) {
+            self.require_unretired(&repair.own_keys)?;
+        }
         let old_lanes = self.links[index].repair(repair)?;
         if repair.peer == LedgerId::VENUE {
             let unacknowledged = old_lanes.iter().flat_map(link::Lane::messages);

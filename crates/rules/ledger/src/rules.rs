@@ -55,6 +55,11 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         vec![]
     }
 
+    /// The keys that may report prices, even in a state that is too old to answer queries.
+    fn reporters(&self) -> Vec<wire::Key> {
+        vec![]
+    }
+
     fn tables(&mut self) -> Vec<Listed<'_>> {
         vec![]
     }

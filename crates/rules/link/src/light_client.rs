@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Certificate, Checkpoint, Cursor, DeploymentId, Echo, FreezeCause, KeySet, LedgerId, Payload,
-    Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, Version, lanes_from,
+    Certificate, Checkpoint, Cursor, DeploymentId, Echo, FreezeCause, Key, KeySet, LedgerId,
+    Payload, Proof, ProofFault, RUN_MESSAGES_MAX, URGENT_LANE, Version, lanes_from,
 };
 
 use crate::certificate::CheckedProof;
@@ -71,6 +71,11 @@ impl LightClient {
     /// The peer's current keys.
     pub fn keys(&self) -> &KeySet {
         &self.keys
+    }
+
+    /// The keys that the peer has handed over since the last repair.
+    pub fn retired(&self) -> impl Iterator<Item = Key> {
+        self.retired.iter().flat_map(|keys| keys.0).filter(|key| !self.keys.0.contains(key))
     }
 
     pub fn epoch(&self) -> u32 {

@@ -58,12 +58,17 @@ impl Outbox {
         Arc::make_mut(&mut self.retired).extend(leaving);
     }
 
-    /// Refuses a key that has signed before and stopped, since it may be exposed or destroyed.
-    pub fn require_unretired(&self, keys: &KeySet) -> Result<(), Refusal> {
+    /// The keys that have signed for this link and stopped. Some may come twice.
+    pub fn retired(&self) -> impl Iterator<Item = Key> {
         // Version 1 kept no list, but its handovers name the keys that it rotated to.
         let handed_over = self.handovers.iter().flat_map(|it| it.checkpoint.next_keys);
-        let mut used = handed_over.flat_map(|it| it.0).chain(self.retired.iter().copied());
-        match used.find(|key| keys.0.contains(key) && !self.keys.0.contains(key)) {
+        let used = handed_over.flat_map(|it| it.0).chain(self.retired.iter().copied());
+        used.filter(|key| !self.keys.0.contains(key))
+    }
+
+    /// Refuses a key that has signed before and stopped, since it may be exposed or destroyed.
+    pub fn require_unretired(&self, keys: &KeySet) -> Result<(), Refusal> {
+        match self.retired().find(|key| keys.0.contains(key)) {
             Some(key) => Err(Refusal::invalid(format_args!(
                 "the link key {key} is retired; make a new one with `tidewater operator new-link-key`"
             ))),

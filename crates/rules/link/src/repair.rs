@@ -56,6 +56,12 @@ impl Link {
         self.recovery.is_held
     }
 
+    /// At the venue: the block after the last repair's statement. It is 0 before any repair, and
+    /// above every block while a statement is awaited.
+    pub fn opened_at(&self) -> u64 {
+        self.recovery.open_from
+    }
+
     pub(crate) fn is_open_in(&self, block: u64) -> bool {
         !self.is_frozen() && block >= self.recovery.open_from
     }

@@ -24,7 +24,7 @@ impl Venue {
             Operation::SetTerms { terms } => Basis::of(&self.terms, terms),
             _ => return Ok(()),
         };
-        basis.require_unchanged(command)
+        basis.require_unchanged(command, wire::Version::V1)
     }
 
     pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {

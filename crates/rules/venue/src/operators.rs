@@ -35,7 +35,7 @@ impl Venue {
             }
             _ => return Ok(()),
         };
-        basis.require_unchanged(command)
+        basis.require_unchanged(command, self.version)
     }
 
     pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {

@@ -17,6 +17,14 @@ pub enum Versioned {
     Current(Box<Venue>),
 }
 
+impl Versioned {
+    /// What the reporters last said of a market's price, whether or not it is the mark.
+    pub fn last_reported(&self, market: wire::MarketId) -> Option<wire::Price> {
+        let Self::Current(venue) = self else { return None };
+        venue.listings.market(market).ok()?.pricing.last_reported()
+    }
+}
+
 impl Rules for Versioned {
     const AWAITS_PROOFS: bool = Venue::AWAITS_PROOFS;
 
@@ -57,6 +65,13 @@ impl Rules for Versioned {
 
     fn holders(&self) -> Vec<wire::Key> {
         if let Self::Current(venue) = self { venue.holders() } else { vec![] }
+    }
+
+    fn reporters(&self) -> Vec<wire::Key> {
+        match self {
+            Self::Current(venue) => venue.terms.reporters.clone(),
+            Self::V1(old) => old.terms.reporters.clone(),
+        }
     }
 
     fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {

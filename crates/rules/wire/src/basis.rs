@@ -3,10 +3,16 @@
 //! Most operations hold a whole value, filled in from the ledger days before they run. The operators
 //! also sign a digest of the value that they replace. Whoever applies the operation compares it just
 //! before, since its rival may be in the same block.
+//!
+//! A value can come back, so the last eight bytes of the digest give way to the number of the block
+//! at which the proposal was drawn up. The ledger compares that with its [`Setting`]'s last change.
 
 use borsh::BorshSerialize;
 
 use crate::*;
+
+/// How many bytes of a basis are of the digest. The block's number follows them.
+const DIGEST_BYTES: usize = 24;
 
 /// A value that an operation overwrites, beside the value that it writes.
 pub struct Basis {
@@ -36,8 +42,11 @@ impl Basis {
     }
 
     /// Fails if the value has changed since `command` was drawn up, other than to what it proposes.
-    pub fn require_unchanged(&self, command: &Command) -> Result<(), Refusal> {
+    pub fn require_unchanged(&self, command: &Command, version: Version) -> Result<(), Refusal> {
         let is_same = match command.action {
+            Action::Propose { basis, .. } if version.has(Change::ProposalsExpireOnChange) => {
+                basis.is_some_and(|it| it.0[..DIGEST_BYTES] == self.current.0[..DIGEST_BYTES])
+            }
             Action::Propose { basis, .. } => basis == Some(self.current),
             _ => match v1::basis_in(&command.request) {
                 Some(start) => self.current.0.starts_with(start),
@@ -55,6 +64,22 @@ fn digest<T: BorshSerialize>(value: Option<&T>) -> Hash {
     Hash::of(&[b"tidewater/basis/1\0", &value.map(encode).unwrap_or_default()])
 }
 
+impl Action {
+    /// Whether a proposal was drawn up since the last of these `restores`, on this very ledger.
+    pub fn is_drawn_since(&self, restores: &[Restore]) -> bool {
+        let restored = if let Self::Propose { restored, .. } = self { *restored } else { None };
+        restored == restores.last().map(|it| it.stamp)
+    }
+
+    /// The block at which a proposal was drawn up, on a ledger that has reached block `now`. It is 0
+    /// for one that names no such block, as when its whole basis is a digest.
+    pub fn drawn_at(&self, now: u64) -> u64 {
+        let Self::Propose { basis: Some(Hash(basis)), .. } = self else { return 0 };
+        let block = u64::from_be_bytes(*basis.last_chunk().expect("it has 32 bytes"));
+        if block <= now { block } else { 0 }
+    }
+}
+
 impl Operation {
     /// The query that reads what this overwrites on `ledger`, if it is of a kind that does.
     pub fn basis_query(&self, ledger: LedgerId) -> Option<Query> {
@@ -69,14 +94,34 @@ impl Operation {
             Self::SetSupplyCap { .. } => Some(Query::Risk),
             &Self::SetMinimumBalance { asset, .. } => Some(Query::MinimumBalance { asset }),
             Self::RotateKeys { .. } | Self::SetOperators { .. } => Some(Query::Ledger),
-            _ => None,
+            Self::DrawFund { .. }
+            | Self::ReplaceReplica { .. }
+            | Self::HandOver { .. }
+            | Self::RewindLink { .. }
+            | Self::SuspendLink { .. }
+            | Self::RepairLink { .. }
+            | Self::EndGrace
+            | Self::ConfirmPrice { .. }
+            | Self::Delist { .. }
+            | Self::AddLedger { .. }
+            | Self::RetireLedger { .. } => None,
         }
     }
 
     /// The action that proposes this, given the answer to its [`basis_query`](Self::basis_query),
-    /// on a ledger that has had these `restores`.
-    pub fn into_action(self, answer: Option<&View>, restores: &[Restore]) -> Action {
-        let basis = answer.and_then(|view| self.basis_in(view)).map(|basis| basis.current);
+    /// on a ledger that had had these `restores` at a `block` no later than that answer's. Ledgers
+    /// before version 3 take no block.
+    pub fn into_action(
+        self,
+        answer: Option<&View>,
+        restores: &[Restore],
+        block: Option<u64>,
+    ) -> Action {
+        let mut basis = answer.and_then(|view| self.basis_in(view)).map(|basis| basis.current);
+        if let Some(block) = block {
+            basis.get_or_insert(Hash([0; 32])).0[DIGEST_BYTES..]
+                .copy_from_slice(&block.to_be_bytes());
+        }
         let (operation, restored) = (Box::new(self), restores.last().map(|it| it.stamp));
         match (basis, restored) {
             (None, None) => Action::Operate { operation },
@@ -123,7 +168,7 @@ impl Operation {
     }
 }
 
-/// After a repair the links differ. The latest keys are those most surely held.
+/// What a rotation's digest is of. [`LinkKeys::latest`] has the keys that it should start from.
 pub fn latest_keys(links: &[LinkView]) -> KeySet {
     links.iter().max_by_key(|link| link.own_epoch).expect("every ledger has a link").own_keys
 }

@@ -83,6 +83,12 @@ changes! {
     RepairKeepsUnlistedPools,
 
     // Operators and keys.
+    /// A proposal is refused if its setting has changed since it was drawn up, even back again.
+    ProposalsExpireOnChange,
+    /// A link key that any link has retired is refused for a repair, and never begins a new link.
+    KeysRetireEverywhere,
+    /// No other command can use up a proposal's request id.
+    ProposalsKeepTheirIds,
 }
 
 impl Version {

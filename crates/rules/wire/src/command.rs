@@ -57,8 +57,9 @@ pub enum Action {
     Report { markets: Vec<MarketPrice>, assets: Vec<AssetPrice> },
     /// On either ledger, signed by three of its five operators: an operation that overwrites nothing.
     Operate { operation: Box<Operation> },
-    /// The same for an operation that overwrites a value, or on a ledger that has been restored. It
-    /// runs only while that value has the digest `basis`, and the last [`Restore`] has the stamp
+    /// The same with what it was drawn up from. `basis` is 24 bytes of the digest of the value that it
+    /// overwrites, if any, and then a block's number. It runs only while that value has that digest,
+    /// its [`Setting`] has not changed since that block, and the last [`Restore`] has the stamp
     /// `restored`.
     Propose { operation: Box<Operation>, basis: Option<Hash>, restored: Option<Stamp> },
     /// On either ledger: a release that is refused if the account owes more than `seize_max`. On a

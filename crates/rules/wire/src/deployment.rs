@@ -151,12 +151,17 @@ impl Deployment {
 
     /// Every market and asset that the file names.
     pub fn names(&self) -> Names {
-        let mut names = Names {
-            markets: self.markets.iter().map(Into::into).collect(),
-            assets: self.assets.iter().map(Into::into).collect(),
-        };
+        let mut names = self.founding_names();
         names.append(&self.later);
         names
+    }
+
+    /// Those of the founding, whose numbers no restore can change.
+    pub fn founding_names(&self) -> Names {
+        Names {
+            markets: self.markets.iter().map(Into::into).collect(),
+            assets: self.assets.iter().map(Into::into).collect(),
+        }
     }
 
     pub fn ledger(&self, ledger: LedgerId) -> Result<&LedgerInfo, Refusal> {

@@ -54,14 +54,38 @@ impl Names {
         self.markets.is_empty() && self.assets.is_empty()
     }
 
-    /// Adds the listings of `newer` that come after these, and returns them.
-    pub fn extend_from(&mut self, newer: Names) -> Names {
-        let added = Names {
-            markets: newer.markets.into_iter().skip(self.markets.len()).collect(),
-            assets: newer.assets.into_iter().skip(self.assets.len()).collect(),
+    /// How `venue` numbers something otherwise than these do. A venue that was restored gives out the
+    /// numbers that it has forgotten again.
+    pub fn conflict_with(&self, venue: &Names) -> Option<String> {
+        conflict("market", &self.market_labels(), &venue.market_labels())
+            .or_else(|| conflict("asset", &self.asset_labels(), &venue.asset_labels()))
+    }
+
+    /// Takes the markets and the assets of `venue`, unless it has only forgotten the last of these.
+    pub fn update_from(&mut self, venue: Names) {
+        let is_behind = |own: &[Label], theirs: &[Label]| {
+            theirs.len() < own.len() && conflict("", own, theirs).is_none()
         };
-        self.append(&added);
-        added
+        if !is_behind(&self.market_labels(), &venue.market_labels()) {
+            self.markets.clone_from(&venue.markets);
+        }
+        if !is_behind(&self.asset_labels(), &venue.asset_labels()) {
+            self.assets = venue.assets;
+        }
+    }
+
+    /// Adds the listings of `newer` that come after these.
+    pub fn extend_from(&mut self, newer: Names) {
+        self.markets.extend(newer.markets.into_iter().skip(self.markets.len()));
+        self.assets.extend(newer.assets.into_iter().skip(self.assets.len()));
+    }
+
+    fn market_labels(&self) -> Vec<Label<'_>> {
+        self.markets.iter().map(|it| (it.name.as_str(), LedgerId::VENUE)).collect()
+    }
+
+    fn asset_labels(&self) -> Vec<Label<'_>> {
+        self.assets.iter().map(|it| (it.name.as_str(), it.ledger)).collect()
     }
 
     pub fn append(&mut self, more: &Names) {
@@ -70,7 +94,30 @@ impl Names {
     }
 }
 
+/// A listing's name and ledger.
+type Label<'a> = (&'a str, LedgerId);
+
+/// The first number that names two things.
+fn conflict(kind: &str, own: &[Label], theirs: &[Label]) -> Option<String> {
+    let describe = |id: usize, own: &Label, theirs: &Label| match own.0 == theirs.0 {
+        true => format!("{kind} {id}, {}, is on ledger {} and not {}", own.0, theirs.1, own.1),
+        false => format!("{kind} {id} is {} and not {}", theirs.0, own.0),
+    };
+    let mut pairs = own.iter().zip(theirs).enumerate();
+    let differing = pairs.find(|(_, (own, theirs))| own != theirs);
+    differing.map(|(id, (own, theirs))| describe(id, own, theirs))
+}
+
 impl Deployment {
+    /// How the venue's `added` ledgers are numbered otherwise than here, and how many come before that.
+    pub fn conflict_with(&self, added: &[AddedLedger]) -> Option<(usize, String)> {
+        let mut pairs = self.ledgers[self.founders()..].iter().zip(added).enumerate();
+        let (place, (own, theirs)) =
+            pairs.find(|(_, (own, theirs))| own.name != theirs.info.name)?;
+        let id = self.founders() + place;
+        Some((place, format!("ledger {id} is {} and not {}", theirs.info.name, own.name)))
+    }
+
     /// Puts the ledger's name in a refusal about a link. The rules know only its number.
     pub fn name_links(&self, text: String) -> String {
         const LINK: &str = "the link to";

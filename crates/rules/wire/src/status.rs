@@ -43,6 +43,20 @@ pub struct LinkView {
     pub retired: bool,
 }
 
+/// What a ledger knows of link keys, over all its links.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct LinkKeys {
+    /// Its keys that were last put in force, unless none of its links signs.
+    pub latest: Option<KeySet>,
+    /// Its own keys that any link has stopped using.
+    pub retired: Vec<Key>,
+    /// Its peers' keys that were handed over, since each link's last repair.
+    pub retired_by_peers: Vec<Key>,
+    /// The peers for which it signs nothing, because it was restored.
+    pub silent: Vec<LedgerId>,
+}
+
 impl LedgerView {
     pub fn has_retired(&self, peer: LedgerId) -> bool {
         self.links.iter().any(|link| link.peer == peer && link.retired)
@@ -59,6 +73,32 @@ impl LinkView {
     pub fn is_fresh(&self, protocol: &Protocol) -> bool {
         let is_echoed = || self.lag.is_some_and(|lag| lag <= protocol.stale_after);
         self.bound.map_or_else(is_echoed, |bound| bound.fresh)
+    }
+
+    /// At the venue: what it claims on the peer, holds in its pools, or has yet to tell it, in words.
+    pub fn left_on_peer(&self, risk: &Risk, listings: &Listings) -> Vec<String> {
+        let mut left = vec![];
+        let assets = risk.assets.iter().zip(&listings.assets);
+        for (held, listed) in assets.filter(|it| it.1.asset.ledger == self.peer) {
+            let parts = [
+                (held.claimed + held.seizures_in_flight, "claimed"),
+                (held.pool, "in the pool"),
+                (held.deposits_waiting, "waiting for a higher supply cap"),
+            ];
+            let parts = parts.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
+            left.extend(
+                parts.map(|(amount, place)| format!("{amount} {} {place}", listed.asset.name)),
+            );
+        }
+        if let waiting @ 1.. = self.backlog() {
+            left.push(format!("{waiting} messages to deliver"));
+        }
+        left
+    }
+
+    /// At the venue: whether the peer is retired and nothing is left there, so that it may be off.
+    pub fn has_left(&self, risk: &Risk, listings: &Listings) -> bool {
+        self.retired && self.left_on_peer(risk, listings).is_empty()
     }
 
     /// How long the oldest unacknowledged message has waited.

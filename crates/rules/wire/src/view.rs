@@ -43,6 +43,10 @@ pub enum Query {
     Claims { from: u64 },
     /// Collateral ledger: an asset's minimum balance.
     MinimumBalance { asset: AssetId },
+    /// Either ledger: which link keys are the latest, and which are retired.
+    LinkKeys,
+    /// Either ledger: the block in which what `operation` is about last changed, or 0.
+    LastChange { operation: Box<Operation> },
 }
 
 /// The answer to a [`Query`].
@@ -68,6 +72,8 @@ pub enum View {
     Liens(LienScan),
     Claims(ClaimScan),
     MinimumBalance(Amount),
+    LinkKeys(Box<LinkKeys>),
+    LastChange(u64),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

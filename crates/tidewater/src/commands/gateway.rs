@@ -1,5 +1,6 @@
 //! `tidewater gateway`.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use cluster::keys;
@@ -82,6 +83,10 @@ impl Gateway {
 
     fn tls(&self) -> Outcome<Option<api::Tls>> {
         match (self.tls_cert.as_ref().zip(self.tls_key.as_ref()), &self.http) {
+            // Its group may read it, as for systemd's credentials and Debian's `ssl-cert`.
+            (Some((_, key)), _) if key.metadata().is_ok_and(|it| it.mode() & 0o007 != 0) => {
+                Err(cluster::Error::KeyExposed(key.display().to_string()).into())
+            }
             (Some((chain, key)), _) => api::Tls::read(chain, key)
                 .map(Some)
                 .map_err(|why| Failure::bad_input("bad_certificate", why)),

@@ -98,9 +98,14 @@ impl Rig {
         (trader, lien.id)
     }
 
+    /// Has the reporters give `price` for every market.
+    pub fn report_price(&self, price: Price) {
+        self.mark.send_replace(Some(price));
+    }
+
     /// Marks every market at `price`, and waits until the venue does. Operators confirm a large step.
     pub async fn move_price(&self, price: Price) {
-        self.mark.send_replace(Some(price));
+        self.report_price(price);
         let (venue, operators) = (self.client.venue(), self.site().operators(VENUE).unwrap());
         let marks = async || {
             let listings = venue.listings().await.unwrap().value;

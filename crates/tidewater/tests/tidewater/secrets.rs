@@ -1,6 +1,7 @@
 //! Secret keys are never printed, and their files are whole and durable or not there at all.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use crate::shell::Shell;
 
@@ -56,6 +57,7 @@ async fn a_certificates_key_that_has_lost_its_line_ends_is_not_printed() {
     let shell = with_deployment();
     let pem = rcgen::KeyPair::generate().unwrap().serialize_pem();
     fs::write(shell.path().join("flat.pem"), pem.trim().replace('\n', " ")).unwrap();
+    fs::set_permissions(shell.path().join("flat.pem"), fs::Permissions::from_mode(0o600)).unwrap();
     for line in [
         "gateway --deployment public.toml --http 127.0.0.1:0 --tls-cert flat.pem --tls-key flat.pem",
         "status --deployment flat.pem",

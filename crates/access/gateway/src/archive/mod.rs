@@ -122,6 +122,9 @@ impl Keeper {
                 Err(client::Error::Refused(Refusal::RecordsGone { oldest })) => {
                     let why = "the history has a gap: no replica has these blocks";
                     tracing::error!(ledger = name, after, oldest, "{why}");
+                    let (inner, second) = (&self.gateway.0, wire::Span::seconds(1).0);
+                    crate::metrics::of_ledger(&inner.metrics.history_gap_found, name)
+                        .set((inner.host.clock.wall_micros() / second) as i64);
                     after = oldest.max(after);
                 }
                 Err(error) => self.pause_for(id, error).await,

@@ -215,7 +215,10 @@ fn an_audit_from_exported_states_names_every_claim_that_has_no_lien() {
 
 #[test]
 fn a_link_may_be_suspended_in_the_block_of_its_repair() {
-    let mut world = World::found(Span::hours(1));
+    let mut world =
+        World::unstarted(Version::CURRENT, |it| it.venue.settlement_interval = Span::hours(1));
+    world.collateral[0].version = Version::V2;
+    world.pass(3);
     let [loser, winner] = ["loser", "winner"].map(trader);
     world.lock(&loser, DOLLARS, 1_100, Span::hours(1));
     world.lock(&winner, COINS, 1_000, Span::hours(1));
@@ -224,6 +227,7 @@ fn a_link_may_be_suspended_in_the_block_of_its_repair() {
     (world.marks[0], world.relayed[0]) = (Price::whole(92), (true, false));
     world.pass(3);
     let [_, (_, half)] = world.plan_repair(FIRST, NO_LIMIT);
+    // From version 3 the repair outdates the suspension.
     let operations = [half, Operation::SuspendLink { peer: VENUE }];
     let signed = operations.map(|operation| world.collateral[0].sign_operation(operation));
     world.submit(signed.into()).unwrap();

@@ -42,9 +42,7 @@ async fn keep_repaired(user: &User, home: LedgerId) {
             }
         };
         halves.rotate_left(user.random.range(0..2) as usize);
-        for (ledger, repair, restored) in halves {
-            let operation = Box::new(Operation::RepairLink { repair: Box::new(repair) });
-            let action = Action::Propose { operation, basis: None, restored };
+        for (ledger, action) in halves {
             sign_and_send(user, ledger, action).await;
             if user.stage.is_open() && user.random.one_in(8) {
                 break;
@@ -55,16 +53,12 @@ async fn keep_repaired(user: &User, home: LedgerId) {
     user.stage.logbook.fail(format_args!("the link with ledger{home} has used all its spare keys"));
 }
 
-/// Each ledger's half and the stamp of its last restore, if the link needs a repair.
-async fn plan(
-    user: &User,
-    home: LedgerId,
-    attempt: usize,
-) -> Option<Vec<(LedgerId, Repair, Option<Stamp>)>> {
-    let (mut links, mut restores) = (vec![], vec![]);
+/// Each ledger's half, if the link needs a repair.
+async fn plan(user: &User, home: LedgerId, attempt: usize) -> Option<Vec<(LedgerId, Action)>> {
+    let (mut links, mut bases) = (vec![], vec![]);
     for (ledger, peer) in ends(home) {
-        let view = user.ledger(ledger).overview().await.ok()?.value;
-        restores.push(view.restores.last().map(|it| it.stamp));
+        let client::At { at, value: view } = user.ledger(ledger).overview().await.ok()?;
+        bases.push((view.restores, at.number));
         links.extend(view.links.into_iter().filter(|link| link.peer == peer));
     }
     for freeze in links.iter().flat_map(|link| &link.frozen) {
@@ -77,11 +71,12 @@ async fn plan(
     }
     let epoch = links.iter().map(|it| it.own_epoch.max(it.peer_epoch)).max()? + EPOCHS_AHEAD;
     let keys = |ledger| key_set(&repair_keys(home, attempt), ledger);
-    let half = |((ledger, peer), restored)| {
+    let half = |((ledger, peer), (restores, block)): (_, (Vec<_>, _))| {
         let (own_keys, peer_keys, cash_max) = (keys(ledger), keys(peer), Usd::whole(1 << 40));
-        (ledger, Repair { peer, epoch, own_keys, peer_keys, cash_max }, restored)
+        let repair = Box::new(Repair { peer, epoch, own_keys, peer_keys, cash_max });
+        (ledger, Operation::RepairLink { repair }.into_action(None, &restores, Some(block)))
     };
-    Some(ends(home).into_iter().zip(restores).map(half).collect())
+    Some(ends(home).into_iter().zip(bases).map(half).collect())
 }
 
 /// Each end of the link with `home`, with its peer.

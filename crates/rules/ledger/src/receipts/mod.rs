@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Map};
-use wire::{BlockInfo, Hash, Receipt, Refusal, Span, Stamp, Verified};
+use wire::{BlockInfo, Change, Hash, Receipt, Refusal, Span, Stamp, Verified, Version};
 
 use self::index::Index;
 
@@ -118,9 +118,24 @@ impl Receipts {
     }
 
     /// Says whether the same command has been seen, or refuses it.
-    pub fn find(&mut self, command: &Verified, now: &BlockInfo) -> Result<Found, Refusal> {
-        let (request, deadline) = (half(command.request()), command.command().deadline);
-        match self.look_up(request) {
+    pub fn find(
+        &mut self,
+        command: &Verified,
+        now: &BlockInfo,
+        version: Version,
+    ) -> Result<Found, Refusal> {
+        let (mut request, deadline) = (half(command.request()), command.command().deadline);
+        let mut known = self.look_up(request);
+        // A proposal is named by its digest, or its first signer could withdraw it by using its id for
+        // something else. One that ran under version 2 is still found by its id.
+        if command.command().action.operation().is_some()
+            && version.has(Change::ProposalsKeepTheirIds)
+            && known.as_ref().is_none_or(|known| known.command != half(command.digest()))
+        {
+            request = half(command.digest());
+            known = self.look_up(request);
+        }
+        match known {
             Some(known) if known.command == half(command.digest()) => {
                 Ok(Found::Seen(known.receipt))
             }

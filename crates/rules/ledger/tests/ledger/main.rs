@@ -6,6 +6,7 @@ mod cuts;
 mod formats;
 mod keys;
 mod proofs;
+mod proposals;
 mod resends;
 mod rewinds;
 

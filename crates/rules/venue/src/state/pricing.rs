@@ -119,6 +119,13 @@ impl Pricing {
         self.guard.confirm(price)
     }
 
+    /// The median of the reporters' latest prices, which a halt keeps from the mark.
+    pub fn last_reported(&self) -> Option<Price> {
+        let mut prices: Vec<_> = self.reports.iter().map(|report| report.price).collect();
+        prices.sort_unstable();
+        prices.get(prices.len().checked_sub(1)? / 2).copied()
+    }
+
     /// Accepts a delisted market's last price.
     pub fn finish_at(&mut self, price: Price, now: Stamp) {
         self.guard = Guard::starting(price, now);

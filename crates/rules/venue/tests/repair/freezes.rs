@@ -123,3 +123,18 @@ fn a_seizure_on_a_suspended_link_is_held_and_runs_once_after_the_repair() {
     world.assert_sound();
     assert_eq!((world.locked(ANN), world.cash(ANN)), (salt(4_600), usd(0)));
 }
+
+#[test]
+fn a_delisting_that_was_left_over_does_not_run_once_the_market_has_reopened() {
+    let mut world = World::new();
+    let market = MarketId(0);
+    let status = |status| Operation::SetMarketStatus { market, status };
+    world.operate_venue(status(MarketStatus::Halted)).unwrap();
+    let spare = [Operation::Delist { market, price: Price::whole(1) }, status(MarketStatus::Open)]
+        .map(|operation| world.venue.sign_operation(operation));
+    world.operate_venue(status(MarketStatus::Open)).unwrap();
+    world.operate_venue(status(MarketStatus::Halted)).unwrap();
+    for proposal in spare {
+        assert_eq!(world.venue.submit(proposal), Err(Refusal::ProposalOutdated));
+    }
+}

@@ -245,3 +245,18 @@ fn the_hold_lasts_until_every_link_is_restated_or_suspended_and_then_the_grace_b
     world.pass(Span::seconds(1));
     assert!(world.events.contains(&ended));
 }
+
+/// A known issue: a statement gives each lien only as it is at the repair.
+#[test]
+#[should_panic(expected = "the lost top-up is listed")]
+fn a_lost_top_up_is_listed_even_if_a_later_one_makes_up_for_it() {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.top_up(ANN, ANNS, 500).unwrap();
+    world.relay();
+    world.restore_home(&backup);
+    world.top_up(ANN, ANNS, 500).unwrap();
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!(world.statement().1.len(), 1, "the lost top-up is listed");
+}

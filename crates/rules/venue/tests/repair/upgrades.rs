@@ -76,3 +76,11 @@ fn backups_of_version_1_are_restored_and_repaired() {
     world.assert_sound();
     assert_eq!((world.cash(BOB), world.free(BOB)), (usd(370), salt(10_030)));
 }
+
+#[test]
+fn a_state_of_version_1_names_its_reporters() {
+    assert_eq!(
+        ledger::Rules::reporters(of_version_1().venue.ledger.rules()),
+        terms(1).venue.reporters
+    );
+}

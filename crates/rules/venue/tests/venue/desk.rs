@@ -269,7 +269,7 @@ impl Desk {
 
     /// A proposal that is drawn up from the present listings.
     pub fn propose(&self, operation: Operation) -> Action {
-        operation.into_action(Some(&View::Listings(self.listings())), &[])
+        operation.into_action(Some(&View::Listings(self.listings())), &[], None)
     }
 
     /// Runs a block. If it finds prices suspect, the operators confirm them and another is run.

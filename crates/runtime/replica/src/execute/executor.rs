@@ -116,7 +116,8 @@ impl<R: Rules> Executor<R> {
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
         if block.proofs.iter().any(|it| it.proof().certificate.checkpoint.source == LedgerId::VENUE)
         {
-            metrics.takings.count(&executed.effects.events);
+            let now = wire::Stamp(self.host.clock.wall_micros());
+            metrics.takings.count(&executed.effects.events, state.ledger.last().stamp, now);
         }
         self.exports.after_block(previous, &mut state.ledger);
         self.cutter.after_block(previous, (position, executed.bytes.len()), &mut state.ledger);

@@ -28,7 +28,7 @@ const LINK_GAUGES: [Definition<ReadLink>; 5] = [
     }),
     ("link_lag_seconds", "The age of the newest echo", |link, _| link.lag.map(seconds)),
     ("link_fresh", "1 while the link is fresh", |link, protocol| {
-        Some(link.is_fresh(protocol).into())
+        (!link.retired).then(|| link.is_fresh(protocol).into())
     }),
     ("link_frozen", "1 while the link is frozen", |link, _| Some(link.frozen.is_some().into())),
 ];
@@ -84,7 +84,11 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
         // As of its last block, a replica that is cut off would call its links fresh for ever.
         let now = BlockInfo { stamp: head.block.stamp.after(age), ..head.block };
         links.extend(head.links.iter().map(|it| it.view(&now)));
-        read_links(&mut registry, node, &links);
+        // A retired ledger may be switched off once nothing is left there, and that raises no alert.
+        let has_left = |link: &&LinkView| {
+            state.as_ref().map_or(link.retired, |(risk, listings)| link.has_left(risk, listings))
+        };
+        read_links(&mut registry, node, &Vec::from_iter(links.iter().filter(|it| !has_left(it))));
     }
     if status.role == Role::Leader {
         let relays: Labelled = metric(&mut registry, "link_relays", "Relays that delivered lately");
@@ -102,12 +106,11 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
     registry
 }
 
-fn read_links(registry: &mut Registry, node: &Node, links: &[LinkView]) {
+fn read_links(registry: &mut Registry, node: &Node, links: &[&LinkView]) {
     let ledgers = node.deployment().ledgers;
     for (name, help, read) in LINK_GAUGES {
         let family: Labelled = metric(registry, name, help);
-        // A retired ledger may be switched off, and that must raise no alert.
-        for link in links.iter().filter(|link| !link.retired) {
+        for link in links {
             let Some(value) = read(link, node.protocol()) else { continue };
             let peer = ledgers[link.peer.index()].name.clone();
             family.get_or_create(&[("peer", peer)]).set(value);

@@ -2,8 +2,9 @@
 //! the venue is down.
 
 use client::{Client, Ledger};
+use futures::future::try_join_all;
 use operations::repair::End;
-use wire::{Asset, Key, Refusal, Supply};
+use wire::{Asset, Key, LedgerId, Refusal, Supply};
 
 use super::catalog::Catalog;
 use super::changes::require;
@@ -27,6 +28,25 @@ pub async fn new(client: &Client, home: &Ledger, name: &str, issuer: Key) -> Out
     Ok(Asset { issuer, ..listed })
 }
 
+/// Fails if `ledger` would record a change from `old` to `new` that only another ledger can make.
+pub async fn require_obeyed(client: &Client, ledger: &Ledger, old: &Asset, new: &Asset) -> Outcome {
+    let Asset { name, issuer, .. } = new;
+    if ledger.id() != LedgerId::VENUE {
+        let venue = client.venue().name();
+        let cause = format_args!(
+            "only the issuer of {name} is set here; propose its other terms on {venue}"
+        );
+        return require(Refusal::unless(*new == Asset { issuer: *issuer, ..old.clone() }, cause));
+    }
+    if *issuer == old.issuer {
+        return Ok(());
+    }
+    let home = client.ledger(new.ledger)?;
+    let cause =
+        format_args!("only {} can replace the issuer of {name}; propose it there", home.name());
+    require(Refusal::unless(held(home, name).await?.issuer == *issuer, cause))
+}
+
 /// Fails if the venue could not use a new `asset`, or would take another for it. Proofs name assets
 /// by number, and a venue that was restored gives out the numbers that it has forgotten again.
 pub async fn require_listable(client: &Client, asset: &Asset) -> Outcome {
@@ -35,13 +55,25 @@ pub async fn require_listable(client: &Client, asset: &Asset) -> Outcome {
     let home_name = home.ledger.name();
     require(Refusal::unless(!venue.link.retired, format_args!("{home_name} is retired")))?;
     let would_replay = venue.link.frozen.is_none() && venue.link.bound.is_none_or(|it| !it.fresh);
-    for Supply { asset: held, .. } in home.ledger.supply().await?.value {
-        let (is_same, held_name, held_id) = (held.id == *id, &held.name, held.id);
+    let may_hold_it = |it: &&Ledger| {
+        it.id() == asset.ledger
+            || !venue.view.restores.is_empty() && !venue.view.has_retired(it.id())
+    };
+    let homes = Vec::from_iter(client.ledgers()[1..].iter().filter(may_hold_it));
+    let supplies = try_join_all(homes.iter().map(|it| it.supply())).await?;
+    let held = homes
+        .iter()
+        .zip(&supplies)
+        .flat_map(|(it, all)| all.value.iter().map(move |supply| (it, supply)));
+    for (holder, Supply { asset: held, .. }) in held {
+        let (is_same, held_name, held_id, holder_name) =
+            (held.id == *id, &held.name, held.id, holder.name());
+        let is_it = holder.id() == asset.ledger && held_name.eq_ignore_ascii_case(name);
         let misnumbered = format_args!(
-            "{name} would be asset {id}, but {home_name} holds {held_name} as asset {held_id}; list \
+            "{name} would be asset {id}, but {holder_name} holds {held_name} as asset {held_id}; list \
              assets in their old order"
         );
-        require(Refusal::unless(is_same == held_name.eq_ignore_ascii_case(name), misnumbered))?;
+        require(Refusal::unless(is_same == is_it, misnumbered))?;
         let open = format_args!("old proofs of {name} could count again; suspend the link first");
         require(Refusal::unless(!(is_same && would_replay), open))?;
     }

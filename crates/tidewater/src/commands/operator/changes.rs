@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 
 use client::{Client, Ledger};
+use operations::repair;
 use operations::{Card, files, founding};
 use wire::*;
 
@@ -92,7 +93,8 @@ impl Change {
                 amount,
             },
             Self::RotateKeys { cards } => {
-                let current = wire::latest_keys(&view.links);
+                let current =
+                    ledger.link_keys().await?.value.latest.ok_or(Refusal::AwaitingRepair)?;
                 let keys = Card::seat_keys(&read_cards(&cards)?, &view, current)?;
                 // The ledger refuses retired keys, but kept no founding keys under version 1.
                 let founding = client.deployment().ledgers[ledger.id().index()].link_keys.0;
@@ -107,7 +109,8 @@ impl Change {
                 Operation::SetOperators { operators: founding::key_set("operators", keys)? }
             }
             Self::ReplaceReplica { seat, card } => {
-                files::read_toml::<Card>(&card)?.replacing(&view, ReplicaId(seat))?
+                let listed = &client.deployment().ledgers[ledger.id().index()];
+                files::read_toml::<Card>(&card)?.replacing(&view, listed, ReplicaId(seat))?
             }
             Self::HandOver { seat } => Operation::HandOver { to: ReplicaId(seat) },
             Self::SuspendLink { peer: name } => {
@@ -120,10 +123,9 @@ impl Change {
                 Operation::SuspendLink { peer }
             }
             Self::RepairLink { plan } => {
-                let repair: Box<Repair> = files::read_json(&plan)?;
-                let is_ours = view.links.iter().any(|link| link.peer == repair.peer);
-                require(Refusal::unless(is_ours, "that is the other ledger's half of the repair"))?;
-                Operation::RepairLink { repair }
+                let half = repair::read_half(&plan, ledger, &view)?;
+                repair::require_unretired([ledger, client.ledger(half.peer)?], &half).await?;
+                Operation::RepairLink { repair: Box::new(half) }
             }
         })
     }

@@ -98,7 +98,7 @@ impl Restore {
     pub async fn run(self, output: Output) -> Outcome {
         let Self { backup, data, .. } = &self;
         let (client, ledger) = self.ledger.open()?;
-        let (deployment, name) = (client.deployment().id, ledger.name());
+        let (deployment, name) = (client.deployment(), ledger.name());
         let Restored { last, authorities } = match ledger.id() {
             LedgerId::VENUE => {
                 backup::restore::<Versioned>(&ledger, deployment, backup, data).await?

@@ -6,7 +6,9 @@ use client::Client;
 use operations::files;
 use operations::repair::{self, End};
 use serde_json::json;
-use wire::{Certificate, Difference, FreezeCause, Key, Statement, StatementPage, Subject, Usd};
+use wire::{
+    Certificate, Difference, FreezeCause, Key, LedgerId, Statement, StatementPage, Subject, Usd,
+};
 
 use super::read_cards;
 use crate::failure::Outcome;
@@ -120,7 +122,7 @@ fn describe(end: &End, peer: &End) -> String {
         (FreezeCause::Restored, _) => "it was restored or overridden".to_owned(),
         (FreezeCause::PastLimit, _) => {
             format!(
-                "the statement of {peer_name} would have moved more cash than the repair allowed"
+                "the statement of {peer_name} would have moved more cash than the repair allowed, or the venue had no price for part of it"
             )
         }
     };
@@ -145,7 +147,7 @@ impl PlanRepair {
     pub async fn run(self, output: Output) -> Outcome {
         files::require_absent(&self.out)?;
         let (cards, ends) = (read_cards(&self.cards)?, self.link.ends().await?);
-        let halves = repair::plan(&ends, &cards, self.cash_max)?;
+        let halves = repair::plan(&ends, &cards, self.cash_max).await?;
         let (at_stake, limit) = (repair::cash_at_stake(&ends).await?, self.cash_max);
         cluster::files::create_folder(&self.out)?;
         let mut text =
@@ -159,7 +161,7 @@ impl PlanRepair {
         for (end, half) in ends.iter().zip(halves) {
             let name = end.ledger.name();
             let path = self.out.join(format!("{name}.json"));
-            files::create(&path, &files::to_json(&half))?;
+            repair::write_half(&path, &end.ledger, &half)?;
             let path = path.display().to_string();
             text += &format!("\n  tidewater operator propose --ledger {name} … repair-link {path}");
             paths.push(path);
@@ -178,7 +180,7 @@ impl Differences {
         };
         let mut text = summarise(statement);
         if !differences.is_empty() {
-            text += &format!("\n\n{}", tabulate(&client, differences).await?);
+            text += &format!("\n\n{}", tabulate(&client, ledger, differences).await?);
         }
         output.show(&page, text)
     }
@@ -187,6 +189,10 @@ impl Differences {
 fn summarise(statement: &Statement) -> String {
     let Statement { cash_moved, cash_max, .. } = statement;
     match (statement.applied, statement.agreed) {
+        (false, _) if cash_moved <= cash_max => "The statement was not applied, because it differs in an \
+             asset that the venue has not listed for this ledger, or has no price for. List the asset, \
+             report its price, and repair the link again."
+            .to_owned(),
         (false, _) => format!(
             "The statement was not applied: it would move ${cash_moved}, and the limit was \
              ${cash_max}. If these differences are true, repair the link again with a higher limit."
@@ -198,19 +204,25 @@ fn summarise(statement: &Statement) -> String {
     }
 }
 
-async fn tabulate(client: &Client, differences: &[Difference]) -> Outcome<String> {
+async fn tabulate(
+    client: &Client,
+    ledger: LedgerId,
+    differences: &[Difference],
+) -> Outcome<String> {
     let assets = client.venue().listings().await?.value.assets;
     let cells = |it: &Difference| {
         let account = if it.account == Key::FUND { "fund".into() } else { it.account.to_string() };
-        let asset = assets.get(it.asset.index()).map(|listed| listed.asset.name.clone());
+        let asset = assets.get(it.asset.index()).filter(|listed| listed.asset.ledger == ledger);
+        let asset = asset.map_or_else(|| format!("asset {}", it.asset), |it| it.asset.name.clone());
         let subject = match it.subject {
+            Subject::Claim { lien } if it.stated >= it.booked => format!("extension of {lien}"),
             Subject::Claim { lien } => format!("claim on {lien}"),
             Subject::Seized => "total seized".to_owned(),
             Subject::Paid => "total paid".to_owned(),
             Subject::Pool => "pool".to_owned(),
         };
         let [booked, stated] = [it.booked, it.stated].map(|amount| amount.to_string());
-        [account, asset.unwrap_or_default(), subject, booked, stated, it.cash.to_string()]
+        [account, asset, subject, booked, stated, it.cash.to_string()]
     };
     let headings = ["ACCOUNT", "ASSET", "WHAT", "BOOKED", "STATED", "CASH"];
     Ok(table(headings, differences.iter().map(cells)))

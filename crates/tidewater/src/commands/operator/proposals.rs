@@ -6,7 +6,7 @@ use cluster::keys;
 use operations::files;
 use operations::proposal::Proposal;
 use serde_json::json;
-use wire::{Deployment, Operation, QUORUM, Refusal, Span};
+use wire::{Deployment, Key, Operation, QUORUM, Refusal, Span};
 
 use super::OwnLedger;
 use super::changes::Change;
@@ -92,7 +92,7 @@ impl Propose {
             return Err(Refusal::ProposalOutdated.into());
         }
         files::create(&self.out, &files::to_json(proposal.signed()))?;
-        let review = Review::of(&client, &ledger, proposal.operation()).await;
+        let review = Review::of(&client, &ledger, &proposal).await;
         show(&proposal, &self.out, client.deployment(), Some(review), output)
     }
 }
@@ -115,7 +115,7 @@ impl ReviewFile {
         let (path, client) = (&self.file.proposal, self.file.deployment.connect()?);
         let proposal = Proposal::read(path, client.deployment())?;
         let ledger = client.ledger(proposal.signed().command.ledger)?;
-        let review = Review::of(&client, ledger, proposal.operation()).await;
+        let review = Review::of(&client, ledger, &proposal).await;
         show(&proposal, path, client.deployment(), Some(review), output)
     }
 }
@@ -157,17 +157,27 @@ fn show(
     let command = &proposal.signed().command;
     let (ledger, signers) = (&deployment.ledger(command.ledger)?.name, proposal.signers());
     let until = format!("{:.0}", command.deadline);
-    let mut next = match QUORUM.saturating_sub(signers.len()) {
+    let operators = review.as_ref().and_then(|it| it.operators);
+    let is_operator = |key: &&Key| operators.is_none_or(|it| it.0.contains(key));
+    let mut next = match QUORUM.saturating_sub(signers.iter().filter(is_operator).count()) {
         0 => format!("Run it with `tidewater operator submit {}`.", path.display()),
         1 => "It needs one more signature.".to_owned(),
         more => format!("It needs {more} more signatures."),
     };
-    let names: String = signers.iter().map(|key| format!("  {key}\n")).collect();
+    let names: String = signers
+        .iter()
+        .map(|key| {
+            format!("  {key}{}\n", if is_operator(&key) { "" } else { ", who is not an operator" })
+        })
+        .collect();
     let operation = proposal.operation();
     if let Operation::SetOperators { operators } = operation
         && operators.0.iter().any(|key| !signers.contains(key))
     {
         next = "It needs three of the present operators, and every new one, to sign.".to_owned();
+    }
+    if review.as_ref().is_some_and(|it| it.is_refused) {
+        next = "Propose it again if it is still wanted.".to_owned();
     }
     let text = format!(
         "For {ledger}, until {until}:\n{}\n{}Signed by:\n{names}{next}",

@@ -1,11 +1,12 @@
 //! What a proposal would change, and whom that would put in breach.
 
 use client::{Client, Ledger};
+use operations::proposal::Proposal;
 use risk::{Forecast, Scenario, VenueCopy};
 use serde::Serialize;
 use serde_json::{Value, json};
 use wire::stream::Consistency;
-use wire::{FeeTier, LedgerId, Operation, Query, Usd, View};
+use wire::{FeeTier, KeySet, LedgerId, Operation, Query, Usd, View};
 
 use crate::commands::risk::what_if::describe;
 use crate::output::table;
@@ -17,6 +18,12 @@ pub struct Review {
     effect: Option<Forecast>,
     /// Why either is missing.
     trouble: Option<String>,
+    /// The ledger's present operators, if it answered.
+    #[serde(skip)]
+    pub operators: Option<KeySet>,
+    /// Whether the ledger would refuse it, however many signed.
+    #[serde(skip)]
+    pub is_refused: bool,
 }
 
 #[derive(Serialize)]
@@ -28,12 +35,16 @@ struct Changed {
 
 impl Review {
     /// A failure is only reported, since it must not hold up an emergency.
-    pub async fn of(client: &Client, ledger: &Ledger, operation: &Operation) -> Self {
+    pub async fn of(client: &Client, ledger: &Ledger, proposal: &Proposal) -> Self {
+        let operation = proposal.operation();
         let query = match operation {
             Operation::Delist { .. } => Some(Query::Listings),
+            Operation::RotateKeys { .. } => Some(Query::LinkKeys),
             _ => operation.basis_query(ledger.id()),
         };
-        let mut review = Self { changes: vec![], effect: None, trouble: None };
+        let operators = ledger.overview().await.ok().map(|it| it.value.operators);
+        let mut review =
+            Self { changes: vec![], effect: None, trouble: None, operators, is_refused: false };
         if let Some(query) = query {
             match ledger.query(query, Consistency::Linearizable).await {
                 Ok(view) => review
@@ -42,6 +53,18 @@ impl Review {
                 Err(error) => {
                     review.trouble = Some(format!("The old values are not known: {error}."))
                 }
+            }
+        }
+        match proposal.obstacle(ledger).await {
+            Ok(None) => {}
+            Ok(Some(refusal)) => {
+                let name = ledger.name();
+                let trouble =
+                    format!("Unless it has run already, {name} would refuse it now: {refusal}.");
+                return Self { trouble: Some(trouble), is_refused: true, ..review };
+            }
+            Err(error) => {
+                review.trouble = Some(format!("Whether it is outdated is not known: {error}."))
             }
         }
         if ledger.id() == LedgerId::VENUE && bears_on_margin(operation) {
@@ -139,8 +162,8 @@ fn values(operation: &Operation, view: &View) -> Option<[Value; 2]> {
         (Operation::SetMinimumBalance { amount, .. }, View::MinimumBalance(old)) => {
             one("minimum_balance", json!(old), json!(amount))
         }
-        (Operation::RotateKeys { keys }, View::Ledger(ledger)) => {
-            one("link_keys", json!(wire::latest_keys(&ledger.links)), json!(keys))
+        (Operation::RotateKeys { keys }, View::LinkKeys(known)) => {
+            one("link_keys", json!(known.latest), json!(keys))
         }
         (Operation::SetOperators { operators }, View::Ledger(ledger)) => {
             one("operators", json!(ledger.operators), json!(operators))

@@ -9,6 +9,7 @@ use wire::*;
 use super::assets;
 use super::catalog::Catalog;
 use super::changes::{require, require_venue};
+use super::names::require_old_order;
 use crate::failure::{Failure, Outcome};
 use crate::target::{ledger_named, unknown};
 
@@ -165,7 +166,10 @@ impl VenueChange {
         Ok(match self {
             Self::ListMarket { name, terms } => {
                 require_new(catalog.market(&name).is_err(), &name, "market")?;
-                set_market(Market::standard(MarketId(catalog.markets.len() as u16), &name), &terms)?
+                let market = Market::standard(MarketId(catalog.markets.len() as u16), &name);
+                let markets = catalog.markets.iter().chain([&market]).map(Into::into).collect();
+                require_old_order(client, &Names { markets, assets: vec![] })?;
+                set_market(market, &terms)?
             }
             Self::Market { name, terms } => set_market(catalog.market(&name)?.clone(), &terms)?,
             Self::Halt(market) => set_status(market, MarketStatus::Halted)?,
@@ -212,6 +216,8 @@ impl AssetChange {
                 require_new(catalog.asset(&name).is_err(), &name, "asset")?;
                 let asset =
                     Asset::volatile(AssetId(catalog.assets.len() as u16), &name, home, issuer);
+                let assets = catalog.assets.iter().chain([&asset]).map(Into::into).collect();
+                require_old_order(client, &Names { markets: vec![], assets })?;
                 assets::require_listable(client, &asset).await?;
                 (asset, terms)
             }
@@ -224,8 +230,10 @@ impl AssetChange {
                 (assets::new(client, ledger, &name, issuer).await?, terms)
             }
         };
-        let asset = amend(asset, &terms)?;
-        require(asset.check()).map(|()| Operation::SetAsset { asset })
+        let amended = amend(asset.clone(), &terms)?;
+        require(amended.check())?;
+        assets::require_obeyed(client, ledger, &asset, &amended).await?;
+        Ok(Operation::SetAsset { asset: amended })
     }
 }
 

@@ -34,9 +34,16 @@ pub async fn held_asset(client: &Client, name: &str) -> Outcome<AssetName> {
 }
 
 async fn listed<T>(client: &Client, name: &str, find: impl Fn(&Names) -> Outcome<T>) -> Outcome<T> {
-    match find(&client.names()) {
-        Ok(found) => Ok(found),
-        Err(_) => find(&client.confirm_names().await.map_err(|error| unconfirmed(name, error))?),
+    let confirm = async || client.confirm_names().await.map_err(|error| unconfirmed(name, error));
+    let Ok(found) = find(&client.names()) else { return find(&confirm().await?) };
+    // The founders keep their numbers, but a restored venue may have given the others out again.
+    if find(&client.deployment().founding_names()).is_ok() {
+        return Ok(found);
+    }
+    let listed = Names::from(&client.venue().listings().await?.value);
+    match client.names().conflict_with(&listed) {
+        Some(_) => find(&confirm().await?),
+        None => Ok(found),
     }
 }
 
@@ -46,7 +53,7 @@ fn unknown_asset(names: &Names, name: &str) -> Failure {
 
 fn unconfirmed(name: &str, error: client::Error) -> Failure {
     let message = format!(
-        "the deployment file does not list {name:?}, and {error}. If it was listed later, use a \
+        "the deployment file does not list {name:?} as the venue does, and {error}. If it was listed later, use a \
          file that `tidewater operator refresh` has brought up to date"
     );
     Failure::new(error.code(), message)
@@ -60,7 +67,11 @@ impl Labels {
     pub async fn read(client: &Client) -> Self {
         let mut names = client.names();
         if let Ok(Ok(listings)) = tokio::time::timeout(READ_WAIT, client.venue().listings()).await {
-            names.extend_from((&listings.value).into());
+            let listed = Names::from(&listings.value);
+            if names.conflict_with(&listed).is_some() {
+                names = client.deployment().founding_names();
+            }
+            names.extend_from(listed);
         }
         Self(names)
     }

@@ -22,6 +22,16 @@ async fn off_loopback_a_gateway_needs_tls_and_with_it_is_trusted_only_by_its_cer
     let serve = |key| {
         format!("gateway --http {address} --tls-cert own.pem --tls-key {key} --data data --history")
     };
+    let set_mode = |name, mode| {
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
+        std::fs::set_permissions(shell.path().join(name), permissions).unwrap();
+    };
+    set_mode("own.key", 0o644);
+    shell.fails(&serve("own.key"), 2, "key_exposed").await;
+    ["own.key", "other.key"].into_iter().for_each(|name| set_mode(name, 0o640));
+    let pinned =
+        format!("markets --gateway {}@127.0.0.1:1", wire::SecretKey::from_phrase("pin").public());
+    shell.fails(&pinned, 2, "usage").await;
     shell.fails(&serve("other.key"), 2, "bad_certificate").await;
 
     let _gateway =

@@ -26,6 +26,9 @@ async fn a_change_needs_three_different_operators_and_an_untouched_file() {
         shell.text(&format!("operator sign change.json --key {key}.key")).await;
     }
     shell.fails("operator submit change.json", 1, "quorum_short").await;
+    assert!(
+        shell.text("operator review change.json").await.ends_with("It needs one more signature.")
+    );
 
     let original = fs::read_to_string(&file).unwrap();
     fs::write(&file, original.replace("DOGE", "SHIB")).unwrap();
@@ -60,6 +63,8 @@ async fn a_proposal_never_undoes_a_change_that_ran_after_it_was_drawn_up() {
             }
         }
         let ran = rig.shell.text(&format!("operator submit {}", files[0])).await;
+        let review = rig.shell.text(&format!("operator review {}", files[1])).await;
+        assert!(review.contains("would refuse it now") && !review.contains("Run it"), "{review}");
         // The ledger refuses it, whatever brings it there.
         let second = fs::read(rig.shell.path().join(&files[1])).unwrap();
         let receipt = rig.client.venue().submit(serde_json::from_slice(&second).unwrap()).await;
@@ -241,4 +246,23 @@ async fn operators_change_a_cap_and_a_minimum_balance_and_end_a_grace() {
     enact(&rig, VENUE, runbook("End a grace").next(), &[]).await;
     let again = rig.operate(VENUE, Operation::EndGrace).await;
     assert_eq!(again.unwrap_err().code(), "invalid", "no grace is left to end");
+}
+
+#[tokio::test]
+async fn the_review_of_a_reopening_starts_from_the_reported_price() {
+    let rig = Rig::start().await;
+    let ((long, _), (short, _)) =
+        (rig.margined("long", 110).await, rig.margined("short", 5_000).await);
+    trade(&long, &short, limit(Side::Buy, 10, 100)).await;
+    let halt = Operation::SetMarketStatus { market: BTC, status: MarketStatus::Halted };
+    rig.operate(VENUE, halt).await.unwrap();
+    rig.report_price(Price::whole(88));
+    convene(&rig, VENUE);
+    rig.shell
+        .text("operator propose --ledger tidewater --key ann.key --out change.json reopen BTC")
+        .await;
+    let breached = async || {
+        rig.shell.json("operator review change.json").await["review"]["effect"]["breached"].as_u64()
+    };
+    becomes(Some(1), breached).await;
 }

@@ -40,7 +40,7 @@ pub async fn back_up(rig: &Rig, ledger: LedgerId) {
 
 /// A repair by the runbook, both of whose halves have run.
 pub struct Repairing {
-    evidence: String,
+    pub evidence: String,
     list_differences: &'static str,
 }
 
@@ -106,6 +106,14 @@ async fn only_a_sound_backup_of_a_stopped_ledger_is_restored_and_only_into_an_em
     let rig = Rig::start().await;
     back_up(&rig, SALTMARSH).await;
     let data = text(&rig.site().data(replica(SALTMARSH, 0)));
+    // A file from before a replacement may not list the leader, but its followers name it.
+    let mut old = (**rig.site().deployment()).clone();
+    let leader = rig.cluster.leader(SALTMARSH).await.unwrap();
+    old.ledgers[1].replicas[leader.index()].client_address = "127.0.0.1:1".into();
+    fs::write(rig.shell.path().join("old.toml"), old.to_toml()).unwrap();
+    let beside_it =
+        "operator restore backup --ledger saltmarsh --data beside --deployment old.toml";
+    rig.shell.fails(beside_it, 1, "still_running").await;
     let onto_a_used_folder = format!("operator restore backup --ledger saltmarsh --data {data}");
     let refusal = rig.shell.fails(&onto_a_used_folder, 2, "file_exists").await;
     assert!(refusal.contains("Stop its replica and move its files elsewhere"), "{refusal}");

@@ -5,6 +5,7 @@ pub mod disasters;
 mod founding;
 mod maintenance;
 mod membership;
+mod restored;
 
 use std::collections::VecDeque;
 use std::fs;

@@ -1,0 +1,137 @@
+//! A proposal that was left over undoes nothing, and a retired key stays retired.
+
+use fixtures::{key, key_set};
+
+use super::keys::{hold, is_frozen};
+use super::*;
+
+const OTHER: LedgerId = LedgerId(2);
+const OUTDATED: Outcome = Err(Refusal::ProposalOutdated);
+
+fn repair(venue: &mut Solo<Puppet>, peer: LedgerId, epoch: u32) -> KeySet {
+    let half = venue.plan_repair(peer, epoch, Usd::ZERO);
+    venue.operate(half).unwrap();
+    *venue.link(peer).outbox().keys()
+}
+
+fn link_keys(solo: &Solo<Puppet>) -> LinkKeys {
+    let Ok(View::LinkKeys(keys)) = solo.ledger.query(&Query::LinkKeys) else { panic!() };
+    *keys
+}
+
+#[test]
+fn a_suspension_and_a_repair_each_outdate_the_other_even_across_a_restart() {
+    let (_, mut home) = pair();
+    let suspend = Operation::SuspendLink { peer: VENUE };
+    let (half, spare) =
+        (home.plan_repair(VENUE, 1, Usd::ZERO), home.sign_operation(suspend.clone()));
+    let early_half = home.sign_operation(half.clone());
+    home.operate(suspend).unwrap();
+    restart(&mut home);
+    assert_eq!((home.submit(early_half), is_frozen(&home, VENUE)), (OUTDATED, true));
+    home.operate(half).unwrap();
+    assert_eq!((home.submit(spare), is_frozen(&home, VENUE)), (OUTDATED, false));
+}
+
+#[test]
+fn a_proposal_stays_outdated_when_the_value_comes_back() {
+    let (mut venue, _) = pair();
+    let first = venue.ledger.gate().operators;
+    let mut second = first;
+    second.0.swap(1, 3);
+    let spare = venue.sign_operation(Operation::SetOperators { operators: second });
+    for operators in [second, first] {
+        venue.operate(Operation::SetOperators { operators }).unwrap();
+    }
+    assert_eq!(venue.submit(spare), OUTDATED);
+}
+
+#[test]
+fn only_the_first_of_two_rivals_in_a_block_runs_and_other_settings_are_free() {
+    let (mut venue, _) = pair();
+    let status = |market, status| Operation::SetMarketStatus { market: MarketId(market), status };
+    let delist = |market| Operation::Delist { market: MarketId(market), price: Price::whole(1) };
+    let block =
+        [status(0, MarketStatus::Open), delist(0), delist(1)].map(|it| venue.sign_operation(it));
+    let receipts = venue.commit(vec![], block.into()).receipts;
+    assert_eq!(
+        Vec::from_iter(receipts.iter().map(|it| it.outcome == OUTDATED)),
+        [false, true, false]
+    );
+}
+
+#[test]
+fn its_first_signer_cannot_withdraw_a_proposal() {
+    let (mut venue, _) = pair();
+    let proposal = venue.sign_operation(Operation::SuspendLink { peer: HOME });
+    let action = Action::DeadMansSwitch { account: None, after: None };
+    let rival = Command { action, ..proposal.command.clone() }.sign(&key("operator", VENUE, 0));
+    venue.submit(rival).unwrap();
+    let first = venue.commit(vec![], vec![proposal.clone()]).receipts;
+    assert!(is_frozen(&venue, HOME));
+    assert_eq!(venue.commit(vec![], vec![proposal]).receipts, first);
+}
+
+#[test]
+fn a_proposal_that_ran_before_the_upgrade_does_not_run_again() {
+    let (mut venue, _) = pair();
+    venue.version = Version::V2;
+    let proposal = venue.sign_operation(Operation::HandOver { to: ReplicaId(1) });
+    let first = venue.commit(vec![], vec![proposal.clone()]).receipts;
+    venue.version = Version::V3;
+    assert_eq!(venue.commit(vec![], vec![proposal]).receipts, first);
+}
+
+#[test]
+fn a_proposal_may_have_run_under_any_earlier_operators() {
+    let (mut venue, _) = pair();
+    let proposal = venue.sign_operation(Operation::EndGrace);
+    let strangers = key_set("later", VENUE);
+    let gate = tidewater_ledger::Gate {
+        operators: strangers,
+        former_operators: strangers,
+        ..*venue.ledger.gate()
+    };
+    assert!(gate.may_have_run(&proposal));
+}
+
+#[test]
+fn keys_that_one_link_has_retired_repair_no_other() {
+    let (mut venue, _) = pair();
+    let stolen = repair(&mut venue, HOME, 1);
+    let keys = hold(&mut venue, "next");
+    // The other link never used them.
+    venue.operate(Operation::RotateKeys { keys }).unwrap();
+    let peer_keys = key_set("fresh", OTHER);
+    let repair = Box::new(Repair {
+        peer: OTHER,
+        epoch: 9,
+        own_keys: stolen,
+        peer_keys,
+        cash_max: Usd::ZERO,
+    });
+    let refusal = venue.operate(Operation::RepairLink { repair }).unwrap_err();
+    assert!(refusal.to_string().contains("is retired"), "{refusal}");
+    assert!(stolen.0.iter().all(|key| link_keys(&venue).retired.contains(key)));
+}
+
+#[test]
+fn the_latest_keys_are_not_those_of_the_highest_epoch() {
+    let (mut venue, _) = pair();
+    repair(&mut venue, OTHER, 5);
+    let keys = hold(&mut venue, "next");
+    venue.operate(Operation::RotateKeys { keys }).unwrap();
+    let latest = repair(&mut venue, HOME, 2);
+    assert_eq!(link_keys(&venue).latest, Some(latest));
+    let info = Box::new(deployment(3).ledgers[3].clone());
+    venue.operate(Operation::AddLedger { ledger: LedgerId(3), info }).unwrap();
+    assert_eq!(venue.ledger.added()[0].venue_keys, latest);
+
+    // After a restore, a link that has not been repaired signs nothing.
+    venue.restore(&venue.clone());
+    venue.commit(vec![], vec![]);
+    assert_eq!(link_keys(&venue).latest, None);
+    let latest = repair(&mut venue, LedgerId(3), 1);
+    let known = link_keys(&venue);
+    assert_eq!((known.latest, known.silent), (Some(latest), vec![HOME, OTHER]));
+}

@@ -1,0 +1,85 @@
+//! What each kind of proposal is about. A proposal runs only if that has not changed since it was
+//! drawn up, so one that was left over cannot undo a later decision.
+
+use crate::derives::*;
+use crate::*;
+
+/// Something that operators decide. Ledgers store these, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Setting {
+    MarketTerms(MarketId),
+    MarketStatus(MarketId),
+    /// Whether to accept the step that is being held as suspect.
+    Suspicion(Priced),
+    AssetTerms(AssetId),
+    SupplyCap(AssetId),
+    MinimumBalance(AssetId),
+    VenueTerms,
+    FeeTiers,
+    FundCap,
+    /// What the fund pays to one key, so that a corrected draw ends the one that it corrects.
+    Draw(Key),
+    /// Whether to end the grace that is running.
+    Grace,
+    LinkKeys,
+    Operators,
+    Seat(ReplicaId),
+    Leader,
+    /// Whether the link with a peer is suspended or repaired.
+    Link(LedgerId),
+    /// Whether a collateral ledger is added or retired.
+    Membership(LedgerId),
+}
+
+impl Operation {
+    pub fn setting(&self) -> Setting {
+        match *self {
+            Self::SetMarket { ref market } => Setting::MarketTerms(market.id),
+            Self::SetMarketStatus { market, .. } | Self::Delist { market, .. } => {
+                Setting::MarketStatus(market)
+            }
+            Self::ConfirmPrice { of, .. } => Setting::Suspicion(of),
+            Self::SetAsset { ref asset } => Setting::AssetTerms(asset.id),
+            Self::SetSupplyCap { asset, .. } => Setting::SupplyCap(asset),
+            Self::SetMinimumBalance { asset, .. } => Setting::MinimumBalance(asset),
+            Self::SetTerms { .. } => Setting::VenueTerms,
+            Self::SetFeeTiers { .. } => Setting::FeeTiers,
+            Self::SetFundCap { .. } => Setting::FundCap,
+            Self::DrawFund { to, .. } => Setting::Draw(to),
+            Self::EndGrace => Setting::Grace,
+            Self::RotateKeys { .. } => Setting::LinkKeys,
+            Self::SetOperators { .. } => Setting::Operators,
+            Self::ReplaceReplica { replica, .. } => Setting::Seat(replica),
+            Self::HandOver { .. } => Setting::Leader,
+            Self::SuspendLink { peer } => Setting::Link(peer),
+            Self::RepairLink { ref repair } => Setting::Link(repair.peer),
+            Self::RewindLink { ref rewind } => Setting::Link(rewind.peer),
+            Self::AddLedger { ledger, .. } | Self::RetireLedger { ledger } => {
+                Setting::Membership(ledger)
+            }
+        }
+    }
+
+    /// Its own setting, and those whose earlier proposals were drawn up on grounds that it removes.
+    pub fn outdates(&self) -> Vec<Setting> {
+        match self {
+            Self::RepairLink { repair } => {
+                vec![self.setting(), Setting::LinkKeys, Setting::Membership(repair.peer)]
+            }
+            Self::ReplaceReplica { .. } => vec![self.setting(), Setting::LinkKeys],
+            _ => vec![self.setting()],
+        }
+    }
+}
+
+impl Event {
+    /// The settings whose earlier proposals must not run after this.
+    pub fn outdates(&self) -> Vec<Setting> {
+        match *self {
+            Self::Operated { ref operation } => operation.outdates(),
+            Self::Doubt { of, doubt: None } => vec![Setting::Suspicion(of)],
+            Self::Grace { running: true, .. } => vec![Setting::Grace],
+            _ => vec![],
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! After a restore, a number may name something else, and either ledger may have forgotten an asset.
+
+use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
+use super::*;
+use crate::gateway::web::start_gateway;
+
+fn propose(rig: &Rig, ledger: LedgerId, change: &str) -> String {
+    convene(rig, ledger);
+    let ledger = rig.ledger(ledger).name();
+    format!("operator propose --ledger {ledger} --key ann.key --out change.json {change}")
+}
+
+async fn change(rig: &Rig, ledger: LedgerId, change: &str) {
+    rig.shell.text(&propose(rig, ledger, change)).await;
+    sign_and_submit(rig).await.unwrap();
+}
+
+async fn restore(rig: &Rig, ledger: LedgerId) {
+    destroy_disks(rig, ledger);
+    restore_and_start(rig, ledger).await;
+    becomes(true, async || {
+        rig.ledger(ledger).overview().await.is_ok_and(|it| !it.value.restores.is_empty())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_name_is_never_signed_as_another_markets_number() {
+    let rig = Rig::start().await;
+    let shell = &rig.shell;
+    fs::copy(rig.site().deployment_path(), shell.path().join("founding.toml")).unwrap();
+    back_up(&rig, VENUE).await;
+    change(&rig, VENUE, "list-market DOGE").await;
+    shell.text("operator refresh").await;
+    restore(&rig, VENUE).await;
+    let refusal = shell.fails(&propose(&rig, VENUE, "list-market PEPE"), 2, "invalid").await;
+    assert!(refusal.contains("market 3 is PEPE and not DOGE"), "{refusal}");
+
+    // Operators whose own file is too old to know better.
+    change(&rig, VENUE, "--deployment founding.toml list-market PEPE").await;
+    shell.text("keys new").await;
+    shell.fails("order buy DOGE 1", 2, "unknown_market").await;
+    assert!(findings(shell, "").await.contains(&"deployment_outdated".to_owned()));
+    assert_eq!(shell.text("operator refresh").await, "PEPE is market 3");
+    assert!(!findings(shell, "").await.contains(&"deployment_outdated".to_owned()));
+}
+
+#[tokio::test]
+async fn a_forgotten_assets_number_is_kept_for_it_on_every_ledger() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let issuer = SecretKey::from_phrase("issuer").public();
+    back_up(&rig, VENUE).await;
+    change(&rig, VENUE, &format!("list-asset GOLD --home ferrow --issuer {issuer}")).await;
+    change(&rig, LedgerId(2), &format!("list-asset GOLD --issuer {issuer}")).await;
+    restore(&rig, VENUE).await;
+    let silver =
+        propose(&rig, VENUE, &format!("list-asset SILVER --home saltmarsh --issuer {issuer}"));
+    assert!(rig.shell.fails(&silver, 2, "invalid").await.contains("ferrow holds GOLD as asset 2"));
+}
+
+#[tokio::test]
+async fn the_most_that_a_repair_would_move_allows_for_a_full_cap_and_a_generation_skips_ahead() {
+    let rig = Rig::start().await;
+    let donor = rig.funded("donor", 500).await;
+    donor.fund_pool(SALT, Amount::whole(500)).await.unwrap();
+    becomes(Usd::whole(500), async || rig.client.venue().risk().await.unwrap().value.fund_value)
+        .await;
+    back_up(&rig, SALTMARSH).await;
+    rig.margined("ann", 1).await;
+    change(&rig, VENUE, &format!("draw 50 SALT --to {}", donor.key())).await;
+    becomes(Amount::whole(50), || free(&donor)).await;
+    change(&rig, VENUE, "supply-cap SALT 0").await;
+    restore(&rig, SALTMARSH).await;
+    let repair = Repairing::begin(&rig, 100).await;
+    assert!(repair.evidence.contains("at most $100 of cash"), "{}", repair.evidence);
+    assert_eq!(repair.end(&rig).await[0], "The statement was applied, and moved $99 of cash.");
+
+    // Generations that the restore lost are still in rosters and files.
+    rig.shell.text("init replica --keys new --host 127.0.0.1 --out new.card").await;
+    let proposed = rig.shell.json(&propose(&rig, SALTMARSH, "replace-replica 2 new.card")).await;
+    let restored = rig.ledger(SALTMARSH).overview().await.unwrap().value.restores[0].stamp;
+    assert_eq!(proposed["operation"]["with"]["generation"], restored.0 + 1);
+}
+
+#[tokio::test]
+async fn a_half_or_a_term_is_refused_by_a_ledger_that_it_is_not_for() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let (shell, ferrow) = (&rig.shell, LedgerId(2));
+    let mut cards = String::new();
+    for (ledger, seat) in
+        [VENUE, ferrow].into_iter().flat_map(|it| (0..5).map(move |seat| (it, seat)))
+    {
+        let keys = text(&rig.site().replica_keys(ledger, ReplicaId(seat)).0);
+        shell
+            .text(&format!("operator new-link-key --keys {keys} --out {ledger}-{seat}.card"))
+            .await;
+        cards += &format!("{ledger}-{seat}.card ");
+    }
+    shell.text(&format!("operator plan-repair ferrow {cards}--out repair")).await;
+    let refusal = shell
+        .fails(&propose(&rig, SALTMARSH, "repair-link repair/ferrow.json"), 2, "invalid")
+        .await;
+    assert!(refusal.contains("another ledger's half"), "{refusal}");
+
+    let (mut web, issuer) = (start_gateway(&rig).await, SecretKey::from_phrase("issuer").public());
+    let replace = format!("asset SALT issuer={issuer}");
+    shell.fails(&propose(&rig, VENUE, &replace), 2, "invalid").await;
+    shell.fails(&propose(&rig, SALTMARSH, "asset SALT haircut=0.9"), 2, "invalid").await;
+    change(&rig, SALTMARSH, &replace).await;
+    let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(30);
+    while web.get("/v1/listings").await["value"]["assets"][0]["asset"]["issuer"]
+        != issuer.to_string()
+    {
+        assert!(tokio::time::Instant::now() < deadline, "the listings name the old issuer");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
