@@ -469,10 +469,12 @@ impl<R: Rules> Ledger<R> {
     ) -> Result<Verdict, Refusal> {
         let command = command.as_ref().map_err(Refusal::clone)?;
         self.gate.check(command.signed(), self.last.stamp)?;
-        let request = match self.receipts.find(command, &self.last, self.version)? {
-            Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
-            Found::Unseen(request) => request,
-        };
+        let found = self.receipts.find(command, &self.last, self.version);
+        let request =
+            match found.map_err(|why| self.allow_for_lost_blocks(why, command.command()))? {
+                Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
+                Found::Unseen(request) => request,
+            };
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
         if self.version > Version::V1 {

@@ -32,6 +32,17 @@ impl<R: Rules> Ledger<R> {
         if is_current { Ok(()) } else { Err(Refusal::ProposalOutdated) }
     }
 
+    /// A command that is too late may have run in blocks that a restore lost, and reached another
+    /// ledger from there.
+    pub(crate) fn allow_for_lost_blocks(&self, refusal: Refusal, command: &Command) -> Refusal {
+        let may_have_run = self.version.has(Change::RestoreForgetsOutcomes)
+            && self.restores.last().is_some_and(|it| command.deadline < it.stamp);
+        match refusal {
+            Refusal::DeadlinePassed if may_have_run => Refusal::OutcomeForgotten,
+            refusal => refusal,
+        }
+    }
+
     pub(crate) fn suspend(&mut self, context: &mut Context, peer: LedgerId) -> Result<(), Refusal> {
         let index = self.link_index(peer)?;
         self.links[index].suspend();

@@ -81,6 +81,8 @@ changes! {
     RepairListsAll,
     /// A statement sets the deposits that wait for their asset to be listed.
     RepairKeepsUnlistedPools,
+    /// A command whose deadline passed before a restore is not said never to have run.
+    RestoreForgetsOutcomes,
 
     // Operators and keys.
     /// A proposal is refused if its setting has changed since it was drawn up, even back again.

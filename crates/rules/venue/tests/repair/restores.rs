@@ -260,3 +260,18 @@ fn a_lost_top_up_is_listed_even_if_a_later_one_makes_up_for_it() {
     world.assert_sound();
     assert_eq!(world.statement().1.len(), 1, "the lost top-up is listed");
 }
+
+#[test]
+fn a_payout_that_was_delivered_from_lost_blocks_is_not_said_never_to_have_run() {
+    let mut world = World::new();
+    world.ann_loses();
+    let backup = world.clone();
+    let payout = Action::Payout { asset: SALT, value: usd(400), cut_max: Rate::ZERO };
+    let payout = world.venue.sign(&secret(BOB), payout);
+    world.block(vec![], vec![payout.clone()]);
+    world.relay();
+    world.pass(Span::seconds(60));
+    world.restore_venue(&backup);
+    assert_eq!(world.free(BOB), salt(10_400));
+    assert_eq!(world.venue.submit(payout), Err(Refusal::OutcomeForgotten));
+}
