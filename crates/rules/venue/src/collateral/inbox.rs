@@ -94,7 +94,7 @@ impl Venue {
         let claim = self.claim_view(place, total);
         if total > Amount::ZERO || added == Amount::ZERO {
             self.replace_claim(owner, place, claimed, total);
-            self.add_unused(place, amount);
+            self.add_unused(place, amount - moved.min(amount));
             self.ageing.admit(&place);
             context.emit(Event::Claim { account, claim, change: ClaimChange::Locked, amount });
         }
