@@ -38,6 +38,16 @@ Views are only ever written to old clients, so `v1/stream.rs` lists their old fi
 I took views to be stored nowhere. Saved audits hold four kinds, which the test of a killed folder showed as soon as
 `Risk` gained a field. `v1/views.rs` reads those.
 
+## Version 3
+
+Version 3 changed some forty rules and no row, so a second frozen copy would have cost a conversion of every table and still shared
+the link and the frame. Each changed rule is a branch instead, named in `wire::Change`. Checkpoints stay at version 2, so links
+between old and new ledgers work. A ledger is still founded at version 2, since founding states are compared byte for byte.
+
+The risk of branches is an edit that changes a replay. `crates/checks/corpus` guards that. The tests of the rules record their blocks
+under version 2, and commit 708256d, built beside the checkout, digests each block's record, checkpoints and state. Today's code must
+reach the same digests, also when it is saved and loaded after each block. One more case for each branch must differ when that branch alone is forced.
+
 ## The check
 
 `upgrade::a_folder_killed_under_load_…` opens a folder that ebb9798 left in a 20% crash, with the relays paused and a key handover in flight.

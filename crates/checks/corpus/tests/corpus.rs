@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use tidewater_corpus::{Case, Restarts};
+use wire::{Change, with_forced};
 
 type Replay = tidewater_corpus::Replay<venue::Versioned, collateral::Collateral>;
 
@@ -29,21 +30,31 @@ fn assert_exact(archive: &str, restarts: Restarts) {
 }
 
 #[test]
-fn the_venues_rules_replay_exactly() {
-    assert_exact("rules", Restarts::Never);
+fn the_sample_replays_exactly() {
+    assert_exact("sample", Restarts::Never);
 }
 
 #[test]
-fn the_venues_rules_replay_exactly_with_a_restart_after_each_block() {
-    assert_exact("rules", Restarts::AfterEachStep);
+fn the_sample_replays_exactly_with_a_restart_after_each_block() {
+    assert_exact("sample", Restarts::AfterEachStep);
 }
 
 #[test]
-fn whole_ledgers_replay_exactly() {
-    assert_exact("ledgers", Restarts::Never);
+fn the_case_of_each_changed_rule_replays_exactly() {
+    assert_exact("changes", Restarts::Never);
+    assert_exact("changes", Restarts::AfterEachStep);
 }
 
+/// `scripts/record-corpus` adds the case for a new rule.
 #[test]
-fn whole_ledgers_replay_exactly_with_a_restart_after_each_block() {
-    assert_exact("ledgers", Restarts::AfterEachStep);
+#[cfg_attr(not(debug_assertions), ignore = "a release build cannot force a rule")]
+fn forcing_any_changed_rule_on_version_2_is_noticed() {
+    let cases = unpack("changes");
+    let is_noticed = |change: Change| {
+        let case = cases.iter().find(|(name, _)| *name == format!("{change:?}"));
+        let difference = |(_, case): &(_, Case)| Replay::first_difference(case, Restarts::Never);
+        with_forced(change, || case.and_then(difference)).is_some()
+    };
+    let unnoticed: Vec<_> = Change::ALL.iter().filter(|it| !is_noticed(**it)).collect();
+    assert!(unnoticed.is_empty(), "{unnoticed:?}");
 }

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::process::Child;
 use wire::stream::{Request, Response};
-use wire::{LedgerId, Record, Version, decode};
+use wire::{LedgerId, Record, Refusal, Version, decode};
 
 use crate::harness::*;
 use crate::shell::Shell;
@@ -130,35 +130,8 @@ fn saved_records(shell: &Shell) -> BTreeMap<LedgerId, BTreeMap<u64, Record>> {
     records
 }
 
-#[tokio::test]
-async fn a_folder_killed_under_load_replays_exactly_and_stays_sound_across_the_switch() {
-    let (_turn, shell) = (turn().await, Shell::new());
-    let _addresses = unpack(&shell, "killed-ebb9798").await;
-    let site = Site::open(&shell.path().join("tidewater-data")).unwrap();
-    let deployment = site.deployment();
-    // The first replica of each ledger has to make its records again, from its log.
-    for ledger in &deployment.ledgers {
-        let records = format!("data/{}-0/records", ledger.name);
-        fs::remove_dir_all(site.folder().join(records)).unwrap();
-    }
-
-    let up = Up::start(&shell, "--no-oracle --no-maker").await;
-    let host = Host::real();
-    for (ledger, expected) in saved_records(&shell) {
-        assert!(
-            expected.len() > 100 && expected.values().all(|it| it.block.version == Version::V1)
-        );
-        for replica in &deployment.ledgers[ledger.index()].replicas[..2] {
-            let connection = Connection::open(&host, &replica.into(), deployment.id, ledger).await;
-            let request = Request::Records { after: 0 };
-            let mut records = connection.unwrap().subscribe(0, &request, Overflow::Wait);
-            for expected in expected.values() {
-                let Some((_, Response::Record(bytes))) = records.next().await else { panic!() };
-                assert_eq!(&decode::<Record>(&bytes).unwrap(), expected);
-            }
-        }
-    }
-
+/// Checks that the three orders which Ann left in a killed folder are still open.
+async fn assert_anns_orders_rest(shell: &Shell) {
     let before: Value =
         serde_json::from_slice(&fs::read(shell.path().join("ann.account")).unwrap()).unwrap();
     let orders = |said: &Value| -> Vec<Value> {
@@ -167,6 +140,44 @@ async fn a_folder_killed_under_load_replays_exactly_and_stays_sound_across_the_s
     };
     assert_eq!(orders(&before).len(), 3);
     assert_eq!(orders(&shell.json("account --key ann.key").await), orders(&before));
+}
+
+/// Starts a killed folder whose blocks are of `version`, and checks it before and after the switch.
+async fn resume_killed_folder(shell: &Shell, version: Version) -> Up {
+    let site = Site::open(&shell.path().join("tidewater-data")).unwrap();
+    let deployment = site.deployment();
+    // The first replica of each ledger has to make its records again, from its log.
+    for ledger in &deployment.ledgers {
+        let records = format!("data/{}-0/records", ledger.name);
+        fs::remove_dir_all(site.folder().join(records)).unwrap();
+    }
+
+    let up = Up::start(shell, "--no-oracle --no-maker").await;
+    let host = Host::real();
+    let mut remade = 0;
+    for (ledger, expected) in saved_records(shell) {
+        assert!(expected.len() > 100 && expected.values().all(|it| it.block.version == version));
+        for (seat, replica) in deployment.ledgers[ledger.index()].replicas[..2].iter().enumerate() {
+            let connection = Connection::open(&host, &replica.into(), deployment.id, ledger).await;
+            let connection = connection.unwrap();
+            let ask = |after| connection.subscribe(0, &Request::Records { after }, Overflow::Wait);
+            // Version 2 had purged the log up to its last snapshot.
+            let after = match ask(0).next().await.unwrap().1 {
+                Response::Refused(Refusal::RecordsGone { oldest }) => oldest,
+                _ => 0,
+            };
+            assert!(after == 0 || (seat, version) == (0, Version::V2));
+            let mut records = ask(after);
+            for (_, expected) in expected.range(after + 1..) {
+                let Some((_, Response::Record(bytes))) = records.next().await else { panic!() };
+                assert_eq!(&decode::<Record>(&bytes).unwrap(), expected);
+                remade += usize::from(seat == 0);
+            }
+        }
+    }
+    assert!(remade > 10, "{remade}");
+
+    assert_anns_orders_rest(shell).await;
 
     // What was in flight lands, Saltmarsh's handover included.
     let client = Client::new(host, deployment.clone());
@@ -179,7 +190,7 @@ async fn a_folder_killed_under_load_replays_exactly_and_stays_sound_across_the_s
         }
         waiting
     };
-    let _oracle = report_still_prices(&shell, "");
+    let _oracle = report_still_prices(shell, "");
     becomes(0, waiting).await;
     assert_eq!(client.venue().overview().await.unwrap().value.links[0].peer_epoch, 1);
     shell.text("cancel --all --key ann.key").await;
@@ -188,5 +199,52 @@ async fn a_folder_killed_under_load_replays_exactly_and_stays_sound_across_the_s
     let audited = shell.json("audit").await;
     assert_eq!((&audited["violations"], &audited["partial"]), (&json!([]), &json!([])));
     assert!(audited["coverage"]["seizures"].as_u64() > Some(10), "{audited}");
+    up
+}
+
+#[tokio::test]
+async fn a_folder_killed_under_load_replays_exactly_and_stays_sound_across_the_switch() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let _addresses = unpack(&shell, "killed-ebb9798").await;
+    let up = resume_killed_folder(&shell, Version::V1).await;
+    assert_eq!(up.end(Signal::INT).await, Some(0));
+}
+
+#[tokio::test]
+async fn a_folder_killed_under_version_2_keeps_its_history_receipts_and_saved_audit() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let _addresses = unpack(&shell, "killed-708256d").await;
+    let said = |name: &str| fs::read_to_string(shell.path().join(name)).unwrap();
+    assert_eq!(shell.json("audit saved.audit").await["coverage"]["fills"], json!(638));
+
+    let up = resume_killed_folder(&shell, Version::V2).await;
+    let (then, now) = (said("ann.statement"), shell.text("statement --key ann.key").await);
+    let fills: Vec<_> = then.lines().filter(|line| line.contains(",fill,")).collect();
+    assert!(fills.len() == 2 && fills.iter().all(|fill| now.contains(fill)), "{now}");
+
+    let listed = &serde_json::from_str::<Value>(&said("ann.receipts")).unwrap()[0];
+    let lien = listed["message"]["lien"].as_str().unwrap();
+    assert_eq!(&shell.json(&format!("proof list {lien}")).await[0], listed);
+    assert_eq!(shell.json("proof verify ann.receipt").await["message"], listed["message"]);
+    assert_eq!(up.end(Signal::INT).await, Some(0));
+}
+
+#[tokio::test]
+async fn backups_of_version_2_restore_their_ledgers() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let _addresses = unpack(&shell, "killed-708256d").await;
+    for (ledger, seat) in
+        ["tidewater", "saltmarsh"].iter().flat_map(|it| (0..5).map(move |n| (it, n)))
+    {
+        let data = format!("tidewater-data/data/{ledger}-{seat}");
+        fs::remove_dir_all(shell.path().join(&data)).unwrap();
+        let restore = format!("operator restore {ledger}.backup --ledger {ledger} --data {data}");
+        shell.text(&restore).await;
+    }
+
+    let up = Up::start(&shell, "--no-oracle --no-maker").await;
+    assert_anns_orders_rest(&shell).await;
+    let lien = &shell.json("collateral --key ann.key").await["liens"][0];
+    assert_eq!([&lien["lien"]["remaining"], &lien["claim"]["amount"]], [&json!("60000"); 2]);
     assert_eq!(up.end(Signal::INT).await, Some(0));
 }

@@ -243,10 +243,14 @@ fn the_greeting_of_another_version_is_refused_by_name() {
     use crate::raft::{decode, encode};
 
     let members: [Member; SEATS] = Default::default();
-    let released = encode(&(0u8, 1u32, "group", 3u8, members));
-    assert_eq!(
-        decode::<ServerFrame>(&released).unwrap_err().to_string(),
-        "it runs version 1 and this replica runs version 2; \
-         all five replicas of a ledger must run the same version"
-    );
+    for version in 1..VERSION {
+        let released = encode(&(0u8, version, "group", 3u8, &members));
+        assert_eq!(
+            decode::<ServerFrame>(&released).unwrap_err().to_string(),
+            format!(
+                "it runs version {version} and this replica runs version {VERSION}; \
+                 all five replicas of a ledger must run the same version"
+            )
+        );
+    }
 }
