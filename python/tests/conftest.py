@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+import stand_in
 from tidewater import Client, Refused, SecretKey, TidewaterError
 
 ROOT = Path(__file__).parents[2]
@@ -164,3 +165,27 @@ def running_cluster(tmp_path_factory):
 def cluster(tmp_path_factory):
     with running_cluster(tmp_path_factory) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def start_gateway():
+    servers = []
+
+    def start():
+        servers.append(stand_in.start())
+        return servers[-1]
+
+    yield start
+    for server in servers:
+        server.shutdown()
+
+
+@pytest.fixture
+def gateway(start_gateway):
+    return start_gateway()
+
+
+@pytest.fixture
+def file(tmp_path):
+    (path := tmp_path / "deployment.toml").write_text(stand_in.FILE)
+    return path

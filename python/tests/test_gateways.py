@@ -1,103 +1,24 @@
 """Gateways that lie, and proxies that answer in their place."""
 
 import json
+import socket
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from stand_in import ACCOUNT, BOB, FILE, ID, KEY, asset, clock, collateral, lien, page
 from tidewater import (
     Client,
     FalseAnswer,
     HistoryIncomplete,
     OutcomeUnknown,
     Refused,
-    SecretKey,
     Unreachable,
     orders,
     transport,
 )
 from tidewater.models import Gap
-
-KEY, BOB, ID = SecretKey(bytes(32)), "b0" * 32, "07" * 16
-ACCOUNT = f"/v1/accounts/{KEY.public}"
-FILE = f"""
-id = "{ID}"
-ledger = [{{ name = "tidewater" }}, {{ name = "saltmarsh" }}]
-market = [{{ id = 0, name = "BTC" }}]
-asset = [{{ id = 0, name = "SALT", ledger = 1 }}, {{ id = 1, name = "GOLD", ledger = 1 }}]
-"""
-
-
-def asset(id, name):
-    return {"id": id, "name": name, "ledger": 1, "haircut": "0", "conversion_fee": "0"}
-
-
-def clock(ahead_seconds):
-    return lambda: {"now": int((time.time() + ahead_seconds) * 1e6)}
-
-
-class Gateway(BaseHTTPRequestHandler):
-    """Gives each path's answer: JSON, `(status, headers, body)`, or a function that makes one."""
-
-    def do_GET(self):
-        answer = self.server.answers[self.path]
-        self.server.asked.append(self.path)
-        answer = answer() if callable(answer) else answer
-        if isinstance(answer, dict):
-            answer = 200, {"Content-Type": "application/json"}, json.dumps(answer).encode()
-        status, headers, body = answer
-        self.send_response(status)
-        for name, value in {"Content-Length": len(body), **headers}.items():
-            self.send_header(name, value)
-        self.end_headers()
-        self.wfile.write(body)
-
-    def do_POST(self):
-        signed = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        self.server.commands.append(signed["command"])
-        self.do_GET()
-
-    def log_message(self, *_):
-        pass
-
-
-@pytest.fixture
-def start_gateway():
-    servers = []
-
-    def start():
-        server = ThreadingHTTPServer(("127.0.0.1", 0), Gateway)
-        server.url = f"http://127.0.0.1:{server.server_port}"
-        server.asked, server.commands = [], []
-        swapped = [asset(0, "GOLD"), asset(1, "SALT")]
-        listed = [{"asset": it, "price": None, "fresh": False} for it in swapped]
-        server.answers = {
-            "/v1/deployment": {"id": ID, "ledger": [{}, {}], "asset": swapped},
-            "/v1/listings": {"value": {"markets": [], "assets": listed}},
-            "/v1/ledgers/0/clock": clock(0),
-            "/v1/ledgers/1/clock": clock(0),
-            "/v1/commands": {"done": {"type": "accepted"}},
-        }
-        threading.Thread(target=server.serve_forever, args=[0.01]).start()
-        servers.append(server)
-        return server
-
-    yield start
-    for server in servers:
-        server.shutdown()
-
-
-@pytest.fixture
-def gateway(start_gateway):
-    return start_gateway()
-
-
-@pytest.fixture
-def file(tmp_path):
-    (path := tmp_path / "deployment.toml").write_text(FILE)
-    return path
 
 
 def test_with_the_file_false_listings_change_nothing_that_is_signed(gateway, file):
@@ -184,13 +105,6 @@ def test_a_feed_follows_no_redirect(gateway):
     assert gateway.asked == ["/v1/feeds"]
 
 
-def page(*blocks, next=None, gaps=(), undone=()):
-    fill = {"ledger": 0, "stamp": 0, "kind": "fill", "event": {}}
-    items = [{"id": it, "block": it, "undone": it in undone, **fill} for it in blocks]
-    lacking = [{"after": after, "through": through} for after, through in gaps]
-    return {"items": items, "next": next, "coverage": [{"ledger": 0, "gaps": lacking}]}
-
-
 def test_the_history_reports_each_gap_in_its_place(gateway):
     answer = page(90, 80, 70, 20, gaps=[(0, 10), (30, 60)], undone=[80])
     gateway.answers[f"{ACCOUNT}/history?limit=1000"] = answer
@@ -239,23 +153,6 @@ def test_a_slow_statement_is_waited_for_and_a_broken_one_is_fetched_again(gatewa
     with Client(gateway.url, KEY) as client:
         client.save_statement(tmp_path / "statement.csv")
     assert ((tmp_path / "statement.csv").read_text(), len(gateway.asked)) == ("kind\n", 2)
-
-
-def collateral(*errors, liens=()):
-    """The venue answers, and each collateral ledger does unless it has an error or is "gone"."""
-    at = {"number": 1, "term": 1, "stamp": 1, "height": 1}
-    reads = [{"at": at, "error": None}]
-    reads += [{"at": None if it else at, "error": None if it == "gone" else it} for it in errors]
-    ledgers = [{"ledger": id, "name": str(id), **it} for id, it in enumerate(reads)]
-    lists = {name: [] for name in ("free", "payouts", "keepers", "totals")}
-    return {"margin": None, "ledgers": ledgers, "liens": list(liens), **lists}
-
-
-def lien(id, hours):
-    amounts = dict.fromkeys(("locked", "remaining", "seized", "dropped"), "1")
-    own = {"id": id, "owner": KEY.public, "asset": 0, "expiry": 1, **amounts}
-    unknown = dict.fromkeys(("claim", "link_fresh", "renew_within", "in_flight"))
-    return {"id": id, "asset": 0, "lien": own, "time_left": f"{hours}h", **unknown}
 
 
 def test_an_answer_without_a_ledger_is_taken_only_if_no_gateway_has_a_whole_one(start_gateway):
@@ -310,3 +207,43 @@ def test_a_gateways_own_refusal_of_a_resend_settles_nothing(gateway):
     gateway.answers["/v1/commands"] = 403, {}, json.dumps(refusal).encode()
     with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
         client.resend(client.sign(0, {"type": "approve_agent", "agent": BOB, "life": None}))
+
+
+def refused(code, **fields):
+    return 409, {}, json.dumps({"error": {"code": code}, "retry": "no", **fields}).encode()
+
+
+def test_a_payment_counts_as_refused_only_if_a_second_gateway_agrees(start_gateway):
+    liar, second = start_gateway(), start_gateway()
+    liar.answers["/v1/commands"] = refused("funds_short", block=7)
+
+    def transfer():
+        with Client([liar.url, second.url], KEY, deadline="60s") as client:
+            client.transfer("SALT", BOB, 7)
+
+    transfer()
+    assert len(liar.commands) == 1 and second.commands == liar.commands
+    for unsure in ((503, {}, b""), refused("other_site")):
+        second.answers["/v1/commands"] = unsure
+        with pytest.raises(OutcomeUnknown, match="no other gateway confirms"):
+            transfer()
+    second.answers["/v1/commands"] = liar.answers["/v1/commands"]
+    with pytest.raises(Refused, match="funds_short"):
+        transfer()
+
+
+@pytest.mark.xfail(strict=True, reason="answers are not signed, so a lone gateway is believed")
+def test_a_lone_gateways_false_refusal_is_not_believed(gateway):
+    gateway.answers["/v1/commands"] = refused("funds_short", block=7)
+    with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
+        client.transfer("SALT", BOB, 7)
+
+
+def test_a_hung_gateway_is_left_within_the_patience_even_for_a_statement(gateway):
+    gateway.answers[f"{ACCOUNT}/statement"] = 200, {"Content-Type": "text/csv"}, b"kind\n"
+    with socket.create_server(("127.0.0.1", 0)) as hung:
+        urls = [f"http://127.0.0.1:{hung.getsockname()[1]}", gateway.url]
+        with Client(urls, KEY, patience=5) as client:
+            assert client.listings().markets == []
+        with Client(urls, KEY, patience=20) as client:
+            assert client.statement() == "kind\n"

@@ -5,13 +5,15 @@ So there is one implementation, feeds stay alive between calls, and threads may 
 
 import asyncio
 import functools
-import threading
+import os
+import weakref
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from .client import AsyncClient
 from .errors import Closed
 from .keys import SecretKey
+from .worker import Worker
 
 Arguments = ParamSpec("Arguments")
 Value = TypeVar("Value")
@@ -58,10 +60,12 @@ class Client:
         self, gateways: str | Sequence[str], key: SecretKey | None = None, **options: Any
     ) -> None:
         self._client = AsyncClient(gateways, key, **options)
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
-        self._thread.start()
-        self._lock, self._is_closed = threading.Lock(), False
+        self._workers: dict[int, Worker] = {}
+        """By process, since a forked child needs one of its own."""
+        # Not at exit, where the program's own handlers may still cancel its orders.
+        weakref.finalize(self, _stop, self._client, self._workers).atexit = False
+        self._is_closed = False
+        self._worker()
 
     lock = _call(AsyncClient.lock)
     top_up = _call(AsyncClient.top_up)
@@ -117,29 +121,25 @@ class Client:
 
     def close(self) -> None:
         """Ends every feed. A call that another thread is waiting for fails as in an outage."""
-        with self._lock:
-            if self._is_closed:
-                return
-            self._is_closed = True
-        asyncio.run_coroutine_threadsafe(self._wind_down(), self._loop).result()
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
-
-    async def _wind_down(self) -> None:
-        await self._client.close()
-        # They are not cancelled, so that a command in flight ends in `OutcomeUnknown`.
-        others = asyncio.all_tasks() - {asyncio.current_task()}
-        await asyncio.gather(*others, return_exceptions=True)
-        await self._loop.shutdown_asyncgens()
+        self._is_closed = True
+        _stop(self._client, self._workers)
+        if worker := self._workers.get(os.getpid()):
+            worker.join()
 
     def _run(self, work: Coroutine[Any, Any, Value]) -> Value:
-        with self._lock:
-            if self._is_closed:
-                work.close()
-                raise Closed
-            future = asyncio.run_coroutine_threadsafe(work, self._loop)
-        try:
-            return future.result()
-        finally:
-            future.cancel()  # So that Ctrl-C stops the retries too.
+        if self._is_closed:
+            work.close()
+            raise Closed
+        return self._worker().run(work)
+
+    def _worker(self) -> Worker:
+        if os.getpid() not in self._workers:
+            new = Worker()
+            if self._workers.setdefault(os.getpid(), new) is not new:
+                new.stop(lambda: asyncio.sleep(0))
+        return self._workers[os.getpid()]
+
+
+def _stop(client: AsyncClient, workers: dict[int, Worker]) -> None:
+    if worker := workers.get(os.getpid()):
+        worker.stop(client.close)

@@ -3,23 +3,25 @@
 import asyncio
 import io
 import os
-import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from decimal import Decimal
+from functools import partial
 from ssl import SSLContext
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 from . import feeds, models, risk, treasury
+from .clocks import Clocks
+from .commands import Commands
 from .directory import Directory
 from .encoding import lien_parts
-from .errors import FalseAnswer, LockReturned, OutcomeUnknown, Refused, Unreachable
+from .errors import LockReturned, Refused, Unreachable
 from .files import whole_file
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey
 from .orders import reference
-from .transport import Transport, Unsettled, pauses, read_json
+from .transport import Transport, pauses, read_json
 from .values import (
     ClientId,
     Duration,
@@ -32,9 +34,6 @@ from .values import (
 )
 
 VENUE = 0
-CLOCK_KEPT_SECONDS = 5.0
-REPORT_LIFE_MAX = microseconds("2s")
-"""The venue ages a price from the block that it lands in, so a report must not outwait a stall."""
 
 Value = TypeVar("Value")
 
@@ -70,10 +69,11 @@ class AsyncClient:
         self._transport = Transport(urls, patience, tls)
         self._key, self._acts_for = key, account
         self._directory = Directory(self._transport, deployment)
-        self._clock_skew_max = None if deployment is None else microseconds(clock_skew_max)
-        self._deadline = microseconds(deadline)
-        self._clocks: dict[int, tuple[int, float]] = {}
-        self._identities: dict[int, list[str]] = {}
+        skew_max = None if deployment is None else microseconds(clock_skew_max)
+        clocks = Clocks(self._transport, skew_max)
+        self._commands = Commands(
+            self._transport, self._directory, clocks, key, account, microseconds(deadline)
+        )
 
     async def __aenter__(self) -> Self:
         return self
@@ -94,11 +94,11 @@ class AsyncClient:
     async def top_up(self, lien: str, amount: Number, life: Duration | None = None) -> models.Lien:
         """Adds to a lien, and with `life` makes it last at least that much longer."""
         fields = {"amount": decimal_text(amount), "life": _optional(duration_text, life)}
-        return await self._change(lien, {"type": "top_up", **fields})
+        return await self._change(lien, {"type": "top_up", **fields}, time.monotonic())
 
     async def extend(self, lien: str, life: Duration) -> models.Lien:
         """Moves a lien's expiry to `life` from now."""
-        return await self._change(lien, {"type": "extend", "life": duration_text(life)})
+        return await self._extend(life, lien, time.monotonic())
 
     async def release(
         self, lien: str, amount: Number | None = None, *, seize_max: Number | None = None
@@ -107,10 +107,7 @@ class AsyncClient:
 
         What the account owes is seized first. If that is over `seize_max` dollars, it is refused.
         """
-        done = await self.execute(VENUE, _release(lien, amount, seize_max))
-        released = models.Released(done["amount"])
-        released.seizures = models.seizures_in(done)
-        return released
+        return await self._release(lien, seize_max, time.monotonic(), amount)
 
     async def release_at_home(
         self,
@@ -133,10 +130,11 @@ class AsyncClient:
 
         If a ledger does not answer, this extends the others' liens and then raises `Unreachable`.
         """
+        called = time.monotonic()
         held = None if asset is None else await self._directory.held_asset(asset)
-        collateral, outcomes = await self.collateral(), treasury.Outcomes[models.Lien]()
+        collateral, called = await self._survey(called)
         liens = [it.id for it in treasury.select(collateral, held.id if held else None) if it.lien]
-        await outcomes.add(liens, lambda lien: self.extend(lien, life))
+        outcomes = await treasury.extend_each(liens, partial(self._extend, life), called)
         homes = [held.ledger] if held else range(1, len(collateral.ledgers))
         if errors := treasury.errors_of(collateral, homes):
             done = f"{len(outcomes.done)} on other ledgers were, and {len(outcomes.failed)} failed"
@@ -147,16 +145,18 @@ class AsyncClient:
         self, asset: str | int | None = None, *, seize_max: Number | None = None
     ) -> treasury.Outcomes[models.Released]:
         """Frees all that margin can spare, and seizes at most `seize_max` dollars in all."""
-        if self._key and self._acts_for not in (None, self._key.public):
+        called = time.monotonic()
+        if self._commands.principal:
             raise ValueError("only the owner's own key can release its liens")
         wanted = None if asset is None else (await self.asset(asset)).id
-        collateral = await self.collateral()
+        collateral, called = await self._survey(called)
         if errors := treasury.errors_of(collateral, [VENUE]):
             raise Unreachable(f"{errors[0]}, so nothing was sent")
         return await treasury.release_each(
             [it.id for it in treasury.select(collateral, wanted)],
             None if seize_max is None else Decimal(decimal_text(seize_max)),
-            self.release,
+            self._release,
+            called,
         )
 
     async def pay_debt(self, lien: str, dollars: Number | None = None) -> treasury.DebtPaid:
@@ -185,9 +185,11 @@ class AsyncClient:
 
     async def payout(self, asset: str | int, dollars: Number, cut_max: Number = 0) -> models.Payout:
         """Takes cash out as `asset`, accepting a cut of at most the fraction `cut_max`."""
+        called = time.monotonic()
         terms = {"value": decimal_text(dollars), "cut_max": decimal_text(cut_max)}
         action = {"type": "payout", "asset": (await self.asset(asset)).id, **terms}
-        return models.Payout.model_validate((await self.execute(VENUE, action))["payout"])
+        done = await self.execute(VENUE, action, called=called)
+        return models.Payout.model_validate(done["payout"])
 
     async def wait_for_credit(self, lien: models.Lien) -> models.Claim:
         """Waits until the venue has proof of the lien as `lock`, `top_up` or `extend` left it.
@@ -213,15 +215,15 @@ class AsyncClient:
 
     # Trading
 
-    async def trade(self, *instructions: Json) -> list[models.Result]:
+    async def trade(self, *instructions: Json, called: float | None = None) -> list[models.Result]:
         """Runs instructions from `orders`, and returns a result for each, refused or not."""
         action = {"type": "trade", "account": self._acts_for, "instructions": instructions}
-        done = await self.execute(VENUE, action)
+        done = await self.execute(VENUE, action, called=called)
         return [models.Result.model_validate(result) for result in done["results"]]
 
-    async def order(self, instruction: Json) -> models.Result:
+    async def order(self, instruction: Json, *, called: float | None = None) -> models.Result:
         """Runs one instruction, and raises `Refused` if it is."""
-        [result] = await self.trade(instruction)
+        [result] = await self.trade(instruction, called=called)
         if result.refusal:
             raise Refused(result.refusal.model_dump(), result.refusal.retryable)
         return result
@@ -433,10 +435,10 @@ class AsyncClient:
     ) -> AsyncGenerator[feeds.Snapshot | feeds.Update, None]:
         """A snapshot and then every update, in order, reconnecting until `close`."""
         subject: Json = {}
+        if (market is None) == (topic in ("book", "trades")):
+            raise ValueError(f"the {topic} feed {'needs a' if market is None else 'has no'} market")
         if market is not None:
             subject = {"market": (await self.market(market)).id}
-        elif topic in ("book", "trades"):
-            raise ValueError(f"the {topic} feed needs a market")
         elif topic not in ("prices", "links"):
             subject = {"account": self._account()}
         feed = feeds.Feed(self._transport, ledger, {"type": topic, **subject})
@@ -477,11 +479,12 @@ class AsyncClient:
 
     async def report(self, prices: Mapping[str, Number]) -> None:
         """Reports prices by the name of their market or asset. The key must be a reporter's."""
+        called = time.monotonic()
         action: Json = {"type": "report", "markets": [], "assets": []}
         for name, price in prices.items():
             for kind, id in await self._directory.priced(name):
                 action[f"{kind}s"].append({kind: id, "price": decimal_text(price)})
-        await self.execute(VENUE, action)
+        await self.execute(VENUE, action, called=called)
 
     async def _ask_of_copy(self, route: str, body: Json | None = None) -> Json:
         return await self._transport.call(
@@ -495,89 +498,60 @@ class AsyncClient:
 
     async def sign(self, ledger: int, action: Json) -> Json:
         """Makes a new command. Save the result first to be able to `resend` it after a crash."""
-        if self._key is None:
-            raise ValueError("this client has no key, so it can only read")
-        called = time.monotonic()
-        self._directory.check_action(action)
-        is_report = action.get("type") == "report"
-        life = min(self._deadline, REPORT_LIFE_MAX) if is_report else self._deadline
-        command = {
-            "deployment": await self._directory.deployment_id(),
-            "ledger": ledger,
-            "signer": self._key.public,
-            "request": secrets.token_hex(16),
-            "deadline": await self._stamp_at(ledger, called) + life,
-            "action": action,
-        }
-        return self._key.sign(command, self._identities[ledger])
+        return await self._commands.sign(ledger, action, time.monotonic())
 
     async def resend(self, signed: Json) -> Json:
         """Sends a signed command until it has a result. However often, it runs at most once."""
-        return await self._settle(signed, is_only_copy=False)
+        return await self._commands.settle(signed, is_only_copy=False)
 
-    async def execute(self, ledger: int, action: Json) -> Json:
-        """Signs and sends any action in its JSON form, and returns what was done."""
-        return await self._settle(await self.sign(ledger, action), is_only_copy=True)
+    async def execute(self, ledger: int, action: Json, *, called: float | None = None) -> Json:
+        """Signs and sends any action in its JSON form, and returns what was done.
 
-    async def _settle(self, signed: Json, is_only_copy: bool) -> Json:
-        try:
-            answer = await self._transport.call(
-                "/v1/commands",
-                lambda _, response: read_json(response, "done"),
-                signed,
-                is_first=is_only_copy,
-            )
-            done: Json = answer["done"]
-            return done
-        except Unreachable as error:
-            raise OutcomeUnknown(signed, error) from error
-        except Refused as refusal:
-            if refusal.code.startswith("deadline"):
-                self._clocks.clear()
-            # A deadline comes within range as time passes, and a proxy may have kept a copy.
-            may_run = refusal.code in ("deadline_too_far", "outcome_forgotten")
-            if may_run or isinstance(refusal, Unsettled):
-                raise OutcomeUnknown(signed, refusal) from refusal
-            raise
-
-    async def _stamp_at(self, ledger: int, moment: float) -> int:
-        """The ledger's clock at a `moment` of this machine's, with which it need not agree."""
-        clock = self._clocks.get(ledger)
-        if clock is None or time.monotonic() - clock[1] > CLOCK_KEPT_SECONDS:
-            answer = await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now")
-            now, self._identities[ledger] = answer["now"], answer.get("identities") or []
-            self._check_clock(ledger, now)
-            clock = self._clocks[ledger] = (now, time.monotonic())
-        return clock[0] + int((moment - clock[1]) * 1e6)
-
-    def _check_clock(self, ledger: int, now: int) -> None:
-        """With a late deadline, a gateway could hold a command until a time that suits it."""
-        ahead = now - time.time_ns() // 1_000
-        if self._clock_skew_max is not None and ahead > self._clock_skew_max:
-            raise FalseAnswer(
-                f"the gateway says that the clock of ledger {ledger} is {ahead / 1e6:.1f} s ahead"
-                " of this machine's; set this clock, or raise `clock_skew_max` if that is true"
-            )
+        Its deadline counts from now, or from an earlier `time.monotonic()` in `called`.
+        """
+        since = time.monotonic() if called is None else called
+        return await self._commands.execute(ledger, action, since)
 
     async def _move(self, asset: str | int, kind: str, amount: Number, **fields: str) -> Json:
-        found = await self._directory.held_asset(asset)
+        called, found = time.monotonic(), await self._directory.held_asset(asset)
         action = {"type": kind, "asset": found.id, "amount": decimal_text(amount), **fields}
-        return await self.execute(found.ledger, self._kept(action) if kind == "lock" else action)
+        action = self._kept(action) if kind == "lock" else action
+        return await self.execute(found.ledger, action, called=called)
 
-    async def _change(self, lien: str, action: Json) -> models.Lien:
-        done = await self.execute(lien_parts(lien)[0], self._kept({**action, "lien": lien}))
+    async def _change(self, lien: str, upkeep: Json, called: float) -> models.Lien:
+        action = self._kept({**upkeep, "lien": lien})
+        done = await self.execute(lien_parts(lien)[0], action, called=called)
         return models.Lien.model_validate(done["lien"])
+
+    async def _extend(self, life: Duration, lien: str, called: float) -> models.Lien:
+        return await self._change(lien, {"type": "extend", "life": duration_text(life)}, called)
+
+    async def _release(
+        self, lien: str, seize_max: Number | None, called: float, amount: Number | None = None
+    ) -> models.Released:
+        done = await self.execute(VENUE, _release(lien, amount, seize_max), called=called)
+        released = models.Released(done["amount"])
+        released.seizures = models.seizures_in(done)
+        return released
+
+    async def _survey(self, called: float) -> tuple[models.Collateral, float]:
+        """The collateral, and the moment that commands for its liens count their deadlines from.
+
+        Asking every gateway for a silent ledger does not use up the time of those on the others.
+        """
+        asked, collateral = time.monotonic(), await self.collateral()
+        is_whole = not any(it.error for it in collateral.ledgers)
+        return collateral, called if is_whole else called + time.monotonic() - asked
 
     def _kept(self, upkeep: Json) -> Json:
         """For another's account, a lock, top-up or extension is sent as its keeper."""
-        if self._acts_for in (None, self._key and self._key.public):
-            return upkeep
-        return {"type": "keep", "owner": self._acts_for, "upkeep": upkeep}
+        owner = self._commands.principal
+        return upkeep if owner is None else {"type": "keep", "owner": owner, "upkeep": upkeep}
 
     async def _set_keeper(self, asset: str | int, terms: Json | None) -> None:
-        found = await self._directory.held_asset(asset)
+        called, found = time.monotonic(), await self._directory.held_asset(asset)
         action = {"type": "approve_keeper", "asset": found.id, "terms": terms}
-        await self.execute(found.ledger, action)
+        await self.execute(found.ledger, action, called=called)
 
     async def _preview(self, action: Json) -> models.Preview:
         return models.Preview.model_validate(await self._read(self._path() + "/preview", action))

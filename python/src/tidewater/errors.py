@@ -1,11 +1,17 @@
 """What can go wrong. `Refused` means that nothing happened, and `OutcomeUnknown` does not."""
 
+from typing import Any
+
 from .models import Gap
 from .values import Json
 
 
 class TidewaterError(Exception):
     """Anything that this package raises about the gateway or a ledger."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Unpickles without `__init__`, whose arguments are not `args`, for process pools."""
+        return Exception.__new__, (type(self), *self.args), self.__dict__
 
 
 class Refused(TidewaterError):

@@ -17,8 +17,8 @@ Item = TypeVar("Item", bound=Recorded)
 PAGE_SIZE = 1_000
 KINDS_ON_EVERY_LEDGER = (None, "lien", "payout")
 """Entries of any other kind come only from the venue."""
-STATEMENT_SILENCE_SECONDS = 300.0
-"""A statement may wait its turn behind large ones, and asking again would start the wait anew."""
+STATEMENT_SILENCE_SECONDS = 40.0
+"""A statement may pass over many entries between its lines. A longer patience is allowed too."""
 GAPS_HEADER = "tidewater-history-gaps"
 STORED_ONLY_HEADER = "tidewater-history-only"
 
@@ -125,7 +125,8 @@ async def write_statement(
 
     name = "collateral-statement" if of_collateral else "statement"
     path = f"{account_path}/{name}?{urlencode(period_query(*period))}"
-    gateway, gaps = await transport.call(path, copy, silence=STATEMENT_SILENCE_SECONDS)
+    silence = max(transport.patience, STATEMENT_SILENCE_SECONDS)
+    gateway, gaps = await transport.call(path, copy, silence=silence)
     if gaps:
         query = {"kind": "lien" if of_collateral else "cash"}
         parse = HistoryItem.model_validate

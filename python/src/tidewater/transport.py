@@ -5,9 +5,11 @@ import json
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
 from ipaddress import ip_address
 from ssl import SSLContext
-from typing import Any, NoReturn, TypeVar
+from typing import Any, Generic, NoReturn, TypeVar
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -17,6 +19,10 @@ from .values import Json
 
 ATTEMPT_SECONDS = 5.0
 """How long one gateway may stay silent before the next is tried."""
+ATTEMPT_SECONDS_MIN = 1.0
+"""A short patience is shared among the gateways, down to this."""
+PROBE_SECONDS = 1.0
+"""How often a gateway is asked whether it is alive, while it works on a slow answer."""
 TOO_EARLY = 425
 
 Value = TypeVar("Value")
@@ -55,6 +61,9 @@ class Incomplete(Unreachable):
         self.value = value
 
 
+NO_ANSWER = (aiohttp.ClientError, TimeoutError, Unreachable)
+
+
 class Transport:
     def __init__(self, urls: Sequence[str], patience: float, tls: SSLContext | None) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
@@ -63,7 +72,8 @@ class Transport:
             raise ValueError(f"off loopback a gateway needs https://: {exposed!r}")
         self._urls = [url.rstrip("/") for url in urls]
         self._tls = tls
-        self._session: aiohttp.ClientSession | None = None
+        self._sessions: dict[asyncio.AbstractEventLoop, aiohttp.ClientSession] = {}
+        """A forked child has a loop of its own, and must leave its parent's connections alone."""
         self.patience = patience
         self.is_closed = False
 
@@ -76,16 +86,16 @@ class Transport:
     def session(self) -> aiohttp.ClientSession:
         if self.is_closed:
             raise Closed
-        if self._session is None:
+        if (loop := asyncio.get_running_loop()) not in self._sessions:
             # `ws_connect` has no option to stop redirects, so a trace hook stops them.
             hooks = aiohttp.TraceConfig()
             hooks.on_request_redirect.append(_refuse_redirect)
-            self._session = aiohttp.ClientSession(
+            self._sessions[loop] = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(ssl=self._tls or True, limit=0),
                 timeout=_silence_of(ATTEMPT_SECONDS),
                 trace_configs=[hooks],
             )
-        return self._session
+        return self._sessions[loop]
 
     def leave(self, url: str) -> None:
         """Moves to the next gateway, unless another call has already left `url`."""
@@ -94,8 +104,8 @@ class Transport:
 
     async def close(self) -> None:
         self.is_closed = True
-        if self._session is not None:
-            await self._session.close()
+        if session := self._sessions.get(asyncio.get_running_loop()):
+            await session.close()
 
     async def json(self, path: str, field: str, body: Json | None = None) -> Json:
         """An answer in JSON, which is known from anything else by its `field`."""
@@ -108,30 +118,33 @@ class Transport:
         body: Json | None = None,
         *,
         gateway: str | None = None,
-        silence: float = ATTEMPT_SECONDS,
+        silence: float | None = None,
         is_first: bool = True,
+        confirms_refusal: bool = False,
     ) -> Value:
         """GETs `path`, or POSTs `body` to it, at any gateway unless one is named.
 
-        Every route is safe to call twice. An `Incomplete` answer is taken only once every other
-        gateway has been tried. Unless this copy `is_first`, only a block's refusal is final.
+        Every route is safe to call twice. A slow one may keep `silence` for as long as its gateway
+        is alive. An `Incomplete` answer is taken only once every other gateway has been tried.
+        Unless this copy `is_first`, only a block's refusal is final. If the call
+        `confirms_refusal`, a second gateway must agree with it, where there is one.
         """
         give_up, waits = time.monotonic() + self.patience, pauses()
-        method = "GET" if body is None else "POST"
         untried, incomplete = {gateway} if gateway else set(self._urls), None
         while True:
             url, session = gateway or self.url, self.session
+            attempt = _Attempt(session, path, body, read, silence)
+            untried.discard(url)
+            share = max(self.patience / len(self._urls), ATTEMPT_SECONDS_MIN)
+            wait = min(share, ATTEMPT_SECONDS) if untried and self.patience else ATTEMPT_SECONDS
             try:
-                request = session.request(
-                    method, url + path, json=body, timeout=_silence_of(silence)
-                )
-                async with request as response:
-                    if response.status == 200:
-                        return await read(url, response)
-                    _raise_problem(response.status, await response.read(), is_first)
-            except (aiohttp.ClientError, TimeoutError, Unreachable) as error:
+                return await attempt.at(url, wait, is_first)
+            except Refused as refusal:
+                if not confirms_refusal or isinstance(refusal, Unsettled):
+                    raise
+                return await self._second_opinion(attempt, url, refusal, is_first)
+            except NO_ANSWER as error:
                 self.leave(url)
-                untried.discard(url)
                 incomplete = error if isinstance(error, Incomplete) else incomplete
                 is_late = time.monotonic() >= give_up
                 if incomplete and (is_late or not untried):
@@ -142,6 +155,76 @@ class Transport:
                     raise Unreachable(f"{url}: {cause}") from error
             is_first = False
             await asyncio.sleep(next(waits))
+
+    async def _second_opinion(
+        self, attempt: "_Attempt[Value]", url: str, refusal: Refused, is_first: bool
+    ) -> Value:
+        """Sends a request that `url` refused to the others. Answers are not signed."""
+        if not (others := [it for it in self._urls if it != url]):
+            raise refusal
+        for other in others:
+            if self.is_closed:
+                break
+            try:
+                value = await attempt.at(other, ATTEMPT_SECONDS, is_first)
+            except Refused as second:
+                if second.code == refusal.code and not isinstance(second, Unsettled):
+                    raise refusal from None
+            except NO_ANSWER:
+                is_first = False
+            else:
+                self.leave(url)
+                return value
+        message = f"no other gateway confirms what {url} says: {refusal.details.get('message')}"
+        raise Unsettled({**refusal.details, "message": message})
+
+
+@dataclass
+class _Attempt(Generic[Value]):
+    """One request, which is sent once to one gateway at each call of `at`."""
+
+    session: aiohttp.ClientSession
+    path: str
+    body: Json | None
+    read: Reader[Value]
+    silence: float | None
+    response: aiohttp.ClientResponse | None = None
+
+    async def at(self, url: str, wait: float, is_first: bool) -> Value:
+        if self.silence is None:
+            return await self._send(url, _silence_of(wait), is_first)
+        async with asyncio.timeout(None) as limit:
+            watch = asyncio.create_task(self._watch(url, wait, limit))
+            try:
+                return await self._send(url, _silence_of(self.silence, wait), is_first)
+            finally:
+                watch.cancel()
+
+    async def _send(self, url: str, limits: aiohttp.ClientTimeout, is_first: bool) -> Value:
+        method = "GET" if self.body is None else "POST"
+        request = self.session.request(method, url + self.path, json=self.body, timeout=limits)
+        async with request as self.response:
+            if self.response.status == 200:
+                return await self.read(url, self.response)
+            _raise_problem(self.response.status, await self.response.read(), is_first)
+
+    async def _watch(self, url: str, wait: float, limit: asyncio.Timeout) -> None:
+        """Ends the attempt once its answer stands still and the gateway answers nothing else."""
+        while not self.session.closed:
+            received = self._received()
+            await asyncio.sleep(min(PROBE_SECONDS, wait / 4))
+            if received == self._received() and not self.session.closed:
+                with suppress(aiohttp.ClientError):
+                    try:
+                        async with self.session.get(url + "/health", timeout=_silence_of(wait)):
+                            pass
+                    except TimeoutError:
+                        if received == self._received():
+                            break
+        limit.reschedule(0)
+
+    def _received(self) -> int:
+        return self.response.content.total_bytes if self.response else 0
 
 
 async def read_json(response: aiohttp.ClientResponse, field: str) -> Json:
@@ -175,8 +258,8 @@ def _foreign(status: int, content: bytes) -> Unreachable:
     return Unreachable(f"HTTP {status}: {content[:200].decode(errors='replace')!r}")
 
 
-def _silence_of(seconds: float) -> aiohttp.ClientTimeout:
-    return aiohttp.ClientTimeout(sock_connect=ATTEMPT_SECONDS, sock_read=seconds)
+def _silence_of(seconds: float, to_connect: float | None = None) -> aiohttp.ClientTimeout:
+    return aiohttp.ClientTimeout(connect=to_connect or seconds, sock_read=seconds)
 
 
 async def _refuse_redirect(_: Any, __: Any, event: aiohttp.TraceRequestRedirectParams) -> None:

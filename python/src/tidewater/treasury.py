@@ -1,17 +1,19 @@
 """A treasurer's results, and commands for many liens at once."""
 
 import asyncio
+import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
 from decimal import Decimal
-from functools import partial
 from typing import Generic, TypeVar
 
 import aiohttp
 
+from .encoding import lien_parts
 from .errors import Refused, TidewaterError, Unreachable
-from .models import Collateral, LienWhereabouts, Model, Released, Seizure
+from .models import Collateral, Lien, LienWhereabouts, Model, Released, Seizure
 from .transport import Incomplete, read_json
 from .values import Json
 
@@ -53,18 +55,35 @@ class Outcomes(Generic[Value]):
     done: dict[str, Value] = field(default_factory=dict)
     failed: dict[str, TidewaterError] = field(default_factory=dict)
 
-    async def add(self, liens: Sequence[str], send: Callable[[str], Awaitable[Value]]) -> None:
+    async def add(
+        self,
+        liens: Sequence[str],
+        send: Callable[[str, float], Awaitable[Value]],
+        called: float,
+        at_once: int,
+    ) -> None:
+        """Sends a command for each lien to one ledger, and stops if that ledger falls silent.
+
+        `send` also takes the moment that its deadline counts from: `called` for the first
+        commands, and for each later one the answer that it waited for.
+        """
         waiting = iter(liens)
 
         async def work() -> None:
+            since = called
             for lien in waiting:
                 try:
-                    self.done[lien] = await send(lien)
+                    self.done[lien] = await send(lien, since)
                 except TidewaterError as error:
-                    if not (isinstance(error, Refused) and error.code in NOTHING_TO_DO):
+                    code = error.code if isinstance(error, Refused) else None
+                    if code not in NOTHING_TO_DO:
                         self.failed[lien] = error
+                    if code in (None, "deadline_passed"):
+                        unsent = Unreachable(f"it was not sent, since {lien} had no answer in time")
+                        self.failed |= dict.fromkeys(waiting, unsent)
+                since = time.monotonic()
 
-        await asyncio.gather(*(work() for _ in liens[:IN_FLIGHT_MAX]))
+        await asyncio.gather(*(work() for _ in liens[:at_once]))
 
 
 async def read(_: str, response: aiohttp.ClientResponse) -> Collateral:
@@ -85,20 +104,33 @@ def select(collateral: Collateral, asset: int | None) -> list[LienWhereabouts]:
     return sorted(liens, key=lambda it: it.time_left or timedelta())
 
 
+async def extend_each(
+    liens: Sequence[str], extend: Callable[[str, float], Awaitable[Lien]], called: float
+) -> Outcomes[Lien]:
+    """Each ledger's by themselves, so that a silent one holds up no other."""
+    outcomes, by_ledger = Outcomes[Lien](), defaultdict(list)
+    for lien in liens:
+        by_ledger[lien_parts(lien)[0]].append(lien)
+    adding = (outcomes.add(it, extend, called, IN_FLIGHT_MAX) for it in by_ledger.values())
+    await asyncio.gather(*adding)
+    return outcomes
+
+
 async def release_each(
     liens: Sequence[str],
     seize_max: Decimal | None,
-    release: Callable[..., Awaitable[Released]],
+    release: Callable[[str, Decimal | None, float], Awaitable[Released]],
+    called: float,
 ) -> Outcomes[Released]:
     """One at a time, since requests that are sent together reach the venue in any order."""
     outcomes, left = Outcomes[Released](), seize_max
-    for place, lien in enumerate(liens):
-        await outcomes.add([lien], partial(release, seize_max=left))
-        error = outcomes.failed.get(lien)
-        if error and not isinstance(error, Refused):
-            unsent = Unreachable(f"it was not sent, since {lien} had no answer")
-            outcomes.failed |= dict.fromkeys(liens[place + 1 :], unsent)
-            break
-        if left is not None and (done := outcomes.done.get(lien)) is not None:
+
+    async def send(lien: str, since: float) -> Released:
+        nonlocal left
+        done = await release(lien, left, since)
+        if left is not None:
             left = max(left - sum(it.value for it in done.seizures), Decimal(0))
+        return done
+
+    await outcomes.add(liens, send, called, at_once=1)
     return outcomes

@@ -1,19 +1,20 @@
 """The exchange's description, its connection, and the calls that need no account."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import timedelta
-from functools import cached_property, partial
-from itertools import islice
+from functools import partial
+from itertools import islice, takewhile
+from operator import attrgetter
 from typing import Any, TypeVar
 
 import ccxt
 
 from .. import models
 from ..blocking import Client
-from ..keys import SecretKey
 from ..values import Json
 from . import params as given
 from . import structures
+from .connection import Connection
 from .errors import translated
 
 Item = TypeVar("Item")
@@ -82,27 +83,41 @@ def description(usual: Json) -> Json:
     }
 
 
-def select(newest_first: Iterable[Item], since: int | None, limit: int | None) -> list[Item]:
-    """As CCXT lists things: oldest first, and the first `limit` after `since` or else the last."""
+def select(
+    newest_first: Iterable[Item],
+    since: int | None,
+    limit: int | None,
+    stamp: Callable[[Item], int] = attrgetter("stamp"),
+) -> list[Item]:
+    """As CCXT lists things: oldest first, and the first `limit` after `since` or else the last.
+
+    The next page starts a millisecond after this one's last item, so this has all of that one.
+    """
     if since is None:
         return list(islice(newest_first, limit or LIMIT_DEFAULT))[::-1]
-    return list(newest_first)[::-1][:limit]
+    items = list(newest_first)[::-1]
+    if not limit or len(items) <= limit:
+        return items
+    last = stamp(items[limit - 1]) // 1_000
+    return list(takewhile(lambda it: stamp(it) // 1_000 <= last, items))
 
 
 class MarketData(ccxt.Exchange):  # type: ignore[misc]
+    def __init__(self, config: Json | None = None) -> None:
+        self._connection = Connection()
+        super().__init__(config or {})
+
     def describe(self) -> Json:
         return description(super().describe())
 
-    @cached_property
+    @property
     def client(self) -> Client:
         """The client underneath, which can also lock and release collateral."""
-        key = SecretKey(bytes.fromhex(self.privateKey.strip())) if self.privateKey else None
-        options = {"patience": self.timeout / 1_000, **self.options.get("client", {})}
-        return Client(self.urls["api"], key, account=self.walletAddress or None, **options)
+        return self._connection.client_for(self)
 
-    def close(self) -> None:
-        if client := self.__dict__.pop("client", None):
-            client.close()
+    def close(self, *args: Any, **kwargs: Any) -> None:
+        self._connection.close()
+        super().close(*args, **kwargs)
 
     @translated
     def fetch_markets(self, params: Json | None = None) -> list[Json]:

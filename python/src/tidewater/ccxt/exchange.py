@@ -1,18 +1,23 @@
 """The calls that read or change an account."""
 
+import heapq
 import sys
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
 from decimal import Decimal
+from itertools import chain
+from operator import attrgetter
 from typing import Any
 
 import ccxt
 
 from .. import events, models, orders
 from ..blocking import Client
+from ..errors import TidewaterError
 from ..values import Json
 from . import params as given
 from . import structures
-from .base import MarketData, select
+from .base import LIMIT_DEFAULT, MarketData, select
 from .errors import translated
 
 
@@ -72,15 +77,17 @@ class Tidewater(MarketData):
         price: float | None = None,
         params: Json | None = None,
     ) -> Json:
+        called, client = time.monotonic(), self._signer()
         instruction = self._placing(symbol, type, side, amount, price, params)
-        return self._placed(instruction, self._signer().order(instruction))
+        return self._placed(instruction, client.order(instruction, called=called))
 
     @translated
     def create_orders(self, orders: list[Json], params: Json | None = None) -> list[Json]:
         """Up to 100 in one command. One that is refused has the status `rejected`."""
         given.refuse(params)
+        called, client = time.monotonic(), self._signer()
         instructions = [self._placing(**order) for order in orders]
-        return list(map(self._placed, instructions, self._signer().trade(*instructions)))
+        return list(map(self._placed, instructions, client.trade(*instructions, called=called)))
 
     @translated
     def edit_order(
@@ -93,26 +100,39 @@ class Tidewater(MarketData):
         price: float | None = None,
         params: Json | None = None,
     ) -> Json:
-        """Changes the order in place. `amount` counts what has filled. Its side cannot change."""
-        market, params = self._market_id(symbol), dict(params or {})
-        trigger, name = params.pop("triggerPrice", None), given.order_name(id, params)
-        old = self.client.order_status(**name)
+        """Changes the order in place. `amount` counts what has filled."""
+        called, client, params = time.monotonic(), self._signer(), dict(params or {})
+        market, trigger = self._market_id(symbol), params.pop("triggerPrice", None)
+        old = client.order_status(**given.order_name(id, params))
         if (old.order.market, old.order.side) != (market, side):
             raise ccxt.InvalidOrder("tidewater cannot change an order's symbol or side")
+        if type not in (None, structures.order_terms(old.order)["type"]):
+            raise ccxt.InvalidOrder("tidewater cannot change an order's type; place a new one")
         instruction = orders.amend(
             old.id,
             trigger=self._price(symbol, trigger),
             total=None if amount is None else self.amount_to_precision(symbol, amount),
             price=self._price(symbol, price),
         )
-        return self.fetch_order(str(self._signer().order(instruction).order))
+        result = client.order(instruction, called=called)
+        try:
+            return self._reported(client.order_status(result.order or old.id))
+        except TidewaterError:  # The edit has run, and any error would say that it had not.
+            return self._order(self._in(market, structures.edited_order(old, result)))
 
     @translated
     def cancel_order(
         self, id: str | None, symbol: str | None = None, params: Json | None = None
     ) -> Json:
-        result = self._signer().order(orders.cancel(**given.order_name(id, params)))
-        names = {"id": id, "clientOrderId": (params or {}).get("clientOrderId"), "symbol": symbol}
+        called, client = time.monotonic(), self._signer()
+        instruction = orders.cancel(**given.order_name(id, params))
+        [(field, name)] = instruction["order"].items()
+        if symbol is not None and not self._connection.has_seen(self._market_id(symbol), name):
+            for it in client.account().orders:
+                if name in (it.id, it.order.client_id):
+                    self._require_market(it.order, symbol)
+        result = client.order(instruction, called=called)
+        names = {"id" if field == "id" else "clientOrderId": str(name), "symbol": symbol}
         return self._order({**structures.info(result), **names, "status": "canceled"})
 
     @translated
@@ -121,7 +141,8 @@ class Tidewater(MarketData):
     ) -> list[Json]:
         """The venue says only how many there were, which is `orders` in the one result's `info`."""
         given.refuse(params)
-        result = self._signer().order(orders.cancel_all(self._optional_id(symbol)))
+        called, client = time.monotonic(), self._signer()
+        result = client.order(orders.cancel_all(self._optional_id(symbol)), called=called)
         return [self._order({**structures.info(result), "symbol": symbol, "status": "canceled"})]
 
     @translated
@@ -134,7 +155,7 @@ class Tidewater(MarketData):
     def fetch_order(
         self, id: str | None, symbol: str | None = None, params: Json | None = None
     ) -> Json:
-        return self._reported(self.client.order_status(**given.order_name(id, params)))
+        return self._reported(self._status(id, symbol, params))
 
     @translated
     def fetch_open_orders(
@@ -144,11 +165,11 @@ class Tidewater(MarketData):
         limit: int | None = None,
         params: Json | None = None,
     ) -> list[Json]:
-        given.refuse(params)
+        period = given.period(since, params)
         reports = self.client.open_orders(self._optional_id(symbol))
-        wanted = (it for it in reports if it.placed >= (since or 0) * 1_000)
-        return [self._reported(it) for it in select(wanted, since, limit or sys.maxsize)]
+        return self._listed(reports, period, limit or sys.maxsize)
 
+    @translated
     def fetch_orders(
         self,
         symbol: str | None = None,
@@ -156,11 +177,10 @@ class Tidewater(MarketData):
         limit: int | None = None,
         params: Json | None = None,
     ) -> list[Json]:
+        market, period = self._optional_id(symbol), given.period(since, params)
         # Open ones are read first, so that one which ends meanwhile is not missed.
-        found = self.fetch_open_orders(symbol, since, limit)
-        found += self._finished(None, symbol, since, limit, params)
-        by_id = {int(it["id"]): it for it in found}
-        return select((by_id[id] for id in sorted(by_id, reverse=True)), since, limit)
+        found = chain(self.client.open_orders(market), self._ended(None, market, period, limit))
+        return self._listed({it.id: it for it in found}.values(), period, limit)
 
     def fetch_closed_orders(
         self,
@@ -201,7 +221,7 @@ class Tidewater(MarketData):
         limit: int | None = None,
         params: Json | None = None,
     ) -> list[Json]:
-        it = self.client.order_status(**given.order_name(id, params))
+        it = self._status(id, symbol, params)
         start, end = None if it.partial else it.placed, it.updated + 1
         fills = self.client.fills(it.order.market, since=start, until=end, on_gap=self._warn_of)
         own = (fill for fill in fills if fill.order == it.id and fill.stamp >= (since or 0) * 1_000)
@@ -249,29 +269,53 @@ class Tidewater(MarketData):
             options: dict[str, Any] = {
                 "kind": given.kind(left),
                 "client_id": given.client_id(left),
-                "reduce_only": bool(left.pop("reduceOnly", False)),
                 "slippage": self.number_to_string(left.pop("slippage", 0.01)),
+                **self._trigger(symbol, side, left),
             }
-            for name, trigger in (("stopLossPrice", "stop"), ("takeProfitPrice", "take_profit")):
-                if name in left:
-                    options |= {trigger: self._price(symbol, left.pop(name)), "reduce_only": True}
-            for name in ("triggerPrice", "stopPrice"):
-                if name in left and not options.keys() & {"stop", "take_profit"}:
-                    mark = self.price_to_precision(symbol, left.pop(name))
-                    is_stop = self._is_above_mark(market, mark, left) == (side == "buy")
-                    options["stop" if is_stop else "take_profit"] = mark
         limit = self._price(symbol, price) if type == "limit" else None
         size = self.amount_to_precision(symbol, amount)
         return orders.place(market, side, size, limit, **options)
 
-    def _is_above_mark(self, market: int, level: str, params: Json) -> bool:
-        """Whether a trigger waits for the mark to rise."""
-        if params.get("triggerDirection") in ("ascending", "descending"):
-            return bool(params.pop("triggerDirection") == "ascending")
-        return Decimal(level) > (self.client.listings().markets[market].mark or 0)
+    def _trigger(self, symbol: str, side: models.Side, params: Json) -> Json:
+        """The options that make an order a stop or a take-profit, and reduce-only."""
+        reduce_only = given.flag(params, "reduceOnly")
+        for name, kind in (("stopLossPrice", "stop"), ("takeProfitPrice", "take_profit")):
+            if name in params:
+                if reduce_only is False:
+                    raise ccxt.InvalidOrder(f"tidewater's {name} is reduce-only; use triggerPrice")
+                return {kind: self._price(symbol, params.pop(name)), "reduce_only": True}
+        options: Json = {"reduce_only": bool(reduce_only)}
+        if name := next((it for it in ("triggerPrice", "stopPrice") if it in params), ""):
+            level = self.price_to_precision(symbol, params.pop(name))
+            if params.get("triggerDirection") in ("ascending", "descending"):
+                rises = params.pop("triggerDirection") == "ascending"
+            elif name == "stopPrice":
+                rises = side == "buy"
+            elif mark := self.client.listings().markets[self._market_id(symbol)].mark:
+                rises = Decimal(level) > mark
+            else:
+                raise ccxt.ArgumentsRequired(
+                    f"tidewater needs triggerDirection: {symbol} has no mark"
+                )
+            options["stop" if rises == (side == "buy") else "take_profit"] = level
+        return options
+
+    def _status(
+        self, id: str | None, symbol: str | None, params: Json | None
+    ) -> models.OrderReport:
+        report = self.client.order_status(**given.order_name(id, params))
+        self._require_market(report.order, symbol)
+        return report
+
+    def _require_market(self, order: models.Order, symbol: str | None) -> None:
+        # `OrderNotFound` would tell the caller that the order is not there.
+        if self._optional_id(symbol) not in (None, order.market):
+            raise ccxt.BadRequest(f"tidewater has that order in another market than {symbol}")
 
     def _placed(self, instruction: Json, result: models.Result) -> Json:
         sent = models.Order.model_validate(instruction["order"])
+        if result.open:
+            self._connection.note(sent.market, result.order, sent.client_id)
         return self._order(self._in(sent.market, structures.placed_order(sent, result)))
 
     def _reported(self, report: models.OrderReport) -> Json:
@@ -294,8 +338,32 @@ class Tidewater(MarketData):
         params: Json | None,
     ) -> list[Json]:
         market, period = self._optional_id(symbol), given.period(since, params)
+        return self._listed(self._ended(status, market, period, limit), period, limit)
+
+    def _ended(
+        self, status: str | None, market: int | None, period: Json, limit: int | None
+    ) -> Iterator[models.OrderReport]:
+        """Finished orders, among which are all that `_listed` would choose.
+
+        The history lists them by when they ended, which is never before they were placed.
+        """
         reports = self.client.finished_orders(
-            market, **period, traded=status == "filled", on_gap=self._warn_of
+            market, since=period["since"], traded=status == "filled", on_gap=self._warn_of
         )
-        wanted = (it for it in reports if status in (None, it.status))
-        return [self._reported(it) for it in select(wanted, since, limit)]
+        wanted = (limit or LIMIT_DEFAULT) if period["since"] is None else sys.maxsize
+        latest: list[int] = []
+        for it in reports:
+            if len(latest) == wanted and it.updated < latest[0]:
+                return
+            if status in (None, it.status) and given.is_within(it.placed, period):
+                (heapq.heappushpop if len(latest) == wanted else heapq.heappush)(latest, it.placed)
+                yield it
+
+    def _listed(
+        self, reports: Iterable[models.OrderReport], period: Json, limit: int | None
+    ) -> list[Json]:
+        """Filters, sorts and cuts by when they were placed, which is CCXT's `timestamp`."""
+        wanted = (it for it in reports if given.is_within(it.placed, period))
+        newest_first = sorted(wanted, key=attrgetter("placed", "id"), reverse=True)
+        chosen = select(newest_first, period["since"], limit, attrgetter("placed"))
+        return [self._reported(it) for it in chosen]

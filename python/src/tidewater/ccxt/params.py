@@ -47,9 +47,15 @@ def order_name(id: str | None, params: Json | None) -> dict[str, Any]:
     return {"order": int(str(id))}
 
 
+def flag(params: Json, name: str) -> bool | None:
+    if (value := params.pop(name, None)) not in (None, False, True):
+        raise ccxt.BadRequest(f"tidewater needs True or False as {name}, and not {value!r}")
+    return None if value is None else bool(value)
+
+
 def kind(params: Json) -> Any:
     time_in_force = str(params.pop("timeInForce", "GTC")).upper()
-    if params.pop("postOnly", False):
+    if flag(params, "postOnly"):
         if time_in_force == "IOC":
             raise ccxt.InvalidOrder("tidewater cannot make an order both postOnly and IOC")
         time_in_force = "PO"
@@ -66,3 +72,8 @@ def period(since: int | None, params: Json | None) -> dict[str, Any]:
         "since": None if since is None else max(since, _SINCE_MIN) * 1_000,
         "until": None if until is None else (until + 1) * 1_000,
     }
+
+
+def is_within(stamp: int, period: Json) -> bool:
+    since, until = period["since"], period["until"]
+    return (since is None or stamp >= since) and (until is None or stamp < until)

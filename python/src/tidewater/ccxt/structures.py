@@ -17,6 +17,7 @@ RATE_PERIOD = timedelta(hours=8)
 """The venue quotes funding for this long, and CCXT for one payment."""
 
 _STATUSES = {"open": "open", "filled": "closed", "cancelled": "canceled", "unknown": None}
+_TRIGGERS = {"stop": "stopLossPrice", "take_profit": "takeProfitPrice"}
 _TIMES_IN_FORCE = {"limit": "GTC", "post_only": "PO", "immediate_or_cancel": "IOC", "market": "IOC"}
 
 
@@ -125,6 +126,7 @@ def order_terms(it: models.Order) -> Json:
         "side": it.side,
         "price": it.kind.price and str(it.kind.price),
         "triggerPrice": mark,
+        **({_TRIGGERS[it.trigger.type]: mark} if it.trigger else {}),
         "amount": str(it.size),
     }
 
@@ -153,8 +155,25 @@ def placed_order(sent: models.Order, result: models.Result) -> Json:
         **order_terms(sent),
         "id": str(result.order),
         "status": "open" if result.open else ended,
+        # The venue cuts a reduce-only order to the position.
+        "amount": str(result.filled + result.open if result.open else sent.size),
         "filled": str(result.filled),
         "cost": str(result.notional),
+    }
+
+
+def edited_order(old: models.OrderReport, result: models.Result) -> Json:
+    """What the venue's answer says of an edit. It does not count fills from before the edit."""
+    status = "canceled" if result.type == "cancelled" else "open" if result.open else None
+    return {
+        **info(result),
+        **when(old.placed),
+        "id": str(result.order or old.id),
+        "clientOrderId": old.order.client_id,
+        "type": order_terms(old.order)["type"],
+        "side": old.order.side,
+        "status": status,
+        "remaining": str(result.open),
     }
 
 

@@ -1,0 +1,60 @@
+"""An exchange's client, which follows its settings, since CCXT reads those at every call."""
+
+from typing import Any
+from weakref import WeakSet
+
+import ccxt
+
+from ..blocking import Client
+from ..keys import SecretKey
+
+ORDERS_KEPT = 100_000
+_PROXIES = (
+    *("proxy", "proxies", "aiohttp_proxy", "proxyUrl", "proxy_url"),
+    *("proxyUrlCallback", "proxy_url_callback"),
+    *(
+        scheme + name
+        for scheme in ("http", "https", "socks")
+        for name in ("Proxy", "_proxy", "ProxyCallback", "_proxy_callback")
+    ),
+)
+
+
+class Connection:
+    def __init__(self) -> None:
+        self._current: tuple[object, Client] | None = None
+        self._open: WeakSet[Client] = WeakSet()
+        """One for earlier settings finishes its calls, and closes once nothing refers to it."""
+        self._markets: dict[object, int] = {}
+
+    def client_for(self, exchange: Any) -> Client:
+        if proxy := next((it for it in _PROXIES if getattr(exchange, it, None)), None):
+            raise ccxt.NotSupported(f"tidewater does not take the setting {proxy}")
+        urls, secret = exchange.urls["api"], exchange.privateKey
+        gateways = [urls] if isinstance(urls, str) else list(urls)
+        options = {
+            "account": exchange.walletAddress or None,
+            "patience": exchange.timeout / 1_000,
+            **exchange.options.get("client", {}),
+        }
+        settings, current = (gateways, secret, options), self._current
+        if current is None or current[0] != settings:
+            key = SecretKey(bytes.fromhex(secret.strip())) if secret else None
+            current = self._current = settings, Client(gateways, key, **options)
+            self._open.add(current[1])
+            self._markets.clear()
+        return current[1]
+
+    def note(self, market: int, *names: object) -> None:
+        """Remembers a new order's market by its ids, so that its cancel needs no read first."""
+        if len(self._markets) >= ORDERS_KEPT:
+            self._markets.clear()
+        self._markets.update(dict.fromkeys(names, market))
+
+    def has_seen(self, market: int, name: object) -> bool:
+        return self._markets.get(name) == market
+
+    def close(self) -> None:
+        clients, self._current = list(self._open), None
+        for client in clients:
+            client.close()

@@ -1,0 +1,114 @@
+"""A stand-in for a gateway, which answers whatever a test tells it to."""
+
+import json
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from tidewater import SecretKey
+
+KEY, BOB, ID = SecretKey(bytes(32)), "b0" * 32, "07" * 16
+ACCOUNT = f"/v1/accounts/{KEY.public}"
+FILE = f"""
+id = "{ID}"
+ledger = [{{ name = "tidewater" }}, {{ name = "saltmarsh" }}]
+market = [{{ id = 0, name = "BTC" }}]
+asset = [{{ id = 0, name = "SALT", ledger = 1 }}, {{ id = 1, name = "GOLD", ledger = 1 }}]
+"""
+
+
+def asset(id, name):
+    return {"id": id, "name": name, "ledger": 1, "haircut": "0", "conversion_fee": "0"}
+
+
+def with_a_market(gateway, mark="100"):
+    """Lists BTC, and has every instruction rest as order 7."""
+    rates = ("initial_margin", "maintenance_margin", "band", "taker_fee", "maker_fee")
+    terms = dict.fromkeys(("tick", "lot", "open_interest_cap", *rates), "1")
+    figures = {"mark": mark, "fresh": True, "open_interest": "0", "funding_rate": "0"}
+    gateway.answers["/v1/listings"]["value"] |= {
+        "markets": [{"market": {"id": 0, "name": "BTC", **terms}, **figures}],
+        "terms": {"settlement_interval": "1h", "order_value_min": "1"},
+    }
+    rests = {"type": "placed", "order": 7, "open": "1"}
+    gateway.answers["/v1/commands"] = {"done": {"results": [rests]}}
+    return {"urls": {"api": gateway.url}, "privateKey": bytes(32).hex()}
+
+
+def clock(ahead_seconds):
+    return lambda: {"now": int((time.time() + ahead_seconds) * 1e6)}
+
+
+class Gateway(BaseHTTPRequestHandler):
+    """Gives each path's answer: JSON, `(status, headers, body)`, or a function that makes one."""
+
+    def do_GET(self):
+        answer = self.server.answers[self.path]
+        self.server.asked.append(self.path)
+        answer = answer() if callable(answer) else answer
+        if isinstance(answer, dict):
+            answer = 200, {"Content-Type": "application/json"}, json.dumps(answer).encode()
+        status, headers, body = answer
+        self.send_response(status)
+        for name, value in {"Content-Length": len(body), **headers}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_POST(self):
+        signed = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.commands.append(signed["command"])
+        self.do_GET()
+
+    def log_message(self, *_):
+        pass
+
+
+def start():
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Gateway)
+    server.url = f"http://127.0.0.1:{server.server_port}"
+    server.asked, server.commands = [], []
+    swapped = [asset(0, "GOLD"), asset(1, "SALT")]
+    listed = [{"asset": it, "price": None, "fresh": False} for it in swapped]
+    server.answers = {
+        "/v1/deployment": {"id": ID, "ledger": [{}, {}], "asset": swapped},
+        "/v1/listings": {"value": {"markets": [], "assets": listed}},
+        "/v1/ledgers/0/clock": clock(0),
+        "/v1/ledgers/1/clock": clock(0),
+        "/v1/commands": {"done": {"type": "accepted"}},
+    }
+    server.socket.listen(256)
+    threading.Thread(target=server.serve_forever, args=[0.01]).start()
+    return server
+
+
+def after(seconds, answer):
+    def late():
+        time.sleep(seconds)
+        return answer() if callable(answer) else answer
+
+    return late
+
+
+def page(*blocks, next=None, gaps=(), undone=()):
+    fill = {"ledger": 0, "stamp": 0, "kind": "fill", "event": {}}
+    items = [{"id": it, "block": it, "undone": it in undone, **fill} for it in blocks]
+    lacking = [{"after": after, "through": through} for after, through in gaps]
+    return {"items": items, "next": next, "coverage": [{"ledger": 0, "gaps": lacking}]}
+
+
+def collateral(*errors, liens=()):
+    """The venue answers, and each collateral ledger does unless it has an error or is "gone"."""
+    at = {"number": 1, "term": 1, "stamp": 1, "height": 1}
+    reads = [{"at": at, "error": None}]
+    reads += [{"at": None if it else at, "error": None if it == "gone" else it} for it in errors]
+    ledgers = [{"ledger": id, "name": str(id), **it} for id, it in enumerate(reads)]
+    lists = {name: [] for name in ("free", "payouts", "keepers", "totals")}
+    return {"margin": None, "ledgers": ledgers, "liens": list(liens), **lists}
+
+
+def lien(id, hours):
+    amounts = dict.fromkeys(("locked", "remaining", "seized", "dropped"), "1")
+    own = {"id": id, "owner": KEY.public, "asset": 0, "expiry": 1, **amounts}
+    unknown = dict.fromkeys(("claim", "link_fresh", "renew_within", "in_flight"))
+    return {"id": id, "asset": 0, "lien": own, "time_left": f"{hours}h", **unknown}
