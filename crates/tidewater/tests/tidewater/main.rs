@@ -9,6 +9,7 @@ mod gateway;
 mod harness;
 mod health;
 mod operating;
+mod oracle;
 mod overnight;
 mod planted;
 mod promises;

@@ -7,13 +7,13 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use cluster::Process;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 use wire::{ReplicaId, Role};
 
 use crate::harness::*;
-use crate::shell::PROGRAM;
+use crate::shell::{PROGRAM, signal};
 
 /// Stops a replica of saltmarsh, and gives the command that runs it again with this many files.
 async fn by_hand(rig: &Rig, seat: u8, files: u32) -> Command {
@@ -36,10 +36,6 @@ async fn serves(rig: &Rig, seat: usize, replica: &mut Child) {
         () = becomes(true, role) => {}
         ended = replica.wait() => panic!("the replica ended: {ended:?}"),
     }
-}
-
-fn signal(replica: &Child, signal: Signal) {
-    kill_process(Pid::from_raw(replica.id().unwrap() as i32).unwrap(), signal).unwrap();
 }
 
 /// A socket that takes no more, and its reader.

@@ -5,13 +5,18 @@ use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
 
 use cluster::Site;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 
 use crate::harness::PATIENCE;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+
+pub fn signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), signal).unwrap();
+}
 
 pub struct Shell {
     folder: TempDir,

@@ -1,26 +1,28 @@
 //! Reports prices as they arrive on standard input.
 //!
 //! Each price is reported once. So if its source stops, it grows old and the venue stops using it.
+//! One that has waited, for the venue or for this process, is never reported.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, Read};
-use std::time::Duration;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::fd::AsFd;
 
 use serde_json::{Value, json};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 use wire::{Listings, Price};
 
+use super::arrival::{Arrivals, Moment};
 use super::replay::{DecimalMark, read_price};
-use super::{Prices, Reporters, listed_price, wait_out, walk};
+use super::{Prices, REPORT_EVERY, Reporters, listed_price, wait_out, walk};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
 const LINE_BYTES_MAX: u64 = 1 << 20;
-/// The venue ages a price from its report, so one that has waited longer than this is left out.
-const WAIT_MAX: Duration = Duration::from_secs(2);
-/// Past this many unread lines, the source is made to wait.
-const LINES_WAITING_MAX: usize = 1_024;
+/// Past this many unreported names, further ones are skipped. No venue lists nearly as many.
+const NAMES_WAITING_MAX: usize = 1 << 16;
+const TOO_OLD: &str = "it has waited too long";
 
 /// A line's prices, or why it has none.
 type Line = Result<Prices, String>;
@@ -28,84 +30,139 @@ type Line = Result<Prices, String>;
 /// What has been read since the last report.
 #[derive(Default)]
 struct Input {
-    /// The latest price for each name, with its line's number and time.
-    prices: BTreeMap<String, (Price, u64, Instant)>,
+    /// The latest price for each name.
+    prices: BTreeMap<String, Quote>,
     lines: u64,
     skipped: u64,
-    has_ended: bool,
+    ended: Option<Moment>,
 }
 
-/// Reports until the input ends. `fixed` prices are in every report.
-pub async fn report(reporters: &Reporters, fixed: Prices, output: Output) -> Outcome {
-    let (sender, mut lines) = mpsc::channel(LINES_WAITING_MAX);
-    std::thread::spawn(move || {
-        let mut input = io::stdin().lock();
-        std::iter::from_fn(|| read_line(&mut input)).try_for_each(|it| sender.blocking_send(it))
-    });
-    let (mut input, pace) = (Input::default(), reporters.client.deployment().protocol.pace);
-    let mut is_last = false;
-    while !is_last {
-        let next = Instant::now() + pace.into();
-        let listings = input.during(&mut lines, reporters.listings()).await?;
-        input.during(&mut lines, sleep_until(next)).await;
-        is_last = input.has_ended;
-        let prices = fixed.clone().into_iter().chain(input.take(&listings)).collect();
-        if let Err(error) = input.during(&mut lines, reporters.try_report(&listings, &prices)).await
-        {
-            if is_last {
-                return Err(error.into());
+struct Quote {
+    price: Price,
+    line: u64,
+    written: Moment,
+}
+
+/// Standard input, which a thread reads whatever the venue does, so that the source is never held up.
+pub struct Source(watch::Sender<Input>);
+
+impl Source {
+    pub fn start() -> io::Result<Self> {
+        let stdin = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+        let mut pipe = BufReader::new(Arrivals::new(stdin)?);
+        let input = watch::Sender::new(Input::default());
+        let source = Self(input.clone());
+        std::thread::spawn(move || {
+            while pipe.fill_buf().is_ok() {
+                // A line is as old as its first byte.
+                let written = pipe.get_ref().written();
+                let Some(line) = read_line(&mut pipe) else { break };
+                input.send_modify(|it| it.add(line, written));
             }
-            wait_out(error).await?;
+            input.send_modify(|it| it.ended = Some(Moment::now()));
+        });
+        Ok(source)
+    }
+
+    /// Reports until the input ends. `fixed` prices are in every report.
+    pub async fn report(self, reporters: &Reporters, fixed: Prices, output: Output) -> Outcome {
+        if self.unless_too_late(reporters.require_listed(fixed.keys())).await?.is_some() {
+            self.report_until_end(reporters, fixed).await?;
+        } else if self.0.borrow().skipped == 0 {
+            return Err(Failure::new("unreachable", "the input ended before the venue answered"));
+        }
+        let input = self.0.borrow();
+        match (input.lines, input.skipped) {
+            (lines, 0) => output.show(&json!({ "lines": lines }), format!("Read {lines} lines.")),
+            (_, skipped) => {
+                let message = format!("{skipped} lines or prices were skipped");
+                Err(Failure::bad_input("invalid", message))
+            }
         }
     }
-    match (input.lines, input.skipped) {
-        (lines, 0) => output.show(&json!({ "lines": lines }), format!("Read {lines} lines.")),
-        (_, skipped) => {
-            Err(Failure::bad_input("invalid", format!("{skipped} lines or prices were skipped")))
+
+    async fn report_until_end(&self, reporters: &Reporters, fixed: Prices) -> Outcome {
+        let pace = reporters.client.deployment().protocol.pace;
+        let mut is_last = false;
+        while !is_last {
+            let next = Instant::now() + pace.into();
+            let Some(listings) = self.unless_too_late(reporters.listings()).await? else { break };
+            sleep_until(next).await;
+            let (taken, mut quotes) = (Moment::now(), BTreeMap::new());
+            self.0.send_modify(|it| (is_last, quotes) = (it.ended.is_some(), it.take(&listings)));
+            let mut prices = fixed.clone();
+            prices.extend(quotes.iter().map(|(name, it)| (name.clone(), it.price)));
+            let skip_all = |cause: &str| {
+                self.0
+                    .send_modify(|input| quotes.values().for_each(|it| input.skip(it.line, cause)))
+            };
+            // Once a report is signed, its deadline bounds any further wait.
+            let sent = match reporters.sign(&listings, &prices).await {
+                Ok(_) if taken.is_old() => {
+                    skip_all(TOO_OLD);
+                    continue;
+                }
+                Ok(reports) => reporters.submit(reports).await,
+                Err(error) => Err(error),
+            };
+            match sent {
+                Ok(()) => {}
+                Err(error @ client::Error::Unknown { .. }) if is_last => return Err(error.into()),
+                Err(error) => {
+                    skip_all("the venue did not confirm it");
+                    wait_out(error).await?;
+                }
+            }
         }
+        Ok(())
+    }
+
+    /// Waits for the venue, until the input has ended and even its last prices are too old.
+    async fn unless_too_late<T>(
+        &self,
+        ask: impl Future<Output = Outcome<T>>,
+    ) -> Outcome<Option<T>> {
+        let too_late = async {
+            while !self.0.borrow().ended.is_some_and(Moment::is_old) {
+                sleep(REPORT_EVERY).await;
+            }
+        };
+        tokio::select! {
+            answer = ask => return answer.map(Some),
+            () = too_late => {}
+        }
+        self.0.send_modify(|input| {
+            std::mem::take(&mut input.prices).values().for_each(|it| input.skip(it.line, TOO_OLD))
+        });
+        Ok(None)
     }
 }
 
 impl Input {
-    /// Keeps reading while `work` runs, so that no line waits in the pipe and is then taken for new.
-    async fn during<T>(
-        &mut self,
-        lines: &mut mpsc::Receiver<Line>,
-        work: impl Future<Output = T>,
-    ) -> T {
-        tokio::pin!(work);
-        loop {
-            tokio::select! {
-                done = &mut work => return done,
-                line = lines.recv(), if !self.has_ended => self.add(line),
-            }
-        }
-    }
-
-    fn add(&mut self, line: Option<Line>) {
-        let Some(line) = line else { return self.has_ended = true };
+    fn add(&mut self, line: Line, written: Moment) {
         self.lines += 1;
-        let (number, now) = (self.lines, Instant::now());
         match line {
-            Ok(prices) => {
-                self.prices.extend(prices.into_iter().map(|(name, it)| (name, (it, number, now))))
+            Ok(_) if self.prices.len() >= NAMES_WAITING_MAX => {
+                self.skip(self.lines, "too many names are waiting")
             }
-            Err(cause) => self.skip(number, cause),
+            Ok(prices) => {
+                let quote = |(name, price)| (name, Quote { price, line: self.lines, written });
+                self.prices.extend(prices.into_iter().map(quote))
+            }
+            Err(cause) => self.skip(self.lines, cause),
         }
     }
 
-    fn take(&mut self, listings: &Listings) -> Prices {
-        let (listed, mut prices) = (walk::opening_prices(listings), Prices::new());
-        for (name, (price, line, read)) in std::mem::take(&mut self.prices) {
+    fn take(&mut self, listings: &Listings) -> BTreeMap<String, Quote> {
+        let (listed, mut quotes) = (walk::opening_prices(listings), BTreeMap::new());
+        for (name, quote) in std::mem::take(&mut self.prices) {
             match listed_price(&listed, &name) {
-                Err(unknown) => self.skip(line, unknown.message),
-                Ok(_) if read.elapsed() > WAIT_MAX => {
-                    self.skip(line, "the venue kept it waiting too long")
-                }
-                Ok(_) => _ = prices.insert(name, price),
+                Err(unknown) => self.skip(quote.line, unknown.message),
+                Ok(_) if quote.written.is_old() => self.skip(quote.line, TOO_OLD),
+                Ok(_) => _ = quotes.insert(name, quote),
             }
         }
-        prices
+        quotes
     }
 
     fn skip(&mut self, line: u64, cause: impl std::fmt::Display) {

@@ -1,5 +1,6 @@
 //! `tidewater oracle`: reports prices from standard input, a CSV file or a simulated walk.
 
+mod arrival;
 mod input;
 mod replay;
 pub mod set_price;
@@ -52,7 +53,7 @@ pub struct Oracle {
     /// Make prices up, by a random walk
     #[arg(long, conflicts_with_all = ["still", "replay"])]
     walk: bool,
-    /// Make prices up, by holding them where they start. With --replay, those that the file lacks
+    /// Make prices up, by holding them where they start. With --replay, those that have no column
     #[arg(long)]
     still: bool,
     /// Repeat the same walk
@@ -64,7 +65,7 @@ pub struct Oracle {
     #[command(flatten)]
     format: replay::Format,
     /// How many of the file's seconds pass in one
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "replay", value_parser = clap::value_parser!(u32).range(1..))]
     speed: u32,
     /// Print the file's rows as they were read, and report nothing
     #[arg(long, requires = "replay")]
@@ -84,6 +85,15 @@ fn listed_price(prices: &Prices, name: &str) -> Outcome<Price> {
     price.ok_or_else(|| unknown("unknown_market", "market or asset", name, names))
 }
 
+/// Adds a price for each listed name that lacks one, but for those `excepted`.
+fn make_up(prices: &mut Prices, listings: &Listings, excepted: &[String]) {
+    for (name, price) in walk::opening_prices(listings) {
+        if !excepted.contains(&name) {
+            prices.entry(name).or_insert(price);
+        }
+    }
+}
+
 /// Reports as several reporters at once.
 pub struct Reporters {
     pub client: Client,
@@ -92,6 +102,7 @@ pub struct Reporters {
 
 impl Oracle {
     pub async fn run(self, output: Output) -> Outcome {
+        let source = self.stdin.then(input::Source::start).transpose()?;
         let table = self.replay.as_deref().map(|path| replay::read(path, &self.format));
         let table = table.transpose()?;
         if self.check {
@@ -104,15 +115,14 @@ impl Oracle {
             self.keys.iter().map(|path| cluster::keys::read(path)).collect::<Result<_, _>>()?;
         let reporters = Reporters { client: self.target.connect()?, keys };
         until_stopped(async {
-            let listings = reporters.listings().await?;
-            let listed = walk::opening_prices(&listings);
+            let prices: Prices = self.prices.iter().cloned().collect();
+            if let Some(source) = source {
+                return source.report(&reporters, prices, output).await;
+            }
             let replayed = table.iter().flat_map(|it| it.names());
-            let mut names = self.prices.iter().map(|it| &it.0).chain(replayed);
-            names.try_for_each(|name| listed_price(&listed, name).map(drop))?;
-            let prices = self.prices.iter().cloned().collect();
+            reporters.require_listed(prices.keys().chain(replayed)).await?;
             match &table {
                 Some(table) => self.replay(&reporters, prices, table, output).await,
-                None if self.stdin => input::report(&reporters, prices, output).await,
                 None => self.walk(&reporters, prices).await,
             }
         })
@@ -150,17 +160,16 @@ impl Oracle {
         let (count, mut replayed) = (rows.len(), vec![]);
         while let Some(row) = rows.next() {
             let until = Duration::from(rows.peek().unwrap_or(&row).after) / self.speed;
-            if !self.still {
-                // A price that the file has given, and now leaves out, must be allowed to grow old.
-                prices.retain(|name, _| !replayed.contains(name));
-            }
+            // A price that the file has given, and now leaves out, must be allowed to grow old.
+            prices.retain(|name, _| !replayed.contains(name));
             replayed = row.prices.keys().cloned().collect();
             prices.extend(row.prices);
             loop {
-                match self.still {
-                    true => reporters.report_all(&mut prices).await?,
-                    false => reporters.report(&reporters.listings().await?, &prices).await?,
+                let listings = reporters.listings().await?;
+                if self.still {
+                    make_up(&mut prices, &listings, table.names());
                 }
+                reporters.report(&listings, &prices).await?;
                 let left = until.saturating_sub(began.elapsed());
                 tokio::time::sleep(left.min(REPORT_EVERY)).await;
                 if left <= REPORT_EVERY {
@@ -176,22 +185,22 @@ impl Reporters {
     /// Reports every listed price, first making one up for each that `prices` lacks.
     pub async fn report_all(&self, prices: &mut Prices) -> Outcome {
         let listings = self.listings().await?;
-        for (name, price) in walk::opening_prices(&listings) {
-            prices.entry(name).or_insert(price);
-        }
+        make_up(prices, &listings, &[]);
         self.report(&listings, prices).await
     }
 
     /// Reports `prices` and no others. It waits out an outage, and fails only if the venue will not
     /// take these reporters' word.
     async fn report(&self, listings: &Listings, prices: &Prices) -> Outcome {
-        while let Err(error) = self.try_report(listings, prices).await {
+        let report = async || self.submit(self.sign(listings, prices).await?).await;
+        while let Err(error) = report().await {
             wait_out(error).await?;
         }
         Ok(())
     }
 
-    async fn try_report(&self, listings: &Listings, prices: &Prices) -> client::Result<()> {
+    /// A report from each reporter, or none if there is no price, since the venue refuses an empty one.
+    async fn sign(&self, listings: &Listings, prices: &Prices) -> client::Result<Vec<Signed>> {
         let price = |name: &str| prices.get(&name.to_ascii_uppercase()).copied();
         let market = |it: &ListedMarket| {
             Some(MarketPrice { market: it.market.id, price: price(&it.market.name)? })
@@ -199,12 +208,23 @@ impl Reporters {
         let asset = |it: &ListedAsset| {
             Some(AssetPrice { asset: it.asset.id, price: price(&it.asset.name)? })
         };
-        let report = Action::Report {
-            markets: listings.markets.iter().filter_map(market).collect(),
-            assets: listings.assets.iter().filter_map(asset).collect(),
-        };
-        let venue = self.client.venue();
-        try_join_all(self.keys.iter().map(|key| venue.execute(key, report.clone()))).await.map(drop)
+        let markets = Vec::from_iter(listings.markets.iter().filter_map(market));
+        let assets = Vec::from_iter(listings.assets.iter().filter_map(asset));
+        if markets.is_empty() && assets.is_empty() {
+            return Ok(vec![]);
+        }
+        let (report, venue) = (Action::Report { markets, assets }, self.client.venue());
+        try_join_all(self.keys.iter().map(|key| venue.sign(key, report.clone()))).await
+    }
+
+    async fn submit(&self, reports: Vec<Signed>) -> client::Result<()> {
+        let submit = async |report| Ok(self.client.venue().submit(report).await?.outcome?);
+        try_join_all(reports.into_iter().map(submit)).await.map(drop)
+    }
+
+    async fn require_listed(&self, names: impl IntoIterator<Item = &String>) -> Outcome {
+        let listed = walk::opening_prices(&self.listings().await?);
+        names.into_iter().try_for_each(|name| listed_price(&listed, name).map(drop))
     }
 
     fn are_a_majority(&self) -> bool {

@@ -23,9 +23,11 @@ const DATES: [&str; 9] = [
 const TIMES_OF_DAY: [&str; 5] = ["", " %H:%M", " %H:%M:%S%.f", " %I:%M %p", " %I:%M:%S %p"];
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+#[expect(clippy::enum_variant_names, reason = "they are the option's values")]
 pub enum DateOrder {
     MonthFirst,
     DayFirst,
+    YearFirst,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -41,13 +43,15 @@ pub struct TimeReader {
 
 impl TimeReader {
     pub fn new(order: DateOrder) -> Self {
-        let start = match order {
-            DateOrder::MonthFirst => "%m/%d/",
-            DateOrder::DayFirst => "%d/%m/",
+        let ending_in_year = |start: &str| {
+            let with = |year| ["/", ".", "-"].map(|separator| start.replace('/', separator) + year);
+            [with("%Y"), with("%y")].concat()
         };
-        let ordered = ["%Y", "%y"]
-            .into_iter()
-            .flat_map(|year| ["/", ".", "-"].map(|separator| start.replace('/', separator) + year));
+        let ordered = match order {
+            DateOrder::MonthFirst => ending_in_year("%m/%d/"),
+            DateOrder::DayFirst => ending_in_year("%d/%m/"),
+            DateOrder::YearFirst => vec!["%y-%m-%d".to_owned()],
+        };
         let dates = DATES.into_iter().map(str::to_owned).chain(ordered);
         Self { patterns: dates.flat_map(|it| TIMES_OF_DAY.map(|time| it.clone() + time)).collect() }
     }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use clap::ValueEnum;
 use csv::StringRecord;
 use wire::Price;
 
@@ -37,23 +38,63 @@ pub fn reader(text: &str, separator: u8) -> csv::Reader<&[u8]> {
     builder.from_reader(text.as_bytes())
 }
 
-/// The offset and separator of the first line that has a time's heading, or a time and a number.
+/// The offset and separator of the table's first line. That is the first with a time's heading. If a
+/// row comes before any, it is that row, or the headings above it.
 pub fn find_table(text: &str) -> Option<(usize, u8)> {
-    let (mut offset, mut times) = (0, TimeReader::new(DateOrder::MonthFirst));
-    let mut other_order = TimeReader::new(DateOrder::DayFirst);
-    text.split_inclusive(['\r', '\n']).find_map(|line| {
+    let mut readers =
+        Vec::from_iter(DateOrder::value_variants().iter().map(|it| TimeReader::new(*it)));
+    let mut is_timed =
+        |cells: &StringRecord| readers.iter_mut().any(|it| it.read(&cells[0]).is_ok());
+    let mut offset = 0;
+    let mut lines = text.split_inclusive(['\r', '\n']);
+    let (start, separator, first) = lines.find_map(|line| {
         let start = offset;
         offset += line.len();
-        let starts_table = |separator: &u8| {
-            let Some(Ok(cells)) = reader(line, *separator).records().next() else { return false };
-            let is_number = |it: &str| it.trim_start_matches('$').starts_with(char::is_numeric);
-            let is_time = |it| times.read(it).or_else(|_| other_order.read(it)).is_ok();
-            let is_data = cells.iter().skip(1).any(is_number) && cells.get(0).is_some_and(is_time);
-            is_data || (cells.len() > 1 && find(&cells, &TIME_HEADINGS).is_some())
+        let starts_table = |separator| {
+            let cells = split(line, separator)?;
+            let is_data = cells.iter().skip(1).any(is_number) && is_timed(&cells);
+            (is_data || find(&cells, &TIME_HEADINGS).is_some()).then_some((start, separator, cells))
         };
-        let separators = SEPARATORS.into_iter().filter(|it| line.as_bytes().contains(it));
-        Some((start, separators.filter(starts_table).last()?))
-    })
+        SEPARATORS.into_iter().filter_map(starts_table).last()
+    })?;
+    if find(&first, &TIME_HEADINGS).is_some() {
+        return Some((start, separator));
+    }
+    let mut offset = start;
+    let mut above = text[..start].split_inclusive(['\r', '\n']).rev().filter_map(|line| {
+        offset -= line.len();
+        Some((offset, split(line, separator).filter(is_row)?))
+    });
+    // Rows with no price may come between.
+    let headings = above.find(|(_, cells)| !is_timed(cells)).filter(|(_, cells)| {
+        let is_as_wide = cells.len() >= filled_width(&first) && filled_width(cells) > 1;
+        is_as_wide || find(cells, &PRICE_HEADINGS).is_some()
+    });
+    Some((headings.map_or(start, |it| it.0), separator))
+}
+
+/// A line's cells, if it has several.
+fn split(line: &str, separator: u8) -> Option<StringRecord> {
+    let cells = || reader(line, separator).records().next()?.ok();
+    line.as_bytes().contains(&separator).then(cells)?.filter(|cells| cells.len() > 1)
+}
+
+fn filled_width(cells: &StringRecord) -> usize {
+    cells.len() - cells.iter().rev().take_while(|cell| cell.is_empty()).count()
+}
+
+fn is_number(cell: &str) -> bool {
+    cell.trim_start_matches('$').starts_with(char::is_numeric)
+}
+
+/// Refuses a record in which a stray quotation mark has made one cell of the rows that follow.
+pub fn require_no_rows_inside(record: &StringRecord, separator: u8) -> Result<(), String> {
+    let is_like_row =
+        |line: &str| line.as_bytes().contains(&separator) && line.contains(char::is_numeric);
+    match record.iter().flat_map(|cell| cell.split(['\r', '\n']).skip(1)).any(is_like_row) {
+        true => Err("a quotation mark opens here and takes in later rows; remove it".to_owned()),
+        false => Ok(()),
+    }
 }
 
 /// Whether a record is anything but a blank line or a note, such as an export's footer.
@@ -63,7 +104,7 @@ pub fn is_row(record: &StringRecord) -> bool {
     !is_note && !record.iter().all(str::is_empty)
 }
 
-fn plain(heading: &str) -> String {
+pub fn plain(heading: &str) -> String {
     heading.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
@@ -87,10 +128,21 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// From the table's first line.
-    pub fn of(first: &StringRecord, format: &Format) -> Result<Self, String> {
-        match find(first, &TIME_HEADINGS) {
-            Some(time) => Self::with_headings(first, time, format),
+    /// From the table's first two lines.
+    pub fn of(
+        first: &StringRecord,
+        second: Option<&StringRecord>,
+        format: &Format,
+    ) -> Result<Self, String> {
+        if let Some(time) = find(first, &TIME_HEADINGS) {
+            let date = find(first, &["date"]).filter(|_| plain(&first[time]) == "time");
+            return Self::with_headings(first, time, date, format);
+        }
+        match second.filter(|_| !first.iter().skip(1).any(is_number)) {
+            Some(row) => {
+                let time = unnamed_time(row);
+                Self::with_headings(first, time, time.checked_sub(1), format)
+            }
             None => Self::without_headings(first, format),
         }
     }
@@ -98,10 +150,10 @@ impl Layout {
     fn with_headings(
         headings: &StringRecord,
         time: usize,
+        date: Option<usize>,
         format: &Format,
     ) -> Result<Self, String> {
         let may_count_from_zero = plain(&headings[time]) == "time";
-        let date = find(headings, &["date"]).filter(|_| may_count_from_zero);
         let named = || headings.iter().enumerate().filter(|(_, name)| !name.is_empty());
         let price = find(headings, &PRICE_HEADINGS);
         let prices: Vec<_> = if price.is_none() && format.market.is_none() {
@@ -111,7 +163,9 @@ impl Layout {
             let market = market(format)?;
             let column = match &format.column {
                 Some(column) => chosen_column(column, headings)?,
-                None => price.or_else(|| find(headings, &[&plain(&market)])).ok_or(NO_COLUMN)?,
+                None => (price.or_else(|| find(headings, &[&plain(&market), "c"])))
+                    .or_else(|| only_column(headings, time))
+                    .ok_or(NO_COLUMN)?,
             };
             vec![(column, market)]
         };
@@ -129,7 +183,7 @@ impl Layout {
 
     fn without_headings(first: &StringRecord, format: &Format) -> Result<Self, String> {
         let market = market(format)?;
-        let time = usize::from(first[1].contains(':'));
+        let time = unnamed_time(first);
         let filled = first.iter().skip(time + 1).take_while(|cell| !cell.is_empty()).count();
         let column = match (&format.column, filled) {
             (Some(column), _) => chosen_column(column, first)?,
@@ -148,15 +202,14 @@ impl Layout {
         })
     }
 
-    /// Whether a row has a price. It has none if its source marked them all as missing.
-    pub fn has_prices(&self, record: &StringRecord) -> Result<bool, String> {
+    pub fn require_fit(&self, record: &StringRecord) -> Result<(), String> {
         if record.iter().skip(self.width).any(|cell| !cell.is_empty()) {
             return Err("there are more cells than columns; write numbers like 1250.5".to_owned());
         }
-        let cells = self.prices.iter().filter_map(|(column, _)| record.get(*column));
-        let mut filled = cells.filter(|cell| !cell.is_empty()).peekable();
-        filled.peek().ok_or("there is no price")?;
-        Ok(!filled.all(is_missing))
+        match self.prices.iter().any(|(column, _)| *column < record.len()) {
+            true => Ok(()),
+            false => Err("this row ends before its price".to_owned()),
+        }
     }
 
     pub fn time_text<'a>(&self, record: &'a StringRecord) -> Cow<'a, str> {
@@ -205,6 +258,18 @@ impl Layout {
         }
         Ok(close)
     }
+}
+
+/// With no heading to name it, the time comes first, or second if a date does.
+fn unnamed_time(row: &StringRecord) -> usize {
+    usize::from(row.get(1).is_some_and(|cell| cell.contains(':')))
+}
+
+/// The one column after the time, under headings that are all unknown, such as `Datum;Kurs`. One in
+/// capitals may be another market's.
+fn only_column(headings: &StringRecord, time: usize) -> Option<usize> {
+    let is_only = filled_width(headings) == time + 2 && find(headings, &TIME_HEADINGS).is_none();
+    (is_only && headings[time + 1].contains(char::is_lowercase)).then_some(time + 1)
 }
 
 const NO_COLUMN: &str = "say which column has the price with --column";

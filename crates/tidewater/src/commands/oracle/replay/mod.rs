@@ -5,14 +5,18 @@
 
 mod cells;
 mod layout;
+mod symbols;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::io::Read;
+use std::ops::Range;
 use std::path::Path;
 
+use clap::ValueEnum;
 use serde::Serialize;
 use wire::{Price, Span};
 
@@ -21,8 +25,11 @@ use crate::failure::{Failure, Outcome};
 use cells::{DateOrder, TimeReader};
 pub use cells::{DecimalMark, parse_price, read_price};
 use layout::Layout;
+use symbols::Symbols;
 
 const FILE_BYTES_MAX: u64 = 1 << 30;
+/// The numbers that spreadsheets give the days from 1970 to 2100.
+const SPREADSHEET_DAYS: Range<u64> = 25_569..73_051;
 
 /// How to read a price file.
 #[derive(Default, clap::Args)]
@@ -51,7 +58,7 @@ pub struct Table {
     prices: Vec<Price>,
 }
 
-/// The prices at one moment. An empty cell leaves its price as it was.
+/// The prices at one moment. A missing one is left out.
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub struct Row {
     /// How long after the first row.
@@ -110,21 +117,35 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
     };
     let at = |(offset, why): Fault| format!("line {}: {why}", line_at(text, offset));
     let mut reader = layout::reader(&text[start..], separator);
-    let mut records = reader.records().map_while(Result::ok).filter(layout::is_row).peekable();
-    let first = records.peek().ok_or("there are no rows")?;
-    let layout = Layout::of(first, format).map_err(|why| at((start, why)))?;
-    records.next_if(|_| layout.has_headings);
+    let mut records = reader.records().map_while(Result::ok);
+    let mut next_row = || {
+        for record in records.by_ref() {
+            layout::require_no_rows_inside(&record, separator)
+                .map_err(|why| at((offset_of(&record), why)))?;
+            if layout::is_row(&record) {
+                return Ok(Some(record));
+            }
+        }
+        Ok::<_, String>(None)
+    };
+    let (first, second) = (next_row()?.ok_or("there are no rows")?, next_row()?);
+    let layout = Layout::of(&first, second.as_ref(), format).map_err(|why| at((start, why)))?;
+    let mut symbols = format.market.as_ref().map(|market| Symbols::new(market, &first));
+    let read = (!layout.has_headings).then_some(first).into_iter().chain(second).map(Ok);
+    let records = read.chain(std::iter::from_fn(|| next_row().transpose()));
 
-    let orders = [DateOrder::MonthFirst, DateOrder::DayFirst];
-    let orders = orders.into_iter().filter(|it| format.dates.is_none_or(|given| given == *it));
+    let orders = DateOrder::value_variants().iter().copied();
+    let orders = orders.filter(|it| format.dates.is_none_or(|given| given == *it));
     let mut times = Readings::new(orders.map(TimeReader::new));
     let marks = [DecimalMark::Point, DecimalMark::Comma];
     let marks = marks.into_iter().filter(|it| format.decimal.is_none_or(|given| given == *it));
     let mut prices = Readings::new(marks);
     for record in records {
+        let record = record?;
         let offset = offset_of(&record);
-        if !layout.has_prices(&record).map_err(|why| at((offset, why)))? {
-            continue;
+        layout.require_fit(&record).map_err(|why| at((offset, why)))?;
+        if let Some(symbols) = &mut symbols {
+            symbols.require_one(&record).map_err(|why| at((offset, why)))?;
         }
         let time = |reader: &mut TimeReader, before: &[u64]| {
             require_in_order(before, layout.time(&record, reader)?)
@@ -146,10 +167,16 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
             prices.push(offset, cell, price).map_err(at)?;
         }
     }
-    let times = times.finish("--dates day-first or --dates month-first").map_err(at)?;
+    let times = times.finish("--dates day-first, month-first or year-first").map_err(at)?;
     let prices = prices.finish("--decimal point or --decimal comma").map_err(at)?;
-    if times.is_empty() {
-        return Err("there are no rows under the headings".to_owned());
+    let earliest = times.iter().min().ok_or("there are no rows under the headings")?;
+    if SPREADSHEET_DAYS.contains(&(earliest / 1_000_000)) {
+        return Err("its times may be seconds or a spreadsheet's days; count seconds from 0, or \
+                    write dates like 2025-10-10 20:30"
+            .to_owned());
+    }
+    if prices.iter().all(|price| *price == Price::ZERO) {
+        return Err("every price is missing".to_owned());
     }
     Ok(Table { names: layout.prices.into_iter().map(|it| it.1).collect(), times, prices })
 }
@@ -175,14 +202,21 @@ type Fault = (usize, String);
 
 /// Cells read under each convention that fits all of them so far.
 struct Readings<Convention, T> {
-    each: Vec<(Convention, Vec<T>)>,
-    /// The first cell that two conventions read differently.
-    ambiguous: Option<(usize, String)>,
+    each: Vec<Reading<Convention, T>>,
+    /// For each pair of conventions, the first cell that they read differently.
+    ambiguous: BTreeMap<(usize, usize), (usize, String)>,
+}
+
+struct Reading<Convention, T> {
+    number: usize,
+    convention: Convention,
+    values: Vec<T>,
 }
 
 impl<Convention, T: PartialEq> Readings<Convention, T> {
     fn new(conventions: impl Iterator<Item = Convention>) -> Self {
-        Self { each: conventions.map(|it| (it, vec![])).collect(), ambiguous: None }
+        let reading = |(number, convention)| Reading { number, convention, values: vec![] };
+        Self { each: conventions.enumerate().map(reading).collect(), ambiguous: BTreeMap::new() }
     }
 
     /// Drops the conventions that cannot `read` this cell, and fails if none is left.
@@ -193,26 +227,33 @@ impl<Convention, T: PartialEq> Readings<Convention, T> {
         read: impl Fn(&mut Convention, &[T]) -> Result<T, String>,
     ) -> Result<(), Fault> {
         let mut fault = None;
-        self.each.retain_mut(|(convention, values)| {
+        self.each.retain_mut(|Reading { convention, values, .. }| {
             let value = read(convention, values);
             value.map(|it| values.push(it)).map_err(|why| fault.get_or_insert(why)).is_ok()
         });
-        match &self.each[..] {
-            [] => return Err((offset, fault.unwrap_or_default())),
-            [(_, one), (_, other)] if one.last() != other.last() => {
-                self.ambiguous.get_or_insert_with(|| (offset, cell.to_owned()));
+        if self.each.is_empty() {
+            return Err((offset, fault.unwrap_or_default()));
+        }
+        for (place, one) in self.each.iter().enumerate() {
+            for other in
+                self.each[..place].iter().filter(|it| it.values.last() != one.values.last())
+            {
+                let first = self.ambiguous.entry((one.number, other.number));
+                first.or_insert_with(|| (offset, cell.to_owned()));
             }
-            _ => {}
         }
         Ok(())
     }
 
     fn finish(mut self, options: &str) -> Result<Vec<T>, Fault> {
-        match self.ambiguous.filter(|_| self.each.len() > 1) {
+        let fits = |number| self.each.iter().any(|it| it.number == number);
+        let open =
+            self.ambiguous.into_iter().filter(|((one, other), _)| fits(*one) && fits(*other));
+        match open.map(|it| it.1).min() {
             Some((offset, cell)) => {
                 Err((offset, format!("{cell:?} can be read in two ways; choose with {options}")))
             }
-            None => Ok(self.each.swap_remove(0).1),
+            None => Ok(self.each.swap_remove(0).values),
         }
     }
 }

@@ -42,7 +42,7 @@ fn bars_read_as_their_closing_prices() {
         "https://example.com\nunix,date,symbol,close\n1760128260,2025-10-10,BTC/USD,116896.5\n\
          1760128200000,2025-10-10,BTC/USD,116955\nDownloaded today\n",
         "<DATE>\t<TIME>\t<CLOSE>\n2025.10.10\t23:59:00\t116955\n2025.10.11\t00:00:00\t116896.5\n",
-        "Date,Close,Adj Close\n2025-10-10 20:29,null,null\n2025-10-10 20:30,116954.9999999,1\n\
+        "Date,Close,Adj Close\n2025-10-10 20:30,116954.9999999,1\n\
          2025-10-10 20:31 UTC,116896.50000000001,1\n",
         "Date,Close/Last\n10/13/2025 8:31 PM,\"$116,896.50\"\n10/13/2025 8:30 PM,\"$116,955\"\n",
         "Date,Close\n202510102359,116955\n202510110000,116896.5\n",
@@ -58,6 +58,53 @@ fn a_table_has_a_column_for_each_market() {
     let text = "Date,btc,ETH\n\"Oct 10, 2025\",116.955,\n\"Oct 12, 2025\",,4010.5\n";
     let rows = r#"0s {"BTC": 116.955}, 2days {"ETH": 4010.5}"#;
     assert_eq!(read(text, &Format::default()).as_deref(), Ok(rows));
+}
+
+#[test]
+fn a_row_with_no_price_ends_the_one_before() {
+    let rows = r#"0s {}, 1m {"BTC": 5}, 2m {}, 3m {"BTC": 6}"#;
+    for (headings, missing) in [("time,BTC", ""), ("Date,Close", "null"), ("ts,close", "NaN")] {
+        let text = format!(
+            "{headings}\n1760128200,{missing}\n1760128260,5\n1760128320,{missing}\n1760128380,6\n"
+        );
+        assert_eq!(read(&text, &btc()).as_deref(), Ok(rows), "{text:?}");
+    }
+}
+
+#[test]
+fn headings_count_whatever_the_time_is_called() {
+    for text in [
+        "ts,close,high,low,open\n1760128200,116955,117000,116800,116900\n1760128260,116896.5,117000,116800,116955\n",
+        "Title\n,price,high,low,vwap\n# note\n\n1760128200,116955,117000,116800,116900\n1760128260,116896.5,117000,116800,116955\n",
+        "t,c,h,l,o\n1760128200,116955,117000,116800,116900\n1760128260,116896.5,117000,116800,116955\n",
+        "Datum;Zeit;Close\n13.10.2025;20:30;116955\n13.10.2025;20:31;116896,5\n",
+        "Datum;Kurs\n13.10.2025 20:30;116955\n13.10.2025 20:31;116896,5\n",
+        "Bitstamp, October\n1760128200,116000,117000,115000,116955\n1760128260,116955,116955,116800,116896.5\n",
+        "time,side,price\n1760128200,buy,116955\n1760128260,sell,116896.5\n\"Prices are\nindicative\"\n",
+    ] {
+        assert_eq!(read(text, &btc()).as_deref(), Ok(CLEAN), "{text:?}");
+    }
+}
+
+#[test]
+fn a_file_that_would_be_misread_is_refused() {
+    for (text, why) in [
+        ("Datum;Schluss;Hoch;Tief;Start\n13.10.2025;5;9;1;6\n", "line 1: say which column"),
+        ("ts,ETH\n1760128200,4010\n", "line 1: say which column"),
+        ("time,symbol,price\n1,XBT,5\n1,ETH,6\n", r#"line 3: there are rows for both "XBT" and"#),
+        ("time,what,price\n1,ETH-USD,5\n2,BTC-USD,6\n", "line 3: there are rows for both"),
+        ("1760128200,5,9,1,6,BTC\n1760128260,5,9,1,6,ETH\n", "line 2: there are rows for both"),
+        ("time,price\n1,5\n\"Feed restarted\n2,6\n3,7\n", "line 3: a quotation mark"),
+        ("time,price,note\n1,5,\"a\n2,6,\n3,7,b\"\n4,8,\n", "line 2: a quotation mark"),
+        ("time,price\n45940.854167,5\n45940.854861,6\n", "its times may be seconds or"),
+        ("date,price\n25-10-11,5\n25-10-12,6\n", r#"line 2: "25-10-11" can be read in two ways"#),
+    ] {
+        let error = read(text, &btc()).unwrap_err();
+        assert!(error.starts_with(why), "{text:?} gave {error:?}");
+    }
+    let format = Format { dates: Some(DateOrder::YearFirst), ..btc() };
+    let rows = read("date,price\n25-10-11,5\n25-10-12,6\n", &format);
+    assert_eq!(rows.as_deref(), Ok(r#"0s {"BTC": 5}, 1day {"BTC": 6}"#));
 }
 
 #[test]
@@ -109,7 +156,8 @@ fn a_bad_row_is_refused_with_its_line() {
         ("time,price\n1,0\n", "line 2: the price 0 is not above 0"),
         ("time,price\n1,0.00001234\n", "line 2: \"0.00001234\" is too small to round"),
         ("1760128200,n/a,3,1,2\n1760128260,1,3,1,2\n", "line 1: \"n/a\" is not a price"),
-        ("time,price\n1,\n", "line 2: there is no price"),
+        ("time,price\n1,\n", "every price is missing"),
+        ("time,price\n1,2\n2\n", "line 3: this row ends before its price"),
         ("time,BTC,btc\n1,1,2\n", "line 1: two columns are called \"BTC\""),
         ("time,price\n", "there are no rows"),
         ("a,b\n", "no line has a `time` or `date` heading"),
