@@ -37,6 +37,8 @@ const LEADER_FORGOTTEN: Duration = Duration::from_secs(2);
 const STAGING: &str = ".copy-";
 /// Without this file a folder holds no ledger, so a restore moves it into place last.
 const SNAPSHOT: &str = "snapshot";
+/// Names a backup's last block. A log that has lost its newest files would look whole without it.
+const LAST_BLOCK: &str = "last-block.json";
 
 /// A copy of a data folder under a temporary name, and the state that it leads to.
 struct Copy<R> {
@@ -62,6 +64,7 @@ pub async fn take<R: Rules>(
     let marked = consensus::mark_backup(&host, folder.path()).await;
     drop(host.disk.remove_witness_folder(folder.path()));
     marked?;
+    files::create(&folder.path().join(LAST_BLOCK), &files::to_json(state.last()))?;
     fs::rename(folder.path(), backup)
         .and_then(|()| cluster::files::sync_name(backup))
         .map_err(cluster::Error::io("write", backup))?;
@@ -96,10 +99,19 @@ pub async fn restore<R: Rules>(
     host.disk.folder(data).map_err(cluster::Error::io("create", data))?;
     let restored = async {
         let copy = Copy::<R>::make((deployment.id, ledger.id()), backup, data).await?;
+        require_whole(backup, copy.state.last())?;
         rehearsal::require_contained(deployment, ledger.id(), copy.state.replicas())?;
+        let staged = copy.folder.path();
+        if deployment.is_rehearsal() {
+            consensus::mark_rehearsal(&host, staged)
+                .await
+                .map_err(cluster::Error::io("write in", data))?;
+        } else if staged.join(consensus::REHEARSAL).exists() {
+            let cause = "it was taken from a rehearsal; use a backup of the real ledger".into();
+            return Err(Error::BadBackup { path: backup.to_owned(), cause });
+        }
         require_stopped(ledger).await?;
         require_same_history(ledger, copy.state.restores(), backup).await?;
-        let staged = copy.folder.path();
         let skipped = consensus::skip_terms(&host, staged).await;
         drop(host.disk.remove_witness_folder(staged));
         skipped?;
@@ -107,6 +119,24 @@ pub async fn restore<R: Rules>(
         Ok(Restored { last: *copy.state.last(), authorities: authorities(&copy.state) })
     };
     restored.await.inspect_err(|_| drop(is_new.then(|| fs::remove_dir(data))))
+}
+
+/// Refuses a backup that has lost blocks since it was taken. One from an earlier release cannot tell.
+fn require_whole(backup: &Path, reached: &BlockInfo) -> Result<()> {
+    let path = backup.join(LAST_BLOCK);
+    if !path.exists() {
+        return Ok(());
+    }
+    let taken: BlockInfo = files::read_json(&path)?;
+    if (reached.term, reached.number) >= (taken.term, taken.number) {
+        return Ok(());
+    }
+    let cause = format!(
+        "it was taken at block {} and now ends at block {}, so some of its log-* files are missing \
+         or cut short; copy it again, or use another backup",
+        taken.number, reached.number
+    );
+    Err(Error::BadBackup { path: backup.to_owned(), cause })
 }
 
 /// Allows for what a new file system holds, and for the leftovers of a restore that was killed.
@@ -237,7 +267,10 @@ impl Source {
     /// Reads the log first, so that the snapshot is at least as new as the log says.
     fn read(folder: &Path) -> io::Result<Self> {
         let is_snapshot = |name: &str| FileKind::of(name) == Some(FileKind::Snapshot);
-        let is_kept = |name: &str| FileKind::of(name).is_some() || name == consensus::ROSTER_FILE;
+        let is_kept = |name: &str| {
+            FileKind::of(name).is_some()
+                || [consensus::ROSTER_FILE, consensus::REHEARSAL].contains(&name)
+        };
         let mut source = Self(vec![]);
         for (name, mut file) in open_all(folder, |name| is_kept(name) && !is_snapshot(name))? {
             let mut bytes = vec![];

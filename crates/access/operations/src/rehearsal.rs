@@ -6,9 +6,6 @@ use wire::{Deployment, KEYS, LedgerId, Refusal, ReplicaInfo};
 use crate::card::addresses;
 use crate::{Error, Result};
 
-/// Nothing can listen on port 0.
-const NOWHERE: &str = "127.0.0.1:0";
-
 /// `real`, with the `replicas` of `ledger` at the `spares`, and every other ledger nowhere.
 pub fn deployment(
     real: &Deployment,
@@ -25,7 +22,7 @@ pub fn deployment(
         .cloned()
         .collect();
     for replica in copy.ledgers.iter_mut().flat_map(|info| &mut info.replicas) {
-        place(replica, [NOWHERE; 3].map(str::to_owned));
+        place(replica, [Deployment::NOWHERE; 3].map(str::to_owned));
     }
     for (replica, spare) in copy.ledgers[ledger.index()].replicas.iter_mut().zip(spares) {
         let spare = parse(spare)?;
@@ -46,13 +43,11 @@ pub(crate) fn require_contained(
     ledger: LedgerId,
     holders: &[ReplicaInfo],
 ) -> Result<()> {
-    let is_rehearsal =
-        file.ledgers.iter().flat_map(|it| &it.replicas).any(|it| it.peer_address == NOWHERE);
     let mut seats = holders.iter().zip(&file.ledgers[ledger.index()].replicas);
     let is_overruled = seats.any(|(held, listed)| held.generation > listed.generation);
     let cause = "a replica was replaced after this rehearsal's file was written, so the copy would reach \
                  the real ledger; run `tidewater operator plan-rehearsal` again";
-    Ok(Refusal::unless(!(is_rehearsal && is_overruled), cause)?)
+    Ok(Refusal::unless(!(file.is_rehearsal() && is_overruled), cause)?)
 }
 
 fn place(replica: &mut ReplicaInfo, addresses: [String; 3]) {

@@ -138,6 +138,14 @@ impl Protocol {
 }
 
 impl Deployment {
+    /// Where a rehearsal's file puts every ledger but its own. Nothing can listen on port 0.
+    pub const NOWHERE: &str = "127.0.0.1:0";
+
+    /// Whether this is a file for rehearsing a restore, apart from the real deployment.
+    pub fn is_rehearsal(&self) -> bool {
+        self.ledgers.iter().flat_map(|it| &it.replicas).any(|it| it.peer_address == Self::NOWHERE)
+    }
+
     /// Reads and checks a deployment file's text.
     pub fn from_toml(text: &str) -> Result<Self, Refusal> {
         let deployment: Self = toml::from_str(text).map_err(Refusal::invalid)?;

@@ -55,6 +55,7 @@ fn start(folder: &Path, arrivals: &Sender<(usize, Duration)>) -> Vec<(Runtime, C
     let start_one = |seat: usize| {
         let config = Config {
             group: "bench".into(),
+            is_rehearsal: false,
             seat: seat as u8,
             identity: identity(seat),
             members: members.clone(),

@@ -30,6 +30,8 @@ pub struct Member {
 pub struct Config {
     /// Names the group, so that a replica of another ledger or deployment is turned away.
     pub group: String,
+    /// Whether this is a practice copy of that group, which must never meet the real one.
+    pub is_rehearsal: bool,
     pub seat: Seat,
     pub identity: Identity,
     /// The holders as last configured, by seat. Later replacements are learnt from the log.
@@ -42,6 +44,14 @@ pub struct Config {
 }
 
 impl Config {
+    /// The group that it names to its peers and its witness.
+    pub(crate) fn running_group(&self) -> String {
+        match self.is_rehearsal {
+            true => format!("a rehearsal of {}", self.group),
+            false => self.group.clone(),
+        }
+    }
+
     pub(crate) fn check(&self) -> Result<(), StartError> {
         match self.members.get(usize::from(self.seat)) {
             None => Err(StartError::NoSuchSeat(self.seat)),

@@ -20,6 +20,18 @@ pub enum StartError {
         .0.display()
     )]
     ForeignFolder(PathBuf),
+    #[error(
+        "the data folder {} is from a rehearsal, and would undo the real ledger's later writes, so it \
+         was left as it is; give this replica its own folder, or an empty one",
+        .0.display()
+    )]
+    RehearsalFolder(PathBuf),
+    #[error(
+        "the data folder {} is the real ledger's and the deployment file is a rehearsal's, so it was \
+         left as it is; restore a backup into a new folder with that file",
+        .0.display()
+    )]
+    RealFolder(PathBuf),
     #[error(transparent)]
     Store(#[from] store::Error),
     #[error(transparent)]
@@ -32,7 +44,9 @@ impl StartError {
             Self::NoSuchSeat(_) => "no_such_seat",
             Self::WrongIdentity(_) => "wrong_identity",
             Self::AlreadyFounded(_) => "already_founded",
-            Self::ForeignFolder(_) => "foreign_folder",
+            Self::ForeignFolder(_) | Self::RehearsalFolder(_) | Self::RealFolder(_) => {
+                "foreign_folder"
+            }
             Self::Store(error) => error.code(),
             Self::Io(error) if error.kind() == io::ErrorKind::AddrInUse => "port_in_use",
             Self::Io(_) => "io",

@@ -132,11 +132,15 @@ pub(crate) struct Opened {
 
 /// Opens a replica's own folder, in order to run.
 pub(crate) async fn open_own(host: &Host, config: &Config) -> Result<Opened, store::Error> {
-    open(host, &config.folder, Some(owner(config))).await
+    let opened = open(host, &config.folder, Some(owner(config))).await?;
+    if config.is_rehearsal {
+        crate::mark_rehearsal(host, &config.folder).await?;
+    }
+    Ok(opened)
 }
 
 fn owner(config: &Config) -> Vec<u8> {
-    encode(&(&config.group, config.identity.public_key()))
+    encode(&(config.running_group(), config.identity.public_key()))
 }
 
 pub(crate) async fn open(

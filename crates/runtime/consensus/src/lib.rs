@@ -41,7 +41,7 @@ pub use handle::{Consensus, Note};
 pub use machine::{Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine};
 pub use memo::{FILE as ROSTER_FILE, RETIRED};
 pub use net::protocol::VERSION;
-pub use ownership::require_own_folder;
+pub use ownership::{REHEARSAL, mark_rehearsal, require_own_folder};
 pub use skip::TERMS_SKIPPED;
 pub use status::{Progress, Readiness, Status};
 pub use store::{FileKind, Packed, Packer};

@@ -6,12 +6,16 @@
 //!
 //! It also lets a replacement finish when there is no leader to write it into the log, and it keeps
 //! each seat's latest [incarnation](crate::incarnation).
+//!
+//! What it says of its owner's own seat may be a claim that nobody accepted, as when a newcomer's
+//! proposal never ran. So it names that owner, and any other replica leaves that part out.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use host::tls::PublicKey;
 use host::{Folder, Host};
-use store::Store;
+use store::{Header, Store};
 
 use crate::incarnation::{Incarnation, Incarnations};
 use crate::node::Node;
@@ -23,9 +27,56 @@ pub const FILE: &str = "holders";
 /// Present once a majority has recorded that this replica is replaced. It is true of this replica
 /// alone, so a copy of the folder must leave it out.
 pub const RETIRED: &str = "retired";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
-/// In the file it follows the version and the group, and a CRC-32 follows it.
+/// The seat and identity of the replica that wrote a memo.
+type Owner = (Seat, PublicKey);
+
+fn owner(config: &Config) -> Owner {
+    (config.seat, config.identity.public_key())
+}
+
+/// What the file holds, between its version and a CRC-32.
+pub(crate) struct Stored {
+    pub group: String,
+    pub memo: Memo,
+    /// Versions 1 and 2 name none.
+    pub owner: Option<Owner>,
+}
+
+impl Stored {
+    /// Gives `None` if the file is damaged.
+    fn from_file(bytes: &[u8]) -> Result<Option<Self>, store::Error> {
+        let intact = bytes
+            .split_last_chunk()
+            .filter(|(bytes, checksum)| **checksum == crc32fast::hash(bytes).to_le_bytes());
+        let Some((mut rest, _)) = intact else { return Ok(None) };
+        let Ok((version, group)) = <(u32, String)>::deserialize(&mut rest) else { return Ok(None) };
+        let contents = match version {
+            1 => decode(rest).map(|members| (Memo::first_incarnation(members), None)),
+            2 => decode(rest).map(|memo| (memo, None)),
+            VERSION => decode(rest).map(|(memo, owner)| (memo, Some(owner))),
+            found => return Err(store::Error::UnknownVersion { file: FILE.into(), found }),
+        };
+        Ok(contents.ok().map(|(memo, owner)| Self { group, memo, owner }))
+    }
+
+    /// The seats for which it may hold a claim that is not this replica's present one.
+    fn claimed_by_others(&self, config: &Config, has_ledger: bool) -> Vec<usize> {
+        let own @ (own_seat, key) = owner(config);
+        if let Some(owner) = self.owner {
+            return Vec::from_iter((owner != own).then_some(usize::from(owner.0)));
+        }
+        // A newcomer that was never seated has fetched no ledger.
+        let is_claim = |seat: &usize| {
+            let held = &self.memo.members[*seat];
+            held.generation > config.members[*seat].generation
+                && (!has_ledger || held.key == key && *seat != usize::from(own_seat))
+        };
+        (0..SEATS).filter(is_claim).collect()
+    }
+}
+
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Memo {
     pub members: [Member; SEATS],
@@ -40,19 +91,9 @@ impl Memo {
         Self { members, own: Some(Incarnation::default()), ..Self::default() }
     }
 
-    /// The group that the file names, and its memo, unless it is damaged.
-    fn from_file(bytes: &[u8]) -> Result<Option<(String, Self)>, store::Error> {
-        let intact = bytes
-            .split_last_chunk()
-            .filter(|(bytes, checksum)| **checksum == crc32fast::hash(bytes).to_le_bytes());
-        let Some((mut rest, _)) = intact else { return Ok(None) };
-        let Ok((version, group)) = <(u32, String)>::deserialize(&mut rest) else { return Ok(None) };
-        let memo = match version {
-            1 => decode(rest).map(Self::first_incarnation),
-            VERSION => decode(rest),
-            found => return Err(store::Error::UnknownVersion { file: FILE.into(), found }),
-        };
-        Ok(memo.ok().map(|memo| (group, memo)))
+    /// Forgets a seat. Its replica then rejoins, and so learns that seat again from its peers.
+    fn forget(&mut self, seat: usize) {
+        (self.members[seat], self.incarnations[seat], self.own) = Default::default();
     }
 
     /// Whether it holds all that `other` does about the seats, or later news.
@@ -74,10 +115,10 @@ impl Memo {
     }
 }
 
-/// The group and the memo in `folder`, unless the file is missing or damaged. Blocks.
-pub(crate) fn read(folder: &dyn Folder) -> Result<Option<(String, Memo)>, store::Error> {
+/// The memo in `folder`, unless the file is missing or damaged. Blocks.
+pub(crate) fn read(folder: &dyn Folder) -> Result<Option<Stored>, store::Error> {
     match folder.read(FILE).map_err(store::Error::from) {
-        Ok(Some(bytes)) => Memo::from_file(&bytes),
+        Ok(Some(bytes)) => Stored::from_file(&bytes),
         Ok(None) | Err(store::Error::Damaged(_)) => Ok(None),
         Err(error) => Err(error),
     }
@@ -85,14 +126,22 @@ pub(crate) fn read(folder: &dyn Folder) -> Result<Option<(String, Memo)>, store:
 
 /// What an earlier start knew. A damaged memo says nothing, and its replica rejoins.
 pub(crate) async fn recall(host: &Host, config: &Config) -> Result<Memo, store::Error> {
-    let (disk, path, members) = (host.disk.clone(), config.folder.clone(), config.members.clone());
+    let (disk, config) = (host.disk.clone(), config.clone());
     let recalled = host.compute(move || {
-        let folder = disk.folder(&path)?;
-        Ok(match read(&*folder)? {
-            Some((_, memo)) => memo,
-            None if folder.list()?.iter().any(|name| name == FILE) => Memo::default(),
-            None => Memo::first_incarnation(members),
-        })
+        let folder = disk.folder(&config.folder)?;
+        let names = folder.list()?;
+        let has = |wanted: &str| names.iter().any(|name| name == wanted);
+        let mut stored = match read(&*folder)? {
+            Some(stored) => stored,
+            None if has(FILE) => return Ok(Memo::default()),
+            None => return Ok(Memo::first_incarnation(config.members)),
+        };
+        let claimed = stored.claimed_by_others(&config, Header::read(&*folder)?.is_some());
+        claimed.into_iter().for_each(|seat| stored.memo.forget(seat));
+        if has(RETIRED) && stored.owner.is_some_and(|it| it != owner(&config)) {
+            folder.remove(RETIRED)?;
+        }
+        Ok(stored.memo)
     });
     recalled.await
 }
@@ -114,7 +163,7 @@ pub(crate) async fn write(node: &Node, store: &Store) -> io::Result<()> {
     if memo == node.roster.recorded() {
         return Ok(());
     }
-    let mut bytes = encode(&(VERSION, &node.config.group, &memo));
+    let mut bytes = encode(&(VERSION, &node.config.group, &memo, owner(&node.config)));
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     node.in_folder(move |folder| folder.replace(FILE, &bytes)).await?;
     store.touch().await?;
@@ -140,9 +189,9 @@ fn a_memo_of_version_1_is_read_and_one_of_a_later_version_is_refused() {
     let file = |version: u32| {
         let mut bytes = encode(&(version, "group", &members));
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        Memo::from_file(&bytes)
+        Stored::from_file(&bytes)
     };
-    let (group, memo) = file(1).unwrap().unwrap();
+    let Stored { group, memo, .. } = file(1).unwrap().unwrap();
     assert!(group == "group" && memo.members == members && !memo.is_superseded(2));
     assert!(matches!(file(VERSION + 1), Err(store::Error::UnknownVersion { .. })));
 }

@@ -38,7 +38,7 @@ impl Roster {
         let [known, recorded] = [(); 2].map(|()| watch::Sender::new(recalled.clone()));
         let greeting = watch::Sender::new(Hello {
             version: SameVersion,
-            group: config.group.clone(),
+            group: config.running_group(),
             seat: config.seat,
             claim: None,
             members: recalled.members,
@@ -173,7 +173,7 @@ impl Roster {
 
     /// Checks the greeting of whoever proved `key`, and learns from it.
     pub fn greeted(&self, hello: &Hello, key: PublicKey) -> io::Result<()> {
-        if hello.group != self.config.group {
+        if hello.group != self.greeting.borrow().group {
             return Err(denied(format!("it belongs to {:?}", hello.group)));
         }
         self.confirm(hello.seat, key)?;

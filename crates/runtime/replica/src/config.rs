@@ -99,6 +99,7 @@ impl Config {
         let replicas = &self.deployment.ledger(self.ledger)?.replicas;
         Ok(consensus::Config {
             group: format!("{}/{}", self.deployment.id, self.ledger),
+            is_rehearsal: self.deployment.is_rehearsal(),
             seat: self.replica.0,
             identity: self.tls_identity(),
             members: std::array::from_fn(|seat| member(&replicas[seat])),

@@ -118,6 +118,9 @@ impl Found {
         let state = &self.replay.state;
         let missing = if !self.replay.is_whole() {
             Some(format!("{} is missing or damaged", Segment::name(state.oldest_segment)))
+        } else if self.snapshot.is_some() && self.replay.segments.is_empty() {
+            // A store writes its log before it takes any snapshot.
+            Some("the log is missing".to_owned())
         } else if !self.snapshot_reaches(state.snapshot.max(state.purged)) {
             Some("the snapshot is missing, or older than the log says".to_owned())
         } else {

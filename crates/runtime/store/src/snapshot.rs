@@ -35,7 +35,7 @@ impl Header {
     pub fn read(folder: &dyn Folder) -> Result<Option<Self>> {
         let unsealed = match folder.open(NAME) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            opened => unseal(FORMAT, NAME, &*opened?),
+            opened => opened.map_err(Error::from).and_then(|file| unseal(FORMAT, NAME, &*file)),
         };
         let Unsealed { value: Rest(value), version, .. } = match unsealed {
             Err(Error::Damaged(_)) => return Ok(None),

@@ -50,6 +50,7 @@ impl Group {
         let members = ALL.map(|seat| holder(seat, 0).1);
         let config = |seat| Config {
             group: "test".into(),
+            is_rehearsal: false,
             seat,
             identity: holder(seat, 0).0,
             members: members.clone(),

@@ -4,6 +4,7 @@ mod comparing;
 mod damage;
 mod disks;
 mod elections;
+mod folders;
 mod group;
 mod laggards;
 mod list;

@@ -129,6 +129,17 @@ async fn only_a_sound_backup_of_a_stopped_ledger_is_restored_and_only_into_an_em
     rig.shell
         .fails("operator restore damaged --ledger saltmarsh --data other", 1, "bad_backup")
         .await;
+    // A log that has lost its newest files is the same as an earlier backup's.
+    let without_logs = "cp -r backup bare; rm bare/log-* bare/last-block.json";
+    let later = format!(
+        "sleep 1; tidewater operator backup --ledger saltmarsh --data {data} --out later; \
+         cp -r backup short; cp later/last-block.json short"
+    );
+    for (name, spoil) in [("bare", without_logs), ("short", &later)] {
+        run(&rig.shell, spoil, &[]).await;
+        let restore = format!("operator restore {name} --ledger saltmarsh --data other");
+        rig.shell.fails(&restore, 1, "bad_backup").await;
+    }
     rig.shell
         .fails("operator restore backup --ledger saltmarsh --data other", 1, "still_running")
         .await;
@@ -396,5 +407,14 @@ async fn a_rehearsal_runs_beside_the_real_ledger_and_leaves_it_alone() {
     ann.top_up(lien, Amount::whole(1), None).await.unwrap();
     becomes(Amount::whole(101), || claimed(&ann)).await;
     assert_eq!(rig.ledger(SALTMARSH).overview().await.unwrap().value.restores, []);
+
+    let rehearsed = "tidewater operator backup --ledger saltmarsh --data spare-0 --out rehearsed";
+    run(&rig.shell, rehearsed, &[]).await;
+    let restore = "operator restore rehearsed --ledger saltmarsh --data other";
+    rig.shell.fails(restore, 1, "bad_backup").await;
+    let for_real =
+        r#"tidewater replica --ledger saltmarsh --replica 0 --keys "$KEYS" --data rehearsed"#;
+    let refusal = attempt(&rig.shell, for_real, &machine(&rig, SALTMARSH, 0)).await.unwrap_err();
+    assert!(refusal.contains("is from a rehearsal"), "{refusal}");
     rig.finish().await;
 }
