@@ -51,18 +51,14 @@ impl Archive {
         self.read(move |history| list(history, paging)).await.map(Json)
     }
 
-    /// The same, with a first page that takes in every command acknowledged before it, or is marked.
-    pub async fn current_page<T: Send + 'static>(
-        &self,
-        paging: Paging,
-        list: impl FnOnce(&History, Paging) -> Result<Page<T>, history::Error> + Send + 'static,
-    ) -> Result<(Reach, Json<Page<T>>), Problem> {
+    /// Waits until a first page would take in every command acknowledged before, or else marks it.
+    pub async fn reach_of_page(&self, paging: Paging) -> Result<Reach, Problem> {
         let is_first = paging.check()?.before.is_none();
         let reach = if is_first { self.catch_up().await? } else { Reach::Current };
         if reach == Reach::StoredOnly {
             self.gateway.require_any_heard()?;
         }
-        Ok((reach, self.page(paging, list).await?))
+        Ok(reach)
     }
 }
 

@@ -1,17 +1,20 @@
 //! What became of a trader's orders. Each answer takes in every command that was acknowledged before.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::State;
 use client::At;
-use history::{Entry, Filter, Kind, OrderReport, OrderStatus, Page, Paging, Period};
+use history::{Entry, Filter, Finished, Kind, OrderReport, OrderStatus, Page, Paging, Period};
 use serde::Deserialize;
+use tokio::time::timeout;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::stream::Consistency::Linearizable;
 use wire::*;
 
-use crate::archive::{Archive, Reach};
+use crate::archive::{Archive, Reach, VENUE_WAIT};
 use crate::extract::{Params, Path};
 use crate::market_path::{InMarket, MarketQuery};
 use crate::pages::page;
@@ -55,6 +58,17 @@ impl Archive {
         });
         Ok((reports.await?, rest))
     }
+
+    /// The account's orders that traded, and then ended in blocks that the history missed.
+    async fn ended_unseen(&self, account: Key) -> Result<Vec<OrderReport>, Problem> {
+        if self.history()?.unsettled_orders(account).is_empty() {
+            return Ok(vec![]);
+        }
+        let ids = |all: &[OpenOrder]| Ok((vec![], BTreeSet::from_iter(all.iter().map(|it| it.id))));
+        let (_, open) = self.confirmed(account, ids).await?;
+        let unsettled = self.history()?.unsettled_orders(account).into_iter();
+        Ok(unsettled.filter(|it| !open.contains(&it.id)).map(OrderReport::ended).collect())
+    }
 }
 
 /// One order, open or finished
@@ -76,11 +90,19 @@ async fn order(
     if !(matches!(name, OrderRef::Id(_)) && report.is_some_and(has_ended)) {
         archive.require_current(reach)?;
     }
-    if report.is_none_or(|report| report.status == OrderStatus::Unknown) {
+    // The history may have missed its end, or a newer order with its client id.
+    let is_unsure = |it: OrderReport| {
+        it.status == OrderStatus::Unknown || (it.partial && name != OrderRef::Id(it.id))
+    };
+    if report.is_none_or(is_unsure) {
         let named = |all: &[OpenOrder]| {
             Ok((all.iter().find(|open| open.is_named(name)).copied().into_iter().collect(), ()))
         };
-        report = archive.confirmed(account, named).await?.0.pop().or(report);
+        report = match archive.confirmed(account, named).await?.0.pop() {
+            Some(open) => Some(open),
+            // It is read again, since the order may have ended meanwhile.
+            None => archive.read(move |it| it.order(account, name)).await?.map(OrderReport::ended),
+        };
     }
     Ok(Json(report.ok_or(Fault::NoSuchOrder)?))
 }
@@ -116,11 +138,15 @@ async fn finished_orders(
     Params(Traded { traded }): Params<Traded>,
     Params(paging): Params<Paging>,
 ) -> Result<(Reach, Json<Page<OrderReport>>), Problem> {
-    let (period, traded) = (period.check()?, traded.unwrap_or(false));
-    let list = move |history: &history::History, paging| {
-        history.finished_orders(account, market, period, traded, paging)
+    let (period, only_traded) = (period.check()?, traded.unwrap_or(false));
+    let reach = archive.reach_of_page(paging).await?;
+    let (reach, ended_unseen) = match timeout(VENUE_WAIT, archive.ended_unseen(account)).await {
+        Ok(ended) => (reach, ended?),
+        Err(_) => (Reach::StoredOnly, vec![]),
     };
-    archive.current_page(paging, list).await
+    let wanted = Finished { market, period, only_traded, ended_unseen };
+    let page = archive.page(paging, move |it, paging| it.finished_orders(account, wanted, paging));
+    Ok((reach, page.await?))
 }
 
 /// An account's fills, newest first
@@ -135,7 +161,6 @@ async fn fills(
     Params(paging): Params<Paging>,
 ) -> Result<(Reach, Json<Page<Entry>>), Problem> {
     let filter = Filter { kind: Some(Kind::Fill), market, period: period.check()? };
-    archive
-        .current_page(paging, move |history, paging| history.account(account, filter, paging))
-        .await
+    let reach = archive.reach_of_page(paging).await?;
+    Ok((reach, archive.page(paging, move |it, paging| it.account(account, filter, paging)).await?))
 }

@@ -44,6 +44,7 @@ pub enum Fault {
     OtherSite,
     RiskOff,
     NoSuchOrder,
+    NotRecorded,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -104,6 +105,12 @@ pub fn unexpected_view() -> Refusal {
 }
 
 impl Fault {
+    /// The problem, with `cause` before its advice.
+    fn because(self, cause: impl std::fmt::Display) -> Problem {
+        let message = format!("{cause} {}", self.explained().1);
+        Problem { error: Box::new(Cause::Fault { code: self, message }), ..self.into() }
+    }
+
     fn explained(self) -> (StatusCode, &'static str) {
         match self {
             Fault::NoSuchRoute => {
@@ -141,6 +148,9 @@ impl Fault {
                 "this gateway keeps no history; ask one that runs with --history",
             ),
             Fault::HistoryDamaged => (StatusCode::INTERNAL_SERVER_ERROR, "ask another gateway"),
+            Fault::NotRecorded => {
+                (StatusCode::CONFLICT, "end the range at another time, or ask another gateway")
+            }
             Fault::RiskOff => (
                 StatusCode::NOT_FOUND,
                 "this gateway loads no copy of the venue; ask one that runs with --risk",
@@ -181,9 +191,10 @@ impl From<history::Error> for Problem {
             history::Error::Behind { .. } => Refusal::unavailable(error),
             history::Error::Damaged(_) | history::Error::Unbalanced { .. } => {
                 tracing::error!(%error, "the history is wrong");
-                let code = Fault::HistoryDamaged;
-                let message = format!("{error}. Meanwhile, {}", code.explained().1);
-                return Self { error: Box::new(Cause::Fault { code, message }), ..code.into() };
+                return Fault::HistoryDamaged.because(format_args!("{error}. Meanwhile,"));
+            }
+            history::Error::NotRecorded { .. } => {
+                return Fault::NotRecorded.because(format_args!("{error};"));
             }
             _ => {
                 tracing::error!(%error, "the history could not be read");

@@ -1,6 +1,7 @@
 //! Reads from a gateway's API, for the commands that need its history. Its calls block.
 
-use std::io::Read;
+use std::collections::VecDeque;
+use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,7 +15,7 @@ use ureq::http::Response;
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::{Agent, Body};
 
-use crate::statement::{GAPS_HEADER, HISTORY_ONLY_HEADER};
+use crate::statement::{END_MARK, END_MARK_HEADER, GAPS_HEADER, HISTORY_ONLY_HEADER};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 /// A gateway waits for a ledger, for its history and for a turn, each for at most 10 s.
@@ -45,6 +46,27 @@ pub struct RemoteStatement {
     pub gaps: usize,
     /// Whether a ledger was silent, so that it ends at the last block stored.
     pub history_only: bool,
+}
+
+/// Reads a body up to its [`END_MARK`], and fails if it ends in anything else.
+struct Marked<R> {
+    body: R,
+    /// What has been read and not yet given out. Its last bytes may be the mark.
+    held: VecDeque<u8>,
+}
+
+impl<R: Read> Read for Marked<R> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        while self.held.len() <= END_MARK.len() && !out.is_empty() {
+            match self.body.read(out)? {
+                0 if self.held == END_MARK => return Ok(0),
+                0 => return Err(io::Error::other("it lacks its last line")),
+                count => self.held.extend(&out[..count]),
+            }
+        }
+        let count = out.len().min(self.held.len().saturating_sub(END_MARK.len()));
+        self.held.read(&mut out[..count])
+    }
 }
 
 #[derive(Deserialize)]
@@ -114,17 +136,21 @@ impl Remote {
         let response = self.get(&format!("{route}?{}", Vec::from_iter(query).join("&")))?;
         let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
         let gaps = header(GAPS_HEADER).and_then(|gaps| gaps.parse().ok());
-        Ok(RemoteStatement {
-            gaps: gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?,
-            history_only: self.was_stored_only(),
-            csv: Box::new(response.into_body().into_reader()),
-        })
+        let gaps = gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?;
+        let (is_marked, body) =
+            (header(END_MARK_HEADER).is_some(), response.into_body().into_reader());
+        let csv: Box<dyn Read> = match is_marked {
+            true => Box::new(Marked { body, held: VecDeque::new() }),
+            false => Box::new(body),
+        };
+        Ok(RemoteStatement { csv, gaps, history_only: self.was_stored_only() })
     }
 
     fn get(&self, route: &str) -> Result<Response<Body>, RemoteError> {
         let response = self
             .agent
             .get(format!("{}{route}", self.url))
+            .header(END_MARK_HEADER, "true")
             .call()
             .map_err(|why| self.unreachable(why))?;
         if response.status().is_success() {

@@ -1,12 +1,18 @@
 //! A trader's statements, written only as fast as they are read. A slow reader holds one piece.
+//!
+//! A proxy may end an answer that broke off as if it were whole. So a client can ask for a mark at
+//! the end, and any other that asks in HTTP/1.0, which has no last chunk, is told the length first.
 
+use std::convert::Infallible;
 use std::io;
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::extract::{FromRequestParts, State};
+use axum::http::Version;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use client::At;
 use futures::future::{join_all, try_join};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -26,9 +32,32 @@ use crate::problem::{Problem, unexpected_view};
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
 /// Whether one of them was silent, so that the statement ends at the last block stored.
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
+/// In a request, it asks for [`END_MARK`] after the last line. In the answer, it promises that.
+pub const END_MARK_HEADER: &str = "tidewater-end-mark";
+pub const END_MARK: &[u8] = b"#end\n";
 
 /// A statement may pass over many entries between its lines, and clients wait only so long.
 const START_WITHIN: Duration = Duration::from_secs(2);
+
+/// How the reader tells a whole statement from one that broke off.
+#[derive(Clone, Copy, PartialEq)]
+enum Ending {
+    Mark,
+    Length,
+    LastChunk,
+}
+
+impl<S: Sync> FromRequestParts<S> for Ending {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(match parts.headers.get(END_MARK_HEADER) {
+            Some(value) if value == "true" => Self::Mark,
+            _ if parts.version < Version::HTTP_11 => Self::Length,
+            _ => Self::LastChunk,
+        })
+    }
+}
 
 pub fn routes() -> OpenApiRouter<Archive> {
     OpenApiRouter::new().routes(routes!(statement)).routes(routes!(collateral_statement))
@@ -38,7 +67,8 @@ pub fn routes() -> OpenApiRouter<Archive> {
 ///
 /// A long one is sent as it is written. If that fails, the body breaks off without its last chunk.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement",
-    params(("account" = Key, Path), Period),
+    params(("account" = Key, Path), Period,
+        ("tidewater-end-mark" = Option<bool>, Header, description = "End a whole statement with the line `#end`")),
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
         ("tidewater-history-only" = bool, description = "The venue was silent, so it ends with the cash"),
@@ -47,19 +77,21 @@ async fn statement(
     State(archive): State<Archive>,
     Path(account): Path<Key>,
     Params(period): Params<Period>,
+    ending: Ending,
 ) -> Result<impl IntoResponse, Problem> {
     let period = period.check()?;
     let closing = timeout(VENUE_WAIT, closing(&archive, account)).await.ok().transpose()?;
     let headers = headers(&archive, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))]).await?;
     let statement = archive.read(move |it| it.statement(account, period, closing)).await?;
-    Ok((headers, body(archive, statement).await?))
+    Ok((headers, body(archive, statement, ending).await?))
 }
 
 /// An owner's statement of the collateral ledgers, which adds up to what is free and locked
 ///
 /// It is sent as the other statement is.
 #[utoipa::path(get, path = "/v1/accounts/{account}/collateral-statement",
-    params(("account" = Key, Path), Period),
+    params(("account" = Key, Path), Period,
+        ("tidewater-end-mark" = Option<bool>, Header, description = "End a whole statement with the line `#end`")),
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
         ("tidewater-history-only" = bool, description = "A ledger was silent, so its part ends at the last block stored"),
@@ -68,6 +100,7 @@ async fn collateral_statement(
     State(archive): State<Archive>,
     Path(owner): Path<Key>,
     Params(period): Params<Period>,
+    ending: Ending,
 ) -> Result<impl IntoResponse, Problem> {
     let period = period.check()?;
     let homes = Vec::from_iter(archive.gateway.deployment().ledger_ids().skip(1));
@@ -76,7 +109,7 @@ async fn collateral_statement(
     let headers = headers(&archive, &Vec::from_iter(homes.into_iter().zip(ends))).await?;
     let statement =
         archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
-    Ok((headers, body(archive, statement).await?))
+    Ok((headers, body(archive, statement, ending).await?))
 }
 
 /// Waits until the history has the block at which each ledger answered, and returns the headers.
@@ -98,16 +131,27 @@ async fn headers(
     ])
 }
 
-async fn body(archive: Archive, statement: Statement) -> Result<Body, Problem> {
+async fn body(archive: Archive, statement: Statement, ending: Ending) -> Result<Response, Problem> {
+    let (mut length, has_mark) = (None, ending == Ending::Mark);
+    if ending == Ending::Length {
+        let all = pieces(archive.clone(), statement.clone());
+        let bytes = all.try_fold(0, async |sum, piece| Ok(sum + piece.len())).await?;
+        length = Some([(CONTENT_LENGTH, bytes)]);
+    }
+    let headers = (length, has_mark.then_some([(END_MARK_HEADER, "true")]));
+    let mark = stream::iter(has_mark.then(|| Ok(END_MARK.to_vec())));
+
     // Most statements are short, and so are checked whole before their status is chosen.
-    let (mut rest, mut start) = (pieces(archive, statement).boxed(), vec![]);
+    let (mut rest, mut start) = (pieces(archive, statement).chain(mark).boxed(), vec![]);
     let began = Instant::now();
     while start.len() < UNSENT_BYTES_PAUSE && began.elapsed() < START_WITHIN {
-        let Some(piece) = rest.try_next().await? else { return Ok(start.into()) };
+        let Some(piece) = rest.try_next().await? else {
+            return Ok((headers, Body::from(start)).into_response());
+        };
         start.extend(piece);
     }
     let rest = rest.map_err(|_| io::Error::other("the statement broke off"));
-    Ok(Body::from_stream(stream::iter([Ok(start)]).chain(rest)))
+    Ok((headers, Body::from_stream(stream::iter([Ok(start)]).chain(rest))).into_response())
 }
 
 async fn closing(archive: &Archive, account: Key) -> Result<Closing, Refusal> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
 use wire::{Event, KEYS, Record, Refusal, ReplicaStatus, Restore, Stamp, decode};
@@ -22,6 +22,9 @@ use crate::{Error, Ledger, Overflow, Result, Subscription};
 const QUIET_MIN: Duration = Duration::from_millis(500);
 /// The wait doubles up to this each time, so that a slow path still makes progress.
 const QUIET_MAX: Duration = Duration::from_secs(8);
+/// How long a replica that does not answer is waited for, once most of the others lack the next
+/// record. It may have it, and a restart takes less. Meanwhile the others go on dropping records.
+const GONE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A reader of one ledger's records, on a connection of its own.
 pub struct Records {
@@ -41,8 +44,11 @@ pub struct Records {
     is_last_resort: bool,
     /// The term of the last record.
     term: u64,
-    /// By seat, the oldest record of each replica in a row that no longer has the next one.
-    gone: BTreeMap<usize, u64>,
+    /// Each replica that has been tried since the last record, with the oldest that it has if it
+    /// said that it no longer has the next one.
+    tried: BTreeMap<usize, Option<u64>>,
+    /// When the first of them said so.
+    gone_since: Option<Instant>,
     backoff: Backoff,
 }
 
@@ -69,6 +75,11 @@ impl Summaries {
         self.0.step().await
     }
 
+    /// Goes on from `oldest`, which `records_gone` named, at the replica that has the most.
+    pub fn skip_to(&mut self, oldest: u64) {
+        self.0.after = self.0.after.max(oldest);
+    }
+
     /// The number of the last block that was read.
     pub fn position(&self) -> u64 {
         self.0.after
@@ -89,7 +100,7 @@ impl Ledger {
 
     fn reader(&self, after: u64, source: Source) -> Records {
         let turn = self.redialer().dialer().host.random.range(0..KEYS as u64) as usize;
-        let (subscription, fruitless, is_last_resort, term, gone, backoff) = Default::default();
+        let (subscription, fruitless, is_last_resort, term, tried, backoff) = Default::default();
         let ledger = self.clone();
         Records {
             ledger,
@@ -102,7 +113,8 @@ impl Ledger {
             fruitless,
             is_last_resort,
             term,
-            gone,
+            tried,
+            gone_since: None,
             backoff,
         }
     }
@@ -110,7 +122,7 @@ impl Ledger {
 
 impl Records {
     /// Waits through any outage. Fails with `records_gone` once every replica has pruned the next
-    /// record, and with `invalid` if a restore has undone the last one that it gave. Cancel-safe.
+    /// record, or most have and the rest stay silent. Fails with `invalid` if a restore has undone the last one that it gave. Cancel-safe.
     pub async fn next(&mut self) -> Result<Record> {
         Ok(self.next_with_bytes().await?.0)
     }
@@ -137,7 +149,7 @@ impl Records {
             }
             let rounds = self.fruitless / KEYS as u32;
             let quiet = QUIET_MIN.saturating_mul(1 << rounds.min(8)).min(QUIET_MAX);
-            match timeout(quiet, self.read()).await.ok().flatten() {
+            let oldest = match timeout(quiet, self.read()).await.ok().flatten() {
                 Some(Response::RecordPart(part)) => {
                     self.parts.extend_from_slice(&part);
                     continue;
@@ -163,20 +175,21 @@ impl Records {
                     if record.effects.previous <= self.after && self.after < record.number {
                         (self.after, self.fruitless) = (record.number, 0);
                         self.backoff = Backoff::default();
-                        self.gone.clear();
+                        (self.tried, self.gone_since) = Default::default();
                         if std::mem::replace(&mut self.term, record.term) != record.term {
                             self.is_last_resort = false;
                             self.survey();
                         }
                         return Ok(Summary::Record(record.into(), bytes));
                     }
-                    self.gone.insert(self.seat(), record.effects.previous);
+                    // A record that has been read already says nothing of the next.
+                    Some(record.effects.previous).filter(|previous| *previous > self.after)
                 }
-                Some(Response::Refused(Refusal::RecordsGone { oldest })) => {
-                    self.gone.insert(self.seat(), oldest);
-                }
-                _ => self.gone.clear(),
-            }
+                Some(Response::Refused(Refusal::RecordsGone { oldest })) => Some(oldest),
+                _ => None,
+            };
+            self.tried.insert(self.seat(), oldest);
+            self.gone_since = self.gone_since.or(oldest.map(|_| Instant::now()));
             self.move_on().await?;
         }
     }
@@ -240,13 +253,21 @@ impl Records {
         self.turn += 1;
         self.fruitless = self.fruitless.saturating_add(1);
         self.is_last_resort = self.fruitless >= KEYS as u32 - 1;
-        if self.gone.len() >= self.ledger.endpoints().len() {
-            let oldest = std::mem::take(&mut self.gone).into_values().min().unwrap_or_default();
+        if let Some((oldest, seat)) = self.oldest_to_be_had() {
+            (self.tried, self.turn) = (BTreeMap::new(), seat);
             return Err(Refusal::RecordsGone { oldest }.into());
         }
         self.survey();
         self.ledger.pause(&mut self.backoff).await;
         Ok(())
+    }
+
+    /// The oldest record that any replica has, and its seat, once the next one is given up.
+    fn oldest_to_be_had(&self) -> Option<(u64, usize)> {
+        let gone = self.tried.iter().filter_map(|(seat, oldest)| Some(((*oldest)?, *seat)));
+        let (count, seats) = (gone.clone().count(), self.ledger.endpoints().len());
+        let has_waited = self.tried.len() == seats && self.gone_since?.elapsed() >= GONE_PATIENCE;
+        gone.min().filter(|_| count == seats || (count > seats / 2 && has_waited))
     }
 
     fn watch_for_rival(&self) -> Option<AbortOnDropHandle<usize>> {

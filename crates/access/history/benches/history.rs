@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_history::{Filter, History, Interval, Kind, Paging, Period, Writer};
+use tidewater_history::{Filter, Finished, History, Interval, Kind, Paging, Period, Writer};
 use wire::*;
 
 #[path = "../tests/history/fixture.rs"]
@@ -135,7 +135,8 @@ fn time_reads(history: &History, oldest: TestOrder) {
             ("finished orders in one market", Some(market), always),
             ("the earliest finished orders", None, early),
         ] {
-            let read = || history.finished_orders(account, market, period, false, page).unwrap();
+            let wanted = || Finished { market, period, ..Finished::default() };
+            let read = || history.finished_orders(account, wanted(), page).unwrap();
             report(what, timed(read));
         }
         let mut lines = 0;

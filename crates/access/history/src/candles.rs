@@ -2,13 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
 
-use crate::seal::{seal, unseal};
+use crate::chain::Chain;
 use crate::{Error, History, Page, Paging, Period};
+
+pub(crate) const CANDLES: Chain = Chain { table: "candles", key_column: "place" };
 
 const MINUTE: Span = Span::seconds(60);
 const HOUR: Span = Span::hours(1);
@@ -40,10 +42,10 @@ pub struct Interval {
 
 /// A stored candle's key. Those that are still changing lie together, so a batch dirties few pages.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize)]
-struct Place {
-    length: u64,
-    start: Stamp,
-    market: MarketId,
+pub(crate) struct Place {
+    pub length: u64,
+    pub start: Stamp,
+    pub market: MarketId,
 }
 
 /// The trades of one batch.
@@ -80,13 +82,24 @@ impl Candle {
 }
 
 impl Place {
+    /// The first place of candles of this length from `start` on.
+    fn first(Span(length): Span, start: Stamp) -> Self {
+        Self { length, start, market: MarketId(0) }
+    }
+
+    pub fn key(self) -> Vec<u8> {
+        let Self { length, start, market } = self;
+        encode(&(length.to_be_bytes(), start.0.to_be_bytes(), market.0.to_be_bytes()))
+    }
+
+    fn of(key: &[u8]) -> Result<Self, Error> {
+        let (length, start, market) = decode(key)?;
+        let (length, start) = (u64::from_be_bytes(length), Stamp(u64::from_be_bytes(start)));
+        Ok(Self { length, start, market: MarketId(u16::from_be_bytes(market)) })
+    }
+
     fn read(self, database: &Connection) -> Result<Option<Candle>, Error> {
-        let mut select = database.prepare_cached(
-            "SELECT sealed_candle FROM candles WHERE length = ? AND start = ? AND market = ?",
-        )?;
-        let key = params![self.length, self.start.0, self.market.0];
-        let sealed: Option<Vec<u8>> = select.query_row(key, |row| row.get(0)).optional()?;
-        sealed.map(|sealed| unseal("a candle", &self, &sealed)).transpose()
+        CANDLES.get(database, &self.key())
     }
 }
 
@@ -102,18 +115,16 @@ impl Candles {
     /// Deletes the candles from `minute` on, and its hour's. Returns what that hour had before it.
     pub fn cut_back(batch: &Connection, minute: Stamp) -> Result<Self, Error> {
         let (hour, mut candles) = (start_of(HOUR, minute), Self::default());
-        for (Span(length), Stamp(start)) in [(MINUTE, minute), (HOUR, hour)] {
-            batch
-                .execute("DELETE FROM candles WHERE length = ? AND start >= ?", [length, start])?;
+        for (length, start) in [(MINUTE, minute), (HOUR, hour)] {
+            let [start, end] = [start, Stamp(u64::MAX)].map(|it| Place::first(length, it).key());
+            CANDLES.remove(batch, &start, &end)?;
         }
-        let mut earlier = batch.prepare(
-            "SELECT start, market, sealed_candle FROM candles
-             WHERE length = ? AND start >= ? ORDER BY start",
-        )?;
-        for row in earlier.query_map([MINUTE.0, hour.0], |row| row.try_into())? {
-            let (start, market, sealed): (_, _, Vec<u8>) = row?;
-            let place = Place { length: MINUTE.0, start: Stamp(start), market: MarketId(market) };
-            candles.extend(HOUR, place.market, unseal("a candle", &place, &sealed)?);
+        for row in CANDLES.from(batch, &Place::first(MINUTE, hour).key())? {
+            let (key, candle) = row?;
+            match Place::of(&key)? {
+                place if place.length == MINUTE.0 => candles.extend(HOUR, place.market, candle),
+                _ => break,
+            }
         }
         Ok(candles)
     }
@@ -149,8 +160,7 @@ impl Candles {
     pub fn store(self, batch: &Connection) -> Result<(), Error> {
         for (place, added) in self.0 {
             let candle = place.read(batch)?.map_or(added, |stored| stored.followed_by(added));
-            let row = params![place.length, place.start.0, place.market.0, seal(&place, &candle)];
-            batch.prepare_cached("REPLACE INTO candles VALUES (?, ?, ?, ?)")?.execute(row)?;
+            CANDLES.put(batch, &place.key(), &candle)?;
         }
         Ok(())
     }
@@ -171,10 +181,10 @@ impl History {
         let end = ends.into_iter().flatten().fold(coverage.stamp.0 + 1, u64::min).div_ceil(length);
         self.read(|database| {
             let snapshot = database.unchecked_transaction()?;
-            let oldest = "SELECT min(start) FROM candles WHERE length = ?";
-            let oldest: Option<u64> = snapshot.query_row(oldest, [part], |row| row.get(0))?;
+            let oldest = CANDLES.before(&snapshot, &Place::first(Span(part), Stamp(0)).key())?.next;
+            let oldest = oldest.map(|key| Place::of(&key)).transpose()?;
             let from = period.from.unwrap_or_default().0.div_ceil(length);
-            let first = oldest.map_or(end, |oldest| oldest / length).max(from);
+            let first = oldest.map_or(end, |oldest| oldest.start.0 / length).max(from);
             let last = end.saturating_sub(paging.size().into()).max(first);
             let mut items = vec![];
             for start in (last..end).rev().map(|number| number * length) {

@@ -1,15 +1,19 @@
 //! The venue's statement. Its `change` column adds up to the balance at the closing block.
 //!
 //! Every event names the cash that it left, so each line is checked against the venue's own figure.
-//! A difference across a gap in the history gets a `not_recorded` line. Any other is an error.
+//! A difference across a gap in the history gets a `not_recorded` line, at the end of the gap. Any
+//! other is an error. So a range reads on to the first figure after its end.
 
 use std::collections::BTreeSet;
 use std::io;
 
+use rusqlite::Connection;
 use wire::*;
 
+use crate::entry::cash_after;
+use crate::fees::Accrued;
 use crate::line::{Describer, Line, Movement};
-use crate::progress::Progress;
+use crate::progress::{At, Gap, Progress};
 use crate::row::{Label, Row};
 use crate::statement::{Book, Sheet, time};
 use crate::{Entry, Error, Filter, History, Kind, Names, Period, Statement};
@@ -23,21 +27,26 @@ pub struct Closing {
     pub names: Names,
 }
 
+#[derive(Clone)]
 struct Cash {
+    history: History,
     account: Key,
     venue: Progress,
     /// Its `from` is cleared once the opening line is written.
     period: Period,
     is_complete: bool,
     describer: Describer,
-    /// The closing block and its stamp, and the account there if the venue gave it.
-    end: (u64, Stamp),
+    /// The closing block, and the account there if the venue gave it.
+    end: At,
     closing: Option<(Margin, Vec<Position>)>,
     sheet: Sheet<Line>,
-    now: (u64, Stamp),
+    /// Undone lines of the period that wait for its opening line.
+    held: Vec<(At, Line)>,
     total: Usd,
     /// The last block at which `total` was known to be the account's cash.
-    checked_at: u64,
+    checked: At,
+    /// The fees that the fund has received since then, as far as `total` has them.
+    fees: Usd,
 }
 
 impl History {
@@ -57,6 +66,7 @@ impl History {
             None => (self.names()?, None),
         };
         let mut book = Cash {
+            history: self.clone(),
             account,
             venue,
             period,
@@ -65,9 +75,10 @@ impl History {
             end,
             closing,
             sheet: Sheet::default(),
-            now: (0, Stamp(0)),
+            held: vec![],
             total: Usd::ZERO,
-            checked_at: 0,
+            checked: At::default(),
+            fees: Usd::ZERO,
         };
         let after = book.skip_to_period(self)?;
         Statement::new(self, account, after, book)
@@ -78,27 +89,23 @@ impl Book for Cash {
     fn add(&mut self, row: &Row) -> Result<(), Error> {
         let Label { ledger, block, stamp, .. } = row.label;
         let undone = self.venue.is_undone(row);
-        if ledger != LedgerId::VENUE || (block > self.end.0 && !undone) {
-            return Ok(());
-        }
-        self.is_complete |= self.period.has_ended_by(stamp);
-        if self.is_complete {
+        if self.is_complete || ledger != LedgerId::VENUE || (block > self.end.0 && !undone) {
             return Ok(());
         }
         let Some(Movement { line, change, cash }) = self.describer.describe(decode(&row.body)?)
         else {
             return Ok(());
         };
-        if !self.period.starts_after(stamp) {
-            self.open();
-        }
-        let before = std::mem::replace(&mut self.now, (block, stamp));
-        if undone {
-            self.write(line.undone(), None);
-            self.now = before;
-        } else {
-            self.reconcile(cash - change)?;
-            self.write(line, Some(change));
+        let at = (block, stamp);
+        if !undone {
+            let fees = |it: Accrued| it.at_first_event.unwrap_or(it.at_end);
+            self.reconcile(at, cash - change, fees)?;
+            self.write(at, line, Some(change));
+        } else if self.period.contains(stamp) {
+            match self.period.from {
+                Some(_) => self.held.push((at, line.undone())),
+                None => self.write(at, line.undone(), None),
+            }
         }
         Ok(())
     }
@@ -111,30 +118,33 @@ impl Book for Cash {
         self.sheet.take_text()
     }
 
+    fn duplicate(&self) -> Box<dyn Book> {
+        Box::new(self.clone())
+    }
+
     fn close(&mut self) -> Result<(), Error> {
-        self.open();
-        if let Some(to) = self.period.to.filter(|to| *to <= self.end.1) {
-            (self.end, self.closing) = ((self.now.0, to), None);
-        }
-        self.now = self.end;
-        let Some((margin, positions)) = self.closing.take() else {
-            self.write(Line::of_kind("cash"), None);
+        if self.is_complete {
             return Ok(());
+        }
+        let end = self.end;
+        let Some((margin, positions)) = self.closing.take() else {
+            return self.close_unchecked();
         };
-        self.reconcile(margin.cash)?;
-        self.write(Line::of_kind("cash"), None);
+        self.reconcile(end, margin.cash, |it| it.at_end)?;
+        self.open(end.1);
+        self.write(end, Line::of_kind("cash"), None);
         for position in positions {
             for (kind, change) in
                 [("unrealised", position.unrealised), ("unpaid_funding", position.funding)]
             {
                 let line = self.describer.in_market(kind, position.market);
-                self.write(Line { size: Some(position.size), ..line }, Some(change));
+                self.write(end, Line { size: Some(position.size), ..line }, Some(change));
             }
         }
-        if self.total != margin.balance {
-            return Err(self.unbalanced(margin.balance));
+        if self.total != margin.balance && !self.is_complete {
+            return Err(self.unbalanced(end, margin.balance));
         }
-        self.write(Line::of_kind("balance"), None);
+        self.write(end, Line::of_kind("balance"), None);
         Ok(())
     }
 }
@@ -144,14 +154,10 @@ impl Cash {
     fn skip_to_period(&mut self, history: &History) -> Result<u64, Error> {
         let Some(from) = self.period.from else { return Ok(0) };
         let earlier = Filter { period: Period { from: None, to: Some(from) }, ..Filter::default() };
-        let cash_after = |entry: &Entry| match entry.event {
-            Event::Fill { fill: Fill { cash, .. }, .. } | Event::Cash { cash, .. } => Some(cash),
-            _ => None,
-        };
-        let is_start = |entry: &Entry| entry.block <= self.end.0 && cash_after(entry).is_some();
+        let is_start = |it: &Entry| it.block <= self.end.0 && cash_after(&it.event).is_some();
         let Some(start) = history.newest(self.account, earlier, is_start)? else { return Ok(0) };
-        self.total = cash_after(&start).unwrap_or_default();
-        (self.now, self.checked_at) = ((start.block, start.stamp), start.block);
+        self.total = cash_after(&start.event).unwrap_or_default();
+        self.checked = (start.block, start.stamp);
 
         // A seizure that is reversed within the period still needs its price.
         let mut late = BTreeSet::new();
@@ -170,37 +176,128 @@ impl Cash {
         Ok(start.id)
     }
 
-    /// Writes what came before the period as one line.
-    fn open(&mut self) {
-        if let Some(from) = self.period.from.take() {
-            let brought_forward = std::mem::take(&mut self.total);
-            self.now.1 = from.min(self.end.1);
-            self.write(Line::of_kind("opening"), Some(brought_forward));
+    /// Checks the lines so far against the `cash` that the venue says they came to in block `at`.
+    /// `fees` picks those that the fund had received by then.
+    fn reconcile(&mut self, at: At, cash: Usd, fees: fn(Accrued) -> Usd) -> Result<(), Error> {
+        if let Some(gap) = self.gap_before(at) {
+            let missing =
+                cash - self.total - self.new_fees(|it| Accrued::in_block(it, at).map(fees))?;
+            if missing != Usd::ZERO {
+                self.cross(gap)?;
+                self.write(gap.next, Line::of_kind("not_recorded"), Some(missing));
+            }
         }
-    }
-
-    /// Checks the lines so far against the `cash` that the venue says they came to.
-    fn reconcile(&mut self, cash: Usd) -> Result<(), Error> {
-        let since = std::mem::replace(&mut self.checked_at, self.now.0);
-        let kind = match cash - self.total {
-            Usd::ZERO => return Ok(()),
-            _ if self.venue.has_gap_between(since, self.now.0) => "not_recorded",
-            // A fee is an event of the trader who paid it, and not of the fund.
-            _ if self.account == Key::FUND => "fees_received",
-            _ => return Err(self.unbalanced(cash)),
-        };
-        self.write(Line::of_kind(kind), Some(cash - self.total));
+        self.pass_to(at.1)?;
+        match cash - self.total {
+            _ if self.is_complete => {}
+            Usd::ZERO => {}
+            fees if self.account == Key::FUND => self.write_fees(at, fees),
+            _ => return Err(self.unbalanced(at, cash)),
+        }
+        (self.checked, self.fees) = (at, Usd::ZERO);
         Ok(())
     }
 
-    fn unbalanced(&self, venue: Usd) -> Error {
-        Error::Unbalanced { block: self.now.0, lines: self.total, venue }
+    /// Ends with the cash at the last block stored, since the venue has not given it.
+    fn close_unchecked(&mut self) -> Result<(), Error> {
+        let end = self.end;
+        if let Some(gap) = self.gap_before(end) {
+            self.cross(gap)?;
+            return if self.is_complete { Ok(()) } else { Err(gap.not_recorded()) };
+        }
+        self.pass_to(end.1)?;
+        let fees = self.new_fees(|it| Ok(Accrued::in_block(it, end)?.at_end))?;
+        self.write_fees(end, fees);
+        self.open(end.1);
+        self.write(end, Line::of_kind("cash"), None);
+        Ok(())
     }
 
-    fn write(&mut self, line: Line, change: Option<Usd>) {
+    /// The gaps between the last check and block `at`.
+    fn gap_before(&self, at: At) -> Option<Gap> {
+        let gap = self.venue.gaps_between(self.checked.0, at.0)?;
+        Some(Gap { start: gap.start.max(self.checked.1), next: gap.next.min(at), ..gap })
+    }
+
+    /// Passes a gap in which the cash moved. A range that starts within it opens where the gap
+    /// starts, which is the last time that the cash is known for. One cannot end within it.
+    fn cross(&mut self, gap: Gap) -> Result<(), Error> {
+        self.pass_to(gap.start)?;
+        if self.is_complete {
+            return Ok(());
+        }
+        if self.period.has_ended_by(gap.next.1) {
+            return Err(gap.not_recorded());
+        }
+        if !self.period.starts_after(gap.next.1) {
+            self.receive_fees_before(gap.start)?;
+            self.open(gap.start);
+        }
+        Ok(())
+    }
+
+    /// Opens the range and ends it, as far as that is due by `stamp`.
+    fn pass_to(&mut self, stamp: Stamp) -> Result<(), Error> {
+        if let Some(from) = self.period.from.filter(|from| *from <= stamp) {
+            self.receive_fees_before(from)?;
+            self.open(from);
+        }
+        if let Some(to) = self.period.to.filter(|to| *to <= stamp && !self.is_complete) {
+            self.receive_fees_before(to)?;
+            self.write((self.checked.0, to), Line::of_kind("cash"), None);
+            self.is_complete = true;
+        }
+        Ok(())
+    }
+
+    /// Writes what came before the period as one line, unless that has been done.
+    fn open(&mut self, stamp: Stamp) {
+        if self.period.from.take().is_some() {
+            let brought_forward = std::mem::take(&mut self.total);
+            self.write((self.checked.0, stamp), Line::of_kind("opening"), Some(brought_forward));
+            std::mem::take(&mut self.held)
+                .into_iter()
+                .for_each(|(at, line)| self.write(at, line, None));
+        }
+    }
+
+    /// The part of the fees since the fund's last event that `total` lacks. Others receive none.
+    fn new_fees(&self, read: impl FnOnce(&Connection) -> Result<Usd, Error>) -> Result<Usd, Error> {
+        match self.account {
+            Key::FUND => Ok(self.history.read(read)? - self.fees),
+            _ => Ok(Usd::ZERO),
+        }
+    }
+
+    fn receive_fees_before(&mut self, time: Stamp) -> Result<(), Error> {
+        // The cash at the last check took in all fees before it.
+        if time > self.checked.1 {
+            let mut at = self.checked;
+            let fees = self.new_fees(|database| {
+                let accrued = Accrued::before(database, time)?;
+                at = accrued.at;
+                Ok(accrued.at_end)
+            })?;
+            self.write_fees(at, fees);
+        }
+        Ok(())
+    }
+
+    fn write_fees(&mut self, at: At, fees: Usd) {
+        if fees != Usd::ZERO {
+            self.fees += fees;
+            self.write(at, Line::of_kind("fees_received"), Some(fees));
+        }
+    }
+
+    fn unbalanced(&self, (block, _): At, venue: Usd) -> Error {
+        Error::Unbalanced { block, lines: self.total, venue }
+    }
+
+    fn write(&mut self, (block, stamp): At, line: Line, change: Option<Usd>) {
         self.total += change.unwrap_or_default();
-        if self.period.from.is_none() {
-            let (block, time) = (self.now.0, time(self.now.1));
+        if self.period.from.is_none() && !self.is_complete {
+            let time = time(stamp);
             self.sheet.lines.push(Line { time, block, change, total: self.total, ..line });
         }
     }

@@ -1,7 +1,4 @@
 //! Folds SQLite's write-ahead log into the database on another thread, since that waits for the disk.
-//!
-//! The log is synced only then. Losing its tail to a power cut loses the matching positions too, so
-//! those blocks are simply read again.
 
 use std::path::PathBuf;
 use std::thread::JoinHandle;

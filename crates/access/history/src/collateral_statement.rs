@@ -3,15 +3,19 @@
 //! It is checked against the free balance that each transfer names, and against the holdings at the
 //! end. A difference gets a `not_recorded` line if a gap can account for it, or version 1 of the
 //! rules, which recorded no transfers. Any other is an error.
+//!
+//! What moved in a gap may show only much later. So with gaps, a first pass over all entries finds
+//! the differences, and the statement then has each at the end of its gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use serde::Serialize;
 use wire::*;
 
+use crate::entry::Subject;
 use crate::filter::Run;
-use crate::progress::Progress;
+use crate::progress::{At, Gap, Progress};
 use crate::row::{Label, Row};
 use crate::statement::{Book, Sheet, time};
 use crate::{Error, Filter, History, Names, Period, Statement};
@@ -19,7 +23,7 @@ use crate::{Error, Filter, History, Names, Period, Statement};
 /// Units of an asset, with a sign. `Usd` is the signed decimal with room for them.
 type Units = Usd;
 
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 struct Line {
     time: String,
     block: u64,
@@ -45,24 +49,40 @@ struct Movement {
 }
 
 /// One collateral ledger, and where the statement ends on it.
+#[derive(Clone)]
 struct Home {
     progress: Progress,
-    end: (u64, Stamp),
+    end: At,
     holdings: Option<Holdings>,
 }
 
 /// One asset's running totals.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Totals {
     ledger: LedgerId,
-    now: (u64, Stamp),
+    now: At,
     free: Units,
     locked: Units,
     is_open: bool,
-    has_transfers: bool,
+    /// The last block with a transfer, which names the free balance.
+    last_transfer: Option<u64>,
+    /// What moved in the gaps that are still to come, oldest first. The first pass adds to it.
+    missed: VecDeque<Missed>,
+    /// Undone lines of the period that wait for its opening line.
+    held: Vec<(At, Line)>,
 }
 
+/// What moved in some gaps.
+#[derive(Clone, Copy)]
+struct Missed {
+    gap: Gap,
+    free: Units,
+    locked: Units,
+}
+
+#[derive(Clone)]
 struct Collateral {
+    is_first_pass: bool,
     homes: BTreeMap<LedgerId, Home>,
     period: Period,
     names: Names,
@@ -85,7 +105,11 @@ impl History {
         };
         let homes = (1..).map(LedgerId).zip(closings).map(home).collect::<Result<_, Error>>()?;
         let (names, (totals, sheet)) = (self.names()?, Default::default());
-        Statement::new(self, owner, 0, Collateral { homes, period, names, totals, sheet })
+        let mut book = Collateral { is_first_pass: false, homes, period, names, totals, sheet };
+        if book.homes.values().any(|home| !home.progress.gaps.is_empty()) {
+            book.totals = book.first_pass(self, owner)?;
+        }
+        Statement::new(self, owner, 0, book)
     }
 }
 
@@ -102,21 +126,24 @@ impl Book for Collateral {
             return Ok(());
         };
         self.totals.entry(asset).or_insert(Totals { ledger, ..Totals::default() });
-        if !self.period.starts_after(stamp) {
-            self.open(asset);
-        }
-        let totals = self.totals_of(asset);
-        let before = std::mem::replace(&mut totals.now, (block, stamp));
         if undone {
-            self.write(asset, Line { kind: format!("undone_{}", line.kind), ..line }, None);
-            self.totals_of(asset).now = before;
+            let line = Line { kind: format!("undone_{}", line.kind), ..line };
+            if self.period.contains(stamp) {
+                self.totals_of(asset).held.push(((block, stamp), line));
+                self.write_held(asset);
+            }
             return Ok(());
         }
+        self.pass_to(asset, (block, stamp))?;
+        let totals = self.totals_of(asset);
+        totals.now = (block, stamp);
         // Where the event does not say, the least that it shows to have been there will do.
         let free_before = free_after.map_or(totals.free.max(-free), |after| after - free);
         let locked_before = totals.locked.max(-locked);
         self.reconcile(asset, free_before, locked_before)?;
-        self.totals_of(asset).has_transfers |= free_after.is_some();
+        if free_after.is_some() {
+            self.totals_of(asset).last_transfer = Some(block);
+        }
         self.write(asset, line, Some((free, locked)));
         Ok(())
     }
@@ -147,9 +174,10 @@ impl Book for Collateral {
             }
         }
         for asset in Vec::from_iter(self.totals.keys().copied()) {
-            self.open(asset);
             let Home { end, ref holdings, .. } = self.homes[&self.totals[&asset].ledger];
             let (to, is_known) = (self.period.to.filter(|to| *to <= end.1), holdings.is_some());
+            self.pass_to(asset, end)?;
+            self.open(asset, end.1);
             let totals = self.totals_of(asset);
             totals.now = to.map_or(end, |to| (totals.now.0, to));
             if is_known && to.is_none() {
@@ -164,6 +192,10 @@ impl Book for Collateral {
     fn take_text(&mut self) -> io::Result<Vec<u8>> {
         self.sheet.take_text()
     }
+
+    fn duplicate(&self) -> Box<dyn Book> {
+        Box::new(self.clone())
+    }
 }
 
 impl Collateral {
@@ -171,15 +203,71 @@ impl Collateral {
         self.totals.get_mut(&asset).expect("an asset gets its totals when it is first seen")
     }
 
-    /// Writes what came before the period as one line.
-    fn open(&mut self, asset: AssetId) {
-        let end = self.homes[&self.totals[&asset].ledger].end.1;
+    /// Fresh totals for each asset that moved in a gap, with what did.
+    fn first_pass(
+        &self,
+        history: &History,
+        owner: Key,
+    ) -> Result<BTreeMap<AssetId, Totals>, Error> {
+        let mut book = Self { is_first_pass: true, period: Period::default(), ..self.clone() };
+        let mut replay = history.replay(Subject::Account(owner))?;
+        while let Some(rows) = history.next_run(&mut replay, |run| book.wants(run))? {
+            rows.iter().try_for_each(|row| book.add(row))?;
+        }
+        book.close()?;
+        book.totals.retain(|_, totals| !totals.missed.is_empty());
+        let fresh = |Totals { ledger, missed, .. }| Totals { ledger, missed, ..Totals::default() };
+        Ok(book.totals.into_iter().map(|(asset, totals)| (asset, fresh(totals))).collect())
+    }
+
+    /// Writes what comes before block `at`: the opening line, and what moved in gaps. A range that
+    /// starts within such a gap opens where the gap starts. One cannot end within it.
+    fn pass_to(&mut self, asset: AssetId, at: At) -> Result<(), Error> {
+        let (period, is_first_pass) = (self.period, self.is_first_pass);
+        let is_due = |it: &Missed| !is_first_pass && it.gap.next.0 <= at.0;
+        while let Some(&Missed { gap, free, locked }) =
+            self.totals[&asset].missed.front().filter(|it| is_due(it))
+        {
+            self.totals_of(asset).missed.pop_front();
+            if period.has_ended_by(gap.start) {
+                continue;
+            }
+            if period.has_ended_by(gap.next.1) {
+                return Err(gap.not_recorded());
+            }
+            if !period.starts_after(gap.next.1) {
+                self.open(asset, gap.start);
+            }
+            self.totals_of(asset).now = gap.next;
+            self.write(asset, of_kind("not_recorded"), Some((free, locked)));
+        }
+        if !period.starts_after(at.1) {
+            self.open(asset, at.1);
+        }
+        Ok(())
+    }
+
+    /// Writes what came before the period as one line, dated no later than `latest`.
+    fn open(&mut self, asset: AssetId, latest: Stamp) {
         let (from, totals) = (self.period.from, self.totals_of(asset));
         if let (false, Some(from)) = (std::mem::replace(&mut totals.is_open, true), from) {
-            totals.now.1 = from.min(end);
+            totals.now.1 = from.min(latest);
             let brought_forward =
                 (std::mem::take(&mut totals.free), std::mem::take(&mut totals.locked));
             self.write(asset, of_kind("opening"), Some(brought_forward));
+        }
+        self.write_held(asset);
+    }
+
+    fn write_held(&mut self, asset: AssetId) {
+        let totals = self.totals_of(asset);
+        if totals.is_open {
+            let before = totals.now;
+            for (at, line) in std::mem::take(&mut totals.held) {
+                self.totals_of(asset).now = at;
+                self.write(asset, line, None);
+            }
+            self.totals_of(asset).now = before;
         }
     }
 
@@ -189,20 +277,23 @@ impl Collateral {
         if (free, locked) == (totals.free, totals.locked) {
             return Ok(());
         }
-        let is_excused = self.homes[&totals.ledger].progress.has_gap_between(0, totals.now.0)
-            || (!totals.has_transfers && locked == totals.locked);
-        if !is_excused {
+        let (free_missed, locked_missed) = (free - totals.free, locked - totals.locked);
+        let progress = &self.homes[&totals.ledger].progress;
+        // The last transfer showed the free units to be right. Only the holdings show the locked ones.
+        let since = totals.last_transfer.filter(|_| locked_missed == Usd::ZERO);
+        let gap = progress.gaps_between(since.unwrap_or(0), totals.now.0);
+        let is_from_version_1 = totals.last_transfer.is_none() && locked_missed == Usd::ZERO;
+        if gap.is_none() && !is_from_version_1 {
             return Err(Error::Damaged(format!(
                 "at block {} of ledger {}, its entries leave {} of asset {asset} free and {} locked, \
                  and the ledger had {free} and {locked}",
                 totals.now.0, totals.ledger, totals.free, totals.locked
             )));
         }
-        self.write(
-            asset,
-            of_kind("not_recorded"),
-            Some((free - totals.free, locked - totals.locked)),
-        );
+        if let Some(gap) = gap.filter(|_| self.is_first_pass) {
+            self.totals_of(asset).miss(Missed { gap, free: free_missed, locked: locked_missed });
+        }
+        self.write(asset, of_kind("not_recorded"), Some((free_missed, locked_missed)));
         Ok(())
     }
 
@@ -210,7 +301,9 @@ impl Collateral {
         let ((free_change, locked_change), totals) = (change.unzip(), self.totals_of(asset));
         totals.free += free_change.unwrap_or_default();
         totals.locked += locked_change.unwrap_or_default();
-        if let Totals { is_open: true, now: (block, stamp), free, locked, .. } = *totals {
+        if let Totals { is_open: true, now: (block, stamp), free, locked, .. } = *totals
+            && !self.is_first_pass
+        {
             let (time, asset) = (time(stamp), self.names.asset(asset));
             self.sheet.lines.push(Line {
                 time,
@@ -222,6 +315,19 @@ impl Collateral {
                 locked,
                 ..line
             });
+        }
+    }
+}
+
+impl Totals {
+    /// Differences that show one after another may all be of the same gap.
+    fn miss(&mut self, more: Missed) {
+        match self.missed.back_mut().filter(|last| last.gap.next == more.gap.next) {
+            Some(last) => {
+                last.gap.start = last.gap.start.min(more.gap.start);
+                (last.free, last.locked) = (last.free + more.free, last.locked + more.locked);
+            }
+            None => self.missed.push_back(more),
         }
     }
 }

@@ -86,6 +86,16 @@ pub(crate) enum Subject {
     /// An account's orders that traded, in the order that they ended.
     Orders(Key),
     Funding(MarketId),
+    /// An account's fills of orders whose placing the history missed.
+    StrayFills(Key),
+    /// The client ids that passed from an order that traded to one that ended unfilled.
+    ReusedIds,
+}
+
+impl Subject {
+    pub fn is_lien(self) -> bool {
+        matches!(self, Self::Lien(_))
+    }
 }
 
 impl Paging {
@@ -140,12 +150,21 @@ pub(crate) fn market_of(event: &Event) -> Option<MarketId> {
     }
 }
 
+/// The cash that the event left its account, if it moved any.
+pub(crate) fn cash_after(event: &Event) -> Option<Usd> {
+    match *event {
+        Event::Fill { fill: Fill { cash, .. }, .. } | Event::Cash { cash, .. } => Some(cash),
+        _ => None,
+    }
+}
+
 /// Whether the event is a breach, or a position being closed by force.
 pub(crate) fn is_liquidation(event: &Event) -> bool {
     match event {
         Event::Breach { .. } | Event::Bankruptcy { .. } => true,
+        // A maker on the book chose to trade. One off it, which has no order, did not.
         Event::Fill { fill, .. } => {
-            !matches!(fill.kind, FillKind::Order | FillKind::Delisting) && !fill.maker
+            fill.kind != FillKind::Order && (!fill.maker || fill.order.is_none())
         }
         _ => false,
     }

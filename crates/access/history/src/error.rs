@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use rusqlite::ErrorCode;
-use wire::{DeploymentId, LedgerId, Refusal, Usd};
+use wire::{DeploymentId, LedgerId, Refusal, Stamp, Usd};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -29,6 +29,11 @@ pub enum Error {
          and the venue had {venue}"
     )]
     Unbalanced { block: u64, lines: Usd, venue: Usd },
+    #[error(
+        "this history lacks blocks from between {start} and {end}, so it cannot tell what the account \
+         held when the range ends"
+    )]
+    NotRecorded { start: Stamp, end: Stamp },
     #[error("`before` is not the `next` of a page of this list")]
     UnknownPage,
     #[error("the history has reached block {through} and this needs block {needed}")]

@@ -1,17 +1,16 @@
 //! Turns records into entries, each at the front of its subject's list.
 
 use std::collections::hash_map::Entry;
+use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use rusqlite::{Connection, params};
 use wire::*;
 
-use crate::OrderStatus;
 use crate::candles::Candles;
 use crate::entry::{Subject, filing, is_liquidation, lien_of, market_of};
+use crate::fees::Fees;
 use crate::heads::{Head, Heads};
-use crate::orders::index::{Name, names_of};
-use crate::orders::log::Changes;
 use crate::row::{Label, Row};
 use crate::seal::seal;
 use crate::{Error, Kind, Names};
@@ -21,25 +20,25 @@ pub(crate) struct Filer<'a> {
     batch: &'a Connection,
     heads: &'a Heads,
     moved: HashMap<Subject, Head>,
+    /// The ids of its first entry, and of its last so far.
+    first: u64,
     last: u64,
     pub candles: Candles,
+    fees: Fees,
 }
 
 impl<'a> Filer<'a> {
-    pub fn new(batch: &'a Connection, heads: &'a Heads) -> Self {
-        Self {
-            batch,
-            heads,
-            moved: HashMap::default(),
-            last: heads.last,
-            candles: Candles::default(),
-        }
+    /// Its entries get ids above `floor`, and above those before them.
+    pub fn new(batch: &'a Connection, heads: &'a Heads, floor: u64) -> Self {
+        let (last, (moved, candles, fees)) = (heads.last.max(floor), Default::default());
+        Self { batch, heads, moved, first: last + 1, last, candles, fees }
     }
 
-    /// The heads that moved, and the id of the last entry.
-    pub fn finish(self) -> Result<(HashMap<Subject, Head>, u64), Error> {
+    /// The heads that moved, and the ids of the entries.
+    pub fn finish(self) -> Result<(HashMap<Subject, Head>, RangeInclusive<u64>), Error> {
         self.candles.store(self.batch)?;
-        Ok((self.moved, self.last))
+        self.fees.store(self.batch)?;
+        Ok((self.moved, self.first..=self.last))
     }
 
     pub fn record(&mut self, ledger: LedgerId, record: &Record) -> Result<(), Error> {
@@ -58,6 +57,7 @@ impl<'a> Filer<'a> {
                     Label { market: market_of(event), ..label(Subject::Account(account), kind) };
                 self.file(own, encode(event))?;
                 self.candles.add(stamp, event);
+                self.fees.add(self.batch, (block, stamp), event)?;
                 if is_liquidation(event) {
                     self.file(label(Subject::Liquidations, kind), encode(event))?;
                 }
@@ -73,25 +73,6 @@ impl<'a> Filer<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Files the orders that have ended after trading, and returns the names to find them by.
-    pub fn orders(&mut self, changes: &Changes) -> Result<Vec<Name>, Error> {
-        let mut names = vec![];
-        for &(account, ref order) in &changes.orders {
-            if order.status != OrderStatus::Open && order.has_traded() {
-                let label = Label {
-                    subject: Subject::Orders(account),
-                    kind: Kind::Fill as u8,
-                    ledger: LedgerId::VENUE,
-                    block: order.block,
-                    stamp: order.updated,
-                    market: Some(order.order.market),
-                };
-                names.extend(names_of(account, order, self.file(label, encode(order))?));
-            }
-        }
-        Ok(names)
     }
 
     /// Keeps a proof once, and returns a pointer into it for every lien that it names.

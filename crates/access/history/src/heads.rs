@@ -6,17 +6,22 @@
 //! batch. A restart finds them again by reading the entries since the last whole save began.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::Connection;
 use wire::{LienId, decode, encode};
 
+use crate::chain::Chain;
 use crate::entry::Subject;
+use crate::extent::Extent;
 use crate::filter::Run;
 use crate::row::{Label, Links, Row};
 use crate::seal::{seal, unseal};
 use crate::{Error, Kind};
+
+pub(crate) const HEADS: Chain = Chain { table: "heads", key_column: "subject" };
 
 /// Heads are saved after this many entries, which bounds their memory and the work of a restart.
 const UNSAVED_ENTRIES_MAX: u64 = 1 << 21;
@@ -36,18 +41,11 @@ pub(crate) struct Head {
     run: Run,
 }
 
-/// What the `heads` table holds.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Saved {
-    /// It takes in every entry up to this one. Some heads are newer.
-    through: u64,
-    /// How many heads it has that are not a lien's. A lost one would pass for an empty list.
-    counted: u64,
-}
-
 /// A save that is under way.
 pub(crate) struct Saving {
     through: u64,
+    /// How many unsaved entries it takes in.
+    entries: u64,
     /// The lists that had moved by entry `through` and are not yet saved, with the highest key first.
     left: Vec<Subject>,
     total: usize,
@@ -57,7 +55,10 @@ pub(crate) struct Saving {
 #[derive(Default)]
 pub(crate) struct Heads {
     known: HashMap<Subject, Head>,
-    saved: Saved,
+    /// The table takes in every entry up to this one. Some of its heads are newer.
+    saved: u64,
+    /// How many entries there have been since.
+    unsaved: u64,
     /// The id of the last entry.
     pub last: u64,
 }
@@ -86,110 +87,88 @@ impl Heads {
     /// Also shows `visit` each entry since the last save.
     pub fn recover(
         database: &Connection,
+        extent: &Extent,
         mut visit: impl FnMut(&Row) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         let sealed: Vec<u8> =
             database.query_row("SELECT sealed_saved FROM about", [], |row| row.get(0))?;
-        let saved: Saved = unseal("the index's position", &(), &sealed)?;
-        let mut heads = Self { saved, last: saved.through, ..Self::default() };
+        let saved = unseal("the index's position", &(), &sealed)?;
+        let mut heads = Self { saved, last: saved, ..Self::default() };
         heads.load(database)?;
-        let mut unsaved = database.prepare("SELECT * FROM entries WHERE id > ? ORDER BY id")?;
-        for row in unsaved.query_and_then([saved.through], Row::read)? {
+        for row in extent.rows_after(database, saved) {
             let row @ Row { id, label, .. } = row?;
             visit(&row)?;
             let mut head = heads.get(database, label.subject)?;
             if head.newest(None) < id {
                 head.push(&label, id)?;
             }
-            heads.advance([(label.subject, head)], id);
+            heads.advance([(label.subject, head)], id..=id);
         }
         Ok(heads)
     }
 
-    /// Checks every saved head but those of liens, which are too many. Their keys start with 1.
+    /// Reads the saved heads but those of liens, which are too many. Their keys start with 1.
     fn load(&mut self, database: &Connection) -> Result<(), Error> {
-        let mut select = database.prepare(
-            "SELECT * FROM heads WHERE subject < x'01'
-             UNION ALL SELECT * FROM heads WHERE subject >= x'02'",
-        )?;
-        let mut count = 0;
-        for row in select.query_map([], |row| row.try_into())? {
-            let (key, sealed): (Vec<u8>, Vec<u8>) = row?;
-            let subject = decode(&key)?;
-            let head = unseal("a list's head", &subject, &sealed)?;
+        let is_before_liens =
+            |row: &Result<(Vec<u8>, _), _>| !matches!(row, Ok((key, _)) if key[0] > 0);
+        let before_liens = HEADS.from(database, &[0])?.take_while(is_before_liens);
+        for row in before_liens.chain(HEADS.from(database, &[2])?) {
+            let (key, head) = row?;
             if self.known.len() < CACHED_MAX {
-                self.known.insert(subject, head);
+                self.known.insert(subject_of(&key)?, head);
             }
-            count += 1;
         }
-        match count == self.saved.counted {
-            true => Ok(()),
-            false => Err(Error::Damaged("a list's head is missing".into())),
-        }
+        Ok(())
     }
 
     pub fn get(&self, database: &Connection, subject: Subject) -> Result<Head, Error> {
-        if let Some(head) = self.known.get(&subject) {
-            return Ok(*head);
+        match self.known.get(&subject) {
+            Some(head) => Ok(*head),
+            None => Ok(HEADS.get(database, &key(subject))?.unwrap_or_default()),
         }
-        let mut select =
-            database.prepare_cached("SELECT sealed_head FROM heads WHERE subject = ?")?;
-        let saved: Option<Vec<u8>> =
-            select.query_row([key(subject)], |row| row.get(0)).optional()?;
-        saved.map_or_else(|| Ok(Head::default()), |it| unseal("a list's head", &subject, &it))
     }
 
-    /// Takes in committed entries up to `last`.
-    pub fn advance(&mut self, moved: impl IntoIterator<Item = (Subject, Head)>, last: u64) {
+    /// Takes in the entries `filed`, which have committed.
+    pub fn advance(
+        &mut self,
+        moved: impl IntoIterator<Item = (Subject, Head)>,
+        filed: RangeInclusive<u64>,
+    ) {
         self.known.extend(moved);
-        self.last = last;
+        self.last = filed.clone().next_back().unwrap_or(self.last);
+        self.unsaved += filed.count() as u64;
     }
 
     pub fn are_due(&self) -> bool {
-        self.last - self.saved.through >= UNSAVED_ENTRIES_MAX
+        self.unsaved >= UNSAVED_ENTRIES_MAX
     }
 
     pub fn start_saving(&self) -> Saving {
-        let moved = self.known.iter().filter(|(_, head)| head.newest(None) > self.saved.through);
+        let moved = self.known.iter().filter(|(_, head)| head.newest(None) > self.saved);
         let mut left: Vec<_> = moved.map(|(subject, _)| *subject).collect();
         left.sort_unstable_by_key(|subject| Reverse(*subject));
-        Saving { through: self.last, total: left.len(), left }
+        Saving { through: self.last, entries: self.unsaved, total: left.len(), left }
     }
 
-    /// Saves the share of heads that goes with `filed` more entries. Give the result to
-    /// [`mark_saved`](Self::mark_saved) once that has committed.
-    pub fn save(
-        &self,
-        batch: &Connection,
-        saving: &mut Saving,
-        filed: usize,
-    ) -> Result<Saved, Error> {
-        let (mut saved, count) = (self.saved, (saving.total * filed).div_ceil(SAVING_ENTRIES));
-        let mut update =
-            batch.prepare_cached("UPDATE heads SET sealed_head = ?2 WHERE subject = ?1")?;
-        let mut insert = batch.prepare_cached("INSERT INTO heads VALUES (?, ?)")?;
+    /// Saves the share of heads that goes with `filed` more entries. When the last share has
+    /// committed, call [`mark_saved`](Self::mark_saved).
+    pub fn save(&self, batch: &Connection, saving: &mut Saving, filed: usize) -> Result<(), Error> {
+        let count = (saving.total * filed).div_ceil(SAVING_ENTRIES);
         for subject in saving.left.drain(saving.left.len().saturating_sub(count)..).rev() {
-            let row = params![key(subject), seal(&subject, &self.known[&subject])];
-            if update.execute(row)? == 0 {
-                insert.execute(row)?;
-                saved.counted += u64::from(!matches!(subject, Subject::Lien(_)));
-            }
+            HEADS.put(batch, &key(subject), &self.known[&subject])?;
         }
         if saving.is_done() {
-            saved.through = saving.through;
+            batch.execute("UPDATE about SET sealed_saved = ?", [seal(&(), &saving.through)])?;
         }
-        batch.execute("UPDATE about SET sealed_saved = ?", [seal(&(), &saved)])?;
-        Ok(saved)
+        Ok(())
     }
 
-    pub fn mark_saved(&mut self, saved: Saved) {
-        if std::mem::replace(&mut self.saved, saved).through < saved.through {
-            let has_room = self.known.len() < CACHED_MAX;
-            self.known.retain(|subject, head| {
-                head.newest(None) > saved.through
-                    || (has_room && !matches!(subject, Subject::Lien(_)))
-            });
-        }
+    pub fn mark_saved(&mut self, Saving { through, entries, .. }: Saving) {
+        (self.saved, self.unsaved) = (through, self.unsaved - entries);
+        let has_room = self.known.len() < CACHED_MAX;
+        self.known.retain(|subject, head| {
+            head.newest(None) > through || (has_room && !subject.is_lien())
+        });
     }
 }
 
@@ -201,10 +180,19 @@ impl Saving {
 
 /// A head's key in the table. Liens sort by serial, so that new ones dirty only the last pages.
 fn key(subject: Subject) -> Vec<u8> {
-    encode(&match subject {
+    encode(&with_serial_swapped(subject))
+}
+
+/// The inverse of [`key`].
+pub(crate) fn subject_of(key: &[u8]) -> Result<Subject, Error> {
+    Ok(with_serial_swapped(decode(key)?))
+}
+
+fn with_serial_swapped(subject: Subject) -> Subject {
+    match subject {
         Subject::Lien(id) => Subject::Lien(LienId { serial: id.serial.swap_bytes(), ..id }),
         other => other,
-    })
+    }
 }
 
 #[cfg(test)]
@@ -224,13 +212,14 @@ mod tests {
 
     /// Files an entry in each of ten lists.
     fn file(database: &Connection, heads: &mut Heads) {
-        let (mut filer, ledger, stamp) = (Filer::new(database, heads), LedgerId::VENUE, Stamp(1));
+        let (mut filer, ledger, stamp) =
+            (Filer::new(database, heads, 0), LedgerId::VENUE, Stamp(1));
         for subject in (0..10).map(subject) {
             let label = Label { subject, kind: 0, ledger, block: 1, stamp, market: None };
             filer.file(label, vec![]).unwrap();
         }
-        let (moved, last) = filer.finish().unwrap();
-        heads.advance(moved, last);
+        let (moved, filed) = filer.finish().unwrap();
+        heads.advance(moved, filed);
     }
 
     #[test]
@@ -241,9 +230,11 @@ mod tests {
         let mut saving = heads.start_saving();
         for step in 1..=4 {
             file(&database, &mut heads);
-            heads.mark_saved(heads.save(&database, &mut saving, SAVING_ENTRIES / 4).unwrap());
-            let recovered = Heads::recover(&database, |_| Ok(())).unwrap();
-            assert_eq!(recovered.saved.through, if step == 4 { 10 } else { 0 });
+            heads.save(&database, &mut saving, SAVING_ENTRIES / 4).unwrap();
+            let mut extent = Extent::default();
+            extent.add(1..=heads.last);
+            let recovered = Heads::recover(&database, &extent, |_| Ok(())).unwrap();
+            assert_eq!(recovered.saved, if step == 4 { 10 } else { 0 });
             for (number, heads) in (0..10).flat_map(|it| [(it, &heads), (it, &recovered)]) {
                 let head = heads.get(&database, subject(number)).unwrap();
                 let newest = u64::from(step * 10 + number + 1);

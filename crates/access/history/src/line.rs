@@ -8,7 +8,7 @@ use wire::*;
 use crate::Names;
 use crate::working::worth;
 
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub(crate) struct Line {
     pub time: String,
     pub block: u64,
@@ -38,6 +38,7 @@ pub(crate) struct Movement {
 }
 
 /// Describes one account's events, given in order.
+#[derive(Clone)]
 pub(crate) struct Describer {
     names: Names,
     /// The last of each. Its `Cash` events follow it, and name it only by id.

@@ -75,8 +75,7 @@ impl List {
 
     /// Entry `id`, which this list points at.
     pub fn row(&self, database: &Connection, id: u64) -> Result<Row, Error> {
-        let row = Row::find(database, id)?.filter(|row| row.id == id && self.holds(row));
-        row.ok_or_else(|| Error::Damaged(format!("entry {id} is missing")))
+        Some(Row::get(database, id)?).filter(|row| self.holds(row)).ok_or_else(|| Row::missing(id))
     }
 
     /// Whether a scan may come to `row`. One that skips runs may land on an entry of any kind.

@@ -4,11 +4,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use wire::{BlockInfo, LedgerId, Record, Restore, Span, Stamp};
+use wire::{BlockInfo, LedgerId, Record, Restore, Stamp};
 
 use crate::row::Row;
 use crate::seal::{seal, unseal};
 use crate::{Error, Period};
+
+/// Blocks of older terms are told apart by their entries.
+const TERMS_KEPT: usize = 256;
+
+/// A block's number and stamp.
+pub(crate) type At = (u64, Stamp);
 
 /// Which of a ledger's blocks the history holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -25,6 +31,10 @@ pub struct Coverage {
     /// entries are marked `undone`, and later blocks have taken their numbers.
     #[serde(default)]
     pub undone: Vec<Blocks>,
+    /// Blocks that came as summaries. They have all their entries, but an order that was placed in
+    /// them and traded is found only by its id or client id, and one that did not trade is not.
+    #[serde(default)]
+    pub summarised: Vec<Blocks>,
 }
 
 /// A run of blocks.
@@ -39,15 +49,34 @@ pub struct Blocks {
 pub(crate) struct Progress {
     pub through: u64,
     pub stamp: Stamp,
-    pub gaps: Vec<Blocks>,
-    /// No block that is missing is as late as this.
-    pub gaps_end: Stamp,
+    pub gaps: Vec<Gap>,
     /// The restores that the ledger last listed.
     pub restores: Vec<Restore>,
     pub undone: Vec<Undone>,
     /// An order that has not changed since this stamp may have ended unseen: in a gap, in blocks
     /// that came as summaries, or by a restore.
     pub orders_missed: Option<Stamp>,
+    /// The runs of blocks that came as summaries, each with the stamp of its last.
+    pub summarised: Vec<(Blocks, Stamp)>,
+    /// For each of the newest terms, the block before it. Blocks in a gap or a summary have no term.
+    pub terms: Vec<(u64, Option<u64>)>,
+}
+
+/// Blocks that are missing, and when they were.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gap {
+    pub blocks: Blocks,
+    /// None of them is earlier than this.
+    pub start: Stamp,
+    /// The next block that is stored.
+    pub next: At,
+}
+
+impl Gap {
+    /// The error for a statement that would close with a figure from within it.
+    pub fn not_recorded(self) -> Error {
+        Error::NotRecorded { start: self.start, end: self.next.1 }
+    }
 }
 
 /// The entries of `blocks` with ids up to `last_entry`.
@@ -65,7 +94,8 @@ impl Coverage {
 }
 
 impl Progress {
-    pub fn load(database: &Connection, ledger: LedgerId) -> Result<Self, Error> {
+    /// The stored position, in the layout `T`.
+    pub fn read<T: BorshDeserialize>(database: &Connection, ledger: LedgerId) -> Result<T, Error> {
         let select = "SELECT sealed_progress FROM ledgers WHERE ledger = ?";
         let sealed: Vec<u8> = database.query_row(select, [ledger.0], |row| row.get(0))?;
         unseal("a ledger's position", &ledger, &sealed)
@@ -82,33 +112,69 @@ impl Progress {
         if record.number <= self.through {
             return false;
         }
-        if record.effects.previous > self.through {
-            self.gaps.push(Blocks { after: self.through, through: record.effects.previous });
-            (self.gaps_end, self.orders_missed) =
-                (record.block.stamp.after(Span(1)).max(self.gaps_end), Some(self.stamp));
+        let (previous, next) = (record.effects.previous, (record.number, record.block.stamp));
+        // A restore may have undone the block that followed the last gap.
+        if let Some(gap) = self.gaps.last_mut().filter(|gap| gap.next.0 > self.through) {
+            gap.next = next;
         }
-        if record.term == Record::SUMMARY_TERM {
-            self.orders_missed = Some(record.block.stamp);
+        if previous > self.through {
+            // Just after a restore, the stamp is that of a lost block.
+            let is_rewound = self.undone.last().is_some_and(|it| it.blocks.after == self.through);
+            let start = if is_rewound { Stamp(0) } else { self.stamp };
+            let blocks = Blocks { after: self.through, through: previous };
+            self.gaps.push(Gap { blocks, start, next });
+            self.enter_term(None);
+            (self.through, self.orders_missed) =
+                (previous, self.orders_missed.max(Some(self.stamp)));
         }
-        (self.through, self.stamp) = (record.number, record.block.stamp);
+        let is_summary = record.term == Record::SUMMARY_TERM;
+        if is_summary {
+            let run = self.summarised.pop_if(|(run, _)| run.through == self.through);
+            let after = run.map_or(self.through, |(run, _)| run.after);
+            self.summarised.push((Blocks { after, through: record.number }, next.1));
+            self.orders_missed = self.orders_missed.max(Some(next.1));
+        }
+        self.enter_term(Some(record.term).filter(|_| !is_summary));
+        (self.through, self.stamp) = next;
         true
     }
 
-    /// Moves back to the last block that the ledger still shares with this history.
+    /// Notes the term of the blocks that follow the last one stored.
+    fn enter_term(&mut self, term: Option<u64>) {
+        if self.terms.last().and_then(|(_, last)| *last) != term {
+            self.terms.push((self.through, term));
+            self.terms.drain(..self.terms.len().saturating_sub(TERMS_KEPT));
+        }
+    }
+
+    /// The term of a block that has been stored, if it is known.
+    pub fn term_of(&self, block: u64) -> Option<u64> {
+        self.terms.iter().rfind(|(after, _)| *after < block)?.1
+    }
+
+    /// The last stored block whose number the ledger's `restores` have not given out again.
     ///
     /// A restore that only the history knows of counts too: the ledger then came from a backup
     /// that was taken before it, and so has none of the blocks that followed it.
-    pub fn rewind(&mut self, restores: &[Restore], last_entry: u64) {
+    pub fn kept_by(&self, restores: &[Restore]) -> u64 {
         let shared = self.restores.iter().zip(restores).take_while(|(own, its)| own == its).count();
         let differing = self.restores[shared..].iter().chain(&restores[shared..]);
-        let kept = differing.map(|restore| restore.kept).fold(self.through, u64::min);
-        self.restores = restores.to_vec();
+        differing.map(|restore| restore.kept).fold(self.through, u64::min)
+    }
+
+    /// Moves back to block `kept`.
+    pub fn rewind(&mut self, kept: u64, last_entry: u64) {
         if kept < self.through {
             let blocks = Blocks { after: kept, through: self.through };
             self.undone.push(Undone { blocks, last_entry });
-            self.gaps.retain(|gap| gap.after < kept);
-            self.gaps.iter_mut().for_each(|gap| gap.through = gap.through.min(kept));
-            (self.through, self.orders_missed) = (kept, Some(self.stamp));
+            let cut = |blocks: &mut Blocks| {
+                blocks.through = blocks.through.min(kept);
+                blocks.after < kept
+            };
+            self.gaps.retain_mut(|gap| cut(&mut gap.blocks));
+            self.summarised.retain_mut(|(run, _)| cut(run));
+            self.terms.retain(|(after, _)| *after < kept);
+            (self.through, self.orders_missed) = (kept, self.orders_missed.max(Some(self.stamp)));
         }
     }
 
@@ -118,7 +184,7 @@ impl Progress {
     }
 
     /// The block that ends a statement, and its stamp: `at`, or else the last one stored.
-    pub fn end(&self, ledger: LedgerId, at: Option<BlockInfo>) -> Result<(u64, Stamp), Error> {
+    pub fn end(&self, ledger: LedgerId, at: Option<BlockInfo>) -> Result<At, Error> {
         match at {
             Some(at) if self.coverage(ledger).reaches(at) => Ok((at.number, at.stamp)),
             Some(at) => Err(Error::Behind { through: self.through, needed: at.number }),
@@ -126,21 +192,32 @@ impl Progress {
         }
     }
 
-    /// Whether any block between these two is missing.
-    pub fn has_gap_between(&self, earlier: u64, later: u64) -> bool {
-        self.gaps.iter().any(|gap| gap.through > earlier && gap.after < later)
+    /// One gap that takes in all those between these two blocks, if there are any.
+    pub fn gaps_between(&self, earlier: u64, later: u64) -> Option<Gap> {
+        let is_between = |gap: &&Gap| gap.blocks.through > earlier && gap.blocks.after < later;
+        self.gaps.iter().filter(is_between).copied().reduce(|first, last| Gap {
+            blocks: Blocks { after: first.blocks.after, ..last.blocks },
+            start: first.start,
+            next: last.next,
+        })
     }
 
-    /// The coverage of a list. It leaves out the gaps if they all lie before `period`.
+    /// The coverage of a list. It leaves out the gaps and summaries that ended before `period`.
     pub fn coverage_of(&self, ledger: LedgerId, period: Period) -> Coverage {
-        let mut coverage = self.coverage(ledger);
-        coverage.gaps.retain(|_| period.from < Some(self.gaps_end));
-        coverage
+        let Self { through, stamp, .. } = *self;
+        let gaps = self.gaps.iter().filter(|gap| !period.starts_after(gap.next.1));
+        let summarised = self.summarised.iter().filter(|(_, end)| !period.starts_after(*end));
+        Coverage {
+            ledger,
+            through,
+            stamp,
+            gaps: gaps.map(|gap| gap.blocks).collect(),
+            undone: self.undone.iter().map(|undone| undone.blocks).collect(),
+            summarised: summarised.map(|(run, _)| *run).collect(),
+        }
     }
 
     pub fn coverage(&self, ledger: LedgerId) -> Coverage {
-        let Self { through, stamp, .. } = *self;
-        let undone = self.undone.iter().map(|undone| undone.blocks).collect();
-        Coverage { ledger, through, stamp, gaps: self.gaps.clone(), undone }
+        self.coverage_of(ledger, Period::default())
     }
 }

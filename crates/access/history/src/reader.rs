@@ -8,6 +8,7 @@ use rusqlite::{Connection, OpenFlags};
 use wire::*;
 
 use crate::entry::{Subject, filing};
+use crate::extent::Extent;
 use crate::filter::Run;
 use crate::heads::{Heads, MILESTONE_EVERY};
 use crate::list::List;
@@ -31,6 +32,7 @@ struct Shared {
 
 /// What has been committed.
 pub(crate) struct Index {
+    pub extent: Extent,
     pub heads: Heads,
     pub ledgers: Vec<Progress>,
     pub orders: Recent,
@@ -38,6 +40,7 @@ pub(crate) struct Index {
 }
 
 /// A place in one subject's entries, read oldest first.
+#[derive(Clone)]
 pub(crate) struct Replay {
     list: List,
     /// The newest entry of each run that has not been read. The oldest run comes last.
@@ -168,13 +171,19 @@ impl History {
             let start = match paging.before {
                 None => self.head(database, list)?,
                 Some(id) => {
-                    let row = Row::find(database, id)?.filter(|row| list.holds(row));
+                    let row = self.find(database, id)?.filter(|row| list.holds(row));
                     list.after(database, &row.ok_or(Error::UnknownPage)?)?
                 }
             };
             let scanned = list.scan(database, start, 0, paging.size())?;
             scanned.into_page(&ledgers, list.filter.period, item)
         })
+    }
+
+    /// The entry with an id that a caller gave, if there has ever been one.
+    pub(crate) fn find(&self, database: &Connection, id: u64) -> Result<Option<Row>, Error> {
+        let exists = self.0.index.read().extent.has(id);
+        exists.then(|| Row::get(database, id)).transpose()
     }
 
     pub(crate) fn head(&self, database: &Connection, list: List) -> Result<u64, Error> {

@@ -22,8 +22,12 @@ impl History {
         paging: Paging,
     ) -> Result<Page<Proven>, Error> {
         let (list, ledgers) = (|lien| List::whole(Subject::Lien(lien)), self.ledgers());
-        let before = paging.before.unwrap_or(u64::MAX).max(1);
+        let before = paging.before.unwrap_or(u64::MAX);
         self.read(|database| {
+            if paging.before.is_some() {
+                let last = self.find(database, before)?;
+                last.filter(|row| row.label.subject.is_lien()).ok_or(Error::UnknownPage)?;
+            }
             let heads = liens.iter().map(|lien| Ok((self.head(database, list(*lien))?, *lien)));
             // The next entry of each list. The heads come first, so that the snapshot has them all.
             let mut newest: BinaryHeap<_> = heads.collect::<Result<_, Error>>()?;
@@ -50,15 +54,16 @@ impl History {
     /// Cuts one receipt's message out of the proof that carried it.
     pub fn excerpt(&self, receipt: u64) -> Result<Option<Excerpt>, Error> {
         self.read(|database| {
-            let row = Row::find(database, receipt)?;
-            let Some(row) = row.filter(|row| matches!(row.label.subject, Subject::Lien(_))) else {
+            let Some(row) = self.find(database, receipt)?.filter(|row| row.label.subject.is_lien())
+            else {
                 return Ok(None);
             };
-            let (id, position, _): (u64, _, Message) = decode(&row.body)?;
+            let (id, position, message): (u64, _, Message) = decode(&row.body)?;
             let select = "SELECT sealed_proof FROM proofs WHERE id = ?";
             let sealed: Vec<u8> = database.query_row(select, [id], |row| row.get(0))?;
             let (proof, Delivery { before, .. }) = unseal("a proof", &id, &sealed)?;
             let excerpt = Excerpt::cut(&proof, &before, position);
+            let excerpt = excerpt.filter(|it| it.message == Payload::of(&message));
             Ok(Some(excerpt.ok_or_else(|| Refusal::invalid("a proof lacks its message"))?))
         })
     }

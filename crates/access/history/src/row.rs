@@ -57,13 +57,18 @@ impl Row {
         Ok(())
     }
 
-    pub fn find(database: &Connection, id: u64) -> Result<Option<Self>, Error> {
+    /// An entry that must exist.
+    pub fn get(database: &Connection, id: u64) -> Result<Self, Error> {
         let mut select = database.prepare_cached("SELECT * FROM entries WHERE id = ?")?;
-        select.query([id.cast_signed()])?.next()?.map(Self::read).transpose()
+        let row = select.query([id])?.next()?.map(Self::read).transpose()?;
+        row.filter(|row| row.id == id).ok_or_else(|| Self::missing(id))
     }
 
-    /// Reads a whole row of the `entries` table.
-    pub fn read(columns: &rusqlite::Row) -> Result<Self, Error> {
+    pub fn missing(id: u64) -> Error {
+        Error::Damaged(format!("entry {id} is missing"))
+    }
+
+    fn read(columns: &rusqlite::Row) -> Result<Self, Error> {
         let label = Label {
             subject: decode(&columns.get::<_, Vec<u8>>(1)?)?,
             kind: columns.get(2)?,

@@ -1,12 +1,17 @@
--- Format 2. Subjects and bodies are in the canonical binary encoding. A sealed value is followed by
--- a CRC-32 of its row's key and itself.
-CREATE TABLE about (deployment BLOB NOT NULL, sealed_saved BLOB NOT NULL);
+-- Format 3. Subjects and bodies are in the canonical binary encoding. A sealed value is followed by
+-- a CRC-32 of its row's key and itself. Where the key is a blob, it also names the next key.
+-- An upgrade runs this too, and keeps the tables that exist.
+CREATE TABLE about (
+    deployment BLOB NOT NULL,
+    sealed_saved BLOB NOT NULL,
+    sealed_extent BLOB NOT NULL
+);
 
 -- The last block stored of each ledger, with its gaps and what its restores undid.
-CREATE TABLE ledgers (ledger INTEGER PRIMARY KEY, sealed_progress BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS ledgers (ledger INTEGER PRIMARY KEY, sealed_progress BLOB NOT NULL);
 
 -- Each subject's entries form a list, newest first, that ends at id 0.
-CREATE TABLE entries (
+CREATE TABLE IF NOT EXISTS entries (
     id INTEGER PRIMARY KEY,
     subject BLOB NOT NULL,
     kind INTEGER NOT NULL,
@@ -22,33 +27,25 @@ CREATE TABLE entries (
 );
 
 -- The times and markets of the entries of a list from milestone `id` back to the one before.
-CREATE TABLE runs (id INTEGER PRIMARY KEY, sealed_run BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS runs (id INTEGER PRIMARY KEY, sealed_run BLOB NOT NULL);
 
 -- Where each list started when `about` was last saved.
 CREATE TABLE heads (subject BLOB PRIMARY KEY, sealed_head BLOB NOT NULL) WITHOUT ROWID;
 
 -- Each accepted proof that holds a lock, drop or seizure, with where the receiver stood.
-CREATE TABLE proofs (id INTEGER PRIMARY KEY, sealed_proof BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS proofs (id INTEGER PRIMARY KEY, sealed_proof BLOB NOT NULL);
 
 -- Changes to the orders that are kept in memory, compressed with LZ4. Rows have consecutive numbers.
-CREATE TABLE order_log (id INTEGER PRIMARY KEY, sealed_orders BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS order_log (id INTEGER PRIMARY KEY, sealed_orders BLOB NOT NULL);
 
 -- The entry of each order that traded, by a digest of its account and either of its ids. A row
 -- holds those of one generation whose digests leave the same remainder.
-CREATE TABLE order_names (
-    generation INTEGER,
-    bucket INTEGER,
-    sealed_names BLOB NOT NULL,
-    PRIMARY KEY (generation, bucket)
-);
+CREATE TABLE order_names (bucket BLOB PRIMARY KEY, sealed_names BLOB NOT NULL);
 
--- Each market's trades in each minute and each hour. Times are in microseconds.
-CREATE TABLE candles (
-    length INTEGER,
-    start INTEGER,
-    market INTEGER,
-    sealed_candle BLOB NOT NULL,
-    PRIMARY KEY (length, start, market)
-) WITHOUT ROWID;
+-- Each market's trades in each minute and each hour.
+CREATE TABLE candles (place BLOB PRIMARY KEY, sealed_candle BLOB NOT NULL) WITHOUT ROWID;
 
-PRAGMA user_version = 2;
+-- The fees that the fund has received since its last entry, by the venue's blocks.
+CREATE TABLE fees (block BLOB PRIMARY KEY, sealed_fees BLOB NOT NULL) WITHOUT ROWID;
+
+PRAGMA user_version = 3;

@@ -1,5 +1,7 @@
 //! Checksums for stored values, which SQLite does not check itself.
 
+use std::fmt::Display;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{decode, encode};
 
@@ -22,7 +24,7 @@ pub(crate) fn seal(key: &impl BorshSerialize, value: &impl BorshSerialize) -> Ve
 
 /// The inverse of [`seal`]. `what` names the value if it is damaged.
 pub(crate) fn unseal<T: BorshDeserialize>(
-    what: &str,
+    what: impl Display,
     key: &impl BorshSerialize,
     sealed: &[u8],
 ) -> Result<T, Error> {

@@ -34,10 +34,12 @@ pub(crate) trait Book: Send {
     fn close(&mut self) -> Result<(), Error>;
 
     fn take_text(&mut self) -> io::Result<Vec<u8>>;
+
+    fn duplicate(&self) -> Box<dyn Book>;
 }
 
 /// The lines of the piece that is being made.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Sheet<Line> {
     pub lines: Vec<Line>,
     has_header: bool,
@@ -65,6 +67,17 @@ impl Statement {
         }
         self.replay = Some(replay);
         Ok(())
+    }
+}
+
+/// The copy has the same text from there on, whatever is stored meanwhile.
+impl Clone for Statement {
+    fn clone(&self) -> Self {
+        Self {
+            history: self.history.clone(),
+            replay: self.replay.clone(),
+            book: self.book.duplicate(),
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Takes the venue's lost blocks out of what was added up from them: orders' totals, and candles.
+//! Takes the venue's lost blocks out of what was added up from them: orders, candles and fees.
 //!
 //! Entries need none of this, since each is known to be undone by its id and block.
 
@@ -9,20 +9,19 @@ use wire::*;
 
 use crate::candles::{Candles, minute_of};
 use crate::entry::Subject;
+use crate::fees::Fees;
 use crate::orders::log::Changes;
-use crate::orders::recent::{Kept, Recent};
+use crate::orders::recent::Kept;
 use crate::progress::Progress;
+use crate::reader::Index;
 use crate::row::Row;
 use crate::{Error, OrderReport};
 
-/// Mends the candles, and returns the orders to keep in memory. `before` and `after` are the
-/// venue's position on each side of the restore. It reads every entry since the minute of the backup.
-pub(crate) fn undo(
-    batch: &Connection,
-    recent: &Recent,
-    before: &Progress,
-    after: &Progress,
-) -> Result<Changes, Error> {
+/// Mends the candles and the fees, and returns the orders to keep in memory. `after` is the venue's
+/// position after the restore. It reads every entry since the minute of the backup.
+pub(crate) fn undo(batch: &Connection, index: &Index, after: &Progress) -> Result<Changes, Error> {
+    let (recent, before) = (&index.orders, &index.ledgers[LedgerId::VENUE.index()]);
+    Fees::cut_back(batch, after.through)?;
     let mut orders = BTreeMap::new();
     let keep = |orders: &mut BTreeMap<_, _>, account: Key, order: OrderReport| {
         orders.extend(order.restored(after).map(|order| (order.id, (account, order))));
@@ -32,8 +31,7 @@ pub(crate) fn undo(
     }
     // The id and the minute of the oldest lost fill so far, and the entry before that minute.
     let (mut first_lost, mut before_minute) = (None, 0);
-    let mut newest_first = batch.prepare("SELECT * FROM entries ORDER BY id DESC")?;
-    for row in newest_first.query_and_then([], Row::read)? {
+    for row in index.extent.rows_after(batch, 0).rev() {
         let row = row?;
         if !stood(&row, before) {
             continue;
@@ -48,7 +46,7 @@ pub(crate) fn undo(
                     order.count(&fill, -1);
                 }
             }
-            (Subject::Orders(_), false) | (_, true) => {}
+            (Subject::Orders(_) | Subject::StrayFills(_) | Subject::ReusedIds, _) | (_, true) => {}
             (_, false) if first_lost.is_some_and(|(_, minute)| row.label.stamp >= minute) => {}
             (_, false) => {
                 before_minute = row.id;
@@ -58,10 +56,11 @@ pub(crate) fn undo(
     }
     if let Some((id, minute)) = first_lost {
         let mut candles = Candles::cut_back(batch, minute)?;
-        let mut between =
-            batch.prepare("SELECT * FROM entries WHERE id > ? AND id < ? ORDER BY id")?;
-        for row in between.query_and_then([before_minute, id], Row::read)? {
+        for row in index.extent.rows_after(batch, before_minute) {
             let row = row?;
+            if row.id >= id {
+                break;
+            }
             if stood(&row, after) && matches!(row.label.subject, Subject::Account(_)) {
                 candles.add(row.label.stamp, &decode(&row.body)?);
             }

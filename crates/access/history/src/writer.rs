@@ -7,11 +7,15 @@ use std::path::Path;
 use rusqlite::{Connection, params};
 use wire::*;
 
+use crate::candles::CANDLES;
 use crate::checkpoint::Checkpointer;
-use crate::entry::Subject;
+use crate::extent::Extent;
+use crate::fees::FEES;
 use crate::filer::Filer;
-use crate::heads::{Heads, SAVING_ENTRIES, Saved, Saving};
-use crate::orders::index::{OrderNames, names_of};
+use crate::fork::{Outline, last_shared};
+use crate::heads::{HEADS, Heads, SAVING_ENTRIES, Saving};
+use crate::orders::filing::{TradedIds, file_orders};
+use crate::orders::index::{ORDER_NAMES, OrderNames, names_in};
 use crate::orders::log::Log;
 use crate::orders::tracker::Tracker;
 use crate::progress::Progress;
@@ -20,12 +24,15 @@ use crate::seal::seal;
 use crate::undo::undo;
 use crate::{Error, History, upgrade};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
-/// A new file gets pages of 16 KiB, since each page costs several system calls.
+/// A new file gets pages of 16 KiB, since each page costs several system calls. Each batch is synced
+/// before readers see it: after a power cut its blocks would be read again, but in another order.
 const SETTINGS: &str =
-    "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+    "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 0;";
+/// More than the writer has.
+const STATEMENTS_CACHED: usize = 64;
 
 /// The only writer of one history. Its calls block.
 pub struct Writer {
@@ -34,6 +41,8 @@ pub struct Writer {
     history: History,
     log: Log,
     saving: Option<Saving>,
+    traded_ids: TradedIds,
+    id_floor: u64,
     _lock: File,
 }
 
@@ -55,20 +64,34 @@ impl Writer {
                 upgrade::from_format_1(database, &path, deployment)?;
                 database = connect(&path)?;
             }
+            2 => {
+                require_deployment(&database, deployment)?;
+                upgrade::from_format_2(&mut database, deployment)?;
+            }
             FORMAT => require_deployment(&database, deployment)?,
             other => return Err(Error::OtherFormat(other)),
         }
-        let known: u16 =
-            database.query_row("SELECT count(*) FROM ledgers", [], |row| row.get(0))?;
-        if usize::from(known) > deployment.ledgers.len() {
-            return Err(Error::UnknownLedger(LedgerId(known - 1)));
-        }
-        let mut added = deployment.ledger_ids().skip(deployment.founders().max(known.into()));
-        added.try_for_each(|ledger| Progress::default().save(&database, ledger))?;
-        let (index, log) = recover(&database, deployment)?;
+        let extent = add_ledgers(&mut database, deployment)?;
+        let (index, log) = recover(&database, deployment, extent)?;
+        let traded_ids = TradedIds::recover(&database, &index)?;
         let checkpointer = Checkpointer::new(path.clone());
-        let history = History::new(path, deployment, index);
-        Ok(Self { checkpointer, database, history, log, saving: None, _lock: lock })
+        let (history, saving) = (History::new(path, deployment, index), None);
+        Ok(Self {
+            checkpointer,
+            database,
+            history,
+            log,
+            saving,
+            traded_ids,
+            id_floor: 0,
+            _lock: lock,
+        })
+    }
+
+    /// Numbers the next entries from `now`, in microseconds. So a history that is put back from a
+    /// backup, or begun again, gives out no id that the one before it served.
+    pub fn number_from(&mut self, now: Stamp) {
+        self.id_floor = now.0;
     }
 
     /// A handle for reading, from any number of threads.
@@ -90,7 +113,7 @@ impl Writer {
             }
         }
         advanced.iter().try_for_each(|(ledger, progress)| progress.save(&batch, *ledger))?;
-        let mut filer = Filer::new(&batch, &index.heads);
+        let mut filer = Filer::new(&batch, &index.heads, self.id_floor);
         let mut tracker = Tracker::new(&index.orders);
         for (ledger, record, missed) in fresh {
             filer.record(ledger, record)?;
@@ -98,14 +121,17 @@ impl Writer {
                 tracker.record(record, missed);
             }
         }
-        let (changes, mut names, mut appended) = (tracker.finish(), vec![], None);
+        let (changes, strays) = tracker.finish();
+        let (names, retired) = file_orders(&mut filer, &mut self.traded_ids, &changes, &strays)?;
+        let (mut extent, mut appended) = (index.extent.clone(), None);
         if !changes.orders.is_empty() {
-            names = filer.orders(&changes)?;
             let venue = &advanced[&LedgerId::VENUE];
             appended = Some(self.log.append(&batch, &index.orders, changes, venue)?);
+            extent.order_log_end += 1;
         }
-        let (moved, last) = filer.finish()?;
-        let filed = (last - index.heads.last) as usize;
+        let (moved, filed) = filer.finish()?;
+        extent.add(filed.clone());
+        extent.save(&batch)?;
         drop(index);
         batch.commit()?;
 
@@ -114,33 +140,47 @@ impl Writer {
         if let Some(appended) = appended {
             self.log.apply(appended, &mut index.orders);
         }
-        index.heads.advance(moved, last);
+        let added = filed.clone().count().max(names.len());
+        self.traded_ids.retire(retired);
+        index.extent = extent;
+        index.heads.advance(moved, filed);
         index.order_names.extend(names);
         advanced.into_iter().for_each(|(ledger, it)| index.ledgers[ledger.index()] = it);
-        let is_due = filed > 0 && index.heads.are_due();
+        let is_due = added > 0 && (index.heads.are_due() || index.order_names.are_due());
         drop(index);
         if is_due {
-            self.save_heads(filed)?;
+            self.save_heads(added)?;
         }
         self.checkpointer.advance(&self.database)
     }
 
     /// Takes in a ledger's list of its restores. Entries of the blocks that they lost are marked
-    /// as undone, and the ledger's position moves back to the last block that was kept.
-    pub fn rewind(&mut self, ledger: LedgerId, restores: &[Restore]) -> Result<(), Error> {
+    /// as undone, and the ledger's position moves back to the last block that was kept. `outlines`
+    /// are of the ledger's blocks that are [in doubt](History::in_doubt), as far as it has them.
+    pub fn rewind(
+        &mut self,
+        ledger: LedgerId,
+        restores: &[Restore],
+        outlines: &[Outline],
+    ) -> Result<(), Error> {
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
         let before = &index.ledgers[ledger.index()];
-        let mut after = before.clone();
-        after.rewind(restores, index.heads.last);
+        let kept = last_shared(&batch, &index, ledger, before.kept_by(restores), outlines)?;
+        let mut after = Progress { restores: restores.to_vec(), ..before.clone() };
+        after.rewind(kept, index.heads.last);
         after.save(&batch, ledger)?;
-        let mut replaced = None;
+        let (mut extent, mut replaced) = (index.extent.clone(), None);
         if ledger == LedgerId::VENUE && after.through < before.through {
-            replaced = Some(Log::replace(&batch, undo(&batch, &index.orders, before, &after)?)?);
+            let (log, orders) = Log::replace(&batch, undo(&batch, &index, &after)?)?;
+            extent.order_log_end = log.next();
+            extent.save(&batch)?;
+            replaced = Some((log, orders));
+            self.traded_ids = TradedIds::recover(&batch, &index)?;
         }
         drop(index);
         batch.commit()?;
         let mut index = self.history.index().write();
-        index.ledgers[ledger.index()] = after;
+        (index.ledgers[ledger.index()], index.extent) = (after, extent);
         if let Some(replaced) = replaced {
             (self.log, index.orders) = replaced;
         }
@@ -158,54 +198,80 @@ impl Writer {
     fn save_heads(&mut self, filed: usize) -> Result<(), Error> {
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
         let mut saving = self.saving.take().unwrap_or_else(|| index.heads.start_saving());
-        let saved = index.heads.save(&batch, &mut saving, filed)?;
+        index.heads.save(&batch, &mut saving, filed)?;
         if saving.is_done() {
             index.order_names.save(&batch, index.heads.last)?;
         }
         drop(index);
         batch.commit()?;
         let mut index = self.history.index().write();
-        index.heads.mark_saved(saved);
-        match saving.is_done() {
-            true => index.order_names = OrderNames::default(),
-            false => self.saving = Some(saving),
+        if saving.is_done() {
+            index.heads.mark_saved(saving);
+            index.order_names = OrderNames::default();
+        } else {
+            self.saving = Some(saving);
         }
         Ok(())
     }
 }
 
+/// Starts to follow the ledgers that are new in `deployment`, and returns the extent with them.
+fn add_ledgers(database: &mut Connection, deployment: &Deployment) -> Result<Extent, Error> {
+    let batch = database.transaction()?;
+    let mut extent = Extent::load(&batch)?;
+    if usize::from(extent.ledgers) > deployment.ledgers.len() {
+        return Err(Error::UnknownLedger(LedgerId(extent.ledgers - 1)));
+    }
+    for ledger in deployment.ledger_ids().skip(extent.ledgers.into()) {
+        Progress::default().save(&batch, ledger)?;
+        extent.ledgers += 1;
+        extent.save(&batch)?;
+    }
+    batch.commit()?;
+    Ok(extent)
+}
+
 /// Rebuilds what is kept in memory.
-fn recover(database: &Connection, deployment: &Deployment) -> Result<(Index, Log), Error> {
-    let ledgers = deployment.ledger_ids().map(|ledger| Progress::load(database, ledger));
+fn recover(
+    database: &Connection,
+    deployment: &Deployment,
+    extent: Extent,
+) -> Result<(Index, Log), Error> {
+    let snapshot = database.unchecked_transaction()?;
+    let ledgers = deployment.ledger_ids().map(|ledger| Progress::read(&snapshot, ledger));
     let (ledgers, mut order_names) = (ledgers.collect::<Result<_, _>>()?, OrderNames::default());
-    let named_through = OrderNames::saved_through(database)?;
-    let heads = Heads::recover(database, |row| {
-        if let Subject::Orders(account) = row.label.subject
-            && row.id > named_through
-        {
-            order_names.extend(names_of(account, &decode(&row.body)?, row.id));
+    let named_through = OrderNames::saved_through(&snapshot)?;
+    let heads = Heads::recover(&snapshot, &extent, |row| {
+        if row.id > named_through {
+            order_names.extend(names_in(row)?);
         }
         Ok(())
     })?;
-    let (log, orders) = Log::recover(database)?;
-    Ok((Index { heads, ledgers, orders, order_names }, log))
+    let (log, orders) = Log::recover(&snapshot)?;
+    if log.next() != extent.order_log_end {
+        return Err(Error::Damaged("the end of the log of orders is missing".into()));
+    }
+    Ok((Index { extent, heads, ledgers, orders, order_names }, log))
 }
 
 pub(crate) fn connect(path: &Path) -> Result<Connection, Error> {
     let database = Connection::open(path)?;
     database.execute_batch(SETTINGS)?;
+    database.set_prepared_statement_cache_capacity(STATEMENTS_CACHED);
     Ok(database)
 }
 
 pub(crate) fn create(database: &mut Connection, deployment: &Deployment) -> Result<(), Error> {
     let batch = database.transaction()?;
-    batch.execute_batch(include_str!("schema.sql"))?;
-    batch.execute(
-        "INSERT INTO about VALUES (?, ?)",
-        params![deployment.id.0, seal(&(), &Saved::default())],
-    )?;
-    deployment.ledger_ids().try_for_each(|ledger| Progress::default().save(&batch, ledger))?;
+    create_tables(&batch, deployment)?;
     Ok(batch.commit()?)
+}
+
+pub(crate) fn create_tables(batch: &Connection, deployment: &Deployment) -> Result<(), Error> {
+    batch.execute_batch(include_str!("schema.sql"))?;
+    let about = params![deployment.id.0, seal(&(), &0u64), seal(&(), &Extent::default())];
+    batch.execute("INSERT INTO about VALUES (?, ?, ?)", about)?;
+    [HEADS, ORDER_NAMES, CANDLES, FEES].iter().try_for_each(|table| table.begin(batch))
 }
 
 fn require_deployment(database: &Connection, deployment: &Deployment) -> Result<(), Error> {

@@ -113,6 +113,23 @@ async fn records_are_gone_only_when_every_replica_has_pruned_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn records_are_gone_once_a_majority_has_pruned_them_and_the_rest_stay_silent() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    replicas.script().block = 30;
+    replicas.script().pruned = [20, 15, 20, 0, 0];
+    replicas.script().moods[3] = Mood::Paused;
+    replicas.kill(4);
+    let (mut records, began) = (venue.records(9), tokio::time::Instant::now());
+    let next = tokio::time::timeout(40_000 * MS, records.next()).await;
+    assert_eq!(next.unwrap(), Err(Refusal::RecordsGone { oldest: 15 }.into()));
+    assert!(began.elapsed() >= 10_000 * MS, "a replica that restarts is waited for");
+
+    replicas.kill(2);
+    assert!(tokio::time::timeout(60_000 * MS, venue.records(9).next()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn records_are_read_from_the_leader_only_if_no_follower_has_them() {
     let replicas = Scripted::start().await;
     let venue = replicas.connect(Options::default());

@@ -115,7 +115,14 @@ mod tests {
         ] {
             tokio::time::advance(Duration::from_secs(15)).await;
             let (ledger, gaps, undone) = (LedgerId::VENUE, vec![], vec![]);
-            let stored = Coverage { ledger, through, stamp: stamp(through), gaps, undone };
+            let stored = Coverage {
+                ledger,
+                through,
+                stamp: stamp(through),
+                gaps,
+                undone,
+                summarised: vec![],
+            };
             let newest = BlockInfo { number, stamp: stamp(number), ..BlockInfo::default() };
             assert_eq!(watch.judge(&stored, newest), (expected, Span::seconds(number - through)));
         }

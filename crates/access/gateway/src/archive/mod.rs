@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Ledger, Summary};
-use history::{History, Writer};
+use history::{History, Outline, Writer};
 use host::Worker;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use wire::{LedgerId, Record, Refusal, Restore};
+use wire::{LedgerId, Record, Refusal, Restore, Stamp};
 
 pub use health::{HistoryState, HistoryStatus};
 
@@ -45,9 +45,10 @@ struct Keeper {
 /// Stores every block until `shutdown`, and then those already read.
 pub async fn keep(
     gateway: Gateway,
-    writer: Writer,
+    mut writer: Writer,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), history::Error> {
+    writer.number_from(Stamp(gateway.0.host.clock.wall_micros()));
     let (queue, mut queued) = mpsc::unbounded_channel();
     let keeper = Keeper {
         history: writer.history(),
@@ -110,35 +111,70 @@ impl Keeper {
                         _ = self.queue.send(((id, *record), self.room_for(bytes.len()).await));
                     }
                     Ok(Summary::Restored(restores)) => break Ok(restores),
+                    Err(client::Error::Refused(Refusal::RecordsGone { oldest })) => {
+                        self.note_gap(name, summaries.position(), oldest);
+                        summaries.skip_to(oldest);
+                    }
                     Err(error) => break Err(error),
                 }
             };
             after = summaries.position();
             match ended {
                 Ok(restores) => {
-                    after = self.rewind(id, restores).await;
+                    after = self.rewind(&ledger, restores).await;
                     tracing::warn!(ledger = name, after, "the ledger was restored from a backup");
-                }
-                Err(client::Error::Refused(Refusal::RecordsGone { oldest })) => {
-                    let why = "the history has a gap: no replica has these blocks";
-                    tracing::error!(ledger = name, after, oldest, "{why}");
-                    let (inner, second) = (&self.gateway.0, wire::Span::seconds(1).0);
-                    crate::metrics::of_ledger(&inner.metrics.history_gap_found, name)
-                        .set((inner.host.clock.wall_micros() / second) as i64);
-                    after = oldest.max(after);
                 }
                 Err(error) => self.pause_for(id, error).await,
             }
         }
     }
 
+    fn note_gap(&self, ledger: &str, after: u64, oldest: u64) {
+        let why = "the history has a gap: no replica that answers has these blocks";
+        tracing::error!(ledger, after, oldest, "{why}");
+        let (inner, second) = (&self.gateway.0, wire::Span::seconds(1).0);
+        crate::metrics::of_ledger(&inner.metrics.history_gap_found, ledger)
+            .set((inner.host.clock.wall_micros() / second) as i64);
+    }
+
     /// Marks what `restores` undid, once the queue is empty, and returns the block to go on from.
-    async fn rewind(&self, ledger: LedgerId, restores: Vec<Restore>) -> u64 {
+    async fn rewind(&self, ledger: &Ledger, restores: Vec<Restore>) -> u64 {
+        let id = ledger.id();
         drop(self.room_for(QUEUED_BYTES_MAX).await);
-        if let Err(error) = self.writer.run(move |writer| writer.rewind(ledger, &restores)).await {
-            self.pause_for(ledger, error).await;
+        match self.outlines(ledger, &restores).await {
+            Ok(Some(outlines)) => {
+                let rewound =
+                    self.writer.run(move |writer| writer.rewind(id, &restores, &outlines));
+                if let Err(error) = rewound.await {
+                    self.pause_for(id, error).await;
+                }
+            }
+            Ok(None) => {}
+            Err(error) => self.pause_for(id, error).await,
         }
-        self.history.coverage(ledger).through
+        self.history.coverage(id).through
+    }
+
+    /// Reads the blocks that `restores` leave in doubt. `None` if the ledger is restored once more.
+    async fn outlines(
+        &self,
+        ledger: &Ledger,
+        restores: &[Restore],
+    ) -> Result<Option<Vec<Outline>>, client::Error> {
+        let (blocks, mut outlines) = (self.history.in_doubt(ledger.id(), restores), vec![]);
+        let mut summaries = ledger.summaries(blocks.after, restores.last().copied());
+        while summaries.position() < blocks.through {
+            match summaries.next().await {
+                Ok(Summary::Record(record, _)) => outlines.push(Outline::from(&*record)),
+                Ok(Summary::Restored(_)) => return Ok(None),
+                // A backup has no records from before its snapshot, and those blocks had committed.
+                Err(client::Error::Refused(Refusal::RecordsGone { oldest })) => {
+                    summaries.skip_to(oldest)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Some(outlines))
     }
 
     async fn room_for(&self, bytes: usize) -> OwnedSemaphorePermit {

@@ -4,18 +4,22 @@
 //! of recent entries wait in memory, and are appended as a generation of buckets when the heads are
 //! saved. A search asks each generation, newest first.
 
-use rusqlite::{Connection, OptionalExtension, params};
-use wire::{Hash, Key, OrderRef, decode, encode};
+use rusqlite::Connection;
+use wire::{Fill, Hash, Key, OrderRef, decode, encode};
 
 use super::OrderReport;
 use crate::Error;
+use crate::chain::Chain;
 use crate::entry::Subject;
-use crate::list::List;
-use crate::progress::Progress;
-use crate::seal::{seal, unseal};
+use crate::row::Row;
+
+/// A row for each bucket that has names, the newest generation first.
+pub(crate) const ORDER_NAMES: Chain = Chain { table: "order_names", key_column: "bucket" };
 
 /// A full generation has up to about two million names, so a bucket takes about two pages.
 const BUCKETS: u64 = 4_096;
+/// A generation ends at this many names, even if they are of few entries.
+const UNSAVED_MAX: usize = 1 << 22;
 
 /// The digest of one of an order's ids, and its entry.
 pub(crate) type Name = (u64, u64);
@@ -23,17 +27,39 @@ pub(crate) type Name = (u64, u64);
 /// The names that no saved generation has yet. Each bucket is in the order of its entries.
 pub(crate) struct OrderNames(Vec<Vec<Name>>);
 
-fn digest(account: Key, name: OrderRef) -> u64 {
+pub(super) fn digest(account: Key, name: OrderRef) -> u64 {
     let Hash(bytes) = Hash::of(&[&account.0, &encode(&name)]);
     u64::from_le_bytes(*bytes.first_chunk().expect("a hash has 32 bytes"))
 }
 
-pub(crate) fn names_of(
-    account: Key,
-    order: &OrderReport,
-    entry: u64,
-) -> impl Iterator<Item = Name> {
-    order.terms().names().map(move |name| (digest(account, name), entry))
+pub(super) fn digests_of(account: Key, order: &OrderReport) -> impl Iterator<Item = u64> {
+    order.terms().names().map(move |name| digest(account, name))
+}
+
+/// The names that an entry is found by.
+pub(crate) fn names_in(row: &Row) -> Result<Vec<Name>, Error> {
+    let digests: Vec<u64> = match row.label.subject {
+        Subject::ReusedIds => decode(&row.body)?,
+        Subject::Orders(account) => digests_of(account, &decode(&row.body)?).collect(),
+        Subject::StrayFills(account) => {
+            let fill: Fill = decode(&row.body)?;
+            digests_of(account, &OrderReport::of_stray(&fill, row.label.block, row.label.stamp))
+                .collect()
+        }
+        _ => vec![],
+    };
+    Ok(digests.into_iter().map(|digest| (digest, row.id)).collect())
+}
+
+pub(crate) fn bucket_key(generation: u64, bucket: u64) -> Vec<u8> {
+    [(!generation).to_be_bytes(), bucket.to_be_bytes()].concat()
+}
+
+/// The newest saved generation that is older than `generation`.
+fn generation_before(database: &Connection, generation: u64) -> Result<Option<u64>, Error> {
+    let next = ORDER_NAMES.before(database, &bucket_key(generation, BUCKETS))?.next;
+    let key = next.map(|key| decode::<([u8; 8], u64)>(&key)).transpose()?;
+    Ok(key.map(|(inverted, _)| !u64::from_be_bytes(inverted)))
 }
 
 fn entries_named(digest: u64, bucket: &[Name]) -> Vec<u64> {
@@ -49,8 +75,20 @@ impl Default for OrderNames {
 impl OrderNames {
     /// The last entry that a saved generation takes in.
     pub fn saved_through(database: &Connection) -> Result<u64, Error> {
-        let newest = "SELECT coalesce(max(generation), 0) FROM order_names";
-        Ok(database.query_row(newest, [], |row| row.get(0))?)
+        Ok(generation_before(database, u64::MAX)?.unwrap_or(0))
+    }
+
+    pub fn are_due(&self) -> bool {
+        self.0.iter().map(Vec::len).sum::<usize>() >= UNSAVED_MAX
+    }
+
+    /// These buckets, and then those of every saved generation.
+    pub fn buckets<'a>(
+        &'a self,
+        database: &'a Connection,
+    ) -> Result<impl Iterator<Item = Result<Vec<Name>, Error>>, Error> {
+        let saved = ORDER_NAMES.from(database, &[0])?.map(|row| row.map(|(_, names)| names));
+        Ok(self.0.iter().cloned().map(Ok).chain(saved))
     }
 
     pub fn extend(&mut self, newer: impl IntoIterator<Item = Name>) {
@@ -64,44 +102,37 @@ impl OrderNames {
 
     /// `generation` is the id of the last entry.
     pub fn save(&self, batch: &Connection, generation: u64) -> Result<(), Error> {
-        let mut insert = batch.prepare_cached("INSERT INTO order_names VALUES (?, ?, ?)")?;
-        for (bucket, names) in (0..BUCKETS).zip(&self.0).filter(|(_, names)| !names.is_empty()) {
-            insert.execute(params![generation, bucket, seal(&(generation, bucket), &names)])?;
-        }
-        Ok(())
+        // In this order each row follows the table's first, which is short to write again.
+        let mut buckets = self.0.iter().enumerate().rev().filter(|(_, names)| !names.is_empty());
+        buckets.try_for_each(|(bucket, names)| {
+            ORDER_NAMES.put(batch, &bucket_key(generation, bucket as u64), names)
+        })
     }
 }
 
-/// The newest order of that name that no restore undid. `unsaved` is what [`OrderNames`] gave.
-pub(super) fn find(
+/// The entries that may have this name, newest first. `unsaved` is what [`OrderNames::get`] gave.
+pub(super) fn rows_named(
     database: &Connection,
     account: Key,
     name: OrderRef,
     unsaved: Vec<u64>,
-    venue: &Progress,
-) -> Result<Option<OrderReport>, Error> {
-    let snapshot = database.unchecked_transaction()?;
-    let order_at = |entry| -> Result<Option<OrderReport>, Error> {
-        let row = List::whole(Subject::Orders(account)).row(&snapshot, entry)?;
-        let order: OrderReport = decode(&row.body)?;
-        Ok(Some(order).filter(|order| order.terms().is_named(name) && !venue.is_undone(&row)))
-    };
-    let mut older = snapshot.prepare_cached(
-        "SELECT generation,
-            (SELECT sealed_names FROM order_names WHERE generation = older.generation AND bucket = ?)
-         FROM order_names AS older WHERE generation < ? ORDER BY generation DESC LIMIT 1",
-    )?;
-    let digest = digest(account, name);
-    let (bucket, mut generation, mut entries) =
-        (digest % BUCKETS, i64::MAX.cast_unsigned(), unsaved);
-    loop {
-        if let Some(order) = entries.into_iter().rev().find_map(|it| order_at(it).transpose()) {
-            return order.map(Some);
+) -> impl Iterator<Item = Result<Row, Error>> {
+    let (digest, mut generation, mut entries) = (digest(account, name), u64::MAX, unsaved);
+    // A generation that has been saved since then repeats the unsaved entries.
+    let mut below = u64::MAX;
+    let mut next = move || loop {
+        match entries.pop() {
+            Some(id) if id >= below => continue,
+            Some(id) => {
+                below = id;
+                return Row::get(database, id).map(Some);
+            }
+            None => {}
         }
-        let row = older.query_row([bucket, generation], |row| row.try_into()).optional()?;
-        let Some::<(u64, Option<Vec<u8>>)>((next, sealed)) = row else { return Ok(None) };
-        let names = sealed.map(|it| unseal("the index of orders", &(next, bucket), &it));
-        let names: Vec<Name> = names.transpose()?.unwrap_or_default();
-        (generation, entries) = (next, entries_named(digest, &names));
-    }
+        let Some(older) = generation_before(database, generation)? else { return Ok(None) };
+        let bucket: Option<Vec<Name>> =
+            ORDER_NAMES.get(database, &bucket_key(older, digest % BUCKETS))?;
+        (generation, entries) = (older, entries_named(digest, &bucket.unwrap_or_default()));
+    };
+    std::iter::from_fn(move || next().transpose())
 }

@@ -16,7 +16,7 @@ use crate::Error;
 use crate::progress::Progress;
 use crate::seal::{seal, unseal};
 
-/// How long an order of unknown status is kept after its last change.
+/// How long an order of unknown status and with no fill is kept after its last change.
 const UNKNOWN_KEPT: Span = Span::hours(7 * 24);
 /// Added to the number of orders that are kept, so that a few are not copied again and again.
 const SLACK: usize = 4_000;
@@ -160,7 +160,8 @@ impl Log {
         }
     }
 
-    fn next(&self) -> u64 {
+    /// The number of the next row.
+    pub fn next(&self) -> u64 {
         self.first + self.sizes.len() as u64
     }
 
@@ -189,5 +190,6 @@ fn rows_for<'a>(total: usize, sizes: impl Iterator<Item = &'a usize>) -> u64 {
 
 fn has_expired(order: &OrderReport, venue: &Progress) -> bool {
     order.given(venue.orders_missed).status == OrderStatus::Unknown
+        && !order.has_traded()
         && venue.stamp.since(order.updated) >= UNKNOWN_KEPT
 }

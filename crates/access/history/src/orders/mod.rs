@@ -2,25 +2,26 @@
 //!
 //! Most orders never trade and cost their sender nothing, so they must not be kept for good. Open
 //! orders and the newest that ended unfilled are `recent`: in memory, with a `log` to restart from.
-//! An order that traded becomes an entry when it ends, and the `index` finds it by either id. The
-//! `tracker` works out all of them from records.
+//! An order that traded becomes an entry when it ends, in `filing`, and the `index` finds it by
+//! either id. The `tracker` works out all of them from records.
 
+pub(crate) mod filing;
 pub(crate) mod index;
 pub(crate) mod log;
+mod origin;
+mod reading;
 pub(crate) mod recent;
 pub(crate) mod tracker;
-
-use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
 
-use crate::entry::Subject;
-use crate::list::{List, Scanned};
+pub use self::reading::Finished;
+
+use self::origin::Origin;
 use crate::progress::Progress;
-use crate::{Error, Filter, History, Page, Paging, Period};
 
 /// An order, and what has become of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,12 +42,11 @@ pub struct OrderReport {
     pub updated: Stamp,
     /// The block in which it last changed.
     pub block: u64,
-    /// Whether the history missed some of its life. Then `placed` is when it was first seen, and
-    /// the totals count only the fills that were.
+    /// Whether the history missed some of its life. Then `placed` is when it was first seen, the
+    /// totals count only the fills that were, and the terms are the last that were.
     pub partial: bool,
-    /// The block that `placed` is the stamp of. Only a restore needs it.
     #[serde(skip)]
-    placed_in: u64,
+    origin: Origin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,8 +77,18 @@ impl OrderReport {
             updated: stamp,
             block,
             partial: false,
-            placed_in: block,
+            origin: Origin::new(block),
         }
+    }
+
+    /// What a fill shows of an order that the history never saw, before the fill is counted.
+    fn of_stray(fill: &Fill, block: u64, stamp: Stamp) -> Self {
+        let side = if fill.size > Size::ZERO { Side::Buy } else { Side::Sell };
+        let terms =
+            NewOrder::new(fill.market, side, Size::ZERO, OrderKind::Limit { price: fill.price });
+        let order = NewOrder { client_id: fill.client_id, ..terms };
+        let open = OpenOrder { id: fill.order.unwrap_or(OrderId(0)), order };
+        Self { status: OrderStatus::Unknown, partial: true, ..Self::new(open, block, stamp) }
     }
 
     /// The report on an order that the venue listed as `open` at block `at`, given what a history
@@ -91,6 +101,20 @@ impl OrderReport {
                 let order = NewOrder { size: known.filled + open.order.size, ..open.order };
                 Self { order, status: OrderStatus::Open, partial: true, ..known }
             }
+        }
+    }
+
+    /// The report on an order that the venue no longer lists as open.
+    pub fn ended(self) -> Self {
+        // Without a `change`, its size may be only a guess from its fills.
+        let is_filled =
+            self.change.is_some() && self.has_traded() && self.filled == self.order.size;
+        match self.status {
+            OrderStatus::Unknown if is_filled => Self { status: OrderStatus::Filled, ..self },
+            _ => Self {
+                order: NewOrder { size: self.order.size.max(self.filled), ..self.order },
+                ..self
+            },
         }
     }
 
@@ -108,8 +132,17 @@ impl OrderReport {
             return Some(self);
         }
         let (block, updated) = (venue.through, self.updated.min(venue.stamp));
-        let reopened = Self { status: OrderStatus::Open, change: None, block, updated, ..self };
-        (self.placed_in <= block).then_some(reopened)
+        let (origin, size) = self.origin.as_of(block, self.order.size)?;
+        let order = NewOrder { size, ..self.order };
+        Some(Self {
+            order,
+            status: OrderStatus::Open,
+            change: None,
+            block,
+            updated,
+            origin,
+            ..self
+        })
     }
 
     /// Adds a fill to its totals if `sign` is 1, and takes it out again if that is -1.
@@ -125,66 +158,5 @@ impl OrderReport {
 
     fn terms(&self) -> OpenOrder {
         OpenOrder { id: self.id, order: self.order }
-    }
-}
-
-impl History {
-    /// The newest of an account's orders that has this id or client id, if it is still kept.
-    pub fn order(&self, account: Key, name: OrderRef) -> Result<Option<OrderReport>, Error> {
-        let (recent, unsaved, venue) = {
-            let index = self.index().read();
-            let venue = index.ledgers[LedgerId::VENUE.index()].clone();
-            (index.orders.find(account, name), index.order_names.get(account, name), venue)
-        };
-        // An order that is still open, or that has this id, is the only one that can be meant.
-        let recent = recent.map(|order| order.given(venue.orders_missed));
-        if recent.is_some_and(|it| it.status == OrderStatus::Open || name == OrderRef::Id(it.id)) {
-            return Ok(recent);
-        }
-        let traded = self.read(|database| index::find(database, account, name, unsaved, &venue))?;
-        Ok(recent.into_iter().chain(traded).max_by_key(|order| order.id))
-    }
-
-    /// The orders that ended within `period`, last first. `before` and `next` are stamps.
-    pub fn finished_orders(
-        &self,
-        account: Key,
-        market: Option<MarketId>,
-        period: Period,
-        only_traded: bool,
-        paging: Paging,
-    ) -> Result<Page<OrderReport>, Error> {
-        let to = period.to.into_iter().chain(paging.before.map(Stamp)).min();
-        let (period, size) = (Period { to, ..period }, paging.size());
-        let list = List {
-            subject: Subject::Orders(account),
-            filter: Filter { kind: None, market, period },
-        };
-        let is_wanted = |it: &OrderReport| {
-            !only_traded
-                && period.contains(it.updated)
-                && market.is_none_or(|market| market == it.order.market)
-        };
-        self.read(|database| {
-            let index = self.index().read();
-            let venue = index.ledgers[LedgerId::VENUE.index()].clone();
-            let head = index.heads.get(database, list.subject)?.newest(None);
-            let mut items: Vec<_> = index.orders.unfilled(account).filter(is_wanted).collect();
-            drop(index);
-
-            let Scanned { rows, stopped_at } = list.scan(database, head, 0, size)?;
-            let mut next = stopped_at.map(|row| row.label.stamp);
-            items.retain(|order| Some(order.updated) > next);
-            for row in rows.iter().filter(|row| !venue.is_undone(row)) {
-                items.push(decode(&row.body)?);
-            }
-            items.sort_unstable_by_key(|order| Reverse(order.updated));
-            if items.len() > size as usize {
-                items.truncate(size as usize);
-                next = items.last().map(|order| order.updated);
-            }
-            let coverage = vec![venue.coverage_of(LedgerId::VENUE, period)];
-            Ok(Page { items, next: next.map(|stamp| stamp.0), coverage })
-        })
     }
 }

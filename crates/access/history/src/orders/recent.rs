@@ -3,7 +3,7 @@
 //! They lie in one array of slots, since the time to follow an order is mostly waits for memory.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
@@ -28,6 +28,8 @@ pub(crate) struct Recent {
     /// The open orders that have a client id, by the hash of their [`Kept::name`].
     named: HashTable<(u64, Slot)>,
     hasher: RandomState,
+    /// The open orders that have traded.
+    traded: BTreeSet<(Key, OrderId)>,
     /// The unfilled orders, by when they ended.
     unfilled: BTreeMap<Stamp, Slot>,
     /// The same for each account, oldest first.
@@ -64,6 +66,12 @@ impl Recent {
         (kept.account == account).then_some(kept.order)
     }
 
+    /// An account's open orders that have traded.
+    pub fn traded(&self, account: Key) -> impl Iterator<Item = OrderReport> {
+        let own = self.traded.range((account, OrderId(0))..=(account, OrderId(u64::MAX)));
+        own.filter_map(move |(_, id)| self.open(account, *id))
+    }
+
     pub fn unfilled(&self, account: Key) -> impl Iterator<Item = OrderReport> {
         self.unfilled_of.get(&account).into_iter().flatten().map(|slot| self.at(*slot).order)
     }
@@ -88,7 +96,11 @@ impl Recent {
     pub fn apply(&mut self, kept: Kept) {
         let is_open = kept.order.status == OrderStatus::Open;
         if let Some(&slot) = self.open.get(&kept.order.id) {
-            if is_open && self.at(slot).name() == kept.name() {
+            let before = self.at(slot);
+            if is_open
+                && before.name() == kept.name()
+                && before.order.has_traded() == kept.order.has_traded()
+            {
                 self.slots[slot] = Some(kept);
                 return;
             }
@@ -109,6 +121,9 @@ impl Recent {
     pub fn forget_open(&mut self, slot: Slot) {
         let kept = self.vacate(slot);
         self.open.remove(&kept.order.id);
+        if kept.order.has_traded() {
+            self.traded.remove(&(kept.account, kept.order.id));
+        }
         if let Some(name) = kept.name()
             && let Ok(entry) = self.named.find_entry(self.hasher.hash_one(name), |it| it.1 == slot)
         {
@@ -119,6 +134,7 @@ impl Recent {
     fn add_open(&mut self, kept: Kept) {
         let slot = self.occupy(kept);
         self.open.insert(kept.order.id, slot);
+        self.traded.extend(kept.order.has_traded().then_some((kept.account, kept.order.id)));
         if let Some(hash) = kept.name().map(|name| self.hasher.hash_one(name)) {
             self.named.insert_unique(hash, (hash, slot), |it| it.0);
         }

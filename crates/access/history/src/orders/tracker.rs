@@ -10,6 +10,14 @@ use super::log::Changes;
 use super::recent::Recent;
 use super::{OrderReport, OrderStatus};
 
+/// A fill of an order whose placing and terms the history has not seen.
+pub(crate) struct Stray {
+    pub account: Key,
+    pub fill: Fill,
+    pub block: u64,
+    pub stamp: Stamp,
+}
+
 pub(crate) struct Tracker<'a> {
     recent: &'a Recent,
     /// The orders that this batch has changed. Nothing else sees them until it commits.
@@ -18,6 +26,7 @@ pub(crate) struct Tracker<'a> {
     places: HashMap<OrderId, usize>,
     ended: Vec<usize>,
     last_end: Stamp,
+    strays: Vec<Stray>,
     /// The block being read, and the stamp up to which blocks were missed.
     now: (u64, Stamp),
     missed: Option<Stamp>,
@@ -25,15 +34,15 @@ pub(crate) struct Tracker<'a> {
 
 impl<'a> Tracker<'a> {
     pub fn new(recent: &'a Recent) -> Self {
-        let (changed, places, ended, now, missed) = Default::default();
-        Self { recent, changed, places, ended, last_end: recent.last_end, now, missed }
+        let (changed, places, ended, strays, now, missed) = Default::default();
+        Self { recent, changed, places, ended, last_end: recent.last_end, strays, now, missed }
     }
 
-    pub fn finish(self) -> Changes {
+    pub fn finish(self) -> (Changes, Vec<Stray>) {
         let mut orders = Vec::with_capacity(self.changed.len());
         orders.extend(self.changed.iter().filter(|(_, order)| order.status == OrderStatus::Open));
         orders.extend(self.ended.iter().map(|place| &self.changed[*place]));
-        Changes { orders, last_end: self.last_end }
+        (Changes { orders, last_end: self.last_end }, self.strays)
     }
 
     pub fn record(&mut self, record: &Record, missed: Option<Stamp>) {
@@ -44,14 +53,14 @@ impl<'a> Tracker<'a> {
             self.follow(account, order);
             immediate.extend((left == Size::ZERO).then_some((account, open.id)));
         }
-        // The fills of orders that were placed before the history began. An event with the terms follows.
-        let mut strays: Vec<&Fill> = vec![];
+        // In a whole record, an event with the order's terms follows its fill. A summary has none.
+        let (mut strays, (block, stamp)) = (vec![], self.now);
         for event in &record.effects.events {
             match *event {
                 Event::Fill { account, fill: ref fill @ Fill { order: Some(id), .. } } => {
                     match self.touch(account, id) {
                         Some(order) => order.count(fill, 1),
-                        None => strays.push(fill),
+                        None => strays.push(Stray { account, fill: *fill, block, stamp }),
                     }
                 }
                 Event::Order { account, order, change } => {
@@ -63,6 +72,7 @@ impl<'a> Tracker<'a> {
                 _ => {}
             }
         }
+        self.strays.extend(strays);
         for (account, id) in immediate {
             if let Some(order) = self.touch(account, id) {
                 let is_filled = order.filled == order.order.size;
@@ -95,12 +105,12 @@ impl<'a> Tracker<'a> {
     }
 
     /// Starts to follow an order whose placing was missed.
-    fn adopt(&mut self, account: Key, open: OpenOrder, strays: &mut Vec<&Fill>) {
+    fn adopt(&mut self, account: Key, open: OpenOrder, strays: &mut Vec<Stray>) {
         let mut order =
             OrderReport { partial: true, ..OrderReport::new(open, self.now.0, self.now.1) };
         strays
-            .extract_if(.., |fill| fill.order == Some(open.id))
-            .for_each(|fill| order.count(fill, 1));
+            .extract_if(.., |stray| stray.fill.order == Some(open.id))
+            .for_each(|stray| order.count(&stray.fill, 1));
         self.follow(account, order);
     }
 
@@ -117,6 +127,9 @@ impl<'a> Tracker<'a> {
             true => order.order.size.max(order.filled),
             false => order.filled + terms.size,
         };
+        if size != order.order.size {
+            order.origin.resize(order.block, order.order.size);
+        }
         // The venue drops the trigger of a stop that has fired.
         order.order = NewOrder { size, trigger: terms.trigger.or(order.order.trigger), ..terms };
         order.change = Some(change);

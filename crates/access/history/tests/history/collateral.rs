@@ -78,10 +78,25 @@ fn what_moved_in_a_gap_is_one_line() {
 }
 
 #[test]
-fn runs_of_fills_and_runs_after_the_period_are_not_read() {
+fn a_range_has_what_moved_in_a_gap_however_late_that_shows() {
+    let (_folder, mut writer) = open();
+    store(&mut writer, 1, vec![received(100, 100)]);
+    (5..=9).for_each(|number| store(&mut writer, number, vec![]));
+    store(&mut writer, 10, vec![received(1, 71)]);
+    let stated = |from, to| stated(&writer, seconds(from, to), 71, 25);
+    assert_eq!(
+        stated(1, 7).unwrap(),
+        "0,opening,0,0,0,0 1,transfer_in,100,0,100,0 5,not_recorded,-30,25,70,25 5,closing,,,70,25"
+    );
+    assert_eq!(stated(7, 9).unwrap(), "5,opening,70,25,70,25 5,closing,,,70,25");
+    assert!(matches!(stated(1, 3), Err(Error::NotRecorded { .. })));
+}
+
+#[test]
+fn runs_of_the_venue_and_runs_after_the_period_are_not_read() {
     let (folder, mut writer) = open();
     store(&mut writer, 1, vec![received(100, 100)]);
-    writer.store(&[block(1, vec![fill(ADA, "0", "0", "0"); 1_000])]).unwrap();
+    writer.store(&[block(1, vec![cash(ADA, CashReason::WriteDown, "0", "0"); 1_000])]).unwrap();
     store(&mut writer, 2, vec![changed(LienChange::Locked, 60)]);
     store(&mut writer, 3, vec![changed(LienChange::Extended, 0); 1_000]);
     let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
@@ -99,7 +114,7 @@ fn a_restore_leaves_its_lost_lines_out_of_the_totals() {
     store(&mut writer, 1, vec![received(100, 100)]);
     store(&mut writer, 2, vec![changed(LienChange::Locked, 60)]);
     store(&mut writer, 3, vec![received(5, 45)]);
-    writer.rewind(FERROW, &[Restore { kept: 1, stamp: Stamp(9_000_000) }]).unwrap();
+    writer.rewind(FERROW, &[Restore { kept: 1, stamp: Stamp(9_000_000) }], &[]).unwrap();
     let mut after = block(2, vec![changed(LienChange::Locked, 10)]).1;
     after.block.stamp = Stamp(9_000_000);
     writer.store(&[(FERROW, after)]).unwrap();
@@ -134,7 +149,7 @@ fn a_restore_takes_back_a_seizure_a_result_and_a_new_name() {
     writer
         .store(&[block(1, vec![issued(kept)]), block(2, vec![late, issued(lost), renamed])])
         .unwrap();
-    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(9_000_000) }]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(9_000_000) }], &[]).unwrap();
 
     let explain = |incident| writer.history().explain(ADA, incident).unwrap();
     let told = explain(Incident::Latest).unwrap();

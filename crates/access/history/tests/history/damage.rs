@@ -5,7 +5,7 @@ use wire::*;
 
 use crate::fixture::*;
 use crate::open;
-use crate::statements::{account, statement};
+use crate::statements::{account, statement, text};
 
 /// The first page, which has SQLite's header and the schema.
 const SCHEMA_BYTES: usize = 16 << 10;
@@ -60,4 +60,65 @@ fn a_history_does_not_open_with_a_file_that_lacks_one_of_its_ledgers() {
     let error = Writer::open(folder.path(), &older).err().unwrap().to_string();
     assert!(error.contains("ledger 1") && error.contains("operator refresh"), "{error}");
     assert!(Writer::open(folder.path(), &deployment(2)).is_ok());
+}
+
+/// Every row of these tables is looked up by a key that may well be absent.
+#[test]
+fn no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_or_a_fee() {
+    let (folder, mut writer) = open();
+    let [maker, taker, waiting] = [1, 2, 3].map(|id| TestOrder::new(ADA, id, 1));
+    let made = maker.rests().and(maker.fills(1)).and(maker.left(0, OrderChange::Filled));
+    writer.store(&[made.and(taker.takes(1)).in_block(1), drops(1, &[7, 8])]).unwrap();
+    writer.save().unwrap();
+    writer.store(&[waiting.rests().in_block(2), block(3, vec![]), drops(2, &[8])]).unwrap();
+    let read = |writer: Writer| -> Result<String, Error> {
+        let (history, all, page) = (writer.history(), Period::default(), Paging::default());
+        let liens = [7, 8].map(|serial| LienId { serial, ..LIEN });
+        let receipts = history.receipts_of(&liens.into(), page)?.items;
+        let proofs = receipts.iter().map(|it| history.excerpt(it.id));
+        let orders = [maker, taker, waiting].map(|it| history.order(ADA, it.client_id()));
+        let candles = ["1m", "1h"].map(|length| {
+            let interval = Interval::new(length.parse().unwrap()).unwrap();
+            history.candles(MarketId(0), interval, all, page)
+        });
+        Ok(format!(
+            "{receipts:?} {:?} {:?} {:?} {}",
+            proofs.collect::<Result<Vec<_>, _>>()?,
+            orders.into_iter().collect::<Result<Vec<_>, _>>()?,
+            candles.into_iter().collect::<Result<Vec<_>, _>>()?,
+            text(history.statement(Key::FUND, seconds(1, 2), None))?
+        ))
+    };
+    let right = read(writer).unwrap();
+    let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
+    database.execute_batch("PRAGMA journal_mode = DELETE").unwrap();
+    let sound = fs::read(folder.path().join("history.sqlite")).unwrap();
+    let is_refused = |bytes: &[u8], change: &str| {
+        let copy = tempfile::tempdir().unwrap();
+        let path = copy.path().join("history.sqlite");
+        fs::write(&path, bytes).unwrap();
+        if change.starts_with("DELETE") {
+            rusqlite::Connection::open(path).unwrap().execute_batch(change).unwrap();
+        }
+        let read = Writer::open(copy.path(), &deployment(1)).and_then(read);
+        read.inspect(|text| assert_eq!(*text, right, "{change}")).is_err()
+    };
+    let keyed =
+        [("heads", "subject"), ("order_names", "bucket"), ("candles", "place"), ("fees", "block")];
+    let numbered = ["entries", "order_log", "proofs", "ledgers"].map(|table| (table, "rowid"));
+    for (table, key) in keyed.into_iter().chain(numbered) {
+        let rows = database.query_row(&format!("SELECT count(*) FROM {table}"), [], |it| it.get(0));
+        let refused = (0..rows.unwrap()).filter(|row: &u32| {
+            let lost = format!("SELECT {key} FROM {table} ORDER BY 1 LIMIT 1 OFFSET {row}");
+            is_refused(&sound, &format!("DELETE FROM {table} WHERE {key} = ({lost})"))
+        });
+        assert!(refused.count() > 0, "{table}");
+    }
+    // The header of each page, and one byte in seven of what it holds.
+    let is_struck = |at: &usize| at % SCHEMA_BYTES < 16 || (at % 7 == 0 && sound[*at] != 0);
+    for at in (SCHEMA_BYTES..sound.len()).filter(is_struck) {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1 << (at % 3);
+        is_refused(&damaged, &format!("byte {at}"));
+    }
 }

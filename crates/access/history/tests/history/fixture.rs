@@ -1,7 +1,7 @@
 //! Records to store, made without a ledger.
 
 use fixtures::{Puppet, Solo};
-use tidewater_history::{Error, Page, Paging};
+use tidewater_history::{Error, Page, Paging, Period};
 use wire::*;
 
 pub const ADA: Key = Key([1; 32]);
@@ -193,4 +193,29 @@ impl Activity {
         }
         (ledger, record)
     }
+}
+
+pub fn seconds(from: u64, to: u64) -> Period {
+    let [from, to] = [from, to].map(|it| Some(Stamp(it * 1_000_000)));
+    Period { from, to }
+}
+
+/// The same block as a replica keeps it once its record has gone.
+pub fn summary((ledger, mut record): (LedgerId, Record)) -> (LedgerId, Record) {
+    (record.term, record.block.commands, record.effects.receipts) = Default::default();
+    record.effects.events.retain(Event::is_history);
+    (ledger, record)
+}
+
+/// Block `number`, which accepts a proof that drops each of these liens.
+pub fn drops(number: u64, serials: &[u64]) -> (LedgerId, Record) {
+    let drop =
+        |&serial| Message::Drop { lien: LienId { serial, ..LIEN }, amount: Amount::whole(1) };
+    let [mut venue, home] =
+        [LedgerId::VENUE, FERROW].map(|id| Solo::<Puppet>::found(&deployment(1), id));
+    venue.say(FERROW, serials.iter().map(drop));
+    let (_, mut record) = block(number, vec![]);
+    record.block.proofs = venue.proofs_for(&home, drop(&0).lane());
+    record.effects.deliveries.push(Delivery { proof: 0, before: Frontier::default() });
+    (FERROW, record)
 }

@@ -75,8 +75,16 @@ fn missing_blocks_are_named_on_every_page() {
             stamp: Stamp(9_000_000),
             gaps,
             undone: vec![],
+            summarised: vec![],
         },
-        Coverage { ledger: FERROW, through: 0, stamp: Stamp(0), gaps: vec![], undone: vec![] },
+        Coverage {
+            ledger: FERROW,
+            through: 0,
+            stamp: Stamp(0),
+            gaps: vec![],
+            undone: vec![],
+            summarised: vec![],
+        },
     ];
     assert_eq!(writer.history().liquidations(Paging::default()).unwrap().coverage, expected);
 }
@@ -181,4 +189,36 @@ fn a_period_that_follows_every_gap_is_told_of_none() {
         page.unwrap().coverage[0].gaps.len()
     };
     assert_eq!([gaps(5), gaps(6)], [1, 0]);
+}
+
+#[test]
+fn a_history_that_is_begun_again_gives_out_no_id_that_was_served() {
+    let receipts_from = |start: u64, serials: &[u64]| {
+        let (folder, mut writer) = open();
+        writer.number_from(Stamp(start));
+        writer.store(&[drops(1, serials)]).unwrap();
+        drop(writer);
+        let history = Writer::open(folder.path(), &deployment(1)).unwrap().history();
+        let id = history.receipts(LIEN, Paging::default()).unwrap().items[0].id;
+        (folder, history, id)
+    };
+    let ((_, _, served), (_folder, history, id)) =
+        (receipts_from(1_000, &[7, 8]), receipts_from(2_000, &[8, 7]));
+    assert!(history.excerpt(served).unwrap().is_none() && history.excerpt(id).unwrap().is_some());
+    let page = history.receipts_of(&[LIEN].into(), Paging { before: Some(served), limit: None });
+    assert!(matches!(page, Err(Error::UnknownPage)));
+}
+
+#[test]
+fn liquidations_list_both_sides_of_a_trade_off_the_book() {
+    let (_folder, mut writer) = open();
+    let Event::Fill { account, fill } = fill(ADA, "0", "0", "0") else { unreachable!() };
+    let kinds = [FillKind::Deleverage, FillKind::Delisting, FillKind::Takeover];
+    let sides = kinds.into_iter().flat_map(|kind| [false, true].map(|maker| (kind, maker)));
+    let forced = sides.map(|(kind, maker)| Event::Fill {
+        account,
+        fill: Fill { kind, maker, order: None, ..fill },
+    });
+    writer.store(&[block(1, forced.collect())]).unwrap();
+    assert_eq!(writer.history().liquidations(Paging::default()).unwrap().items.len(), 6);
 }

@@ -4,11 +4,6 @@ use wire::*;
 use crate::fixture::*;
 use crate::open;
 
-fn seconds(from: u64, to: u64) -> Period {
-    let [from, to] = [from, to].map(|it| Some(Stamp(it * 1_000_000)));
-    Period { from, to }
-}
-
 #[test]
 fn candles_join_the_trades_of_any_batches_and_leave_out_quiet_intervals() {
     let (_folder, mut writer) = open();
@@ -80,7 +75,7 @@ fn after_each_restore_candles_are_those_of_the_blocks_that_stand() {
             standing.extend((start as u64 + 1..).zip(seconds).map(|(at, it)| traded(at, *it)));
             writer.store(&standing[start..]).unwrap();
             restores.push(Restore { kept: kept as u64, stamp: Stamp(start as u64) });
-            writer.rewind(LedgerId::VENUE, &restores).unwrap();
+            writer.rewind(LedgerId::VENUE, &restores, &[]).unwrap();
             standing.truncate(kept);
             let (_folder, mut unharmed) = open();
             unharmed.store(&standing).unwrap();
@@ -106,7 +101,7 @@ fn each_market_lists_its_own_funding_and_marks_what_a_restore_undid() {
     let page = writer.history().funding(MarketId(0), seconds(2, 9), Paging::default()).unwrap();
     assert_eq!(page.items.iter().map(|it| it.rate).collect::<Vec<_>>(), [Rate(3), Rate(2)]);
 
-    writer.rewind(LedgerId::VENUE, &[Restore { kept: 2, stamp: Stamp(4_000_000) }]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 2, stamp: Stamp(4_000_000) }], &[]).unwrap();
     writer.store(&[block(3, vec![charge(0, 9)])]).unwrap();
     let page = writer.history().funding(MarketId(0), seconds(2, 9), Paging::default()).unwrap();
     let rates = Vec::from_iter(page.items.iter().map(|it| (it.rate.0, it.undone)));

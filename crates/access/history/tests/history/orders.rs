@@ -24,9 +24,8 @@ fn by_id(id: u64) -> OrderRef {
 
 /// The ids of Ada's finished orders, page by page.
 fn finished(writer: &Writer, only_traded: bool, limit: u32) -> Vec<Vec<u64>> {
-    let (history, period) = (writer.history(), Period::default());
-    let pages =
-        pages_of(limit, |paging| history.finished_orders(ADA, None, period, only_traded, paging));
+    let wanted = || Finished { only_traded, ..Finished::default() };
+    let pages = pages_of(limit, |paging| writer.history().finished_orders(ADA, wanted(), paging));
     pages.iter().map(|page| page.iter().map(|order| order.id.0).collect()).collect()
 }
 
@@ -151,7 +150,7 @@ fn a_restore_takes_back_the_orders_that_ended_in_its_lost_blocks() {
     let kept = order(1).takes(1).and(order(2).is_cancelled()).in_block(1);
     let lost = order(3).takes(1).and(order(4).is_cancelled()).and(order(5).rests()).in_block(2);
     writer.store(&[kept, lost]).unwrap();
-    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }], &[]).unwrap();
     writer.store(&[block(2, vec![])]).unwrap();
     drop(writer);
     let writer = Writer::open(folder.path(), &deployment(1)).unwrap();
@@ -173,7 +172,7 @@ fn a_restore_reopens_older_orders_without_their_lost_fills() {
     let lost = fills(partly, 4, 5).and(fills(wholly, 8, 0));
     let lost = lost.and(cancelled.left(0, OrderChange::Cancelled));
     writer.store(&[kept.in_block(1), lost.in_block(2)]).unwrap();
-    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }], &[]).unwrap();
     for _ in 0..2 {
         let expected = [(1, 1), (2, 2), (3, 0)].map(|(id, it)| Some(whole(id, Unknown, 10, it)));
         assert_eq!([partly, wholly, cancelled].map(|it| find(&writer, it.client_id())), expected);
@@ -192,7 +191,7 @@ fn a_restore_gives_a_client_id_back_to_the_order_that_had_it_before() {
     let (_folder, mut writer) = open();
     let named = |id| TestOrder { name: 77, ..TestOrder::new(ADA, id, 1) };
     writer.store(&[1, 2].map(|id| named(id).takes(1).in_block(id))).unwrap();
-    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }], &[]).unwrap();
     for _ in 0..2 {
         assert_eq!(find(&writer, named(0).client_id()), Some(whole(1, Filled, 1, 1)));
         writer.save().unwrap();
@@ -205,8 +204,7 @@ fn a_restart_at_any_point_of_a_sweep_finds_the_same_orders() {
     let bobs = |id| TestOrder::new(BOB, id, 1);
     let all = |writer: &Writer| {
         let (history, paging) = (writer.history(), Paging { before: None, limit: Some(1_000) });
-        let ended =
-            |account| history.finished_orders(account, None, Period::default(), false, paging);
+        let ended = |account| history.finished_orders(account, Finished::default(), paging);
         let open = (1..=90).map(|id| history.order(BOB, bobs(id).client_id()).unwrap());
         (ended(ADA).unwrap(), ended(BOB).unwrap(), Vec::from_iter(open))
     };
@@ -246,4 +244,109 @@ fn a_batch_that_fails_counts_no_fill_twice() {
     writer.store(&[good.clone(), broken]).unwrap_err();
     writer.store(&[good]).unwrap();
     assert_eq!(find(&writer, by_id(1)), Some(whole(1, Open, 10, 4)));
+}
+
+/// Blocks `numbers`, each with 1,000 of Ada's orders that are cancelled, stamped `days` after 1970.
+fn flood(writer: &mut Writer, numbers: std::ops::RangeInclusive<u64>, days: u64) {
+    for number in numbers {
+        let orders =
+            (0..1_000).map(|it| TestOrder::new(ADA, number * 1_000 + it, 1).is_cancelled());
+        let (ledger, mut record) = orders.reduce(Activity::and).unwrap().in_block(number);
+        record.block.stamp = record.block.stamp.after(Span::hours(24 * days));
+        writer.store(&[(ledger, record)]).unwrap();
+    }
+}
+
+#[test]
+fn an_order_that_traded_and_ended_in_summaries_is_kept_and_listed() {
+    let (_folder, mut writer) = open();
+    let [full, part, none] = [1, 2, 3].map(|id| TestOrder::new(ADA, id, 5));
+    let missed = summary(full.fills(5).and(part.fills(2)).in_block(2));
+    writer.store(&[full.rests().and(part.rests()).and(none.rests()).in_block(1), missed]).unwrap();
+    flood(&mut writer, 3..=30, 8);
+    let unknown = [Some(whole(1, Unknown, 5, 5)), Some(whole(2, Unknown, 5, 2)), None];
+    assert_eq!([1, 2, 3].map(|id| find(&writer, by_id(id))), unknown);
+
+    let history = writer.history();
+    let ended_unseen = history.unsettled_orders(ADA).into_iter().map(OrderReport::ended).collect();
+    let wanted = Finished { only_traded: true, ended_unseen, ..Finished::default() };
+    let listed =
+        pages_of(1, |paging| history.finished_orders(ADA, wanted.clone(), paging)).concat();
+    assert_eq!(
+        Vec::from_iter(listed.iter().map(outline)),
+        [whole(2, Unknown, 5, 2), whole(1, Filled, 5, 5)]
+    );
+}
+
+#[test]
+fn an_order_that_was_placed_in_summaries_is_found_by_its_fills() {
+    let (folder, mut writer) = open();
+    let named = |id| TestOrder { name: 77, ..TestOrder::new(ADA, id, 9) };
+    writer.store(&[named(1).takes(9).in_block(1)]).unwrap();
+    for number in [2, 3] {
+        let mut missed = summary(named(2).fills(2).in_block(number));
+        let Event::Fill { fill, .. } = &mut missed.1.effects.events[0] else { unreachable!() };
+        fill.client_id = Some(ClientOrderId(77u128.to_be_bytes()));
+        writer.save().unwrap();
+        writer.store(&[missed]).unwrap();
+    }
+    drop(writer);
+    let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    let found = |writer: &Writer| [by_id(2), named(2).client_id()].map(|it| find(writer, it));
+    assert_eq!(found(&writer), [Some(whole(2, Unknown, 4, 4)); 2]);
+    assert_eq!(
+        writer.history().coverage(LedgerId::VENUE).summarised,
+        [Blocks { after: 1, through: 3 }]
+    );
+
+    writer
+        .store(&[named(2).fills(5).and(named(2).left(0, OrderChange::Filled)).in_block(4)])
+        .unwrap();
+    assert_eq!(found(&writer), [Some(whole(2, Filled, 9, 9)); 2]);
+}
+
+#[test]
+fn a_client_id_does_not_go_back_to_an_older_order_when_the_newer_is_forgotten() {
+    let (folder, mut writer) = open();
+    let named = |id| TestOrder { name: 77, ..TestOrder::new(ADA, id, 1) };
+    let restart = |mut writer: Writer, saves| {
+        if saves {
+            writer.save().unwrap();
+        }
+        drop(writer);
+        Writer::open(folder.path(), &deployment(1)).unwrap()
+    };
+    writer.store(&[named(1).takes(1).in_block(1)]).unwrap();
+    writer = restart(writer, true);
+    writer.store(&[named(2).is_cancelled().in_block(2)]).unwrap();
+    flood(&mut writer, 3..=4, 0);
+    for saves in [false, true, false] {
+        assert_eq!(find(&writer, named(0).client_id()), None);
+        assert_eq!(find(&writer, by_id(1)), Some(whole(1, Filled, 1, 1)));
+        writer = restart(writer, saves);
+    }
+    let again = named(9_000).is_cancelled().and(named(9_001).takes(1));
+    writer.store(&[again.in_block(5)]).unwrap();
+    assert_eq!(find(&writer, named(0).client_id()), Some(whole(9_001, Filled, 1, 1)));
+
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(9_000_000) }], &[]).unwrap();
+    assert_eq!(find(&writer, named(0).client_id()), Some(whole(1, Filled, 1, 1)));
+}
+
+#[test]
+fn a_restore_takes_back_an_amendment() {
+    // With three amendments, the size between the first two is no longer known.
+    for (kept, size) in [(1, 1), (2, 0), (3, 3), (4, 4)] {
+        let (folder, mut writer) = open();
+        let order = TestOrder::new(ADA, 1, 1);
+        writer.store(&[order.rests().in_block(1)]).unwrap();
+        for size in 2..=4 {
+            writer.store(&[order.left(size, OrderChange::Amended).in_block(size as u64)]).unwrap();
+        }
+        drop(writer);
+        let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+        writer.rewind(LedgerId::VENUE, &[Restore { kept, stamp: Stamp(9_000_000) }], &[]).unwrap();
+        writer.store(&[order.left(0, OrderChange::Cancelled).in_block(kept + 1)]).unwrap();
+        assert_eq!(find(&writer, by_id(1)), Some(whole(1, Cancelled, size, 0)));
+    }
 }

@@ -26,11 +26,11 @@ fn entries(writer: &Writer) -> Vec<(u64, bool)> {
 fn a_restore_marks_what_it_undid_and_its_block_numbers_are_stored_again() {
     let (folder, mut writer) = open();
     writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2"), filled(5, 5, "-9")]).unwrap();
-    writer.rewind(LedgerId::VENUE, &[restore(1, 50)]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)], &[]).unwrap();
     drop(writer);
     let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
     writer.store(&[filled(2, 50, "-2")]).unwrap();
-    writer.rewind(LedgerId::VENUE, &[restore(1, 50)]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)], &[]).unwrap();
 
     assert_eq!(entries(&writer), [(1, false), (2, true), (5, true), (2, false)]);
     let Coverage { through, gaps, undone, .. } = writer.history().coverage(LedgerId::VENUE);
@@ -49,9 +49,9 @@ fn a_restore_marks_what_it_undid_and_its_block_numbers_are_stored_again() {
 fn a_later_backup_of_the_first_chain_undoes_all_that_followed_the_first_restore() {
     let (_folder, mut writer) = open();
     writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
-    writer.rewind(LedgerId::VENUE, &[restore(1, 50)]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)], &[]).unwrap();
     writer.store(&[filled(2, 50, "-2")]).unwrap();
-    writer.rewind(LedgerId::VENUE, &[restore(2, 90)]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(2, 90)], &[]).unwrap();
     writer.store(&[filled(2, 2, "-2")]).unwrap();
     assert_eq!(entries(&writer), [(1, false), (2, true), (2, true), (2, false)]);
 }
@@ -68,4 +68,45 @@ fn a_statement_waits_for_a_restore_that_the_history_has_not_seen() {
         Some(Closing { at, margin, positions, names }),
     );
     assert!(matches!(statement, Err(Error::Behind { .. })));
+}
+
+/// Block `number` of `term`, which follows `previous`. Each term has stamps of its own.
+fn in_term(term: u64, previous: u64, number: u64, events: Vec<Event>) -> (LedgerId, Record) {
+    let (ledger, mut record) = block(number, events);
+    (record.term, record.effects.previous) = (term, previous);
+    record.block.stamp = Stamp(term * 100 + number);
+    (ledger, record)
+}
+
+/// The survivors' log ends with blocks of term 1 or 2, and the lost replicas had other blocks there.
+#[test]
+fn blocks_that_a_restore_kept_by_their_numbers_alone_are_undone() {
+    let trade = || vec![fill(ADA, "0", "1", "-1")];
+    let shared = in_term(1, 0, 1, trade());
+    let old_term = [in_term(1, 1, 2, vec![]), in_term(1, 2, 3, trade()), in_term(1, 3, 4, vec![])];
+    let new_term = [in_term(2, 1, 3, vec![]), in_term(2, 3, 4, trade())];
+    let quiet_term = [in_term(2, 1, 3, vec![]), in_term(2, 3, 4, vec![])];
+    for (lost, survived, expected) in [
+        (&new_term[..], &old_term[..], &[(1, false), (4, true), (3, false)][..]),
+        (&old_term, &new_term, &[(1, false), (3, true), (4, false)]),
+        (&quiet_term, &old_term, &[(1, false), (3, false)]),
+        (&old_term, &quiet_term, &[(1, false), (3, true)]),
+        (&old_term, &old_term, &[(1, false), (3, false)]),
+    ] {
+        // Either side may know the blocks only from summaries, which have no terms.
+        for forms in [[false, false], [true, false], [false, true]] {
+            let [lost, survived] =
+                [(lost, forms[0]), (survived, forms[1])].map(|(blocks, is_summary)| {
+                    let all = [&shared].into_iter().chain(blocks).cloned();
+                    Vec::from_iter(all.map(|it| if is_summary { summary(it) } else { it }))
+                });
+            let (_folder, mut writer) = open();
+            writer.store(&lost).unwrap();
+            let outlines = Vec::from_iter(survived.iter().map(|(_, record)| Outline::from(record)));
+            writer.rewind(LedgerId::VENUE, &[restore(4, 50)], &outlines).unwrap();
+            writer.store(&survived).unwrap();
+            assert_eq!(entries(&writer), expected, "{forms:?}");
+            assert_eq!(writer.history().coverage(LedgerId::VENUE).gaps, []);
+        }
+    }
 }

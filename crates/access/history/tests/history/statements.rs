@@ -208,3 +208,84 @@ fn a_range_has_the_same_lines_as_that_part_of_the_whole() {
     let closing = "1970-01-01T00:15:00.000000Z,899,cash,,,,,,,,899\n";
     assert_eq!(stated(Period { from, to }), [opening, &lines[599..900].concat(), closing].concat());
 }
+
+/// The block, kind, change and total of each line, for an account that has `cash` at the last block.
+fn outline(writer: &Writer, key: Key, period: Period, cash: Option<&str>) -> Result<String, Error> {
+    let history = writer.history();
+    let coverage = history.coverage(LedgerId::VENUE);
+    let at = BlockInfo { number: coverage.through, stamp: coverage.stamp, ..BlockInfo::default() };
+    let closing = cash.map(|cash| {
+        let Account { margin, positions, .. } = account(cash, cash, vec![]);
+        Closing { at, margin, positions, names: history.names().unwrap() }
+    });
+    let cells = |line: &str| [1, 2, 9, 10].map(|at| line.split(',').nth(at).unwrap()).join(",");
+    Ok(Vec::from_iter(text(history.statement(key, period, closing))?.lines().map(cells)).join(" "))
+}
+
+#[test]
+fn each_range_of_the_funds_statement_has_its_own_fees() {
+    let (_folder, mut writer) = open();
+    let fee = |fee| fill(ADA, "0", fee, "0");
+    let rounding = |cash_after| cash(Key::FUND, CashReason::Rounding, "1", cash_after);
+    let blocks = [
+        vec![rounding("1"), fee("6")],
+        vec![fee("12")],
+        vec![fee("2"), rounding("22"), fee("3")],
+        vec![fee("18")],
+    ];
+    (1..).zip(blocks).for_each(|(at, events)| writer.store(&[block(at, events)]).unwrap());
+    let stated = |writer: &Writer, period, cash| outline(writer, Key::FUND, period, cash).unwrap();
+    assert_eq!(
+        stated(&writer, seconds(2, 3), Some("43")),
+        "1,opening,7,7 2,fees_received,12,19 1,cash,,19"
+    );
+    assert_eq!(
+        stated(&writer, seconds(3, 4), Some("43")),
+        "1,opening,19,19 3,fees_received,2,21 3,rounding,1,22 3,fees_received,3,25 3,cash,,25"
+    );
+    assert_eq!(
+        stated(&writer, seconds(4, 9), None),
+        "3,opening,25,25 4,fees_received,18,43 4,cash,,43"
+    );
+
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 3, stamp: Stamp(4_000_000) }], &[]).unwrap();
+    writer.store(&[block(4, vec![fee("5")])]).unwrap();
+    assert_eq!(
+        stated(&writer, seconds(4, 9), None),
+        "3,opening,25,25 4,fees_received,5,30 4,cash,,30"
+    );
+}
+
+#[test]
+fn what_moved_in_a_gap_is_in_the_range_that_holds_the_gap() {
+    let (_folder, mut writer) = open();
+    writer.store(&[block(1, vec![fill(ADA, "0", "1", "-1")]), block(2, vec![])]).unwrap();
+    (6..=9).for_each(|at| writer.store(&[block(at, vec![])]).unwrap());
+    let stated = |writer: &Writer, from, to, cash| outline(writer, ADA, seconds(from, to), cash);
+    assert!(matches!(stated(&writer, 1, 7, None), Err(Error::NotRecorded { .. })));
+    assert_eq!(stated(&writer, 3, 4, Some("-1")).unwrap(), "1,opening,-1,-1 1,cash,,-1");
+
+    // First the venue shows what moved, and then the next entry does.
+    for cash in ["-400", "-402"] {
+        let stated = |from, to| stated(&writer, from, to, Some(cash));
+        assert_eq!(stated(1, 2).unwrap(), "0,opening,0,0 1,fill,-1,-1 1,cash,,-1");
+        assert_eq!(stated(2, 7).unwrap(), "1,opening,-1,-1 6,not_recorded,-399,-400 1,cash,,-400");
+        assert_eq!(stated(7, 8).unwrap(), "1,opening,-400,-400 1,cash,,-400");
+        assert!(matches!(stated(2, 4), Err(Error::NotRecorded { .. })));
+        writer.store(&[block(10, vec![fill(ADA, "0", "2", "-402")])]).unwrap();
+    }
+    let from_within = text(writer.history().statement(ADA, seconds(4, 7), None)).unwrap();
+    assert!(from_within.starts_with("1970-01-01T00:00:02.000000Z,1,opening"), "{from_within}");
+}
+
+#[test]
+fn a_lost_entry_after_a_range_does_not_end_it() {
+    let (_folder, mut writer) = open();
+    writer.store(&[block(1, vec![]), block(9, vec![fill(ADA, "0", "1", "-1")])]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(3_000_000) }], &[]).unwrap();
+    writer.store(&[block(2, vec![fill(ADA, "0", "2", "-2")]), block(3, vec![])]).unwrap();
+    assert_eq!(
+        outline(&writer, ADA, seconds(1, 3), Some("-2")).unwrap(),
+        "0,opening,0,0 2,fill,-2,-2 2,cash,,-2"
+    );
+}

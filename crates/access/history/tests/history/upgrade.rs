@@ -1,9 +1,11 @@
+use std::process::Command;
+
 use rusqlite::{Connection, params};
 use tidewater_history::*;
 use wire::*;
 
 use crate::fixture::*;
-use crate::statements::{account, statement};
+use crate::statements::{account, statement, text};
 
 const FORMAT_1: &str = "PRAGMA journal_mode = WAL;
     CREATE TABLE about (deployment BLOB NOT NULL, heads_through INTEGER NOT NULL);
@@ -57,4 +59,90 @@ fn a_history_of_format_1_opens_whole_after_a_crash_and_an_interrupted_upgrade() 
     let page = writer.history().account(ADA, Filter::default(), Paging::default()).unwrap();
     assert_eq!(page.items.iter().map(|entry| entry.id).collect::<Vec<_>>(), [3, 2, 1]);
     assert_eq!(page.coverage[FERROW.index()].through, 3);
+}
+
+fn empty_of_format_1() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    Connection::open(folder.path().join("history.sqlite"))
+        .unwrap()
+        .execute_batch(FORMAT_1)
+        .unwrap();
+    folder
+}
+
+#[test]
+fn a_history_of_format_1_opens_once_a_ledger_has_been_added() {
+    let (folder, mut deployment) = (empty_of_format_1(), deployment(1));
+    deployment.ledgers = fixtures::deployment(2).ledgers;
+    deployment.added_links.push(deployment.ledgers[0].link_keys);
+    let history = Writer::open(folder.path(), &deployment).unwrap().history();
+    assert_eq!([0, 1, 2].map(|id| history.coverage(LedgerId(id)).through), [7, 3, 0]);
+}
+
+/// The calls that name or sync a file while one of these tests runs, if `strace` can show them.
+fn disk_calls_of(test: &str) -> Option<Vec<String>> {
+    let trace = Command::new("strace")
+        .args(["-fy", "-e", "trace=/^(unlink|rename|f(data)?sync|pwrite)"])
+        .arg(std::env::current_exe().unwrap())
+        .args(["--exact", test])
+        .output();
+    let Some(trace) = trace.ok().filter(|it| it.status.success()) else {
+        eprintln!("skipped: strace is missing, or may not trace");
+        return None;
+    };
+    Some(String::from_utf8_lossy(&trace.stderr).lines().map(str::to_owned).collect())
+}
+
+#[test]
+fn the_old_files_journal_is_gone_from_the_disk_before_the_new_file_takes_its_name() {
+    let test = "upgrade::a_history_of_format_1_opens_once_a_ledger_has_been_added";
+    let Some(calls) = disk_calls_of(test) else { return };
+    let renamed = calls.iter().position(|call| call.contains("rename")).unwrap();
+    let before = &calls[renamed - 1];
+    assert!(before.contains("fsync") && !before.contains("/history."), "{before}");
+}
+
+#[test]
+fn every_batch_is_on_the_disk_before_it_is_served() {
+    let Some(calls) = disk_calls_of("lists::a_trader_pages_through_its_own_entries_newest_first")
+    else {
+        return;
+    };
+    let syncs = calls.iter().filter(|call| call.contains("sync(") && call.contains("-wal>"));
+    assert!(syncs.count() >= 6, "that test stores six batches");
+}
+
+#[test]
+fn a_history_of_format_2_keeps_its_orders_candles_and_receipts_and_gains_the_funds_fees() {
+    let folder = tempfile::tempdir().unwrap();
+    let packed = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/708256d.tar.xz");
+    assert!(
+        Command::new("tar").args(["-xf", packed]).current_dir(&folder).status().unwrap().success()
+    );
+    let trader: Key =
+        std::fs::read_to_string(folder.path().join("account")).unwrap().trim().parse().unwrap();
+    let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
+    let id =
+        DeploymentId(old.query_row("SELECT deployment FROM about", [], |it| it.get(0)).unwrap());
+    drop(old);
+
+    for _ in 0..2 {
+        let history =
+            Writer::open(folder.path(), &Deployment { id, ..deployment(1) }).unwrap().history();
+        let (all, page) = (Period::default(), Paging::default());
+        let orders = [1, 2, 3].map(|name| {
+            let name = OrderRef::ClientId(ClientOrderId(u128::to_be_bytes(name)));
+            history.order(trader, name).unwrap().unwrap()
+        });
+        assert!(orders.iter().all(|order| order.status == OrderStatus::Filled));
+        let interval = Interval::new(Span::hours(24)).unwrap();
+        assert_eq!(history.candles(MarketId(0), interval, all, page).unwrap().items[0].trades, 3);
+        let receipts = history.receipts(LienId { serial: 2, ..LIEN }, page).unwrap().items;
+        assert!(history.excerpt(receipts[0].id).unwrap().is_some());
+
+        // The takers pay 4.5 basis points, and the maker 1.5.
+        let second = Period { from: Some(orders[1].placed), to: Some(orders[2].placed) };
+        let fund = text(history.statement(Key::FUND, second, None)).unwrap();
+        assert!(fund.contains(",fees_received,,,,,,,0.6003,"), "{fund}");
+    }
 }

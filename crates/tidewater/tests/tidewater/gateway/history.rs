@@ -1,6 +1,8 @@
 //! Statements and receipts, from a gateway's history.
 
 use cluster::Process;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 
@@ -49,6 +51,47 @@ async fn a_statement_adds_up_across_a_crash_of_the_gateway() {
         json!([prices, second["next"], each(&first["coverage"], "/gaps")]),
         json!([[["96"], ["100"]], null, [[], []]])
     );
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_statement_that_a_proxy_cuts_short_does_not_pass_for_a_whole_one() {
+    let (rig, web) = open().await;
+    let (maker, alice) =
+        (rig.margined("maker", 100_000).await.0, rig.margined("alice", 100_000).await.0);
+    for _ in 0..12 {
+        let sell = Instruction::Place { order: limit(Side::Sell, 1, 100) };
+        persist(|| maker.trade(vec![sell; 64])).await.unwrap();
+        persist(|| alice.place(limit(Side::Buy, 64, 100))).await.unwrap();
+    }
+    let ask = async |header: &str| {
+        let (mut socket, mut answer) =
+            (TcpStream::connect(&web.address).await.unwrap(), String::new());
+        let (key, host) = (alice.key(), &web.address);
+        let request =
+            format!("GET /v1/accounts/{key}/statement HTTP/1.0\r\nhost: {host}\r\n{header}\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.read_to_string(&mut answer).await.unwrap();
+        answer
+    };
+    let plain = ask("").await;
+    let (head, body) = plain.split_once("\r\n\r\n").unwrap();
+    assert!(body.len() > 64 << 10, "a short statement is sent whole");
+    assert!(head.contains(&format!("content-length: {}", body.len())), "{head}");
+
+    // This proxy ends the answer by closing, after a whole line.
+    let marked = ask("tidewater-end-mark: true\r\n").await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let command = format!("statement {} --api http://{}", alice.key(), proxy.local_addr().unwrap());
+    let pass_on = async |answer: &str| {
+        let mut socket = proxy.accept().await.unwrap().0;
+        assert!(socket.read(&mut [0; 4_096]).await.unwrap() > 0);
+        socket.write_all(answer.as_bytes()).await.unwrap();
+    };
+    let (whole, ()) = tokio::join!(rig.shell.text(&command), pass_on(&marked));
+    assert_eq!(whole.lines().count(), body.lines().count());
+    let cut = marked.strip_suffix("#end\n").unwrap();
+    tokio::join!(rig.shell.fails(&command, 1, "incomplete"), pass_on(cut));
     rig.finish().await;
 }
 

@@ -1,7 +1,7 @@
 //! Upgrades a history of format 1, which had no checksums and held events of version 1.
 //!
 //! It is copied into a new file, which takes the old one's name only when it is complete. So an
-//! upgrade that is interrupted starts again, and loses nothing. Entries keep their ids.
+//! upgrade that is interrupted starts again, and loses nothing.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -9,7 +9,9 @@ use std::path::Path;
 use rusqlite::Connection;
 use wire::*;
 
+use super::{complete, undated};
 use crate::entry::{Subject, market_of};
+use crate::extent::Extent;
 use crate::filer::{Filer, keep_proof};
 use crate::heads::{Heads, SAVING_ENTRIES};
 use crate::progress::Progress;
@@ -30,17 +32,25 @@ pub(crate) fn from_format_1(
     let mut new = connect(&draft)?;
     new.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;")?;
     create(&mut new, deployment)?;
-    deployment.ledger_ids().try_for_each(|ledger| progress(&old, ledger)?.save(&new, ledger))?;
+    // Format 1 knew no ledger but the founders.
+    let ledgers = deployment.ledger_ids().take(deployment.founders());
+    let ledgers = ledgers.map(|ledger| progress(&old, ledger)).collect::<Result<_, _>>()?;
     copy_proofs(&old, &mut new)?;
-    copy_entries(&old, &mut new)?;
+    let extent = copy_entries(&old, &mut new)?;
+    let batch = new.transaction()?;
+    complete(&batch, ledgers, extent)?;
+    batch.commit()?;
     new.close().map_err(|(_, error)| error)?;
     File::open(&draft)?.sync_all()?;
 
-    // This removes the old file's write-ahead log, which must never be applied to the new one.
+    // This removes the old file's logs, which must never be applied to the new one. So they must
+    // be gone from the disk before the new file takes the name.
     old.execute_batch("PRAGMA journal_mode = DELETE")?;
     old.close().map_err(|(_, error)| error)?;
+    let folder = File::open(path.with_file_name("."))?;
+    folder.sync_all()?;
     fs::rename(&draft, path)?;
-    Ok(File::open(path.with_file_name("."))?.sync_all()?)
+    Ok(folder.sync_all()?)
 }
 
 fn progress(old: &Connection, ledger: LedgerId) -> Result<Progress, Error> {
@@ -51,9 +61,13 @@ fn progress(old: &Connection, ledger: LedgerId) -> Result<Progress, Error> {
     let mut gaps = old.prepare("SELECT after, through FROM gaps WHERE ledger = ? ORDER BY 1")?;
     let gaps =
         gaps.query_map([ledger.0], |row| Ok(Blocks { after: row.get(0)?, through: row.get(1)? }))?;
-    // Format 1 did not record when its gaps were.
-    let (gaps, gaps_end) = (gaps.collect::<Result<_, _>>()?, Stamp(u64::MAX));
-    Ok(Progress { through, stamp, gaps, gaps_end, ..Progress::default() })
+    let gaps = gaps.map(|blocks| Ok(undated(blocks?, (through, stamp))));
+    Ok(Progress {
+        through,
+        stamp,
+        gaps: gaps.collect::<Result<_, Error>>()?,
+        ..Progress::default()
+    })
 }
 
 fn copy_proofs(old: &Connection, new: &mut Connection) -> Result<(), Error> {
@@ -66,15 +80,15 @@ fn copy_proofs(old: &Connection, new: &mut Connection) -> Result<(), Error> {
     Ok(batch.commit()?)
 }
 
-fn copy_entries(old: &Connection, new: &mut Connection) -> Result<(), Error> {
+fn copy_entries(old: &Connection, new: &mut Connection) -> Result<Extent, Error> {
     let mut select = old.prepare(
         "SELECT id, subject, kind, ledger, block, stamp, body FROM entries
          WHERE id > ? ORDER BY id LIMIT ?",
     )?;
-    let mut heads = Heads::default();
+    let (mut heads, mut extent) = (Heads::default(), Extent::default());
     loop {
         let batch = new.transaction()?;
-        let mut filer = Filer::new(&batch, &heads);
+        let mut filer = Filer::new(&batch, &heads, 0);
         for row in select.query_map((heads.last, BATCH_ENTRIES), |row| row.try_into())? {
             let (id, subject, kind, ledger, block, stamp, body): (
                 u64,
@@ -98,12 +112,15 @@ fn copy_entries(old: &Connection, new: &mut Connection) -> Result<(), Error> {
                 return Err(Error::Damaged(format!("the entry before {id} is missing")));
             }
         }
-        let (moved, last) = filer.finish()?;
-        if last == heads.last {
-            return Ok(());
+        let (moved, filed) = filer.finish()?;
+        if filed.is_empty() {
+            return Ok(extent);
         }
-        heads.advance(moved, last);
-        heads.mark_saved(heads.save(&batch, &mut heads.start_saving(), SAVING_ENTRIES)?);
+        extent.add(filed.clone());
+        heads.advance(moved, filed);
+        let mut saving = heads.start_saving();
+        heads.save(&batch, &mut saving, SAVING_ENTRIES)?;
+        heads.mark_saved(saving);
         batch.commit()?;
     }
 }

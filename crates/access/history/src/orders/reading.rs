@@ -1,0 +1,175 @@
+//! Finds and lists orders, among the recent ones and the entries.
+
+use std::cmp::Reverse;
+
+use rusqlite::Connection;
+use wire::*;
+
+use super::index::rows_named;
+use super::{OrderReport, OrderStatus};
+use crate::entry::Subject;
+use crate::list::{List, Scanned};
+use crate::progress::Progress;
+use crate::row::Row;
+use crate::{Error, Filter, History, Page, Paging, Period};
+
+/// Which of an account's finished orders to list.
+#[derive(Clone, Default)]
+pub struct Finished {
+    pub market: Option<MarketId>,
+    pub period: Period,
+    pub only_traded: bool,
+    /// Those of its [unsettled](History::unsettled_orders) orders that the venue no longer has.
+    pub ended_unseen: Vec<OrderReport>,
+}
+
+impl History {
+    /// The newest of an account's orders that has this id or client id, if it is still kept.
+    pub fn order(&self, account: Key, name: OrderRef) -> Result<Option<OrderReport>, Error> {
+        let (recent, venue) = {
+            let index = self.index().read();
+            (index.orders.find(account, name), index.ledgers[LedgerId::VENUE.index()].clone())
+        };
+        let mut found = recent.map(|order| order.given(venue.orders_missed));
+        // An order that is still open, or that has this id, is the only one that can be meant.
+        let is_sure =
+            found.is_some_and(|it| it.status == OrderStatus::Open || name == OrderRef::Id(it.id));
+        self.read(|database| {
+            if !is_sure {
+                found = self.newest_order(database, &venue, account, name, found)?;
+            }
+            // A newer order may have taken its client id in blocks that were missed.
+            let may_be_older = |order: &OrderReport| {
+                name != OrderRef::Id(order.id) && Some(order.updated) <= venue.orders_missed
+            };
+            let found = found.map(|it| self.with_strays(database, &venue, account, it));
+            Ok(found
+                .transpose()?
+                .map(|it| OrderReport { partial: it.partial || may_be_older(&it), ..it }))
+        })
+    }
+
+    /// An account's orders that have traded, and may have ended in blocks that were missed.
+    pub fn unsettled_orders(&self, account: Key) -> Vec<OrderReport> {
+        let index = self.index().read();
+        let missed = index.ledgers[LedgerId::VENUE.index()].orders_missed;
+        let traded = index.orders.traded(account).map(|order| order.given(missed));
+        traded.filter(|order| order.status == OrderStatus::Unknown).collect()
+    }
+
+    /// The orders that ended within a period, last first. `before` and `next` are stamps.
+    pub fn finished_orders(
+        &self,
+        account: Key,
+        Finished { market, period, only_traded, ended_unseen }: Finished,
+        paging: Paging,
+    ) -> Result<Page<OrderReport>, Error> {
+        let to = period.to.into_iter().chain(paging.before.map(Stamp)).min();
+        let (period, size) = (Period { to, ..period }, paging.size());
+        let list = List {
+            subject: Subject::Orders(account),
+            filter: Filter { kind: None, market, period },
+        };
+        let is_wanted = |it: &OrderReport| {
+            (!only_traded || it.has_traded())
+                && period.contains(it.updated)
+                && market.is_none_or(|market| market == it.order.market)
+        };
+        self.read(|database| {
+            let index = self.index().read();
+            let venue = index.ledgers[LedgerId::VENUE.index()].clone();
+            let head = index.heads.get(database, list.subject)?.newest(None);
+            let unfiled = index.orders.unfilled(account).chain(ended_unseen);
+            let mut items: Vec<_> = unfiled.filter(is_wanted).collect();
+            drop(index);
+
+            let Scanned { rows, stopped_at } = list.scan(database, head, 0, size)?;
+            let mut next = stopped_at.map(|row| row.label.stamp);
+            items.retain(|order| Some(order.updated) >= next);
+            for row in rows.iter().filter(|row| !venue.is_undone(row)) {
+                items.push(decode(&row.body)?);
+            }
+            items.sort_unstable_by_key(|order| Reverse((order.updated, order.id)));
+            // Orders that ended unseen may share a stamp, and a page cannot end between them.
+            if let Some(last) = items.get(size as usize - 1).map(|order| order.updated)
+                && items.last().is_some_and(|order| order.updated < last)
+            {
+                items.retain(|order| order.updated >= last);
+                next = Some(last);
+            }
+            let items = items.into_iter().map(|it| self.with_strays(database, &venue, account, it));
+            let items = items.collect::<Result<_, _>>()?;
+            let coverage = vec![venue.coverage_of(LedgerId::VENUE, period)];
+            Ok(Page { items, next: next.map(|stamp| stamp.0), coverage })
+        })
+    }
+
+    /// The newer of `recent` and the last order that was filed under `name`.
+    fn newest_order(
+        &self,
+        database: &Connection,
+        venue: &Progress,
+        account: Key,
+        name: OrderRef,
+        recent: Option<OrderReport>,
+    ) -> Result<Option<OrderReport>, Error> {
+        for row in self.filed_under(database, venue, account, name) {
+            let Row { label, body, .. } = row?;
+            let filed: OrderReport = match label.subject {
+                Subject::ReusedIds => {
+                    let is_older = |it: &OrderReport| {
+                        it.status == OrderStatus::Unknown && it.block < label.block
+                    };
+                    return Ok(recent.filter(|order| !is_older(order)));
+                }
+                Subject::Orders(owner) if owner == account => decode(&body)?,
+                Subject::StrayFills(owner) if owner == account => {
+                    OrderReport::of_stray(&decode(&body)?, label.block, label.stamp)
+                }
+                _ => continue,
+            };
+            if filed.terms().is_named(name) {
+                return Ok(Some(recent.filter(|it| it.id >= filed.id).unwrap_or(filed)));
+            }
+        }
+        Ok(recent)
+    }
+
+    /// Counts the fills that an order had before the history saw its terms.
+    fn with_strays(
+        &self,
+        database: &Connection,
+        venue: &Progress,
+        account: Key,
+        mut order: OrderReport,
+    ) -> Result<OrderReport, Error> {
+        if !order.partial {
+            return Ok(order);
+        }
+        for row in self.filed_under(database, venue, account, OrderRef::Id(order.id)) {
+            let Row { label, body, .. } = row?;
+            if label.subject == Subject::StrayFills(account)
+                && let Some(fill) =
+                    Some(decode::<Fill>(&body)?).filter(|it| it.order == Some(order.id))
+            {
+                order.count(&fill, 1);
+                order.order.size += Size(fill.size.0.abs());
+                order.placed = order.placed.min(label.stamp);
+            }
+        }
+        Ok(order)
+    }
+
+    /// The entries that may have this name and that no restore undid, newest first.
+    fn filed_under(
+        &self,
+        database: &Connection,
+        venue: &Progress,
+        account: Key,
+        name: OrderRef,
+    ) -> impl Iterator<Item = Result<Row, Error>> {
+        let unsaved = self.index().read().order_names.get(account, name);
+        let rows = rows_named(database, account, name, unsaved);
+        rows.filter(|row| !row.as_ref().is_ok_and(|row| venue.is_undone(row)))
+    }
+}
