@@ -115,7 +115,8 @@ fn no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_or_a_fee() {
         assert!(refused.count() > 0, "{table}");
     }
     // The header of each page, and one byte in seven of what it holds.
-    let is_struck = |at: &usize| at % SCHEMA_BYTES < 16 || (at % 7 == 0 && sound[*at] != 0);
+    let is_struck =
+        |at: &usize| at % SCHEMA_BYTES < 16 || (at.is_multiple_of(7) && sound[*at] != 0);
     for at in (SCHEMA_BYTES..sound.len()).filter(is_struck) {
         let mut damaged = sound.clone();
         damaged[at] ^= 1 << (at % 3);
