@@ -32,6 +32,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// A question about a replica's status may take this much longer than two greetings. Its connection is
 /// then replaced, since after a cut in the network TCP may not try it again for seconds.
 const STATUS_TIME_SPARE: Duration = Duration::from_secs(1);
+/// A leader that has left a survey unanswered for this long may be out of reach.
+const UNANSWERED_MAX: Duration = Duration::from_millis(500);
 
 /// A replica that said it leads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +74,8 @@ struct Known {
     statuses: Mutex<[Option<ReplicaStatus>; KEYS]>,
     /// The connection on which each was asked.
     connections: Mutex<[Option<Connection>; KEYS]>,
+    /// Since when each has been asked in vain.
+    unanswered: Mutex<[Option<Instant>; KEYS]>,
 }
 
 impl Finder {
@@ -84,6 +88,7 @@ impl Finder {
             troubles: Mutex::default(),
             statuses: Mutex::default(),
             connections: Mutex::default(),
+            unanswered: Mutex::default(),
         };
         Self { known: Arc::new(known), surveys: watch::Sender::new(()), started: Once::new() }
     }
@@ -213,6 +218,7 @@ impl Known {
         let mut connection: Option<Connection> = None;
         let (mut roster_due, mut status_time_max) = (Instant::now(), STATUS_TIME_SPARE);
         while surveys.changed().await.is_ok() {
+            self.unanswered.lock()[seat].get_or_insert_with(Instant::now);
             if connection.as_ref().is_none_or(Connection::is_closed) {
                 let began = Instant::now();
                 let opened = self.dialer.open(at).await;
@@ -253,6 +259,11 @@ impl Known {
             return;
         };
         self.statuses.lock()[*seat] = Some(status.clone());
+        self.unanswered.lock()[*seat] = None;
+        if self.misses_leader_of(&status) {
+            // Only a leader can answer this. Followers that keep turning it away have theirs replaced.
+            drop(connection.call(&Request::Cursor { source: LedgerId::VENUE, lane: 0 }));
+        }
         let mut roster = self.roster().subscribe();
         let is_confirmed = |it: &Roster| it.holders[*seat] == *holder && it.is_confirmed(*seat);
         tokio::select! {
@@ -261,6 +272,12 @@ impl Known {
             _ = surveys.changed() => return,
         }
         self.believe(&holder.into(), &status);
+    }
+
+    /// Whether someone here needs the leader that this follower names, and that does not answer.
+    fn misses_leader_of(&self, follower: &ReplicaStatus) -> bool {
+        let since = follower.leader.and_then(|it| *self.unanswered.lock().get(it.index())?);
+        self.leader.receiver_count() > 0 && since.is_some_and(|it| it.elapsed() >= UNANSWERED_MAX)
     }
 
     fn believe(&self, endpoint: &Endpoint, status: &ReplicaStatus) {

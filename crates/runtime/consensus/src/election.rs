@@ -22,6 +22,8 @@ const FIRST_TURN: Duration = Duration::from_millis(5);
 const TURNS_PER_SILENCE: u32 = 6;
 /// Failed rounds double the wait this many times, for slow disks and long round trips.
 const DOUBLINGS_MAX: u32 = 3;
+/// A replica that sits out waits this many silences more, which is time for two rounds of the others.
+const SIT_OUT_SILENCES: u32 = 4;
 
 /// When this replica last heard from the others.
 pub(crate) struct Detector {
@@ -44,6 +46,7 @@ struct Times {
     rounds: u32,
     /// When each seat last answered this replica's appends.
     answered: [Instant; SEATS],
+    sits_out_until: Instant,
 }
 
 impl Detector {
@@ -58,6 +61,7 @@ impl Detector {
             stand_at: now,
             rounds: 0,
             answered: [now; SEATS],
+            sits_out_until: now,
         };
         Self { seat, silence, random, times: Mutex::new(times), sooner: Notify::new() }
     }
@@ -137,6 +141,15 @@ impl Detector {
         times.rounds += 1;
     }
 
+    /// For this long, it stands only if the others fail to elect a leader.
+    pub fn sit_out(&self, time: Duration) {
+        self.times.lock().sits_out_until = Instant::now() + time;
+    }
+
+    pub fn sits_out(&self) -> bool {
+        Instant::now() < self.times.lock().sits_out_until
+    }
+
     pub fn answered(&self, seat: Seat) {
         self.times.lock().answered[usize::from(seat)] = Instant::now();
     }
@@ -166,8 +179,12 @@ impl Detector {
         loop {
             let deadline = {
                 let mut times = self.times.lock();
-                let deadline =
-                    if times.leader.is_some() { times.silent_at } else { times.stand_at };
+                let deadline = match times.leader {
+                    Some(_) => times.silent_at,
+                    None => (times.stand_at + SIT_OUT_SILENCES * self.silence)
+                        .min(times.sits_out_until)
+                        .max(times.stand_at),
+                };
                 if deadline <= Instant::now() {
                     return times.leader.take();
                 }

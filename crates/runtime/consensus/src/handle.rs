@@ -1,6 +1,7 @@
 //! The public face of one replica's part in replication.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use host::Host;
@@ -16,7 +17,7 @@ use crate::node::Node;
 use crate::raft::Block;
 use crate::supervisor::Supervisor;
 use crate::{BLOCK_BYTES_MAX, Config, Member, Progress, Refusal, SEATS, Seat};
-use crate::{Readiness, StartError, StateMachine, Status, folder, memo, reads};
+use crate::{Readiness, StartError, StateMachine, Status, Vitals, folder, memo, reads};
 
 /// Notes that may wait for their reader. More are dropped.
 const NOTES_MAX: usize = 4096;
@@ -75,7 +76,13 @@ impl Consensus {
     }
 
     pub fn progress(&self) -> Progress {
-        self.node.progress.lock().as_ref().map(|read| read()).unwrap_or_default()
+        self.node.progress()
+    }
+
+    /// Lets the watchdog see execution and clients too. A leader is then expected to propose a block
+    /// at least once a `pace`. Call it once. `vitals` must return at once, and must not hold this handle.
+    pub fn watch_over(&self, pace: Duration, vitals: impl Fn() -> Vitals + Send + Sync + 'static) {
+        self.node.signs.connect(pace, Box::new(vitals));
     }
 
     /// Present while this replica has yet to make good a folder that it found empty, damaged or old.

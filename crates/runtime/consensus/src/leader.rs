@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::OneshotResponder;
@@ -15,8 +14,8 @@ use crate::net::protocol::Request;
 use crate::node::Node;
 use crate::patience::pulse_gap;
 use crate::raft::{Block, Raft};
-use crate::reports::PeerState;
-use crate::{Member, Position, Refusal, Seat, rejoin};
+use crate::watchdog::{self, Health};
+use crate::{Member, Position, Refusal, Seat};
 
 /// How long a handover may take before its caller is told that it failed.
 const HANDOVER: Duration = Duration::from_secs(3);
@@ -27,7 +26,7 @@ const BUSY_ENTRIES_MIN: u64 = 12;
 const ROUND_PULSES: u32 = 16;
 /// A term's first answers wait for votes to be synced, on disks that may be slow, so they get this many
 /// times the usual silence.
-const FIRST_ANSWER_SILENCES: u32 = 8;
+pub(crate) const FIRST_ANSWER_SILENCES: u32 = 8;
 
 /// Directives are carried out in the sequence given, and only in their own term.
 pub(crate) enum Directive {
@@ -63,7 +62,7 @@ async fn append(raft: &Raft, term: u64, block: Block) -> bool {
     sent.and(handled).is_ok() && !matches!(outcome.try_recv(), Ok(Err(_)))
 }
 
-async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Seat) {
+pub(crate) async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Seat) {
     if node.role.resign(term) {
         tracing::info!(term, successor, "stepping down");
         node.detector.restart(Instant::now());
@@ -158,7 +157,7 @@ pub(crate) async fn yield_while_behind(node: &Node, raft: &Raft) {
             continue;
         };
         sleep(node.config.tuning.silence).await;
-        let ready = |report: &PeerState| report.applied_term == term;
+        let ready = |health: &Health| health.applied_term == term;
         if behind_in() == Some(term)
             && let Some(successor) = best_successor(node, node.peers.seats(), ready).await
             && behind_in() == Some(term)
@@ -168,18 +167,16 @@ pub(crate) async fn yield_while_behind(node: &Node, raft: &Raft) {
     }
 }
 
-/// The one of `seats` with the longest log, among those that answer and are sound and `fit`.
+/// The one of `seats` with the longest log, among those that answer and are sound and `ready`. One that
+/// is not [fit](Health::is_fit) comes last.
 async fn best_successor(
     node: &Node,
     seats: impl Iterator<Item = Seat>,
-    fit: impl Fn(&PeerState) -> bool,
+    ready: impl Fn(&Health) -> bool,
 ) -> Option<Seat> {
-    let fit = &fit;
-    let asked = seats.map(|seat| async move {
-        let report = timeout(node.config.tuning.silence, rejoin::ask(node, seat)).await.ok()??;
-        (report.sound && fit(&report)).then_some((report.last, seat))
-    });
-    join_all(asked).await.into_iter().flatten().max().map(|(_, seat)| seat)
+    let answers = watchdog::ask_all(node, seats).await.into_iter();
+    let able = answers.filter(|(_, health)| health.is_sound && ready(health));
+    able.max_by_key(|(seat, health)| (health.is_fit(), health.last, *seat)).map(|(seat, _)| seat)
 }
 
 /// Writes each seat's new holder into the log, which is what lets that holder get a floor.
@@ -222,7 +219,7 @@ pub(crate) async fn hand_over(
         return Ok(node.config.seat);
     }
     let seats = node.peers.seats().filter(|&seat| to.is_none_or(|to| to == seat));
-    let successor = best_successor(node, seats, |report| report.term == term).await;
+    let successor = best_successor(node, seats, |health| health.term == term).await;
     let successor = successor.ok_or(Refusal::NoSuccessor)?;
     drop(orders.send(Directive::StepDown { term, successor }));
     let mut status = node.role.watch();

@@ -33,6 +33,7 @@ mod skip;
 mod status;
 mod supervisor;
 mod transfer;
+mod watchdog;
 
 pub use config::{Config, Member, SEATS, Seat, Tuning};
 pub use error::{Refusal, StartError};
@@ -45,6 +46,7 @@ pub use ownership::{REHEARSAL, mark_rehearsal, require_own_folder};
 pub use skip::TERMS_SKIPPED;
 pub use status::{Progress, Readiness, Status};
 pub use store::{FileKind, Packed, Packer};
+pub use watchdog::Vitals;
 
 /// The largest block that may be proposed.
 pub const BLOCK_BYTES_MAX: usize = 8 << 20;

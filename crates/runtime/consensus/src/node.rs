@@ -16,6 +16,7 @@ use crate::memo::Memo;
 use crate::net::Peers;
 use crate::role::Role;
 use crate::roster::Roster;
+use crate::watchdog::Signs;
 use crate::{Config, Note, Progress};
 
 pub(crate) struct Node {
@@ -25,6 +26,7 @@ pub(crate) struct Node {
     pub peers: Peers,
     pub role: Arc<Role>,
     pub detector: Detector,
+    pub signs: Signs,
     pub tally: Mutex<Tally>,
     pub notes: mpsc::Sender<Note>,
     /// Writes this replica's own cuts.
@@ -66,6 +68,7 @@ impl Node {
             peers,
             role: Arc::new(Role::new(config.seat)),
             detector: Detector::new(&config, host.random.clone()),
+            signs: Signs::default(),
             tally: Mutex::default(),
             notes,
             snapshots: host.worker("snapshot", ()),
@@ -83,6 +86,10 @@ impl Node {
             host,
         };
         (Arc::new(node), channels)
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress.lock().as_ref().map(|read| read()).unwrap_or_default()
     }
 
     /// Runs `work`, which may block, on the data folder.

@@ -22,8 +22,6 @@ pub(crate) struct PeerState {
     /// Whether it started from a backup, and has not caught up since.
     pub is_restored: bool,
     pub sound: bool,
-    /// The term of the last entry that its state machine has taken.
-    pub applied_term: u64,
     /// Whether its configuration or disk names the asker as the holder of its seat. Until all four
     /// do, a restart could make them listen to the asker's predecessor again.
     pub knows_asker: bool,

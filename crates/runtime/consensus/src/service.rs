@@ -14,12 +14,14 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::incarnation::Claim;
+use crate::net::Traffic;
 use crate::net::protocol::{Append, Candidacy, Request, Response, TransferStep};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
 use crate::rejoin;
 use crate::reports::PeerState;
 use crate::skip::has_skipped;
+use crate::watchdog::Health;
 use crate::{Member, Note, Position, Seat, election, folder, leader, reads, shortcut, transfer};
 
 /// The peer at the other end of a connection.
@@ -93,6 +95,7 @@ impl Service {
     }
 
     pub fn note(&self, from: Seat, bytes: Bytes) {
+        self.node.signs.hear(from);
         // Notes are a best effort, so a reader that falls behind loses some.
         drop(self.node.notes.try_send(Note { from, bytes }));
     }
@@ -112,7 +115,7 @@ impl Service {
                 shortcut::piece(self, caller.seat, last, number).await
             }
             (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)
-            | (Request::Hello(_), _)
+            | (Request::Hello(_) | Request::Echo, _)
             | (_, None) => None,
             (request, Some(raft)) if self.shows_given_up(raft, &request) => {
                 self.given_up.notify_one();
@@ -133,6 +136,10 @@ impl Service {
             }
             (Request::Floor, Some(raft)) => {
                 timeout(rejoin::PATIENCE, self.commit_floor(raft, caller)).await.ok().flatten()
+            }
+            (Request::Health, Some(_)) => {
+                self.node.peers.tell(caller.seat, Traffic::Control, Request::Echo);
+                Some(Response::Health(Health::read(&self.node, &self.store)))
             }
             (Request::ReadIndex, Some(raft)) => reads::confirm(raft).await.map(Response::ReadIndex),
         };
@@ -168,6 +175,7 @@ impl Service {
         if term >= node.role.status().term && node.detector.heard(caller.seat) {
             node.role.heard(term, caller.seat);
         }
+        let _unanswered = node.signs.appending();
         let result = raft.append_entries(append.try_into().ok()?).await.ok()?;
         Some(Response::Appended(result.into()))
     }
@@ -241,7 +249,6 @@ impl Service {
             has_lost_writes: self.store.loss().is_some(),
             is_restored: self.node.is_restored.load(Relaxed),
             sound: self.node.role.status().is_sound(),
-            applied_term: self.node.role.applied_term(),
             knows_asker: asker.is_none_or(|it| {
                 recorded.members[usize::from(it.seat)].generation >= it.generation
             }),

@@ -20,7 +20,7 @@ use crate::raft::{self, Log, Network, Raft, SharedMachine, State, WrongState};
 use crate::rejoin::{self, Floor};
 use crate::service::Service;
 use crate::{Position, Preview, Progress, Readiness};
-use crate::{election, folder, leader, net, reads, shortcut};
+use crate::{election, folder, leader, net, reads, shortcut, watchdog};
 
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
 const FLOOR_HEAD_START: Duration = Duration::from_millis(500);
@@ -255,6 +255,7 @@ async fn upkeep(
         tokio::join!(
             election::run(node, raft, service.began),
             leader::watch_majority(node, raft),
+            watchdog::run(node, raft),
             leader::pulse_while_new(node),
             leader::pulse_while_busy(node, raft),
             leader::yield_while_behind(node, raft),

@@ -35,7 +35,6 @@ impl Routes {
                 _ = self.sign.send(sign::News::Restored);
             }
             Progress::Hashed(own) => _ = self.sign.send(sign::News::Fingerprint(own)),
-            Progress::Clogged => _ = self.lead.send(lead::News::Clogged),
         }
     }
 

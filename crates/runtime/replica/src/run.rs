@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use consensus::{Consensus, Readiness};
+use consensus::{Consensus, Readiness, Vitals};
 use host::Host;
 use ledger::Rules;
 use tokio::runtime::Handle;
@@ -18,7 +18,7 @@ use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::records::Archive;
 use crate::routes::Routes;
-use crate::serve::Services;
+use crate::serve::{Callers, Services};
 use crate::{Config, Error, lead, monitor, notices, serve, sign};
 
 /// How long a leader that is shutting down tries to hand over.
@@ -120,17 +120,20 @@ async fn start<R: Rules>(
     tasks.spawn(machine.copy_between_blocks());
     let exports = serve::Exports::new(machine.exporter());
     rechecks.recall().await;
+    let (backlog, callers) = (machine.backlog_gauge(), Arc::<Callers>::default());
     let anchor = Anchor::recall(&host, &config.folder).await?;
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
     let status = consensus.status();
     let node = Arc::new(Node { host, config, consensus, status, head, diverged, anchor, metrics });
 
+    show_vitals(&node, backlog, callers.clone());
     tasks.spawn(node.anchor.keep());
     tasks.spawn(rechecks.clone().keep());
     let reads = serve::start_reads(&node, reader.clone(), to_feeds.clone(), tasks);
     let services = Services {
         lead: lead::start::<R>(&node, rechecks, for_lead, tasks),
         finals: sign::start(&node, for_sign, to_lead, tasks),
+        callers,
         reads: reads.clone(),
         feeds: to_feeds,
         archive: archive.clone(),
@@ -150,6 +153,21 @@ async fn start<R: Rules>(
         tasks.spawn(monitor::serve(listener, node.clone(), reader));
     }
     Ok((node, archive))
+}
+
+/// Shows replication's watchdog how execution goes, and who is calling.
+fn show_vitals(
+    node: &Node,
+    backlog: impl Fn() -> u8 + Send + Sync + 'static,
+    callers: Arc<Callers>,
+) {
+    let (head, clock) = (node.head.clone(), node.host.clock.clone());
+    node.consensus.watch_over(Duration::from_micros(node.protocol().pace.0), move || Vitals {
+        executed: head.borrow().as_ref().map_or(0, |head| head.position.index),
+        backlog_percent: backlog(),
+        has_commands: callers.commands.is_recent(clock.boot_micros()),
+        has_relay_calls: callers.relays.is_recent(clock.boot_micros()),
+    });
 }
 
 /// Tells replication who holds each seat, whenever the ledger's state may have changed that.

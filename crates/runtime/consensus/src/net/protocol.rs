@@ -16,6 +16,7 @@ use crate::incarnation::{Claim, Incarnations};
 use crate::raft::{Ballot, Record, Types};
 use crate::reports::PeerState;
 use crate::shortcut::Offer;
+use crate::watchdog::Health;
 use crate::{Member, Position, SEATS, Seat, StateHash};
 
 /// Rises with any change to this protocol or to how blocks are executed. Replicas of different
@@ -110,6 +111,10 @@ pub(crate) enum Request {
     Pulse {
         is_last: bool,
     },
+    /// For a [`Response::Health`], and for an `Echo` on the receiver's own connection.
+    Health,
+    /// Shows that its sender can reach the leader. Gets no answer.
+    Echo,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -136,6 +141,7 @@ pub(crate) enum Response {
     ReadIndex(u64),
     Offer(Offer),
     Piece(Bytes),
+    Health(Health),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -131,6 +131,7 @@ impl Connection {
                             self.queue_answer(id, Response::Declined);
                         }
                         (_, Request::Note(bytes)) => service.note(caller.seat, bytes),
+                        (_, Request::Echo) => service.node.signs.hear(caller.seat),
                         (_, Request::Cut { position, hash, endorsement }) => {
                             hear(&service.node, caller.seat, position, hash, endorsement);
                         }

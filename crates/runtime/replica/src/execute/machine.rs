@@ -55,6 +55,13 @@ impl<R: Rules> Machine<R> {
         self.rechecks.clone()
     }
 
+    /// Reads how much of the room for unfinished blocks is taken, in percent. A block that waits has
+    /// taken all that was left.
+    pub fn backlog_gauge(&self) -> impl Fn() -> u8 + use<R> {
+        let room = self.room.clone();
+        move || (100 - (100 * room.available_permits()).div_ceil(UNFINISHED_BYTES_MAX)) as u8
+    }
+
     pub fn reader(&self) -> Reader {
         Reader::new(self.executor.clone())
     }
@@ -92,9 +99,6 @@ impl<R: Rules> Machine<R> {
                 continue;
             };
             let weight = (bytes.len() + BLOCK_OVERHEAD_BYTES) as u32;
-            if self.room.available_permits() < weight as usize {
-                (self.outputs.publish)(Progress::Clogged);
-            }
             let room = self.room.clone().acquire_many_owned(weight).await.ok();
             let (bytes, block) = checking.finish().await;
             let is_short = entries.len() <= SHORT_BLOCKS_MAX

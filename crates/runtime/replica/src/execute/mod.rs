@@ -94,8 +94,6 @@ pub enum Progress {
     Restored(u64),
     /// A hash of the state, which may come some blocks late.
     Hashed(Fingerprint),
-    /// Execution has to wait for those who hold its blocks, such as a slow disk for the records.
-    Clogged,
 }
 
 /// What is kept about past blocks. Snapshots must stay in step with it.

@@ -43,8 +43,6 @@ pub enum News {
     /// The entry there, which has a block, has committed.
     Committed(Position),
     Executed(Arc<Executed>),
-    /// Execution has to wait for those who hear of its blocks, such as a slow disk for the records.
-    Clogged,
     Handover(Box<Certificate>),
     Clock {
         term: u64,

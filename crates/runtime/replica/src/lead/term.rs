@@ -31,8 +31,6 @@ const UNCOMMITTED_BLOCKS_MAX: usize = 256;
 const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 /// With this many committed blocks waiting, execution has stopped, and not even a height is cut.
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
-/// Microseconds before a leader that cannot keep up hands over, in case none of the five can.
-const TENURE_MIN: u64 = 10_000_000;
 /// How many commands are admitted between two turns of the runtime's other tasks.
 const ADMIT_AT_ONCE: usize = 256;
 /// Microseconds until the next look, while the last block has yet to enter the log.
@@ -59,7 +57,6 @@ pub struct Term {
     /// for no good reason, so they are held for a moment.
     awaited: Vec<LedgerId>,
     hold_until: u64,
-    stay_until: u64,
 }
 
 struct Flight {
@@ -85,7 +82,6 @@ impl Term {
             governor: Governor::new(node.config.replica.0, awaits_proofs),
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
-            stay_until: node.now() + TENURE_MIN,
             intake: Intake::new(node.clone()),
             inboxes: Inboxes::new(&head.links),
             handovers: vec![],
@@ -270,10 +266,6 @@ impl Term {
                 self.governor.committed(now);
             }
             News::Executed(block) if block.head.block.term == self.number => self.finish(&block),
-            News::Clogged if self.node.now() >= self.stay_until => {
-                self.stay_until = self.node.now() + TENURE_MIN;
-                self.hand_over(None, "this replica cannot keep up");
-            }
             News::Clock { term, from, wall, asked_at, .. } if term == self.number => {
                 let now = self.node.now();
                 self.pacing.clock.hear(from, wall, asked_at, now);
@@ -316,16 +308,16 @@ impl Term {
             if let Operation::HandOver { to } = *operation
                 && to != self.node.config.replica
             {
-                self.hand_over(Some(to.0), "the operators asked");
+                self.hand_over(to.0);
             }
         }
     }
 
-    fn hand_over(&self, to: Option<Seat>, cause: &'static str) {
+    fn hand_over(&self, to: Seat) {
         let consensus = self.node.consensus.clone();
         tokio::spawn(async move {
-            let outcome = consensus.hand_over(to).await;
-            tracing::info!(cause, ?outcome, "handing over");
+            let outcome = consensus.hand_over(Some(to)).await;
+            tracing::info!(?outcome, "handing over, as the operators asked");
         });
     }
 }

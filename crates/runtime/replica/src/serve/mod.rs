@@ -1,5 +1,6 @@
 //! Serves the binary stream of [`wire::stream`].
 
+mod callers;
 mod catch_up;
 mod deliveries;
 mod exports;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc::UnboundedSender;
 
+pub use callers::Callers;
 pub use exports::Exports;
 pub use feeds::{FeedNews, run as run_feeds};
 pub use listener::listen;
@@ -30,6 +32,7 @@ use crate::{lead, sign};
 pub struct Services {
     pub node: Arc<Node>,
     pub lead: lead::Entrance,
+    pub callers: Arc<Callers>,
     pub reads: reads::Reads,
     pub feeds: UnboundedSender<FeedNews>,
     pub finals: sign::Finals,

@@ -233,7 +233,8 @@ impl Session {
     }
 
     async fn submit(&mut self) {
-        if !self.commands.is_empty() {
+        if let Some(last) = self.commands.last() {
+            self.services.callers.commands.note(last.arrived_at);
             _ = self.services.lead.commands.send(std::mem::take(&mut self.commands)).await;
         }
     }

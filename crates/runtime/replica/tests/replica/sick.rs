@@ -1,6 +1,4 @@
-//! A leader that answers heartbeats, but cannot do a leader's work, should lose its place.
-//!
-//! Nothing watches for that yet, so these are known issues, and are expected to fail.
+//! A leader that answers heartbeats, but cannot do a leader's work, loses its place. Others keep it.
 
 use std::io;
 use std::sync::Arc;
@@ -27,7 +25,6 @@ async fn hand_over(group: &Group, to: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sick leader kept its place")]
 async fn a_leader_whose_records_hang_early_in_its_term_is_replaced() {
     let mut group = Group::home().await;
     let [_, sick, ..] = group.ranks().await;
@@ -41,7 +38,6 @@ async fn a_leader_whose_records_hang_early_in_its_term_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sick leader kept its place")]
 async fn a_leader_that_clients_cannot_reach_is_replaced() {
     let mut group = Group::home().await;
     let (sick, clients) = (group.leader().await, group.world.machine("other clients"));
@@ -65,7 +61,6 @@ impl Net for Undialled {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sick leader kept its place")]
 async fn a_leader_that_its_peers_cannot_dial_is_replaced() {
     let mut group = Group::home().await;
     // It has the longest log, and stands first.

@@ -1,0 +1,103 @@
+//! A leader keeps its place only by doing a leader's work. None of this bears on safety.
+//!
+//! Whenever some of that work stands still, the leader asks its followers how they are. It steps down
+//! only if their answers put the fault on its own side, round after round, and one of them is fit to
+//! take over. So disks that are slow, or a fault that all five share, depose nobody.
+
+mod health;
+mod symptoms;
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+pub use health::Vitals;
+pub(crate) use health::{Health, Signs, ask_all};
+use symptoms::{Own, Round, Symptom};
+
+use crate::Seat;
+use crate::leader::{FIRST_ANSWER_SILENCES, step_down};
+use crate::node::Node;
+use crate::raft::Raft;
+
+/// The rest between two rounds.
+const ROUND_GAP: Duration = Duration::from_millis(250);
+/// A symptom must last this long, and two silences more. That is 2 s by default.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+/// It must also be seen this many times in a row, since a process that was paused has seen nothing.
+const ROUNDS_MIN: u32 = 4;
+/// A full queue of blocks shows that the trouble began seconds ago, so it is only confirmed.
+const CLOGGED_ROUNDS_MIN: u32 = 2;
+/// How long a replica that has stepped down lets the others lead.
+const SIT_OUT: Duration = Duration::from_secs(15);
+/// That doubles each time, up to this many times, until the replica has been well for [`MEMORY`].
+const DOUBLINGS_MAX: u32 = 3;
+const MEMORY: Duration = Duration::from_secs(300);
+
+pub(crate) async fn run(node: &Node, raft: &Raft) {
+    let (mut status, mut doublings, mut forgotten_at) = (node.role.watch(), 0, Instant::now());
+    loop {
+        let Some(term) = node.role.won() else {
+            drop(status.changed().await);
+            continue;
+        };
+        let factor = || if Instant::now() < forgotten_at { 1 << doublings } else { 1 };
+        let (symptom, successor) = tokio::select! {
+            biased;
+            _ = status.wait_for(|status| status.term != term) => continue,
+            verdict = watch(node, term, factor) => match verdict {
+                Some(verdict) => verdict,
+                None => continue,
+            },
+        };
+        tracing::warn!(term, successor, "this leader is giving up its place: {symptom}");
+        let factor: u32 = factor();
+        node.detector.sit_out(SIT_OUT * factor);
+        doublings = (factor.ilog2() + 1).min(DOUBLINGS_MAX);
+        forgotten_at = Instant::now() + MEMORY;
+        step_down(node, raft, term, successor).await;
+    }
+}
+
+/// Waits until this replica should give `term` up, and says why and to whom. `None` if it already has.
+async fn watch(node: &Node, term: u64, factor: impl Fn() -> u32) -> Option<(Symptom, Seat)> {
+    let mut before = Own::read(node, term);
+    // Each symptom of the last round, with when it was first seen and how often.
+    let mut streaks: Vec<(Symptom, Instant, u32)> = vec![];
+    loop {
+        sleep(ROUND_GAP).await;
+        node.role.won().filter(|won| *won == term)?;
+        let now = Own::read(node, term);
+        let mut round = Round { before, now: now.clone(), followers: vec![] };
+        if round.is_suspect() {
+            round.followers = ask_all(node, node.peers.seats()).await;
+        }
+        let extend = |symptom| match streaks.iter().find(|it| it.0 == symptom) {
+            Some(&(_, since, rounds)) => (symptom, since, rounds + 1),
+            None => (symptom, Instant::now(), 1),
+        };
+        streaks = round.symptoms().map(extend).collect();
+        for &(symptom, since, rounds) in &streaks {
+            let has_lasted = match symptom {
+                Symptom::Clogged => rounds >= CLOGGED_ROUNDS_MIN,
+                _ => rounds >= ROUNDS_MIN && since.elapsed() >= patience(node, symptom, factor()),
+            };
+            if has_lasted && let Some(successor) = round.successor(symptom) {
+                return Some((symptom, successor));
+            }
+        }
+        before = now;
+    }
+}
+
+fn patience(node: &Node, symptom: Symptom, factor: u32) -> Duration {
+    let silence = node.config.tuning.silence;
+    let usual = PATIENCE + 2 * silence;
+    match symptom {
+        // A large block on a slow link looks like one that is lost, and must get through in the end.
+        Symptom::Undelivered if node.role.status().leading.is_some() => usual * factor,
+        Symptom::Undelivered => usual.max(FIRST_ANSWER_SILENCES * silence) * factor,
+        Symptom::NoBlocks => usual + node.signs.pace().unwrap_or_default(),
+        _ => usual,
+    }
+}

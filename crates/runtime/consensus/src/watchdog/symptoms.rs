@@ -1,0 +1,131 @@
+//! What one round of the watchdog shows to be wrong on the leader's own side, and who could do better.
+
+use super::{Health, Vitals};
+use crate::node::Node;
+use crate::{Position, Progress, SEATS, Seat};
+
+const MAJORITY: usize = SEATS / 2 + 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Symptom {
+    #[error("its blocks do not reach the followers that wait for them")]
+    Undelivered,
+    #[error("its execution stands still")]
+    Unexecuted,
+    #[error("its execution waits for its own records, feeds or signatures")]
+    Clogged,
+    #[error("it cuts no blocks")]
+    NoBlocks,
+    #[error("its followers cannot connect to it")]
+    Unheard,
+    #[error("clients reach its followers, and do not reach it")]
+    Unreached,
+}
+
+const SYMPTOMS: [Symptom; 6] = {
+    use Symptom::*;
+    [Undelivered, Unexecuted, Clogged, NoBlocks, Unheard, Unreached]
+};
+
+/// What a leader sees of itself at one moment.
+#[derive(Clone, Default)]
+pub(super) struct Own {
+    seat: Seat,
+    term: u64,
+    progress: Progress,
+    vitals: Option<Vitals>,
+    /// How many followers it has heard since the last reading, on connections that they dialled.
+    heard: usize,
+}
+
+impl Own {
+    pub fn read(node: &Node, term: u64) -> Self {
+        let (vitals, heard) = (node.signs.vitals(), node.signs.take_heard());
+        Self { seat: node.config.seat, term, progress: node.progress(), vitals, heard }
+    }
+}
+
+/// Two successive readings, and the answers that followed the second.
+pub(super) struct Round {
+    pub before: Own,
+    pub now: Own,
+    pub followers: Vec<(Seat, Health)>,
+}
+
+impl Round {
+    /// Whether there is any reason to ask the followers.
+    pub fn is_suspect(&self) -> bool {
+        SYMPTOMS.into_iter().any(|symptom| self.stands_still(symptom))
+    }
+
+    pub fn symptoms(&self) -> impl Iterator<Item = Symptom> {
+        SYMPTOMS.into_iter().filter(|&it| self.stands_still(it) && self.is_own_fault(it))
+    }
+
+    /// The follower with the longest log, of those that are fit and could do better.
+    pub fn successor(&self, symptom: Symptom) -> Option<Seat> {
+        let able = self.followers().filter(|(_, it)| it.is_fit() && self.does_better(it, symptom));
+        able.max_by_key(|(seat, it)| (it.last, *seat)).map(|(seat, _)| *seat)
+    }
+
+    fn followers(&self) -> impl Iterator<Item = &(Seat, Health)> {
+        self.followers.iter().filter(|(_, it)| it.term == self.now.term)
+    }
+
+    fn stands_still(&self, symptom: Symptom) -> bool {
+        let (before, now) = (&self.before.progress, &self.now.progress);
+        // The vitals, unless something has been executed since the last reading.
+        let executed_before = self.before.vitals.map(|it| it.executed);
+        let idle = self.now.vitals.filter(|it| Some(it.executed) == executed_before);
+        match symptom {
+            Symptom::Undelivered => {
+                now.committed_index == before.committed_index
+                    && before.committed_index < before.last_index
+            }
+            Symptom::Unexecuted => idle.is_some_and(|it| it.executed < before.last_index),
+            Symptom::Clogged => idle.is_some_and(|it| it.backlog_percent == 100),
+            Symptom::NoBlocks => idle.is_some_and(|it| it.executed >= now.last_index),
+            Symptom::Unheard => self.now.heard < MAJORITY - 1,
+            Symptom::Unreached => self.now.vitals.is_some_and(|it| !it.has_relay_calls),
+        }
+    }
+
+    fn is_own_fault(&self, symptom: Symptom) -> bool {
+        match symptom {
+            // Fewer could not elect one of themselves against a longer log.
+            Symptom::Undelivered => self.followers().count() >= MAJORITY && self.starves_a_commit(),
+            Symptom::Unheard => self.followers().count() >= MAJORITY - 1,
+            _ => self.followers().any(|(_, it)| self.does_better(it, symptom)),
+        }
+    }
+
+    /// Whether the next entry would commit if it reached the followers whose disks are idle.
+    fn starves_a_commit(&self) -> bool {
+        let Own { seat, term, progress, .. } = &self.now;
+        let next = Position { term: *term, index: progress.committed_index + 1 };
+        let has_synced = |matched: &Option<u64>| *matched >= Some(next.index);
+        let is_own_disk_done = progress.matched.get(usize::from(*seat)).is_some_and(has_synced);
+        // One that is further behind may be fetching a snapshot, unless that waits for this disk.
+        let is_due = |it: &Health| {
+            !is_own_disk_done || it.last.is_some_and(|last| last.index >= progress.committed_index)
+        };
+        let is_starved = |it: &Health| !it.is_appending && it.last < Some(next) && is_due(it);
+        let starved = self.followers().filter(|(_, it)| is_starved(it)).count();
+        let synced = progress.matched.iter().filter(|it| has_synced(it)).count();
+        starved > 0 && starved + synced >= MAJORITY
+    }
+
+    fn does_better(&self, follower: &Health, symptom: Symptom) -> bool {
+        let (Some(own), Some(theirs)) = (self.now.vitals, follower.vitals) else {
+            return matches!(symptom, Symptom::Undelivered | Symptom::Unheard);
+        };
+        theirs.executed >= self.before.progress.committed_index
+            && match symptom {
+                Symptom::Unexecuted | Symptom::Clogged => theirs.executed > own.executed,
+                Symptom::Unreached => {
+                    theirs.has_relay_calls || (theirs.has_commands && !own.has_commands)
+                }
+                Symptom::Undelivered | Symptom::NoBlocks | Symptom::Unheard => true,
+            }
+    }
+}
