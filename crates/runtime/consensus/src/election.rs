@@ -13,15 +13,17 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::node::Node;
-use crate::patience::Patience;
+use crate::patience::{Patience, SyncTime};
 use crate::raft::{NOBODY, Raft};
 use crate::{Config, SEATS, Seat};
 
 /// The first seat waits for the others to notice the failure too. Each later one waits a turn more.
 const FIRST_TURN: Duration = Duration::from_millis(5);
 const TURNS_PER_SILENCE: u32 = 6;
-/// Failed rounds double the wait this many times, for slow disks and long round trips.
+/// Failed rounds double the wait this many times, for long round trips and slower disks than its own.
 const DOUBLINGS_MAX: u32 = 3;
+/// A term's first answers wait for votes to be synced, on disks that may be slower than the winner's.
+const FIRST_ANSWER_SILENCES: u32 = 8;
 /// A replica that sits out waits this many silences more, which is time for two rounds of the others.
 const SIT_OUT_SILENCES: u32 = 4;
 
@@ -32,6 +34,7 @@ pub(crate) struct Detector {
     random: host::Random,
     times: Mutex<Times>,
     sooner: Notify,
+    pub sync_time: SyncTime,
 }
 
 struct Times {
@@ -47,6 +50,8 @@ struct Times {
     /// When each seat last answered this replica's appends.
     answered: [Instant; SEATS],
     sits_out_until: Instant,
+    /// Until then, the disks are busy with the election of a leader's successor.
+    handover_until: Instant,
 }
 
 impl Detector {
@@ -62,8 +67,10 @@ impl Detector {
             rounds: 0,
             answered: [now; SEATS],
             sits_out_until: now,
+            handover_until: now,
         };
-        Self { seat, silence, random, times: Mutex::new(times), sooner: Notify::new() }
+        let (sooner, sync_time) = Default::default();
+        Self { seat, silence, random, times: Mutex::new(times), sooner, sync_time }
     }
 
     /// How long this replica lets others go first once `leader` has failed.
@@ -137,8 +144,13 @@ impl Detector {
         let mut times = self.times.lock();
         let least = self.silence.as_micros() as u64 * (1 << (times.rounds / 2).min(DOUBLINGS_MAX));
         let wait = Duration::from_micros(self.random.range(least..2 * least + 1));
-        times.stand_at = Instant::now() + wait;
+        times.stand_at = Instant::now() + wait + self.sync_time.allowance();
         times.rounds += 1;
+    }
+
+    /// The leader has named a successor, whose round of voting needs time too.
+    pub fn await_successor(&self) {
+        self.times.lock().handover_until = Instant::now() + self.sync_time.allowance();
     }
 
     /// For this long, it stands only if the others fail to elect a leader.
@@ -148,6 +160,11 @@ impl Detector {
 
     pub fn sits_out(&self) -> bool {
         Instant::now() < self.times.lock().sits_out_until
+    }
+
+    /// How long a winner may wait for its first answers.
+    pub fn first_answer_time(&self) -> Duration {
+        FIRST_ANSWER_SILENCES * self.silence + self.sync_time.allowance()
     }
 
     pub fn answered(&self, seat: Seat) {
@@ -183,7 +200,7 @@ impl Detector {
                     Some(_) => times.silent_at,
                     None => (times.stand_at + SIT_OUT_SILENCES * self.silence)
                         .min(times.sits_out_until)
-                        .max(times.stand_at),
+                        .max(times.stand_at.max(times.handover_until)),
                 };
                 if deadline <= Instant::now() {
                     return times.leader.take();

@@ -24,9 +24,6 @@ const RECORD_RETRY: Duration = Duration::from_millis(100);
 /// a second by default, and an idle ledger makes 10 to 15.
 const BUSY_ENTRIES_MIN: u64 = 12;
 const ROUND_PULSES: u32 = 16;
-/// A term's first answers wait for votes to be synced, on disks that may be slow, so they get this many
-/// times the usual silence.
-pub(crate) const FIRST_ANSWER_SILENCES: u32 = 8;
 
 /// Directives are carried out in the sequence given, and only in their own term.
 pub(crate) enum Directive {
@@ -42,7 +39,7 @@ pub(crate) async fn carry_out(
     while let Some(order) = orders.recv().await {
         match order {
             Directive::Propose { term, block } => {
-                if node.role.won() == Some(term) && !append(raft, term, block).await {
+                if !append_patiently(node, raft, term, block).await {
                     // Resigning keeps the blocks behind this one out too, so the log has no gap.
                     step_down(node, raft, term, node.detector.followers()[0].1).await;
                 }
@@ -50,6 +47,19 @@ pub(crate) async fn carry_out(
             Directive::StepDown { term, successor } => step_down(node, raft, term, successor).await,
         }
     }
+}
+
+/// Raft refuses writes unless a majority has answered something recent. On slow disks a term's first
+/// answers are old when they arrive, and the next heartbeats make up for that.
+async fn append_patiently(node: &Node, raft: &Raft, term: u64, block: Block) -> bool {
+    let deadline = Instant::now() + node.detector.first_answer_time();
+    while node.role.won() == Some(term) && Instant::now() < deadline {
+        if append(raft, term, block.clone()).await {
+            return true;
+        }
+        sleep(pulse_gap(node.config.tuning.silence)).await;
+    }
+    false
 }
 
 /// Tells whether the block entered the log. It does not wait for the disk.
@@ -66,6 +76,7 @@ pub(crate) async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Se
     if node.role.resign(term) {
         tracing::info!(term, successor, "stepping down");
         node.detector.restart(Instant::now());
+        node.detector.await_successor();
         drop(raft.trigger().transfer_leader(successor.into()).await);
     }
 }
@@ -86,7 +97,7 @@ pub(crate) async fn pulse_while_new(node: &Node) {
             continue;
         };
         last_won = Some(term);
-        let deadline = Instant::now() + FIRST_ANSWER_SILENCES * silence;
+        let deadline = Instant::now() + node.detector.first_answer_time();
         let is_new = || node.role.won() == last_won && node.role.status().leading.is_none();
         while is_new() && Instant::now() < deadline {
             pulse(node, true);
@@ -129,7 +140,7 @@ pub(crate) async fn watch_majority(node: &Node, raft: &Raft) {
             drop(status.changed().await);
             continue;
         };
-        let mut deadline = Instant::now() + FIRST_ANSWER_SILENCES * silence;
+        let mut deadline = Instant::now() + node.detector.first_answer_time();
         while node.role.won() == Some(term) {
             tokio::select! {
                 () = node.detector.sleep_fairly(deadline) => {}

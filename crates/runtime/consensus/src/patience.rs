@@ -1,10 +1,14 @@
-//! How long a follower waits for a silent leader.
+//! How long a follower waits for a silent leader, and an election for disks.
 //!
 //! An idle leader speaks seldom, and gets the whole of `silence`. A busy one, whose failure costs
 //! the most, promises frequent pulses. It gets a few times its longest recent gap, as TCP times a
 //! retransmission by the delays that it has seen. So a host that stalls often keeps its leader.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+
+use tokio::time::Instant;
 
 /// The least patience is this part of `silence`. A quarter lost leaders when load rose sharply.
 const LEAST_ONE_IN: u32 = 2;
@@ -12,6 +16,28 @@ const LEAST_ONE_IN: u32 = 2;
 const GAPS: u32 = 4;
 /// The longest gap fades by about two thirds in this much busy time.
 const MEMORY: Duration = Duration::from_secs(15);
+
+/// A round of voting takes three syncs in a row, and so does a term's first entry. This leaves one spare.
+const SYNCS_PER_STEP: u32 = 4;
+/// A longer write is taken for a stall that has passed.
+const SYNC_MAX: Duration = Duration::from_secs(3);
+
+/// How long the last write to this replica's log took. Its peers' disks are taken to be alike.
+#[derive(Clone, Default)]
+pub(crate) struct SyncTime(Arc<AtomicU64>);
+
+impl SyncTime {
+    /// Times a write from now until the result is called.
+    pub fn begin(&self) -> impl FnOnce() + use<> {
+        let (micros, began) = (self.0.clone(), Instant::now());
+        move || micros.store(began.elapsed().min(SYNC_MAX).as_micros() as u64, Relaxed)
+    }
+
+    /// What the disks may add to a round of voting, or to a term's first entry.
+    pub fn allowance(&self) -> Duration {
+        SYNCS_PER_STEP * Duration::from_micros(self.0.load(Relaxed))
+    }
+}
 
 /// The time between a busy leader's pulses.
 pub(crate) fn pulse_gap(silence: Duration) -> Duration {

@@ -220,6 +220,7 @@ impl Service {
         if !self.node.role.status().is_sound() {
             return None;
         }
+        self.node.detector.await_successor();
         let request = TransferLeaderRequest::new(from.into(), to, last.map(Position::raft));
         raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Response::Done)
     }

@@ -196,8 +196,12 @@ impl Supervisor {
         shortcut::take(node, store, &mut state, was_in_doubt).await?;
         state.restore().await?;
 
-        let log =
-            Log { store: store.clone(), role: node.role.clone(), preview: self.preview.clone() };
+        let log = Log {
+            store: store.clone(),
+            role: node.role.clone(),
+            preview: self.preview.clone(),
+            sync_time: node.detector.sync_time.clone(),
+        };
         let settings = raft::settings(&node.config.tuning);
         let network = Network { node: node.clone(), store: store.clone() };
         let raft = Raft::new(node.config.seat.into(), settings, network, log, state);

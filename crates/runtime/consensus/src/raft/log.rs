@@ -10,6 +10,7 @@ use openraft::{EntryPayload, RaftLogReader};
 use store::Store;
 
 use super::{Ballot, Entry, LogId, Record, Types, Vote, encode};
+use crate::patience::SyncTime;
 use crate::role::Role;
 use crate::{Position, Preview, folder};
 
@@ -21,6 +22,7 @@ pub(crate) struct Log {
     pub store: Store,
     pub role: Arc<Role>,
     pub preview: Arc<Preview>,
+    pub sync_time: SyncTime,
 }
 
 impl Log {
@@ -75,7 +77,8 @@ impl RaftLogStorage<Types> for Log {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let ballot = Ballot::from(*vote);
         self.role.voted(ballot);
-        Ok(self.store.save_vote(encode(&ballot)).await?)
+        let timed = self.sync_time.begin();
+        Ok(self.store.save_vote(encode(&ballot)).await.map(|()| timed())?)
     }
 
     async fn append<I>(&mut self, entries: I, synced: IOFlushed<Types>) -> io::Result<()>
@@ -91,8 +94,11 @@ impl RaftLogStorage<Types> for Log {
             let Record { position, payload } = entry.into();
             store::Entry { id: position.stored(), payload }
         });
-        self.store
-            .append(stored.collect(), |result| synced.io_completed(result.map_err(Into::into)));
+        let timed = self.sync_time.begin();
+        self.store.append(stored.collect(), |result| {
+            timed();
+            synced.io_completed(result.map_err(Into::into));
+        });
         // The write has begun, so the time that this takes overlaps the sync.
         blocks.iter().for_each(|(position, block)| (self.preview)(*position, block));
         Ok(())

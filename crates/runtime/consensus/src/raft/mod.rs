@@ -61,7 +61,8 @@ pub(crate) fn settings(tuning: &Tuning) -> Arc<openraft::Config> {
         // A range of one value, so that `openraft` draws no randomness that matters.
         election_timeout_min: lease_ms - 1,
         election_timeout_max: lease_ms,
-        quorum_loss_probe_interval: Some(2 * lease_ms),
+        // `crate::leader` decides when a majority is lost. This would silence a winner on slow disks.
+        quorum_loss_probe_interval: None,
         backoff: Some(format!("{heartbeat_ms}ms {heartbeat_ms}ms {heartbeat_ms}ms")),
         enable_pre_vote: Some(true),
         // The rejoin rule: a follower's log may go back.

@@ -31,8 +31,12 @@ impl StoreBuilder<Types, Log, State> for World {
         let host = self.machine("suite").start();
         let store = folder::open(&host, "data".as_ref(), None).await.unwrap().store;
         let role = Arc::new(Role::new(0));
-        let log =
-            Log { store: store.clone(), role: role.clone(), preview: Stateless.preview().into() };
+        let log = Log {
+            store: store.clone(),
+            role: role.clone(),
+            preview: Stateless.preview().into(),
+            sync_time: Default::default(),
+        };
         let machine: SharedMachine = Arc::new(Mutex::new(Stateless));
         let (mut state, _) =
             State::new(machine.lock_owned().await, store, role, host, Arc::default());

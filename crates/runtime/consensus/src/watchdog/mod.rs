@@ -16,7 +16,7 @@ pub(crate) use health::{Health, Signs, ask_all};
 use symptoms::{Own, Round, Symptom};
 
 use crate::Seat;
-use crate::leader::{FIRST_ANSWER_SILENCES, step_down};
+use crate::leader::step_down;
 use crate::node::Node;
 use crate::raft::Raft;
 
@@ -91,12 +91,11 @@ async fn watch(node: &Node, term: u64, factor: impl Fn() -> u32) -> Option<(Symp
 }
 
 fn patience(node: &Node, symptom: Symptom, factor: u32) -> Duration {
-    let silence = node.config.tuning.silence;
-    let usual = PATIENCE + 2 * silence;
+    let usual = PATIENCE + 2 * node.config.tuning.silence;
     match symptom {
         // A large block on a slow link looks like one that is lost, and must get through in the end.
         Symptom::Undelivered if node.role.status().leading.is_some() => usual * factor,
-        Symptom::Undelivered => usual.max(FIRST_ANSWER_SILENCES * silence) * factor,
+        Symptom::Undelivered => usual.max(node.detector.first_answer_time()) * factor,
         Symptom::NoBlocks => usual + node.signs.pace().unwrap_or_default(),
         _ => usual,
     }

@@ -236,3 +236,22 @@ async fn followers_that_wait_for_their_own_disks_do_not_depose_a_new_leader() {
         assert!(killed.elapsed() < 25 * ms(400), "{:?}", killed.elapsed());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn on_slow_disks_a_crash_or_a_handover_costs_one_election() {
+    for (seed, sync) in (0..).zip([150, 300, 500, 1_000, 2_000]) {
+        let mut group = Group::new(seed).await;
+        let [a, b, ..] = group.cast().await;
+        group.machines.iter().for_each(|machine| machine.set_job_delay(ms(sync)..ms(sync)));
+        group.commit("second").await;
+        sleep(ms(2 * sync)).await;
+        let term = group.status(a).term;
+        group.kill(a);
+        group.commit("third").await;
+        assert_eq!(group.status(b).term, term + 1, "with syncs of {sync} ms");
+        // It may give up waiting for the winner.
+        _ = group.consensus(group.leader().await).hand_over(None).await;
+        group.commit("fourth").await;
+        assert_eq!(group.status(b).term, term + 2, "with syncs of {sync} ms");
+    }
+}

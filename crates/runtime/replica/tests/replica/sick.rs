@@ -1,17 +1,22 @@
 //! A leader that answers heartbeats, but cannot do a leader's work, loses its place. Others keep it.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use host::{Host, Listener, Net, Stream};
-use tokio::time::{Duration, timeout};
-use wire::{Operation, ReplicaId};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Duration, Instant, timeout};
+use wire::stream::Request;
+use wire::{KEYS, Operation, ReplicaId};
 
 use crate::group::Group;
 use crate::held::Held;
 use crate::notebook::add;
 use crate::overload::bulky;
+use crate::snapshots::ledger_holding;
 use crate::{alice, pass, until};
 
 async fn assert_served(running: impl Future<Output = client::Result<impl std::fmt::Debug>>) {
@@ -72,4 +77,158 @@ async fn a_leader_that_its_peers_cannot_dial_is_replaced() {
     others.iter_mut().for_each(crate::group::Seat::start);
     pass(2_000).await;
     assert_served(group.client.execute(&alice(), add(alice().public(), 1))).await;
+}
+
+async fn terms(group: &Group) -> Vec<u64> {
+    let term = async |seat| group.status(seat).await.unwrap().term;
+    futures::future::join_all((0..KEYS).map(term)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_execution_hangs_is_replaced_within_three_seconds() {
+    let mut group = Group::home().await;
+    let [_, sick, ..] = group.ranks().await;
+    let execution = Held::restart(&mut group.seats[sick], "execute");
+    group.serving(sick).await;
+    hand_over(&group, sick).await;
+    let (command, began) = (group.sign(&alice(), bulky()).await, Instant::now());
+    execution.hold();
+    assert_served(group.client.submit(command)).await;
+    assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+}
+
+/// A network on which each connection that is dialled gets stuck at its first large write.
+struct Narrow(Arc<dyn Net>);
+
+struct NarrowStream(Stream);
+
+impl Net for Narrow {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(
+            async move { Ok(Box::new(NarrowStream(self.0.connect(address).await?)) as Stream) },
+        )
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        self.0.listen(address)
+    }
+}
+
+type Polled<T> = Poll<io::Result<T>>;
+
+impl AsyncRead for NarrowStream {
+    fn poll_read(mut self: Pin<&mut Self>, task: &mut Context, into: &mut ReadBuf) -> Polled<()> {
+        Pin::new(&mut self.0).poll_read(task, into)
+    }
+}
+
+impl AsyncWrite for NarrowStream {
+    fn poll_write(mut self: Pin<&mut Self>, task: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        if bytes.len() > 9_000 {
+            Poll::Pending
+        } else {
+            Pin::new(&mut self.0).poll_write(task, bytes)
+        }
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, task: &mut Context) -> Polled<()> {
+        Pin::new(&mut self.0).poll_flush(task)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut Context) -> Polled<()> {
+        Pin::new(&mut self.0).poll_shutdown(task)
+    }
+}
+
+async fn lose_large_packets(group: &mut Group, seat: usize) {
+    group.seats[seat].kill();
+    let host = group.seats[seat].machine.start();
+    group.seats[seat].start_on(Host { net: Arc::new(Narrow(host.net)), ..host });
+    group.serving(seat).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_loses_large_packets_is_replaced_and_sits_out_the_next_election() {
+    let mut group = Group::home().await;
+    let [_, sick, ..] = group.ranks().await;
+    lose_large_packets(&mut group, sick).await;
+    hand_over(&group, sick).await;
+    assert_served(group.client.execute(&alice(), bulky())).await;
+
+    // The seat after a leader would stand first.
+    let before = (sick + KEYS - 1) % KEYS;
+    hand_over(&group, before).await;
+    pass(250).await;
+    group.seats[before].kill();
+    assert_ne!(group.leader().await, sick);
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_replicas_that_all_lose_large_packets_soon_stop_taking_turns() {
+    let mut group = Group::home().await;
+    for seat in 0..KEYS {
+        lose_large_packets(&mut group, seat).await;
+    }
+    let mut elections = vec![];
+    for _minute in 0..6 {
+        let before = terms(&group).await[0];
+        let keep_sending = async {
+            loop {
+                let command = Request::Submit(group.sign(&alice(), bulky()).await);
+                group.connect(group.leader().await).await.call(&command).await;
+                pass(100).await;
+            }
+        };
+        _ = timeout(Duration::from_secs(60), keep_sending).await;
+        elections.push(terms(&group).await[0] - before);
+    }
+    assert!(elections[3..].iter().sum::<u64>() <= 12, "{elections:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thread_that_hangs_on_all_five_deposes_nobody() {
+    for thread in ["log", "execute", "record-write"] {
+        let (group, held) = ledger_holding(thread).await;
+        let (before, command) = (terms(&group).await, group.sign(&alice(), bulky()).await);
+        let keep_sending = async {
+            loop {
+                group.client.submit(command.clone()).await.unwrap();
+            }
+        };
+        _ = timeout(Duration::from_secs(20), keep_sending).await;
+        held.iter().for_each(Held::release);
+        group.run(&alice(), add(alice().public(), 1)).await;
+        assert_eq!(terms(&group).await, before, "with {thread} held");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_keeps_its_place_while_syncs_take_five_seconds_on_one_disk_or_on_more() {
+    for slow in [1, 3, 5] {
+        let (group, logs) = ledger_holding("log").await;
+        let (before, ranks) = (terms(&group).await, group.ranks().await);
+        ranks[slow..].iter().for_each(|&seat| logs[seat].release());
+        for _ in 0..6 {
+            pass(5_000).await;
+            logs.iter().for_each(Held::step);
+        }
+        assert_eq!(terms(&group).await, before, "with {slow} slow disks");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_at_a_follower_depose_no_leader_that_has_callers_or_is_merely_idle() {
+    let group = Group::home().await;
+    let (before, follower) = (terms(&group).await, group.connect(group.ranks().await[1]).await);
+    for _ in 0..100 {
+        follower.call(&Request::Status).await.unwrap();
+        pass(100).await;
+    }
+    for _ in 0..100 {
+        let command = group.sign(&alice(), add(alice().public(), 1)).await;
+        follower.call(&Request::Submit(command.clone())).await.unwrap();
+        group.client.submit(command).await.unwrap();
+        pass(100).await;
+    }
+    assert_eq!(terms(&group).await, before);
 }
