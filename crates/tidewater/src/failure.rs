@@ -13,7 +13,7 @@ const FAILED: u8 = 1;
 const BAD_INPUT: u8 = 2;
 /// The same when an audit finds a broken promise.
 const BROKEN: u8 = 3;
-/// The same when a command may or may not have run.
+/// The same when a command may or may not have run, or ran only in part.
 const UNKNOWN: u8 = 4;
 
 /// The deployment that this process has read, whose ledgers' names go in its messages.
@@ -45,6 +45,30 @@ impl Failure {
 
     pub fn promise_broken(message: impl ToString) -> Self {
         Self { status: BROKEN, ..Self::new("promise_broken", message) }
+    }
+
+    /// The same failure, of a command that `has_changed` something by now.
+    pub fn after(self, has_changed: bool) -> Self {
+        match has_changed && self.status != UNKNOWN {
+            true => Self::unknown(self.code, format_args!("done in part: {}", self.message)),
+            false => self,
+        }
+    }
+
+    /// Several as one. It has the code and status of the first that may have run, or else of the first.
+    pub fn require_none(failures: impl IntoIterator<Item = Self>) -> Outcome {
+        let mut failures = Vec::from_iter(failures);
+        failures.sort_by_key(|it| it.status != UNKNOWN);
+        let join = |first: Self, next: Self| Self {
+            message: format!("{}. Also, {}", first.message, next.message),
+            ..first
+        };
+        failures.into_iter().reduce(join).map_or(Ok(()), Err)
+    }
+
+    /// The same failure, said to be of this `part` of a command.
+    pub fn of(self, part: impl std::fmt::Display) -> Self {
+        Self { message: format!("{part}: {}", self.message), ..self }
     }
 
     /// Writes the failure to standard error.

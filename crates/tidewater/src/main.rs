@@ -5,6 +5,7 @@ mod arithmetic;
 mod commands;
 mod failure;
 mod output;
+mod printer;
 mod rehearsal;
 mod service;
 mod target;

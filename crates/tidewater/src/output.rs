@@ -15,9 +15,13 @@ pub struct Output {
 impl Output {
     /// Prints `data` as JSON, or else `text`.
     pub fn show(self, data: &impl Serialize, text: impl Display) -> Outcome {
+        print(self.line(data, text)?)
+    }
+
+    pub fn line(self, data: &impl Serialize, text: impl Display) -> Outcome<String> {
         match self.json {
-            true => print(serde_json::to_string(data).map_err(std::io::Error::from)?),
-            false => print(text),
+            true => Ok(serde_json::to_string(data).map_err(std::io::Error::from)?),
+            false => Ok(text.to_string()),
         }
     }
 }

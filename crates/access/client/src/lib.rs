@@ -74,7 +74,9 @@ pub use survey::{
 };
 pub use totals::AssetTotals;
 pub use trader::{Placed, Released, Trader};
-pub use whereabouts::{InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts};
+pub use whereabouts::{
+    InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts, whereabouts_on,
+};
 
 /// A hash map whose order is the same in every run, as the simulator needs. No server picks its keys.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

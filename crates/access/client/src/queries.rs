@@ -83,6 +83,8 @@ impl Ledger {
         account(account: Key): Account -> Account(Box<Account>);
         /// Venue: only the account's margin.
         margin(account: Key): Margin -> Margin(Margin);
+        /// Venue, from version 3: how much more of `asset` its supply cap would admit from `account`.
+        room(account: Key, asset: AssetId): Room -> Room(Amount);
         /// Venue: the best `depth` prices on each side.
         book(market: MarketId, depth: u32): Book -> Book(Book);
         /// Venue: the latest trades, newest last.

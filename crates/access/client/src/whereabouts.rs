@@ -70,7 +70,17 @@ pub struct InFlight {
 /// ledger that is silent has no `error`, since it may be switched off for good. One that is not in
 /// the deployment file has an `error`, and only the venue's side of its liens.
 pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whereabouts {
-    let (venue, homes) = (client.venue(), &client.ledgers()[1..]);
+    whereabouts_on(client, &client.ledgers()[1..], account, within).await
+}
+
+/// The same for only these collateral ledgers, so that it does not wait for any other.
+pub async fn whereabouts_on(
+    client: &Client,
+    homes: &[Ledger],
+    account: Key,
+    within: Duration,
+) -> Whereabouts {
+    let venue = client.venue();
     let ask = async |home| {
         tokio::select! {
             biased;
@@ -88,8 +98,12 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
     let ((listing, overview), (reading, at_venue)) = match silence.filter(|it| it.at.is_none()) {
         Some(silence) => ((silence.clone(), None), (silence.clone(), None)),
         None => {
-            let overview = read(venue, within, venue.overview());
-            join(overview, read(venue, within, venue.account(account))).await
+            let read_account = || read(venue, within, venue.account(account));
+            let (links, claims) = join(read(venue, within, venue.overview()), read_account()).await;
+            // A lock that the link has applied and an older claim lacks would look like a release.
+            let is_older =
+                claims.0.at.zip(links.0.at).is_some_and(|(it, links)| it.number < links.number);
+            (links, if is_older { read_account().await } else { claims })
         }
     };
     // Without the overview, a ledger that is not in the file would be left out unnoticed.

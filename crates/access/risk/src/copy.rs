@@ -18,6 +18,8 @@ pub struct VenueCopy {
     pub(crate) context: Context,
     /// The seizures that their ledgers are not known to have received.
     pub(crate) seizing: Vec<(LedgerId, SeizureId)>,
+    /// How large it was on its way here.
+    pub(crate) bytes: usize,
     /// Every account that needs margin or owes, nearest a breach first.
     ranking: OnceLock<Vec<NearBreach>>,
 }
@@ -42,15 +44,16 @@ impl VenueCopy {
     /// Fetches a state that has all that was acknowledged before this call.
     pub async fn fetch(client: &client::Client) -> client::Result<Self> {
         let (bytes, deployment) = (client.venue().state().await?, client.deployment().clone());
+        let size = bytes.len();
         let loading = tokio::task::spawn_blocking(move || Ledger::load(&mut &bytes[..]));
         let ledger = loading.await.expect("loading never panics").map_err(|error| {
             let advice = "the venue's state cannot be read; use the release that its replicas run";
             Refusal::invalid(format_args!("{advice} ({error})"))
         })?;
-        Ok(Self::of(deployment, ledger))
+        Ok(Self::of(deployment, ledger, size))
     }
 
-    fn of(mut deployment: Arc<Deployment>, ledger: Ledger<Versioned>) -> Self {
+    fn of(mut deployment: Arc<Deployment>, ledger: Ledger<Versioned>, bytes: usize) -> Self {
         Arc::make_mut(&mut deployment).add_ledgers(ledger.added());
         let lanes = ledger.links().iter().flat_map(|link| link.outbox().lane(URGENT_LANE));
         let sent = lanes.flat_map(|lane| lane.messages()).flat_map(Payload::message);
@@ -59,7 +62,7 @@ impl VenueCopy {
             _ => None,
         }));
         let (context, venue) = ledger.into_rules();
-        Self { deployment, venue, context, seizing, ranking: OnceLock::new() }
+        Self { deployment, venue, context, seizing, bytes, ranking: OnceLock::new() }
     }
 
     /// The `limit` accounts with the highest margin ratios.
@@ -71,7 +74,16 @@ impl VenueCopy {
 
     /// Runs `scenario` on a clone. This is slow, and is for a thread that may block.
     pub fn what_if(&self, scenario: &Scenario) -> Result<Forecast, Refusal> {
-        rehearsal::run(self, scenario)
+        self.what_if_while(scenario, || true)
+    }
+
+    /// The same, but it asks before each block whether the answer `is_wanted`, and fails if not.
+    pub fn what_if_while(
+        &self,
+        scenario: &Scenario,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Forecast, Refusal> {
+        rehearsal::run(self, scenario, &is_wanted)
     }
 
     pub(crate) fn stale_links(&self) -> Vec<String> {

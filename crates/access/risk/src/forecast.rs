@@ -1,7 +1,7 @@
 //! What a scenario came to, added up from the venue's events.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -96,6 +96,8 @@ pub(crate) struct Tally {
     forecast: Forecast,
     accounts: HashMap<Key, Harm>,
     seized: BTreeMap<AssetId, Seized>,
+    /// The seizures that the scenario has issued, and their ledgers have yet to answer.
+    unconfirmed: HashSet<SeizureId>,
 }
 
 impl Tally {
@@ -124,18 +126,34 @@ impl Tally {
             }
             Event::Fill { account, fill } => self.count_fill(account, &fill),
             Event::Seizure { account, seizure, .. } => {
+                self.unconfirmed.insert(seizure.id);
                 self.of(account).seized += seizure.value;
                 let seized = self.seized.entry(seizure.asset).or_default();
                 seized.amount += seizure.amount;
                 seized.value += seizure.value;
             }
-            Event::SeizureSettled { seizure, executed: false, .. } => {
-                self.seized.entry(seizure.asset).or_default().late += seizure.amount;
+            Event::SeizureSettled { account, seizure, executed } => {
+                let is_counted = self.unconfirmed.remove(&seizure.id);
+                if !executed {
+                    self.count_late(account, &seizure, is_counted);
+                }
             }
             Event::Cash { account, reason: CashReason::WriteDown, change, .. } => {
                 self.of(account).written_down -= change;
             }
             _ => {}
+        }
+    }
+
+    /// A late seizure pays nothing. One that was issued before the scenario is not yet counted.
+    fn count_late(&mut self, account: Key, seizure: &Seizure, is_counted: bool) {
+        let unpaid = if is_counted { seizure.value } else { Usd::ZERO };
+        self.of(account).seized -= unpaid;
+        let seized = self.seized.entry(seizure.asset).or_default();
+        seized.value -= unpaid;
+        seized.late += seizure.amount;
+        if !is_counted {
+            seized.amount += seizure.amount;
         }
     }
 

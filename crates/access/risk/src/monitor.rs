@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use client::{At, Client};
 use serde::Serialize;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
@@ -20,6 +20,10 @@ const SAMPLES_KEPT: Span = Span::hours(1);
 /// A copy is used for this many times as long as it took to fetch. So however many ask, a
 /// follower spends under a tenth of its time on copies.
 const REUSE_FACTOR: u32 = 10;
+/// A fetch that took longer than its size explains was waiting, as through an outage. That cost no
+/// follower anything, and must not keep an old copy in use.
+const FETCH_START_MAX: Duration = Duration::from_millis(100);
+const FETCH_BYTES_PER_SECOND_MIN: f64 = 40e6;
 
 pub struct Monitor {
     client: Client,
@@ -72,11 +76,17 @@ impl Monitor {
         Ok(spawn_blocking(move || copy.nearest(limit)).await.map_err(Refusal::unavailable)??)
     }
 
+    /// The scenario stops when this future is dropped.
     pub async fn what_if(self: Arc<Self>, scenario: Scenario) -> client::Result<Forecast> {
         scenario.check()?;
         let turn = self.turn.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
         let copy = self.copy().await?;
-        let run = spawn_blocking(move || (copy.what_if(&scenario), turn).0);
+        let (answer, run) = oneshot::channel();
+        spawn_blocking(move || {
+            let forecast = copy.what_if_while(&scenario, || !answer.is_closed());
+            drop(turn);
+            answer.send(forecast).is_ok()
+        });
         Ok(run.await.map_err(Refusal::unavailable)??)
     }
 
@@ -89,8 +99,10 @@ impl Monitor {
             }
             let (began, monitor) = (Instant::now(), self.clone());
             let copy = kept.insert(VenueCopy::fetch(&self.client).await?.into()).clone();
+            let transfer = Duration::from_secs_f64(copy.bytes as f64 / FETCH_BYTES_PER_SECOND_MIN);
+            let cost = began.elapsed().min(FETCH_START_MAX + transfer);
             tokio::spawn(async move {
-                sleep(REUSE_FACTOR * began.elapsed()).await;
+                sleep(REUSE_FACTOR * cost).await;
                 let expired = monitor.copy.lock().await.take();
                 spawn_blocking(|| drop(expired));
             });

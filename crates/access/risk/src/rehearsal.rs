@@ -30,6 +30,7 @@ const ROUND_BLOCK: (Span, u64) = (Span::millis(8), 2_000);
 struct Rehearsal<'a> {
     copy: &'a VenueCopy,
     scenario: &'a Scenario,
+    is_wanted: &'a dyn Fn() -> bool,
     paths: Vec<Path>,
     venue: Versioned,
     terms: VenueTerms,
@@ -52,9 +53,13 @@ struct Home {
 
 const FOR_GOOD: Option<Span> = Some(Span(u64::MAX));
 
-pub(crate) fn run(copy: &VenueCopy, scenario: &Scenario) -> Result<Forecast, Refusal> {
+pub(crate) fn run(
+    copy: &VenueCopy,
+    scenario: &Scenario,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<Forecast, Refusal> {
     scenario.check()?;
-    let mut rehearsal = Rehearsal::new(copy, scenario)?;
+    let mut rehearsal = Rehearsal::new(copy, scenario, is_wanted)?;
     rehearsal.prepare()?;
     let end = scenario.duration().0 + AFTERMATH.0;
     while rehearsal.passed().0 < end + OVERTIME_MAX.0 * u64::from(rehearsal.is_busy()) {
@@ -79,24 +84,32 @@ fn report(paths: &[Path], passed: Span, over: Span) -> Action {
 }
 
 impl<'a> Rehearsal<'a> {
-    fn new(copy: &'a VenueCopy, scenario: &'a Scenario) -> Result<Self, Refusal> {
+    fn new(
+        copy: &'a VenueCopy,
+        scenario: &'a Scenario,
+        is_wanted: &'a dyn Fn() -> bool,
+    ) -> Result<Self, Refusal> {
         let (mut listings, darkness) =
             (listings(&copy.venue)?, scenario.darkness(&copy.deployment)?);
         // A halt holds the mark still, and the reporters go on from where they are.
         for listed in listings.markets.iter_mut().filter(|it| it.status == MarketStatus::Halted) {
             listed.mark = copy.venue.last_reported(listed.market.id).or(listed.mark);
         }
+        let expiry = |ledger, id| copy.venue.expiry_under(ledger, id).unwrap_or(Height::NEVER);
         let home = |link: &Peer| {
             let seizing = copy.seizing.iter().filter(|(ledger, _)| *ledger == link.ledger);
             Home {
                 link: *link,
                 dark_until: if link.bound.fresh { darkness[link.ledger.index()] } else { FOR_GOOD },
-                seizures: seizing.map(|(_, seizure)| (*seizure, Height::NEVER)).collect(),
+                seizures: seizing
+                    .map(|&(ledger, seizure)| (seizure, expiry(ledger, seizure)))
+                    .collect(),
             }
         };
         Ok(Self {
             copy,
             scenario,
+            is_wanted,
             paths: scenario.paths(&listings)?,
             terms: listings.terms,
             tally: Tally::new(&*totals(&copy.venue)?),
@@ -189,13 +202,16 @@ impl<'a> Rehearsal<'a> {
         self.execute(step, allowance, reports)
     }
 
-    /// Executes a block `step` after the last. It fails if an operation is refused.
+    /// Executes a block `step` after the last. It fails if an operation is refused, or the caller has gone.
     fn execute(
         &mut self,
         step: Span,
         allowance: u32,
         actions: Vec<(Key, Action)>,
     ) -> Result<(), Refusal> {
+        if !(self.is_wanted)() {
+            return Err(Refusal::unavailable("nobody waits for this answer any more"));
+        }
         self.block.number += 1;
         self.block.stamp = self.block.stamp.after(step);
         let (heights, mut inbox) = (self.passed().0 / self.copy.deployment.protocol.pace.0, vec![]);

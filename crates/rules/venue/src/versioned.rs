@@ -23,6 +23,12 @@ impl Versioned {
         let Self::Current(venue) = self else { return None };
         venue.listings.market(market).ok()?.pricing.last_reported()
     }
+
+    /// The expiry of the lien that an unconfirmed seizure is on.
+    pub fn expiry_under(&self, ledger: LedgerId, seizure: wire::SeizureId) -> Option<wire::Height> {
+        let Self::Current(venue) = self else { return None };
+        Some(venue.claims.seized_place(ledger, seizure)?.expiry)
+    }
 }
 
 impl Rules for Versioned {

@@ -34,6 +34,12 @@ impl Venue {
                 let id = self.accounts.find(account);
                 View::Margin(id.map(|id| self.margin_view(id)).unwrap_or_default())
             }
+            Query::Room { account, asset } => {
+                let holding =
+                    self.accounts.find(account).and_then(|id| self.accounts[id].holding(*asset));
+                let reserve = holding.map(|it| it.reserve).unwrap_or_default();
+                View::Room(self.listings.asset(*asset)?.room_for_holder(reserve))
+            }
             Query::Book { market, depth } => {
                 book_view(&self.listings.market(*market)?.book, *depth as usize)
             }

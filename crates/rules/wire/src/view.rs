@@ -47,6 +47,8 @@ pub enum Query {
     LinkKeys,
     /// Either ledger: the block in which what `operation` is about last changed, or 0.
     LastChange { operation: Box<Operation> },
+    /// Venue: how much more of `asset` its supply cap would admit from `account`.
+    Room { account: Key, asset: AssetId },
 }
 
 /// The answer to a [`Query`].
@@ -74,6 +76,7 @@ pub enum View {
     MinimumBalance(Amount),
     LinkKeys(Box<LinkKeys>),
     LastChange(u64),
+    Room(Amount),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

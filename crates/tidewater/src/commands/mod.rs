@@ -109,6 +109,7 @@ impl Command {
     pub fn is_server(&self) -> bool {
         matches!(self, Self::Replica(_) | Self::Gateway(_) | Self::Oracle(_))
             || matches!(self, Self::Relay(relay) if !relay.once)
+            || matches!(self, Self::Keeper(keeper) if keeper.is_server())
     }
 
     /// How many threads its async runtime gets.

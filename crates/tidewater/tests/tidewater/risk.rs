@@ -1,10 +1,12 @@
 //! The risk desk's questions, each checked against what the cluster then does.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use client::Trader;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
+use tokio::time::{sleep, timeout};
 use wire::*;
 
 use crate::gateway::web::{Web, start_gateway};
@@ -210,5 +212,61 @@ async fn the_oracle_reports_its_input_once_so_a_silent_source_grows_stale() {
     let log = String::from_utf8(output.stderr).unwrap();
     assert_eq!(output.status.code(), Some(2));
     assert!(log.contains("line 3 is skipped") && log.contains("BTX"), "{log}");
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_seizure_that_comes_too_late_pays_nothing_in_a_what_if() {
+    let rig = Rig::with(|plan| plan.protocol.stale_after = Span::seconds(60)).await;
+    let ((short, _), long) = (rig.margined("short", 9_000).await, rig.funded("long", 150).await);
+    let lien = long.lock(SALT, Amount::whole(150), Span::seconds(65 * 60)).await.unwrap();
+    becomes(lien.locked, || claimed(&long)).await;
+    trade(&long, &short, limit(Side::Buy, 10, 100)).await;
+    // A unit of SALT pays a dollar, unless it is late.
+    let late = async |scenario: &str| {
+        let forecast = rig.shell.json(&format!("what-if {scenario} --dark saltmarsh=2h")).await;
+        let number = |it: &Value| it.as_str().unwrap().parse::<Amount>().unwrap();
+        let [amount, late, value] =
+            ["amount", "late", "value"].map(|it| number(&forecast["seized"][0][it]));
+        assert_eq!((value, &of(&forecast, &long)["seized"]), (amount - late, &json!("0")));
+        late
+    };
+    assert!(late("--markets -11%").await > Amount::whole(100));
+
+    // This one is on its way before the scenario begins.
+    rig.cluster.kill(RELAY);
+    let (seizure, _) = persist(|| long.pay_debt(lien.id, None)).await.unwrap();
+    assert_eq!(late("").await, seizure.amount);
+}
+
+#[tokio::test]
+async fn a_copy_that_waited_out_an_outage_is_soon_replaced() {
+    let rig = Rig::start().await;
+    let address = start_gateway(&rig).await.address;
+    let block = async || {
+        let mut web = Web::open(&address).await;
+        let (_, answer) = web.send("GET", "/v1/risk/accounts", "").await;
+        serde_json::from_slice::<Value>(&answer).unwrap()["at"]["number"].as_u64()
+    };
+    let replicas = rig.leader_first(VENUE).await;
+    replicas.iter().for_each(|it| rig.cluster.pause(*it));
+    let outage = async {
+        sleep(Duration::from_secs(4)).await;
+        replicas.iter().for_each(|it| rig.cluster.resume(*it));
+    };
+    let (first, ()) = tokio::join!(block(), outage);
+    let replaced = timeout(Duration::from_secs(30), becomes(true, async || block().await > first));
+    replaced.await.expect("the copy is not kept for ten times the outage");
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_what_if_stops_as_soon_as_nobody_waits_for_it() {
+    let rig = Rig::start().await;
+    let copy = risk::VenueCopy::fetch(&rig.client).await.unwrap();
+    let scenario = risk::Scenario { over: Span::hours(2), ..Default::default() };
+    let blocks = std::cell::Cell::new(0);
+    let stopped = copy.what_if_while(&scenario, || blocks.replace(blocks.get() + 1) < 5);
+    assert_eq!((stopped.unwrap_err().code(), blocks.get()), ("unavailable", 6));
     rig.finish().await;
 }

@@ -43,8 +43,13 @@ impl AssetState {
 
     /// What is left under the cap, outside the holders' reserves.
     pub fn room(&self) -> Amount {
+        self.room_for_holder(Amount::ZERO)
+    }
+
+    /// The same for a holder, who may also use its own `reserve`.
+    pub fn room_for_holder(&self, reserve: Amount) -> Amount {
         let Supply { cap, reserved, lost, .. } = self.supply;
-        let used = self.held() + reserved.wide() + lost.wide();
+        let used = self.held() + reserved.wide() - reserve.wide() + lost.wide();
         Amount(clamp_unsigned(cap.unwrap_or_default().wide() - used))
     }
 }

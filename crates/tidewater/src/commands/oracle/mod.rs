@@ -21,7 +21,7 @@ pub use self::replay::parse_price;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::until_stopped;
-use crate::target::{Target, unknown};
+use crate::target::{Target, require_once_each, unknown};
 
 /// How often prices are reported, whether or not they have moved.
 const REPORT_EVERY: Duration = Duration::from_millis(200);
@@ -102,6 +102,7 @@ pub struct Reporters {
 
 impl Oracle {
     pub async fn run(self, output: Output) -> Outcome {
+        require_once_each(&self.prices)?;
         let source = self.stdin.then(input::Source::start).transpose()?;
         let table = self.replay.as_deref().map(|path| replay::read(path, &self.format));
         let table = table.transpose()?;

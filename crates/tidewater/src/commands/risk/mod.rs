@@ -66,8 +66,13 @@ fn cap_cells(it: &Cap) -> [String; 5] {
     [word(&it.kind), name, percent(it.share), it.used.to_string(), it.cap.to_string()]
 }
 
+/// To a tenth, but never rounded onto 100%, where a breach begins and a cap is full.
 fn percent(share: Rate) -> String {
-    format!("{:.1}%", share.0 as f64 / 1e4)
+    let tenths = match (share.0.saturating_add(500) / 1_000, share.cmp(&Rate::ONE)) {
+        (1_000, side) => 1_000 + side as i64,
+        (tenths, _) => tenths,
+    };
+    format!("{:.1}%", tenths as f64 / 10.0)
 }
 
 /// To the nearest cent.
@@ -75,4 +80,10 @@ fn dollars(value: Usd) -> String {
     let cents = (value.0.abs() + 5_000) / 10_000;
     let sign = if value < Usd::ZERO { "-" } else { "" };
     format!("{sign}${}.{:02}", cents / 100, cents % 100)
+}
+
+#[test]
+fn only_a_whole_share_is_shown_as_100_percent() {
+    let shown = [465_766, 999_700, 1_000_000, 1_000_001].map(|micros| percent(Rate(micros)));
+    assert_eq!(shown, ["46.6%", "99.9%", "100.0%", "100.1%"]);
 }

@@ -170,8 +170,9 @@ fn account_cells(
         (harm.breached, "breach"),
         (harm.written_down > Usd::ZERO, "written down"),
         (harm.deleveraged > Usd::ZERO, "deleveraged"),
+        (harm.seized > Usd::ZERO, "pays a debt"),
     ];
-    let outcome = outcomes.iter().find(|it| it.0).map_or("pays a debt", |it| it.1);
+    let outcome = outcomes.iter().find(|it| it.0).map_or("seized too late", |it| it.1);
     let [closed, seized, before, after] =
         [harm.closed + harm.deleveraged, harm.seized, equity_before, equity_after].map(dollars);
     [account.to_string(), outcome.to_owned(), closed, seized, before, after]

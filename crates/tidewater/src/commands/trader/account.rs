@@ -8,6 +8,7 @@ use super::debts::settlement_note;
 use super::{Labels, READ_WAIT, Signer, show, stuck};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use crate::printer::{Printer, reader_gone};
 use crate::service::until_stopped;
 
 /// How many liens `collateral` lists, unless it is asked for all.
@@ -36,12 +37,21 @@ impl Account {
             let text = show::account(&account, &labels) + &settlement_note(&client, &account).await;
             return output.show(&json!({ "at": at, "account": account }), text);
         }
-        let mut follower = client.follow(key);
-        until_stopped(async {
+        let (mut follower, printer) = (client.follow(key), Printer::for_results(output));
+        let follow = async {
             loop {
                 let AccountChange { at, account, events, events_lost } = follower.next().await?;
                 let text = format!("Block {}\n{}\n", at.number, show::account(&account, &labels));
-                output.show(&json!({ "at": at, "account": account, "events": events, "events_lost": events_lost }), text)?;
+                let data = json!({ "at": at, "account": account, "events": events, "events_lost": events_lost });
+                if !printer.show(&data, text).await? {
+                    return printer.finish().await;
+                }
+            }
+        };
+        until_stopped(async {
+            tokio::select! {
+                outcome = follow => outcome,
+                () = reader_gone() => Ok(()),
             }
         })
         .await

@@ -61,7 +61,8 @@ impl Selection {
             text += &format!(" Left {} with at least that long to live.", show::liens(longer));
         }
         output.show(&json!({ "extended": extended, "failed": failures.json() }), text)?;
-        failures.require_none().and(require_answers(&ledgers[1..]))
+        let outcome = failures.require_none().and(require_answers(&ledgers[1..]));
+        outcome.map_err(|it| it.after(!extended.is_empty()))
     }
 
     pub async fn release(
@@ -112,7 +113,7 @@ impl Selection {
             "released": released, "seizures": seizures, "failed": failures.json(), "arrived": left.is_some(),
         });
         output.show(&data, sections.join("\n\n"))?;
-        failures.require_none()
+        failures.require_none().map_err(|it| it.after(!released.is_empty()))
     }
 
     /// How many liens are left once no release is in flight, if that takes only a moment.
@@ -138,11 +139,11 @@ impl Failures {
     /// Fails as the first command whose outcome is unknown did, or else as the first.
     fn require_none(self) -> Outcome {
         let count = show::liens(self.0.len());
-        let first = self.0.into_iter().min_by_key(|(_, it)| !matches!(it, Error::Unknown { .. }));
-        let Some((lien, failure)) = first.map(|(lien, it)| (lien, Failure::from(it))) else {
-            return Ok(());
-        };
-        let message = format!("it failed for {count}, such as {lien}: {}", failure.message);
-        Err(Failure { message, ..failure })
+        let first = self
+            .0
+            .into_iter()
+            .min_by_key(|(_, it)| !matches!(it, Error::Unknown { .. } | Error::Protocol { .. }));
+        let Some((lien, error)) = first else { return Ok(()) };
+        Err(Failure::from(error).of(format_args!("it failed for {count}, such as {lien}")))
     }
 }

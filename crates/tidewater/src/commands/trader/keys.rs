@@ -1,9 +1,10 @@
 //! `tidewater keys` and `agent`.
 
 use serde_json::json;
-use wire::{Key, Span};
+use tokio::time::timeout;
+use wire::{Key, Refusal, Span};
 
-use super::{KeyFile, Signer};
+use super::{KeyFile, READ_WAIT, Signer};
 use crate::failure::Outcome;
 use crate::output::Output;
 
@@ -61,10 +62,23 @@ pub struct Agent {
 impl Agent {
     pub async fn run(self, output: Output) -> Outcome {
         let Self { agent, life, .. } = self;
-        self.signer.trader()?.approve_agent(agent, life).await?;
+        let owner = self.signer.trader()?;
+        let mut is_stranger = false;
+        if self.revoke
+            && let Ok(Ok(account)) = timeout(READ_WAIT, owner.account()).await
+        {
+            is_stranger = account.agents.iter().all(|it| it.key != agent);
+        }
+        // It is sent all the same, so that no wrong answer can leave an agent in place.
+        owner.approve_agent(agent, life).await?;
+        let owner = owner.key();
+        if is_stranger {
+            let cause = format!("{agent} is no agent of {owner}; revoke with the owner's key");
+            return Err(Refusal::invalid(cause).into());
+        }
         let text = match life {
             Some(life) => format!("{agent} may trade for you for {life}."),
-            None => format!("{agent} may no longer trade for you."),
+            None => format!("{agent} may no longer trade for {owner}."),
         };
         output.show(&json!({ "agent": agent, "life": life }), text)
     }

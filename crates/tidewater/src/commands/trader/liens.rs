@@ -2,20 +2,17 @@
 //!
 //! Each waits a moment for the other ledger to hear of it, so that the next command can count on it.
 
-use std::time::Duration;
-
 use client::{LienWhereabouts, Released, Trader};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
-use wire::{Action, Amount, Claim, Lien, LienId, Span, Usd};
+use tokio::time::timeout;
+use wire::{Action, Amount, Lien, LienId, Span, Usd};
 
+use super::arrival::{Arrival, Watch, settled};
 use super::bulk::Selection;
 use super::preview::preview;
 use super::{Labels, READ_WAIT, Signer, names, show};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
-
-const POLL: Duration = Duration::from_millis(20);
 
 /// Lock collateral on its own ledger, to be given credit for it at the venue
 #[derive(clap::Args)]
@@ -36,8 +33,9 @@ impl Lock {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.signer.trader()?;
         let asset = names::held_asset(trader.client(), &self.asset).await?;
+        let watch = Watch::start(&trader).await;
         let lien = trader.lock(asset.id, self.amount, self.life).await?;
-        report(&trader, lien, output).await
+        report(&trader, lien, watch.arrival(&trader, lien.id), output).await
     }
 }
 
@@ -59,8 +57,9 @@ pub struct TopUp {
 impl TopUp {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.signer.trader()?;
+        let watch = Watch::start(&trader).await;
         let lien = trader.top_up(self.lien, self.amount, self.life).await?;
-        report(&trader, lien, output).await
+        report(&trader, lien, watch.arrival(&trader, lien.id), output).await
     }
 }
 
@@ -86,7 +85,7 @@ impl Extend {
             return self.liens.extend(&trader, self.life, output).await;
         };
         let lien = trader.extend(lien, self.life).await?;
-        report(&trader, lien, output).await
+        report(&trader, lien, Arrival::of(&trader, lien.id), output).await
     }
 }
 
@@ -177,63 +176,36 @@ fn expiry_note(lien: Option<LienWhereabouts>) -> String {
     lien.and_then(note).unwrap_or_default()
 }
 
-/// What the venue made of a lock, top-up or extension.
-pub(super) struct Arrival {
-    claim: Option<Claim>,
-    /// How much it sent back, of a lien that is still there.
-    pub returned: Amount,
-    pub is_emptied: bool,
-}
-
-/// Waits a moment for the venue to hear of `lien` as its owner was told of it.
-pub(super) async fn arrival(trader: &Trader, lien: Lien) -> Arrival {
-    let settled = timeout(READ_WAIT, settled(trader, lien.id)).await;
-    let now = settled.as_ref().ok().and_then(Option::as_ref);
-    let dropped = now.and_then(|it| it.lien).map_or(lien.dropped, |it| it.dropped);
-    Arrival {
-        claim: now.and_then(|it| it.claim),
-        returned: dropped.max(lien.dropped) - lien.dropped,
-        is_emptied: matches!(settled, Ok(None)),
-    }
-}
-
-async fn report(trader: &Trader, lien: Lien, output: Output) -> Outcome {
-    let (Arrival { claim, returned, is_emptied }, labels) =
-        tokio::join!(arrival(trader, lien), Labels::read(trader.client()));
-    let credit = match (claim, is_emptied) {
-        (Some(claim), _) if returned > Amount::ZERO => format!(
+async fn report(
+    trader: &Trader,
+    lien: Lien,
+    arrival: impl Future<Output = Arrival>,
+    output: Output,
+) -> Outcome {
+    let (Arrival { claim, returned, remaining }, labels) =
+        tokio::join!(arrival, Labels::read(trader.client()));
+    let credit = match (claim, returned.filter(|it| *it > Amount::ZERO), remaining) {
+        (Some(claim), Some(returned), _) => format!(
             "The venue returned {returned} for want of room under the asset's supply cap, \
              and gives ${} of credit for the rest",
             claim.credit
         ),
-        (Some(claim), _) => format!("The venue gives ${} of credit for it", claim.credit),
-        (None, true) => {
-            "It gives no credit: the venue seized it for a debt, or returned it because \
-                         it is too small, or the asset is unlisted, retired or at its supply cap. \
-                         `tidewater collateral` shows what is free"
-                .to_owned()
-        }
-        (None, false) => {
+        (Some(claim), None, _) => format!("The venue gives ${} of credit for it", claim.credit),
+        (None, Some(returned), None) => format!("The venue is sending {returned} of that back"),
+        (None, Some(returned), Some(_)) => format!(
+            "It gives no credit: the venue returned {returned} because that is too small, or the \
+             asset is unlisted or at its supply cap"
+        ),
+        (None, None, Some(_)) => "It gives no credit: the venue has seized it for a debt, or sent \
+                                  it back. `tidewater collateral` shows what is free"
+            .to_owned(),
+        (None, None, None) => {
             "The venue has not heard yet; `tidewater status` shows the link".to_owned()
         }
     };
-    let remaining =
-        if is_emptied { Amount::ZERO } else { lien.remaining - returned.min(lien.remaining) };
+    let remaining = remaining.unwrap_or(lien.remaining);
     let (id, asset) = (lien.id, labels.asset_name(lien.asset));
-    let data = json!({ "lien": lien, "claim": claim, "returned": returned });
+    let data =
+        json!({ "lien": lien, "claim": claim, "returned": returned, "remaining": remaining });
     output.show(&data, format!("Lien {id} holds {remaining} {asset}. {credit}."))
-}
-
-/// Waits until nothing about a lien is in flight. It is `None` if it has been emptied.
-async fn settled(trader: &Trader, id: LienId) -> Option<LienWhereabouts> {
-    loop {
-        let all = client::whereabouts(trader.client(), trader.key(), READ_WAIT / 2).await;
-        let home_answered = all.ledgers.get(id.ledger.index()).is_some_and(|it| it.at.is_some());
-        let lien = all.liens.into_iter().find(|lien| lien.id == id);
-        if home_answered && lien.as_ref().is_none_or(|it| it.in_flight == Some(Default::default()))
-        {
-            return lien;
-        }
-        sleep(POLL).await;
-    }
 }

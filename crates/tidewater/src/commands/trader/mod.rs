@@ -1,6 +1,7 @@
 //! A trader's commands, and the key and the client that they share.
 
 pub mod account;
+mod arrival;
 mod bulk;
 pub mod debts;
 pub mod explain;
@@ -29,6 +30,8 @@ use names::Labels;
 
 /// How long a command that reads several ledgers waits for a silent one.
 const READ_WAIT: Duration = Duration::from_secs(3);
+/// How long a command is put off for a look at the venue that only helps to tell what it did.
+const GLANCE_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct KeyFile {

@@ -1,12 +1,15 @@
 //! Commands on orders: `order`, `amend`, `cancel` and `dead-mans-switch`.
 
+use std::collections::BTreeSet;
+
 use client::{Placed, Trader};
 use serde_json::json;
+use tokio::time::timeout;
 use wire::*;
 
 use super::preview::preview;
-use super::{Signer, names};
-use crate::failure::Outcome;
+use super::{GLANCE_WAIT, READ_WAIT, Signer, names};
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
 /// A signer that may be another account's agent.
@@ -84,7 +87,8 @@ impl Order {
                 Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
             return preview(&trader, action, output).await;
         }
-        report(trader.place(order).await?, order.size, output)
+        let placing = trader.place(order);
+        report(meeting_own_orders(&trader, |_| Some(order), placing).await?, order.size, output)
     }
 
     fn in_market(&self, market: MarketId) -> NewOrder {
@@ -103,6 +107,40 @@ impl Order {
         let Self { size, reduce_only, client_id, .. } = *self;
         NewOrder { market, side, size, kind, reduce_only, trigger, client_id }
     }
+}
+
+/// Sends an order. The venue cancels any of its account's own that it meets, even if it is then
+/// refused, and that must not pass for a refusal that changed nothing.
+async fn meeting_own_orders(
+    trader: &Trader,
+    taker: impl FnOnce(&[OpenOrder]) -> Option<NewOrder>,
+    send: impl Future<Output = client::Result<Placed>>,
+) -> Outcome<Placed> {
+    let open_orders = async |wait| Some(timeout(wait, trader.account()).await.ok()?.ok()?.orders);
+    let before = open_orders(GLANCE_WAIT).await;
+    let refusal = match send.await {
+        Err(client::Error::Refused(refusal)) => refusal,
+        sent => return Ok(sent?),
+    };
+    let may_have_cancelled = match before {
+        None => refusal == Refusal::NoLiquidity,
+        Some(mut met) => {
+            let facing = taker(&met).map(|it| (it.market, it.side.opposite()));
+            met.retain(|it| Some((it.order.market, it.order.side)) == facing);
+            !met.is_empty() && {
+                let after = open_orders(READ_WAIT).await.unwrap_or_default();
+                let open = BTreeSet::from_iter(after.iter().map(|it| it.id));
+                met.iter().any(|it| !open.contains(&it.id))
+            }
+        }
+    };
+    Err(match may_have_cancelled {
+        true => Failure::unknown(
+            refusal.code(),
+            format_args!("{refusal}. It may have met orders of your own, and cancelled them"),
+        ),
+        false => refusal.into(),
+    })
 }
 
 fn report(placed: Placed, asked: Size, output: Output) -> Outcome {
@@ -149,10 +187,18 @@ impl Amend {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.dealer.trader()?;
         let Self { order, price, total, trigger, size, .. } = self;
-        let placed = match price.zip(size) {
-            Some((price, size)) => trader.amend(order, price, size).await?,
-            None => trader.modify(order, price, total, trigger).await?,
+        let amending = async {
+            match price.zip(size) {
+                Some((price, size)) => trader.amend(order, price, size).await,
+                None => trader.modify(order, price, total, trigger).await,
+            }
         };
+        let is_named = |it: &&OpenOrder| {
+            order == OrderRef::Id(it.id)
+                || it.order.client_id.map(OrderRef::ClientId) == Some(order)
+        };
+        let amended = |open: &[OpenOrder]| open.iter().find(is_named).map(|it| it.order);
+        let placed = meeting_own_orders(&trader, amended, amending).await?;
         report(placed, placed.filled + placed.open, output)
     }
 }

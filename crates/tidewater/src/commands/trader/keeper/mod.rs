@@ -3,8 +3,10 @@
 mod plan;
 mod run;
 
+use client::{Reading, Trader};
+use futures::future::join_all;
 use serde_json::json;
-use wire::{Amount, KeeperTerms, Key, Refusal, Span};
+use wire::{Amount, AssetId, KeeperTerms, Key, Refusal, Span};
 
 use super::account::require_answers;
 use super::{READ_WAIT, Signer, names};
@@ -66,6 +68,10 @@ fn budget(text: &str) -> Result<(String, Amount), String> {
 }
 
 impl Keeper {
+    pub fn is_server(&self) -> bool {
+        matches!(&self.step, Step::Run(run) if !run.once)
+    }
+
     pub async fn run(self, output: Output) -> Outcome {
         match self.step {
             Step::Approve(approve) => approve.run(output).await,
@@ -87,38 +93,55 @@ impl Approve {
             assets.push((names::held_asset(owner.client(), name).await?, *budget));
         }
         let Self { keeper: key, life, lien_life_max, .. } = self;
+        let (mut failures, mut has_approved) = (vec![], false);
         for (asset, budget) in assets {
             let terms = KeeperTerms { key, life, lien_life_max, budget };
-            owner.approve_keeper(asset.id, Some(terms)).await?;
+            if let Err(error) = owner.approve_keeper(asset.id, Some(terms)).await {
+                failures.push(Failure::from(error).of(&asset.name));
+                continue;
+            }
+            has_approved = true;
             let text = format!(
                 "For {life}, the keeper may renew your {} liens to {lien_life_max}, and lock {budget} more.",
                 asset.name
             );
-            output.show(&json!({ "asset": asset.id, "terms": terms }), text)?;
+            failures.extend(output.show(&json!({ "asset": asset.id, "terms": terms }), text).err());
         }
-        Ok(())
+        Failure::require_none(failures).map_err(|it| it.after(has_approved))
     }
 }
 
 impl Revoke {
     async fn run(self, output: Output) -> Outcome {
         let owner = self.signer.trader()?;
-        let (assets, homes) = match &self.asset {
-            Some(name) => (vec![names::held_asset(owner.client(), name).await?.id], vec![]),
-            None => {
-                let mut all = client::whereabouts(owner.client(), owner.key(), READ_WAIT).await;
-                (all.keepers.iter().map(|it| it.asset).collect(), all.ledgers.split_off(1))
+        let (assets, homes) = self.kept(&owner).await?;
+        let results = join_all(assets.iter().map(|it| owner.approve_keeper(*it, None))).await;
+        let (mut revoked, mut failures) = (vec![], vec![]);
+        for (asset, result) in assets.into_iter().zip(results) {
+            match result {
+                Ok(()) => revoked.push(asset),
+                Err(error) => failures.push(error.into()),
             }
-        };
-        if assets.is_empty() {
-            require_answers(&homes)?;
-            let cause = format!("{} has no keeper; revoke with the owner's key", owner.key());
+        }
+        failures.extend(require_answers(&homes).err());
+        if revoked.is_empty() {
+            Failure::require_none(failures)?;
+            let cause = format!("{} has no keeper to revoke; use the owner's key", owner.key());
             return Err(Refusal::invalid(cause).into());
         }
-        let revoked = assets.iter().map(|asset| owner.approve_keeper(*asset, None));
-        futures::future::join_all(revoked).await.into_iter().try_for_each(|result| result)?;
-        let text = format!("Revoked the keeper for {} of your assets.", assets.len());
-        output.show(&json!({ "revoked": assets }), text)?;
-        require_answers(&homes)
+        let text = format!("Revoked the keeper for {} of your assets.", revoked.len());
+        failures.extend(output.show(&json!({ "revoked": revoked }), text).err());
+        Failure::require_none(failures).map_err(|it| it.after(true))
+    }
+
+    /// The chosen assets that have a keeper, and how the ledgers that may hide more answered.
+    async fn kept(&self, owner: &Trader) -> Outcome<(Vec<AssetId>, Vec<Reading>)> {
+        let Some(name) = &self.asset else {
+            let mut all = client::whereabouts(owner.client(), owner.key(), READ_WAIT).await;
+            return Ok((all.keepers.iter().map(|it| it.asset).collect(), all.ledgers.split_off(1)));
+        };
+        let asset = names::held_asset(owner.client(), name).await?;
+        let keepers = owner.holdings(asset.ledger).await?.keepers;
+        Ok((keepers.iter().map(|it| it.asset).filter(|it| *it == asset.id).collect(), vec![]))
     }
 }

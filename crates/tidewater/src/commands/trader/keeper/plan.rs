@@ -28,7 +28,7 @@ pub struct Situation<'a> {
     pub all: &'a Whereabouts,
     pub margin: Margin,
     pub assets: &'a [ListedAsset],
-    /// The ledgers whose links are fresh.
+    /// The ledgers from which a lock would soon give credit.
     pub fresh: Vec<LedgerId>,
     pub protocol: Protocol,
 }
@@ -70,9 +70,8 @@ impl Situation<'_> {
     /// soon over a stale one.
     pub fn shortfall(&self, cover: Cover) -> Usd {
         let arriving = self.all.liens.iter().filter(|it| self.fresh.contains(&it.id.ledger));
-        // A lock that lands between two reads looks like a release, so both count.
         let credits = arriving.filter_map(|it| {
-            let amount = it.in_flight.map(|it| it.locking + it.releasing)?;
+            let amount = it.in_flight?.locking;
             Some(Usd(amount.wide() * self.credit_each(it.asset)? / MICRO))
         });
         cover.shortfall(self.margin.equity + credits.sum(), self.margin.maintenance)
@@ -86,8 +85,9 @@ impl Situation<'_> {
         keepers
     }
 
-    /// As much toward `short` as one asset's budget and free funds allow.
-    pub fn top_up(&self, keeper: &Keeper, short: Usd) -> Option<TopUp> {
+    /// As much toward `short` as one asset's budget and free funds allow, and the `room` under its
+    /// cap. What the venue sends back is still taken off the budget.
+    pub fn top_up(&self, keeper: &Keeper, short: Usd, room: Amount) -> Option<TopUp> {
         let &Keeper { asset, budget, lien_life_max: life, .. } = keeper;
         let listed = self.assets.get(asset.index())?;
         if short <= Usd::ZERO || !listed.fresh || !self.fresh.contains(&listed.asset.ledger) {
@@ -95,7 +95,9 @@ impl Situation<'_> {
         }
         let each = self.credit_each(asset)?;
         let needed = (short.max(TOP_UP_MIN).0 * MICRO + each - 1) / each;
-        let amount = Amount(needed.min(self.free(asset).min(budget).wide()) as u64);
+        let arriving = self.live(asset).filter_map(|it| it.in_flight).map(|it| it.locking).sum();
+        let room = room - room.min(arriving);
+        let amount = Amount(needed.min(self.free(asset).min(budget).min(room).wide()) as u64);
         let credit = Usd(amount.wide() * each / MICRO);
 
         let height = self.all.ledgers.get(listed.asset.ledger.index())?.at?.height;
@@ -105,7 +107,7 @@ impl Situation<'_> {
         (credit >= TOP_UP_MIN).then_some(TopUp { asset, lien, amount, life, credit })
     }
 
-    pub fn free(&self, asset: AssetId) -> Amount {
+    fn free(&self, asset: AssetId) -> Amount {
         self.all.free.iter().filter(|it| it.asset == asset).map(|it| it.free).sum()
     }
 

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use client::{Trader, Whereabouts};
+use client::{LienWhereabouts, Trader, Whereabouts};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Amount, AssetId, Keeper, Key, Lien, LienId, Span, Usd};
+use wire::{Amount, AssetId, Keeper, Key, LienId, LinkView, Span, Usd};
 
 use super::plan::{Cover, Situation, TopUp, notice};
-use crate::commands::trader::liens::{Arrival, arrival};
+use crate::commands::trader::arrival::Watch;
 use crate::commands::trader::{Labels, READ_WAIT, Signer, show};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use crate::printer::Printer;
 use crate::service::until_stopped;
 
 const MARGIN_EVERY: Duration = Duration::from_millis(500);
@@ -33,7 +34,7 @@ pub struct Run {
     cover: Cover,
     /// Look once and exit, with status 1 if anything needs the owner's attention
     #[arg(long)]
-    once: bool,
+    pub once: bool,
     #[command(flatten)]
     signer: Signer,
 }
@@ -43,7 +44,7 @@ struct Keeping {
     trader: Trader,
     key: Key,
     cover: Cover,
-    output: Output,
+    printer: Printer,
     returned: BTreeMap<AssetId, Instant>,
     /// What the last look could not put right, each with its code.
     troubles: Vec<Failure>,
@@ -58,16 +59,14 @@ impl Run {
         let trader = self.signer.trader()?;
         let (key, trader, cover) = (trader.key(), trader.as_agent_of(self.owner), self.cover);
         let (returned, troubles, next_look) = (BTreeMap::new(), vec![], Instant::now());
-        let mut keeping = Keeping { trader, key, cover, output, returned, troubles, next_look };
+        let printer = Printer::for_notes(output);
+        let mut keeping = Keeping { trader, key, cover, printer, returned, troubles, next_look };
         if !self.once {
             return until_stopped(keeping.keep()).await;
         }
-        keeping.look().await?;
-        let join = |first: Failure, next: Failure| Failure {
-            message: format!("{}. Also, {}", first.message, next.message),
-            ..first
-        };
-        keeping.troubles.into_iter().reduce(join).map_or(Ok(()), Err)
+        keeping.look().await;
+        let unprinted = keeping.printer.finish().await.err();
+        Failure::require_none(keeping.troubles.into_iter().chain(unprinted))
     }
 }
 
@@ -76,7 +75,7 @@ impl Keeping {
         let mut warned = BTreeMap::<&str, Instant>::new();
         loop {
             if Instant::now() >= self.next_look || self.is_margin_thin().await {
-                self.look().await?;
+                self.look().await;
                 warned.retain(|_, at| at.elapsed() < WARNING_EVERY);
                 self.troubles.retain(|it| !warned.contains_key(it.code));
                 for Failure { code, message, .. } in self.troubles.drain(..) {
@@ -94,8 +93,8 @@ impl Keeping {
         self.cover.shortfall(value.equity, value.maintenance) > Usd::ZERO
     }
 
-    /// Does all that needs doing now. It fails only if it cannot say what it did.
-    async fn look(&mut self) -> Outcome {
+    /// Does all that needs doing now.
+    async fn look(&mut self) {
         let client = self.trader.client().clone();
         let (venue, protocol) = (client.venue(), client.deployment().protocol);
         let (mut all, labels, at_venue) = tokio::join!(
@@ -111,18 +110,18 @@ impl Keeping {
 
         let (Some(margin), Ok(Ok((listings, overview)))) = (all.margin, at_venue) else {
             self.troubles.insert(0, venue_silent(&all));
-            return Ok(());
+            return;
         };
-        let fresh = overview.value.links.iter().filter(|it| it.bound.is_some_and(|it| it.fresh));
+        let fresh = overview.value.links.iter().filter(|it| gives_credit(it));
         let (assets, fresh) = (&listings.value.assets, fresh.map(|it| it.peer).collect());
         let situation = Situation { all: &all, margin, assets, fresh, protocol };
-        let topped_up = self.top_up(&situation, &labels).await?;
+        let topped_up = self.top_up(&situation, &labels).await;
         for keeper in &all.keepers {
             let mut due = situation.due_for_renewal(keeper);
             due.retain(|lien| !topped_up.contains(lien));
-            self.renew(keeper, &due, &labels).await?;
+            self.renew(keeper, &due, &labels).await;
         }
-        Ok(())
+        self.check_renewals(&all);
     }
 
     fn check_approvals(&mut self, all: &Whereabouts, labels: &Labels) {
@@ -146,17 +145,35 @@ impl Keeping {
         }
     }
 
+    /// A renewal counts only once it is proven to the venue.
+    fn check_renewals(&mut self, all: &Whereabouts) {
+        let is_stuck = |it: &&LienWhereabouts| {
+            it.link_fresh == Some(false) && it.in_flight.is_some_and(|it| it.extension)
+        };
+        if let Some(lien) = all.liens.iter().filter(is_stuck).min_by_key(|it| it.renew_within) {
+            let why = format!(
+                "the venue has not heard that lien {} was renewed, so it backs new risk for {} at most; see `tidewater relay --once`",
+                lien.id,
+                show::roughly(lien.renew_within.unwrap_or_default())
+            );
+            self.troubles.push(Failure::new("renewal_unproven", why));
+        }
+    }
+
     /// Returns the liens that it added to, which that also renews.
-    async fn top_up(&mut self, situation: &Situation<'_>, labels: &Labels) -> Outcome<Vec<LienId>> {
-        let (mut short, mut sent) = (situation.shortfall(self.cover), vec![]);
+    async fn top_up(&mut self, situation: &Situation<'_>, labels: &Labels) -> Vec<LienId> {
+        let (mut short, mut sent, mut full) = (situation.shortfall(self.cover), vec![], vec![]);
         self.returned.retain(|_, at| at.elapsed() < RETURNED_WAIT);
         for keeper in
             situation.cheapest_first().iter().filter(|it| !self.returned.contains_key(&it.asset))
         {
-            let Some(TopUp { asset, lien, amount, life, credit }) = situation.top_up(keeper, short)
-            else {
-                continue;
-            };
+            let Some(wanted) = situation.top_up(keeper, short, Amount(u64::MAX)) else { continue };
+            let (room, watch) = tokio::join!(self.room(wanted.asset), Watch::start(&self.trader));
+            let fitting = situation.top_up(keeper, short, room);
+            if fitting.as_ref().is_none_or(|it| it.amount < wanted.amount) {
+                full.push(labels.asset_name(wanted.asset));
+            }
+            let Some(TopUp { asset, lien, amount, life, credit }) = fitting else { continue };
             let result = match lien {
                 Some(lien) => self.trader.top_up(lien, amount, Some(life)).await,
                 None => self.trader.lock(asset, amount, life).await,
@@ -165,34 +182,40 @@ impl Keeping {
                 continue;
             };
             let text = format!("Added {amount} {} to lien {}.", labels.asset_name(asset), lien.id);
-            self.output.show(&json!({ "added": amount, "lien": lien }), text)?;
+            self.printer.note(&json!({ "added": amount, "lien": lien }), text);
             short -= credit;
-            sent.push(lien);
+            sent.push((lien, watch));
         }
-        for &lien in &sent {
-            if self.was_returned(lien, situation.free(lien.asset)).await {
+        let topped_up = sent.iter().map(|(lien, _)| lien.id).collect();
+        for (lien, watch) in sent {
+            if watch.arrival(&self.trader, lien.id).await.returned > Some(Amount::ZERO) {
                 self.returned.insert(lien.asset, Instant::now());
                 let why = format!("the venue sent back what was added to {}", lien.id);
                 self.troubles.push(Failure::new("lock_returned", why));
             }
         }
         if short > Usd::ZERO {
+            self.troubles.extend(full.iter().map(|asset| {
+                let why =
+                    format!("the supply cap is full, so the venue would send back more {asset}");
+                Failure::new("lock_returned", why)
+            }));
             let why = format!(
                 "equity is ${short} short of its target, and no more is free, within the budget and on a fresh link"
             );
             self.troubles.push(Failure::new("margin_short", why));
         }
-        Ok(sent.iter().map(|lien| lien.id).collect())
+        topped_up
     }
 
-    /// A lien that is gone was sent back if its owner has as much free as before, and else seized.
-    async fn was_returned(&self, lien: Lien, free_before: Amount) -> bool {
-        let Arrival { returned, is_emptied, .. } = arrival(&self.trader, lien).await;
-        returned > Amount::ZERO
-            || (is_emptied && self.trader.free(lien.asset).await.is_ok_and(|it| it >= free_before))
+    /// Without the venue's word there is no limit, since the margin matters more than the budget.
+    async fn room(&self, asset: AssetId) -> Amount {
+        let room = self.trader.client().venue().room(self.trader.key(), asset);
+        let room = timeout(READ_WAIT, room).await.ok().and_then(Result::ok);
+        room.map_or(Amount(u64::MAX), |it| it.value)
     }
 
-    async fn renew(&mut self, keeper: &Keeper, due: &[LienId], labels: &Labels) -> Outcome {
+    async fn renew(&mut self, keeper: &Keeper, due: &[LienId], labels: &Labels) {
         let (life, mut renewed, mut failure) = (keeper.lien_life_max, vec![], None);
         for (lien, result) in self.trader.extend_each(due, life).await {
             match result {
@@ -202,12 +225,19 @@ impl Keeping {
         }
         self.troubles.extend(failure.map(Failure::from));
         if renewed.is_empty() {
-            return Ok(());
+            return;
         }
         let (count, asset) = (show::liens(renewed.len()), labels.asset_name(keeper.asset));
         let data = json!({ "renewed": renewed, "life": life });
-        self.output.show(&data, format!("Renewed {count} on {asset} to {life}."))
+        self.printer.note(&data, format!("Renewed {count} on {asset} to {life}."));
     }
+}
+
+fn gives_credit(link: &LinkView) -> bool {
+    link.bound.is_some_and(|it| it.fresh)
+        && !link.retired
+        && link.frozen.is_none()
+        && !link.restating
 }
 
 /// Expiry is the only way out of a venue that never returns, and renewing would put it off.

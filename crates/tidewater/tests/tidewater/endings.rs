@@ -1,0 +1,111 @@
+//! How a trader's command ends: its exit status and its words say what it did.
+
+use std::process::Stdio;
+
+use client::Trader;
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
+use wire::*;
+
+use crate::harness::*;
+use crate::shell::{Shell, signal};
+
+/// A shell whose key has 1,000 SALT locked and 1,000 free, and a client with the same key.
+async fn trader(rig: &Rig) -> (Shell, Trader) {
+    let shell = Shell::for_site(rig.site()).patient();
+    for line in ["keys new", "faucet SALT 2000", "lock SALT 1000"] {
+        shell.text(line).await;
+    }
+    let trader = rig.client.trader(cluster::keys::read(&shell.path().join("trader.key")).unwrap());
+    becomes(Amount::whole(1_000), || claimed(&trader)).await;
+    (shell, trader)
+}
+
+#[tokio::test]
+async fn a_command_that_was_done_in_part_does_not_say_that_nothing_changed() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let (shell, owner) = trader(&rig).await;
+    let keepers = async || owner.holdings(SALTMARSH).await.unwrap().keepers.len();
+    let approve = format!("keeper approve {}", SecretKey::from_phrase("keeper").public());
+    let status = async |line: &str| shell.run(line).await.status.code().unwrap();
+    assert_eq!((status(&format!("{approve} FERRO=0")).await, keepers().await), (1, 0));
+    assert_eq!((status(&format!("{approve} SALT=5 FERRO=0")).await, keepers().await), (4, 1));
+
+    rig.leader_first(LedgerId(2)).await.into_iter().for_each(|it| rig.cluster.pause(it));
+    for line in ["keeper revoke", "extend --all --life 30days"] {
+        assert!(shell.fails(line, 4, "unreachable").await.starts_with("done in part"));
+        shell.fails(line.replace("30days", "20days").as_str(), 1, "unreachable").await;
+    }
+    assert_eq!((status(&format!("{approve} FERRO=0 SALT=5")).await, keepers().await), (4, 1));
+}
+
+#[tokio::test]
+async fn a_refused_order_that_cancelled_its_owners_does_not_say_that_nothing_changed() {
+    let rig = Rig::start().await;
+    let (shell, trader) = trader(&rig).await;
+    persist(|| trader.place(limit(Side::Buy, 1, 99))).await.unwrap();
+    for (price, status, left) in [(100, 1, 1), (99, 4, 0)] {
+        shell
+            .fails(&format!("order sell BTC 1 --ioc --price {price}"), status, "no_liquidity")
+            .await;
+        assert_eq!(trader.account().await.unwrap().orders.len(), left);
+    }
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_revocation_with_the_wrong_key_does_not_pass_for_done() {
+    let rig = Rig::start().await;
+    let ((shell, owner), (stranger, _)) = (trader(&rig).await, trader(&rig).await);
+    let bot = SecretKey::from_phrase("bot").public();
+    shell.text(&format!("agent {bot} --life 1h")).await;
+    shell.text(&format!("keeper approve {bot} SALT=5")).await;
+    for line in [&format!("agent {bot} --revoke"), "keeper revoke SALT"] {
+        assert!(stranger.fails(line, 1, "invalid").await.contains("the owner's key"));
+        shell.text(line).await;
+    }
+    assert_eq!(owner.account().await.unwrap().agents, []);
+    assert_eq!(owner.holdings(SALTMARSH).await.unwrap().keepers, []);
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_lock_says_what_came_back_even_while_another_ledger_is_dark() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let (shell, _) = trader(&rig).await;
+    // On a starved machine the venue may not be heard in time, so the lock is repeated.
+    let too_small = async || {
+        let said = shell.json("lock SALT 0.005").await;
+        json!([said["returned"], said["remaining"]])
+    };
+    becomes(json!(["0.005", "0"]), too_small).await;
+    rig.leader_first(LedgerId(2)).await.into_iter().for_each(|it| rig.cluster.pause(it));
+    becomes(json!(["0.005", "0"]), too_small).await;
+}
+
+#[tokio::test]
+async fn a_follower_ends_with_its_reader_and_on_sigterm_behind_one_that_has_stopped() {
+    let rig = Rig::start().await;
+    let (shell, trader) = trader(&rig).await;
+    let follow = async || {
+        let mut child = shell.command("account --follow").stdout(Stdio::piped()).spawn().unwrap();
+        let mut reader = BufReader::new(child.stdout.take().unwrap());
+        reader.read_line(&mut String::new()).await.unwrap();
+        (child, reader)
+    };
+    let ((mut deserted, gone), (mut blocked, _stopped)) = (follow().await, follow().await);
+    drop(gone);
+    for _ in 0..200 {
+        let order = NewOrder { size: Size(200_000), ..limit(Side::Buy, 1, 60) };
+        if persist(|| trader.place(order)).await.is_err() {
+            trader.cancel_all(None).await.unwrap();
+        }
+    }
+    signal(&blocked, Signal::TERM);
+    for follower in [&mut blocked, &mut deserted] {
+        assert!(timeout(PATIENCE, follower.wait()).await.expect("it ends").unwrap().success());
+    }
+    rig.finish().await;
+}

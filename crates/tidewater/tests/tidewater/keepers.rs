@@ -1,0 +1,138 @@
+//! A keeper beside releases, full caps, dark ledgers and a log that cannot be written.
+
+use std::process::Stdio;
+
+use client::Trader;
+use cluster::Plan;
+use rustix::process::Signal;
+use wire::*;
+
+use crate::harness::*;
+use crate::shell::{Shell, signal};
+
+const BUDGET: Amount = Amount::whole(500);
+
+/// An owner with 10 BTC, which need $50 of maintenance margin, and a keeper that wants three times that.
+struct Kept {
+    rig: Rig,
+    shell: Shell,
+    owner: Trader,
+    lien: LienId,
+    run: String,
+}
+
+impl Kept {
+    async fn start(locked: u64, adjust: impl FnOnce(&mut Plan)) -> Self {
+        let rig = Rig::with(adjust).await;
+        let shell = Shell::for_site(rig.site());
+        let ((owner, lien), (maker, _)) =
+            (rig.margined("owner", locked).await, rig.margined("maker", 1_000).await);
+        rig.funded("owner", 1_000).await;
+        trade(&owner, &maker, limit(Side::Buy, 10, 100)).await;
+        let key = serde_json::from_value(shell.json("keys new").await["key"].take()).unwrap();
+        let terms = KeeperTerms { key, life: Span::hours(99), lien_life_max: DAY, budget: BUDGET };
+        owner.approve_keeper(SALT, Some(terms)).await.unwrap();
+        let run = format!("keeper run {} --below 3", owner.key());
+        Self { rig, shell, owner, lien, run }
+    }
+
+    /// The same with a link that stays fresh while its relay is away.
+    async fn without_relay(locked: u64) -> Self {
+        let kept = Self::start(locked, |plan| plan.protocol.stale_after = Span::seconds(60)).await;
+        kept.rig.cluster.kill(RELAY);
+        kept
+    }
+
+    fn once(&self) -> String {
+        format!("{} --once", self.run)
+    }
+
+    async fn spent(&self) -> Amount {
+        BUDGET - self.owner.holdings(SALTMARSH).await.unwrap().keepers[0].budget
+    }
+
+    async fn release(&self, salt: u64) {
+        persist(|| self.owner.release(self.lien, Some(Amount::whole(salt)))).await.unwrap();
+    }
+
+    async fn set_cap(&self, salt: u64) {
+        let cap = Amount::whole(salt);
+        self.rig.operate(VENUE, Operation::SetSupplyCap { asset: SALT, cap }).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_keeper_spends_no_budget_on_what_a_full_cap_would_send_back() {
+    let kept = Kept::start(110, |plan| plan.collateral_ledgers = 2).await;
+    let dark = kept.rig.leader_first(LedgerId(2)).await;
+    // This is what the two hold, and the maker's reserve.
+    kept.set_cap(2_110).await;
+    kept.shell.fails(&kept.once(), 1, "lock_returned").await;
+    dark.iter().for_each(|it| kept.rig.cluster.pause(*it));
+    let said = kept.shell.fails(&kept.once(), 1, "unreachable").await;
+    assert_eq!(kept.spent().await, Amount::ZERO);
+    assert!(said.contains("the supply cap is full"), "{said}");
+    dark.iter().for_each(|it| kept.rig.cluster.resume(*it));
+
+    // A newcomer would still find no room, but the owner's reserve has some.
+    kept.set_cap(2_130).await;
+    assert_eq!(kept.rig.client.venue().risk().await.unwrap().value.assets[0].room, Amount::ZERO);
+    becomes(Amount::whole(130), async || {
+        kept.shell.run(&kept.once()).await;
+        claimed(&kept.owner).await
+    })
+    .await;
+    assert_eq!(kept.spent().await, Amount::whole(20));
+    kept.rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_keeper_does_not_count_a_release_as_arriving_nor_send_a_top_up_twice() {
+    let kept = Kept::without_relay(610).await;
+    kept.release(500).await;
+    assert!(kept.shell.text(&kept.once()).await.starts_with("Added 43.5"));
+    assert_eq!(kept.shell.text(&kept.once()).await, "");
+    kept.rig.cluster.start(RELAY).unwrap();
+    kept.rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_keeper_does_not_take_a_release_for_a_returned_top_up() {
+    let kept = Kept::without_relay(111).await;
+    kept.release(1).await;
+    let deliver = async {
+        becomes(true, async || kept.spent().await > Amount::ZERO).await;
+        kept.rig.cluster.start(RELAY).unwrap();
+    };
+    let once = kept.once();
+    assert!(tokio::join!(kept.shell.text(&once), deliver).0.starts_with("Added"));
+    kept.rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_keeper_says_when_the_venue_has_not_heard_of_a_renewal() {
+    let kept = Kept::start(1_000, |_| {}).await;
+    kept.rig.cluster.kill(RELAY);
+    kept.rig.link_becomes_fresh(false).await;
+    kept.owner.extend(kept.lien, Span::hours(25)).await.unwrap();
+    kept.shell.fails(&kept.once(), 1, "renewal_unproven").await;
+}
+
+#[tokio::test]
+async fn a_keeper_outlives_a_full_log_and_sighup() {
+    let kept = Kept::start(110, |_| {}).await;
+    let full_disk = || Stdio::from(std::fs::File::create("/dev/full").unwrap());
+    let mut keeper = kept.shell.command(&kept.run);
+    let mut keeper = keeper.stdout(full_disk()).stderr(full_disk()).spawn().unwrap();
+    let is_covered = async || {
+        let Margin { equity, maintenance, .. } = kept.owner.account().await.unwrap().margin;
+        equity.0 >= 3 * maintenance.0
+    };
+    becomes(true, is_covered).await;
+    signal(&keeper, Signal::HUP);
+    kept.rig.move_price(Price::whole(97)).await;
+    becomes(true, is_covered).await;
+    signal(&keeper, Signal::TERM);
+    assert_eq!(keeper.wait().await.unwrap().code(), Some(0));
+    kept.rig.finish().await;
+}

@@ -1,0 +1,16 @@
+# A refused order cancelled its owner's, and exited with 1
+
+**Found by.** The independent check of clients, script `clients/exit-1-after-a-change`.
+
+**How it showed.** An IOC order whose only match was the trader's own got `no_liquidity`, and that order was gone.
+
+**Cause.** The venue cancels a self-trade before it knows that nothing will fill, and its refusal does not say so.
+
+**Fix.** `order` and `amend` read the open orders first. After a refusal they exit with 4 if any that faced the order has gone.
+
+**Cost.** One more read before each order, for at most 1 s. An order of the same account that is placed between that read and the command is
+not seen.
+
+**What failed on the way.** Nothing.
+
+**Test.** `a_refused_order_that_cancelled_its_owners_does_not_say_that_nothing_changed`.
