@@ -171,3 +171,10 @@ def test_lists_of_orders_are_paged_and_cut_by_their_timestamps(make, gateway):
     assert ids(None, 2) == [6, 7]
     assert ids(None, 2, {"until": START + 1}) == [1, 2]
     assert [ids(START + it, 2) for it in (0, 2, 3, 5)] == [[1, 2], [3, 4, 5], [6, 7], []]
+
+
+def test_an_order_cannot_run_after_its_call_has_timed_out(make, gateway):
+    gateway.answers["/v1/ledgers/0/clock"] = {"now": START * 1_000}
+    _, call = make(timeout=8_000)
+    call("cancel_all_orders")
+    assert gateway.commands[0]["deadline"] <= (START + 8_000) * 1_000

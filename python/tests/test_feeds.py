@@ -60,3 +60,15 @@ def test_a_socket_that_opens_and_hears_nothing_uses_up_the_patience():
                 await anext(feed)
 
     asyncio.run(story())
+
+
+def test_a_gateway_that_knows_no_marks_renews_the_patience(monkeypatch):
+    monkeypatch.setattr(feeds, "MARK_SECONDS", 0.05)
+    unknown = {"type": "error", "id": None, "error": {"code": "malformed", "message": "mark"}}
+    script = iter([[SNAPSHOT, SILENT], [], *[[unknown]] * 10, [SILENT], [SNAPSHOT]])
+
+    async def story():
+        async with feed_from(lambda _: next(script), patience=0.2) as feed, asyncio.timeout(60):
+            await anext(feed), await anext(feed)
+
+    asyncio.run(story())

@@ -157,11 +157,13 @@ def test_a_slow_statement_is_waited_for_and_a_broken_one_is_fetched_again(gatewa
 
 def test_an_answer_without_a_ledger_is_taken_only_if_no_gateway_has_a_whole_one(start_gateway):
     first, second = start_gateway(), start_gateway()
-    first.answers[ACCOUNT + "/collateral"] = collateral("silent")
+    first.answers[ACCOUNT + "/collateral"] = collateral("silent", "silent")
     for error in (None, "also silent"):
-        second.answers[ACCOUNT + "/collateral"] = collateral(error)
+        second.answers[ACCOUNT + "/collateral"] = collateral(error, None)
         with Client([first.url, second.url], KEY) as client:
             assert client.collateral().ledgers[1].error == error
+    with Client([second.url, first.url], KEY) as client:
+        assert client.collateral().ledgers[1].error == "also silent"
 
 
 def test_fills_never_come_from_a_gateway_that_cannot_hear_the_venue(start_gateway):
@@ -247,3 +249,36 @@ def test_a_hung_gateway_is_left_within_the_patience_even_for_a_statement(gateway
             assert client.listings().markets == []
         with Client(urls, KEY, patience=20) as client:
             assert client.statement() == "kind\n"
+
+
+def test_a_statement_without_its_end_mark_is_fetched_again(gateway):
+    headers = {"Content-Type": "text/csv", "tidewater-end-mark": "true"}
+    answers = iter([(200, headers, b"kind\nfill\n"), (200, headers, b"kind\nfill\ncash\n#end\n")])
+    gateway.answers[f"{ACCOUNT}/statement"] = lambda: next(answers)
+    with Client(gateway.url, KEY) as client:
+        assert client.statement() == "kind\nfill\ncash\n"
+
+
+def test_a_statement_asks_only_for_the_gaps_in_its_range(gateway):
+    headers = {"Content-Type": "text/csv", "tidewater-history-gaps": 1}
+    gateway.answers[f"{ACCOUNT}/statement?from=5&to=9"] = 200, headers, b"kind\n"
+    gateway.answers[f"{ACCOUNT}/history?limit=1&kind=cash"] = page(gaps=[(3, 8)])
+    gateway.answers[f"{ACCOUNT}/history?limit=1&kind=cash&from=5&to=9"] = page()
+    with Client(gateway.url, KEY) as client:
+        assert client.statement(since=5, until=9) == "kind\n"
+
+
+def test_a_silent_ledger_never_sends_a_client_to_a_worse_history(start_gateway):
+    def stored(*blocks):
+        answer = page(*blocks)
+        answer["coverage"][0]["stamp"] = max(blocks)
+        return 200, {"tidewater-history-only": "true"}, json.dumps(answer).encode()
+
+    gateways, path = [start_gateway() for _ in range(3)], f"{ACCOUNT}/history?limit=1000"
+    for it, answer in zip(gateways, [refused("history_off"), stored(9, 7), stored(7)], strict=True):
+        it.answers[path] = answer
+    for first in range(3):
+        with Client([it.url for it in gateways[first:] + gateways[:first]], KEY) as client:
+            assert [it.block for it in client.history()] == [9, 7]
+    with Client(gateways[0].url, KEY) as client, pytest.raises(Refused, match="history_off"):
+        list(client.history())

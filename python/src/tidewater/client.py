@@ -50,7 +50,8 @@ class AsyncClient:
     for `patience` seconds.
 
     With the path of the `deployment` file, no id that is signed comes from a gateway. With that or
-    only the deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this one.
+    only the deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this one,
+    or of a checkpoint that the file's keys have signed.
     """
 
     def __init__(
@@ -70,7 +71,7 @@ class AsyncClient:
         self._key, self._acts_for = key, account
         self._directory = Directory(self._transport, deployment)
         skew_max = None if deployment is None else microseconds(clock_skew_max)
-        clocks = Clocks(self._transport, skew_max)
+        clocks = Clocks(self._transport, self._directory, skew_max)
         self._commands = Commands(
             self._transport, self._directory, clocks, key, account, microseconds(deadline)
         )

@@ -1,12 +1,19 @@
 """Each ledger's clock, from which deadlines are set. It need not agree with this machine's."""
 
+import asyncio
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 
-from .errors import FalseAnswer
+from nacl.exceptions import CryptoError
+
+from . import checkpoints
+from .directory import ANSWER_SECONDS, Directory
+from .errors import FalseAnswer, TidewaterError
 from .transport import Transport
 
 KEPT_SECONDS = 5.0
+_NO_PROOF = (TidewaterError, TimeoutError, CryptoError, LookupError, TypeError, ValueError)
 
 
 @dataclass(frozen=True)
@@ -21,8 +28,9 @@ class Reading:
 
 
 class Clocks:
-    def __init__(self, transport: Transport, skew_max: int | None) -> None:
-        self._transport, self._skew_max = transport, skew_max
+    def __init__(self, transport: Transport, directory: Directory, skew_max: int | None) -> None:
+        self._transport, self._directory, self._skew_max = transport, directory, skew_max
+        self._proven: dict[int, Reading] = {}
         self._readings: dict[int, Reading] = {}
 
     async def of(self, ledger: int) -> Reading:
@@ -30,18 +38,41 @@ class Clocks:
         if reading is None or time.monotonic() - reading.taken > KEPT_SECONDS:
             answer = await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now")
             reading = Reading(answer["now"], time.monotonic(), answer.get("identities") or [])
-            self._check(ledger, reading)
+            await self._check(ledger, reading)
             self._readings[ledger] = reading
         return reading
 
     def forget(self) -> None:
         self._readings.clear()
 
-    def _check(self, ledger: int, reading: Reading) -> None:
-        """With a late deadline, a gateway could hold a command until a time that suits it."""
+    async def _check(self, ledger: int, reading: Reading) -> None:
+        """With a late deadline, a gateway could hold a command until a time that suits it.
+
+        A ledger's stamps never fall, so one whose clocks were once ahead stays ahead.
+        """
         ahead = reading.stamp - time.time_ns() // 1_000
-        if self._skew_max is not None and ahead > self._skew_max:
-            raise FalseAnswer(
-                f"the gateway says that the clock of ledger {ledger} is {ahead / 1e6:.1f} s ahead"
-                " of this machine's; set this clock, or raise `clock_skew_max` if that is true"
-            )
+        if self._skew_max is None or ahead <= self._skew_max:
+            return
+        links, least = (
+            iter(self._directory.links_from(ledger).items()),
+            reading.stamp - self._skew_max,
+        )
+        while not (it := self._proven.get(ledger)) or it.stamp_at(reading.taken) < least:
+            if (link := next(links, None)) is None:
+                raise FalseAnswer(
+                    f"the gateway says that the clock of ledger {ledger} is {ahead / 1e6:.1f} s"
+                    " ahead of this machine's, and no checkpoint proves it; set this clock, or"
+                    " raise `clock_skew_max` if that is true"
+                )
+            with suppress(*_NO_PROOF):
+                stamp = await asyncio.wait_for(self._signed_stamp(ledger, *link), ANSWER_SECONDS)
+                self._proven[ledger] = Reading(stamp, time.monotonic(), [])
+
+    async def _signed_stamp(self, ledger: int, peer: int, keys: list[str]) -> int:
+        listed = await self._transport.json(f"/v1/lanes/{ledger}/{peer}/0/proofs", "proofs")
+        newest, handovers = listed["proofs"][-1]["certificate"], []
+        if newest["checkpoint"]["epoch"]:
+            path = f"/v1/ledgers/{ledger}/links/{peer}/handovers"
+            handovers = (await self._transport.json(path, "value"))["value"]
+        deployment = await self._directory.deployment_id()
+        return int(checkpoints.verified(newest, handovers, keys, deployment, ledger)["stamp"])

@@ -33,6 +33,18 @@ class Deployment(Names):
     id: str
     ledger: list[Json]
     later: Names = Names()
+    added_links: list[list[str]] = []
+
+    def links_from(self, source: int) -> dict[int, list[str]]:
+        """The keys with which a ledger began each of its links, by the other end."""
+        if not 0 <= source < len(self.ledger):
+            return {}
+        keys: list[str] = self.ledger[source].get("link_keys", [])
+        ends = range(1, len(self.ledger))
+        if source:
+            return {0: keys}
+        added = zip(reversed(ends), reversed(self.added_links), strict=False)
+        return dict.fromkeys(ends, keys) | dict(added)
 
     def names(self, kind: Kind) -> list[Name]:
         return [*getattr(self, kind), *getattr(self.later, kind)]
@@ -64,6 +76,9 @@ class DeploymentFile:
         advice = "If it was listed later, add it with `tidewater operator refresh`"
         message = f"{self._path} has no {kind} {name!r}; it has {known}. {advice}"
         raise Refused({"code": f"unknown_{kind}", "message": message})
+
+    def links_from(self, source: int) -> dict[int, list[str]]:
+        return self._deployment.links_from(source)
 
     def check_listings(self, listings: Listings) -> None:
         """Raises if a gateway gives a name or an id of this file another meaning."""

@@ -36,6 +36,10 @@ class Directory:
     async def deployment_id(self) -> str:
         return self._id or (await self._deployment()).id
 
+    def links_from(self, source: int) -> dict[int, list[str]]:
+        """Keys are believed only from the file."""
+        return self._file.links_from(source) if self._file else {}
+
     def check_action(self, action: Json) -> None:
         if self._file:
             self._file.check_action(action)

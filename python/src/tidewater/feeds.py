@@ -104,7 +104,8 @@ class Feed:
                 if time.monotonic() >= give_up and not self._transport.is_closed:
                     raise Unreachable(f"{self._url}: {error}") from error
             await self.close()
-            self._transport.leave(self._url)
+            # Calls stay where they are, since this gateway may lack only this feed's ledger.
+            self._url = self._transport.after(self._url)
             await asyncio.sleep(next(waits))
         return None
 
@@ -114,7 +115,6 @@ class Feed:
             await socket.close()
 
     async def _open(self) -> aiohttp.ClientWebSocketResponse:
-        self._url = self._transport.url
         self._socket = await self._transport.session.ws_connect(
             self._url + "/v1/feeds", heartbeat=ATTEMPT_SECONDS, max_msg_size=0
         )
@@ -143,8 +143,8 @@ class Feed:
                 return Progress.MOVED
             case {"type": "mark"}:
                 return Progress.NONE
-            case {"type": "error", "id": None} if last:  # It is not about the subscription.
-                return Progress.NONE
+            case {"type": "error", "id": None} if last:  # An older gateway, which has no marks.
+                return Progress.MOVED
             case {"error": {"code": code} as error} if code not in PASSING_TROUBLE:
                 raise Refused(error)
             case {"error": {"message": cause}}:

@@ -21,6 +21,8 @@ STATEMENT_SILENCE_SECONDS = 40.0
 """A statement may pass over many entries between its lines. A longer patience is allowed too."""
 GAPS_HEADER = "tidewater-history-gaps"
 STORED_ONLY_HEADER = "tidewater-history-only"
+END_MARK_HEADER, END_MARK = "tidewater-end-mark", b"#end\n"
+"""A proxy may end a statement that broke off as if it were whole, so the gateway marks its end."""
 
 
 def refuse_gap(gap: Gap) -> None:
@@ -77,11 +79,9 @@ class Pages(Generic[Item]):
         self._gateway, page = await self._transport.call(path, self._read, gateway=self._gateway)
         self._before, self.is_finished = page["next"], page["next"] is None
         if self._gaps is None:
-            is_venues = self._query.get("kind", "fill") not in KINDS_ON_EVERY_LEDGER
             self._gaps = [
                 Gap(ledger=it["ledger"], **gap)
-                for it in page["coverage"]
-                if it["ledger"] == 0 or not is_venues
+                for it in self._coverage(page)
                 for gap in reversed(it["gaps"])
             ]
         return [self._parse(item) for item in page["items"]]
@@ -95,13 +95,18 @@ class Pages(Generic[Item]):
         self._gaps = [it for it in gaps if it not in taken]
         return taken
 
+    def _coverage(self, page: Json) -> list[Json]:
+        """That of the ledgers which this list's items can come from."""
+        is_venues = self._query.get("kind", "fill") not in KINDS_ON_EVERY_LEDGER
+        return [it for it in page["coverage"] if it["ledger"] == 0 or not is_venues]
+
     async def _read(self, gateway: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
         page = await read_json(response, "items")
         if response.headers.get(STORED_ONLY_HEADER) != "true":
             return gateway, page
         if self._must_be_current:
             raise Unreachable("it cannot hear the venue, so its list may be short")
-        raise Incomplete((gateway, page))
+        raise Incomplete((gateway, page), sum(it.get("stamp", 0) for it in self._coverage(page)))
 
 
 async def write_statement(
@@ -119,16 +124,24 @@ async def write_statement(
             raise Unreachable(f"the answer is {response.content_type}, and not a statement")
         out.seek(0)
         out.truncate()
+        mark, tail = END_MARK if response.headers.get(END_MARK_HEADER) == "true" else b"", b""
         async for chunk in response.content.iter_any():
-            out.write(chunk)
+            received = tail + chunk
+            cut = max(len(received) - len(mark), 0)
+            out.write(received[:cut])
+            tail = received[cut:]
+        if tail != mark:
+            raise Unreachable("the statement broke off")
         return gateway, int(response.headers.get(GAPS_HEADER, 0))
 
     name = "collateral-statement" if of_collateral else "statement"
     path = f"{account_path}/{name}?{urlencode(period_query(*period))}"
     silence = max(transport.patience, STATEMENT_SILENCE_SECONDS)
-    gateway, gaps = await transport.call(path, copy, silence=silence)
+    gateway, gaps = await transport.call(
+        path, copy, headers={END_MARK_HEADER: "true"}, silence=silence
+    )
     if gaps:
-        query = {"kind": "lien" if of_collateral else "cash"}
+        query = {"kind": "lien" if of_collateral else "cash", **period_query(*period)}
         parse = HistoryItem.model_validate
         pages = Pages(transport, account_path + "/history", query, parse, gateway)
         await pages.next(limit=1)

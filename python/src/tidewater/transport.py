@@ -4,7 +4,7 @@ import asyncio
 import json
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from ipaddress import ip_address
@@ -24,6 +24,8 @@ ATTEMPT_SECONDS_MIN = 1.0
 PROBE_SECONDS = 1.0
 """How often a gateway is asked whether it is alive, while it works on a slow answer."""
 TOO_EARLY = 425
+NOT_OFFERED = ("history_off", "risk_off")
+"""Refusals that say only how one gateway was started."""
 
 Value = TypeVar("Value")
 Reader = Callable[[str, aiohttp.ClientResponse], Awaitable[Value]]
@@ -56,9 +58,11 @@ class Unsettled(Refused):
 class Incomplete(Unreachable):
     """An answer that lacks what a silent ledger knows. Another gateway may have a whole one."""
 
-    def __init__(self, value: Any) -> None:
+    def __init__(self, value: Any, extent: int) -> None:
         super().__init__("it cannot hear a ledger")
         self.value = value
+        self.extent = extent
+        """Of several such answers, the one with the most is the best."""
 
 
 NO_ANSWER = (aiohttp.ClientError, TimeoutError, Unreachable)
@@ -70,7 +74,7 @@ class Transport:
             raise ValueError(f"expected gateway addresses such as http://127.0.0.1:8080: {urls!r}")
         if exposed := [url for url in urls if not is_private(url)]:
             raise ValueError(f"off loopback a gateway needs https://: {exposed!r}")
-        self._urls = [url.rstrip("/") for url in urls]
+        self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self._tls = tls
         self._sessions: dict[asyncio.AbstractEventLoop, aiohttp.ClientSession] = {}
         """A forked child has a loop of its own, and must leave its parent's connections alone."""
@@ -102,6 +106,9 @@ class Transport:
         if url == self.url:
             self._urls.append(self._urls.pop(0))
 
+    def after(self, url: str) -> str:
+        return self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+
     async def close(self) -> None:
         self.is_closed = True
         if session := self._sessions.get(asyncio.get_running_loop()):
@@ -118,6 +125,7 @@ class Transport:
         body: Json | None = None,
         *,
         gateway: str | None = None,
+        headers: Mapping[str, str] | None = None,
         silence: float | None = None,
         is_first: bool = True,
         confirms_refusal: bool = False,
@@ -125,35 +133,46 @@ class Transport:
         """GETs `path`, or POSTs `body` to it, at any gateway unless one is named.
 
         Every route is safe to call twice. A slow one may keep `silence` for as long as its gateway
-        is alive. An `Incomplete` answer is taken only once every other gateway has been tried.
+        is alive. The best `Incomplete` answer is taken once every gateway has been tried.
         Unless this copy `is_first`, only a block's refusal is final. If the call
         `confirms_refusal`, a second gateway must agree with it, where there is one.
         """
-        give_up, waits = time.monotonic() + self.patience, pauses()
-        untried, incomplete = {gateway} if gateway else set(self._urls), None
+        give_up, waits, url = time.monotonic() + self.patience, pauses(), gateway or self.url
+        offering = {gateway} if gateway else set(self._urls)
+        untried, incomplete = set(offering), list[Incomplete]()
+        share = min(max(self.patience / len(offering), ATTEMPT_SECONDS_MIN), ATTEMPT_SECONDS)
         while True:
-            url, session = gateway or self.url, self.session
-            attempt = _Attempt(session, path, body, read, silence)
+            attempt = _Attempt(self.session, path, body, headers, read, silence)
             untried.discard(url)
-            share = max(self.patience / len(self._urls), ATTEMPT_SECONDS_MIN)
-            wait = min(share, ATTEMPT_SECONDS) if untried and self.patience else ATTEMPT_SECONDS
+            wait = share if untried and self.patience else ATTEMPT_SECONDS
             try:
-                return await attempt.at(url, wait, is_first)
+                value = await attempt.at(url, wait, is_first)
             except Refused as refusal:
-                if not confirms_refusal or isinstance(refusal, Unsettled):
+                if confirms_refusal and not isinstance(refusal, Unsettled):
+                    return await self._second_opinion(attempt, url, refusal, is_first)
+                offering.discard(url)
+                if refusal.code not in NOT_OFFERED or not offering:
                     raise
-                return await self._second_opinion(attempt, url, refusal, is_first)
+                is_late = False
+            except Incomplete as answer:
+                incomplete.append(answer)
+                is_late = time.monotonic() >= give_up
             except NO_ANSWER as error:
                 self.leave(url)
-                incomplete = error if isinstance(error, Incomplete) else incomplete
                 is_late = time.monotonic() >= give_up
-                if incomplete and (is_late or not untried):
-                    value: Value = incomplete.value
-                    return value
-                if is_late:
+                if is_late and not incomplete:
                     cause = str(error) or "it did not answer"
                     raise Unreachable(f"{url}: {cause}") from error
-            is_first = False
+            else:
+                while incomplete and self.url != url:
+                    self.leave(self.url)
+                return value
+            if incomplete and (is_late or not untried):
+                value = max(incomplete, key=lambda it: it.extent).value
+                return value
+            url, is_first = self.after(url), False
+            while url not in offering:
+                url = self.after(url)
             await asyncio.sleep(next(waits))
 
     async def _second_opinion(
@@ -186,6 +205,7 @@ class _Attempt(Generic[Value]):
     session: aiohttp.ClientSession
     path: str
     body: Json | None
+    headers: Mapping[str, str] | None
     read: Reader[Value]
     silence: float | None
     response: aiohttp.ClientResponse | None = None
@@ -202,7 +222,9 @@ class _Attempt(Generic[Value]):
 
     async def _send(self, url: str, limits: aiohttp.ClientTimeout, is_first: bool) -> Value:
         method = "GET" if self.body is None else "POST"
-        request = self.session.request(method, url + self.path, json=self.body, timeout=limits)
+        request = self.session.request(
+            method, url + self.path, json=self.body, headers=self.headers, timeout=limits
+        )
         async with request as self.response:
             if self.response.status == 200:
                 return await self.read(url, self.response)

@@ -89,7 +89,9 @@ class Outcomes(Generic[Value]):
 async def read(_: str, response: aiohttp.ClientResponse) -> Collateral:
     collateral = Collateral.model_validate(await read_json(response, "liens"))
     if any(it.error for it in collateral.ledgers):
-        raise Incomplete(collateral)
+        heard = [it.ledger for it in collateral.ledgers if it.at]
+        # The venue counts for more, since a release needs nothing else.
+        raise Incomplete(collateral, len(heard) + (0 in heard))
     return collateral
 
 

@@ -40,7 +40,7 @@ pub enum FeedRequest {
     Unsubscribe {
         id: u64,
     },
-    /// Asks how far this socket's feeds have come.
+    /// Asks how far this socket's feeds have come, on each of their ledgers.
     Mark {},
 }
 
@@ -72,8 +72,9 @@ pub enum FeedMessage {
         id: Option<u64>,
         error: Refusal,
     },
-    /// Every open feed has been sent all its updates up to `block`, and may resume from there.
+    /// Every open feed of `ledger` has been sent all its updates up to `block`, and may resume from there.
     Mark {
+        ledger: LedgerId,
         block: u64,
         stamp: Stamp,
     },
@@ -182,19 +183,26 @@ impl Socket {
                 self.subscriptions.remove(id);
                 return Ok(());
             }
-            Ok(FeedRequest::Mark {}) => {
-                let FeedMark { sent_through: block, newest: stamp, .. } = self.subscriptions.mark();
-                return self
-                    .socket
-                    .send(Message::text(json(&FeedMessage::Mark { block, stamp })))
-                    .await;
-            }
+            Ok(FeedRequest::Mark {}) => return self.send_marks().await,
             Err(refusal) => (None, Err(refusal)),
         };
         let Err(refusal) = done else { return Ok(()) };
         self.gateway.metrics().junk.inc();
         self.permit.throttle.charge_junk(JUNK_COST);
         self.socket.send(error(id, refusal)).await
+    }
+
+    /// Each ledger numbers its own blocks. With no feed to mark, the answer is the venue's block 0.
+    async fn send_marks(&mut self) -> Result<(), Error> {
+        let ledgers = self.subscriptions.ledgers();
+        let otherwise = ledgers.is_empty().then_some(LedgerId::VENUE);
+        for ledger in ledgers.into_iter().chain(otherwise) {
+            let FeedMark { sent_through: block, newest: stamp, .. } =
+                self.subscriptions.mark(ledger);
+            let mark = FeedMessage::Mark { ledger, block, stamp };
+            self.socket.feed(Message::text(json(&mark))).await?;
+        }
+        self.socket.flush().await
     }
 
     fn subscribe(

@@ -1,12 +1,12 @@
 //! One connection's subscriptions, under the ids that its client gave them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::stream::{AbortHandle, BoxStream, SelectAll, abortable};
 use futures::{StreamExt, TryStreamExt};
 use wire::stream::FeedMark;
-use wire::{Refusal, Stamp};
+use wire::{LedgerId, Refusal, Stamp};
 
 use crate::feed::Progress;
 use crate::limits::CONNECTION_SUBSCRIPTIONS_MAX;
@@ -58,10 +58,15 @@ impl<T: 'static> Subscriptions<T> {
         Ok(())
     }
 
-    /// How far all the feeds have come, or block 0 if some have yet to start. It has the earliest of
-    /// their stamps, since some may not have heard of a restore.
-    pub fn mark(&self) -> FeedMark {
-        let places = self.progress.values().map(|progress| {
+    /// The ledgers that it has feeds with updates of.
+    pub fn ledgers(&self) -> BTreeSet<LedgerId> {
+        self.progress.values().map(|progress| progress.ledger).collect()
+    }
+
+    /// How far all of one ledger's feeds have come, or block 0 if some have yet to start. It has the
+    /// earliest of their stamps, since some may not have heard of a restore.
+    pub fn mark(&self, ledger: LedgerId) -> FeedMark {
+        let places = self.progress.values().filter(|it| it.ledger == ledger).map(|progress| {
             let place = progress.resumable_from();
             place.map_or((0, Stamp(0)), |it| (it.block, it.stamp.unwrap_or_default()))
         });

@@ -8,6 +8,7 @@ import ccxt
 from ..blocking import Client
 from ..keys import SecretKey
 
+DEADLINE_MS = 10_000
 ORDERS_KEPT = 100_000
 _PROXIES = (
     *("proxy", "proxies", "aiohttp_proxy", "proxyUrl", "proxy_url"),
@@ -35,6 +36,8 @@ class Connection:
         options = {
             "account": exchange.walletAddress or None,
             "patience": exchange.timeout / 1_000,
+            # After a timeout the caller looks for its order, which must not be able to run later.
+            "deadline": f"{min(round(exchange.timeout) or DEADLINE_MS, DEADLINE_MS)}ms",
             **exchange.options.get("client", {}),
         }
         settings, current = (gateways, secret, options), self._current

@@ -143,6 +143,10 @@ impl Log {
         }
     }
 
+    pub fn is_silent(&self) -> bool {
+        self.silence.is_some() && self.ended.is_none()
+    }
+
     /// Where a reader at `place` may resume from.
     pub fn quiet_until(&self, place: Resume) -> Resume {
         let has_all =
@@ -152,9 +156,9 @@ impl Log {
 
     /// Notes how far the feed has come, and whether it is silent. Returns whether readers must hear.
     pub fn mark(&mut self, through: Option<Resume>, silence: Option<Refusal>) -> bool {
-        let falls_silent = silence.is_some() && self.silence.is_none();
+        let is_news = silence.is_some() != self.silence.is_some();
         (self.through, self.silence) = (through, silence.map(Box::new));
-        falls_silent
+        is_news
     }
 
     /// Puts in the updates `replayed` from the place `from`, if they have `reached` what it holds.

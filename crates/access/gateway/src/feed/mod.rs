@@ -10,6 +10,7 @@ mod log;
 mod margin;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use client::{At, FeedItem, Ledger};
@@ -19,13 +20,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Consistency, Resume};
-use wire::{Key, Refusal, Topic};
+use wire::{Key, LedgerId, Refusal, Topic};
 
 pub use log::Step;
 use log::{Log, Next};
 
 use crate::Upstream;
-use crate::limits::{MARGIN_QUERIES_MAX, SNAPSHOT_KEPT, TOPICS_MAX};
+use crate::limits::{MARGIN_QUERIES_MAX, SNAPSHOT_KEPT, TOPICS_MAX, UPDATES_KEPT};
 use crate::metrics::Counted;
 use crate::sharing::{Held, Live, Recent};
 
@@ -48,6 +49,9 @@ struct Channel {
     log: watch::Sender<Log>,
     /// The readers who wait for a replay. While there are any, a task is fetching it.
     behind: Mutex<Vec<catch_up::Behind>>,
+    /// Whether a silence would keep it. Not if one does already, or if it was opened during one,
+    /// since topics that nobody reads could then use up the room.
+    may_linger: AtomicBool,
     _filling: AbortOnDropHandle<()>,
     _room: (OwnedSemaphorePermit, Counted),
 }
@@ -63,6 +67,7 @@ pub struct Subscriber {
 
 /// How far a subscriber has come, for its connection's marks.
 pub(crate) struct Progress {
+    pub(crate) ledger: LedgerId,
     shared: Arc<Held<Topic, Channel>>,
     /// `None` until it has a place that the ledger has reached.
     place: Mutex<Option<Resume>>,
@@ -106,7 +111,11 @@ impl Upstream {
         })?;
         Ok(Subscriber {
             upstream: self.clone(),
-            progress: Arc::new(Progress { shared, place: Mutex::default() }),
+            progress: Arc::new(Progress {
+                ledger: self.leader.id(),
+                shared,
+                place: Mutex::default(),
+            }),
             position: resume,
             start: Start::Claimed { opened_topic },
             _counted: Counted::new(&self.metrics.subscribers),
@@ -121,6 +130,7 @@ impl Upstream {
             topic,
             log,
             behind: Mutex::default(),
+            may_linger: self.require_heard().is_ok().into(),
             _filling: AbortOnDropHandle::new(filling),
             _room: (room, Counted::new(&self.metrics.topics)),
         })
@@ -195,6 +205,22 @@ impl Upstream {
 }
 
 impl Progress {
+    /// Keeps the topic until its readers have had time to return after a silence. One that knows no
+    /// marks resumes from its last update, which only this log may still cover.
+    fn outlast_silence(&self) {
+        let shared = self.shared.clone();
+        if shared.log.borrow().is_silent() && shared.may_linger.swap(false, Ordering::Relaxed) {
+            tokio::spawn(async move {
+                let is_silent = || shared.log.borrow().is_silent();
+                while is_silent() {
+                    _ = shared.log.subscribe().wait_for(|log| !log.is_silent()).await;
+                    sleep(UPDATES_KEPT).await;
+                }
+                shared.may_linger.store(true, Ordering::Relaxed);
+            });
+        }
+    }
+
     /// Where its subscriber may resume from, once it has started.
     pub(crate) fn resumable_from(&self) -> Option<Resume> {
         let place = (*self.place.lock())?;
@@ -206,7 +232,7 @@ impl Subscriber {
     /// The next snapshot or update, with its number. It waits through a change of leader, and fails
     /// if the topic is refused or the ledger is silent. Cancel-safe.
     pub async fn next(&mut self) -> Result<(u64, Arc<Step>), Refusal> {
-        let step = self.step().await?;
+        let step = self.step().await.inspect_err(|_| self.progress.outlast_silence())?;
         let sequence = sequence_after(self.position);
         if step.is_snapshot() && self.position.is_some() {
             self.upstream.metrics.resnapshots.inc();

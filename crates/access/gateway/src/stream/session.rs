@@ -220,7 +220,7 @@ impl Session {
             Request::Unsubscribe => self.streams.remove(id),
             Request::Mark => {
                 self.permit.throttle.charge(SUBSCRIPTION_COST);
-                self.answer(id, Response::Mark(self.streams.mark()));
+                self.answer(id, Response::Mark(self.streams.mark(self.upstream.leader.id())));
             }
             Request::Announce(_)
             | Request::Notices { .. }

@@ -222,6 +222,44 @@ async fn a_feed_that_has_long_been_quiet_loses_nothing_in_a_reconnection() {
 }
 
 #[tokio::test]
+async fn each_ledger_on_a_socket_has_its_own_mark() {
+    let (rig, web) = open().await;
+    let (mut socket, mut snapshots) = (web.socket_at("/v1/feeds").await, vec![]);
+    for ledger in [0, 1] {
+        let topic = json!({"type": "account", "account": Key([7; 32])});
+        socket
+            .send(json!({"type": "subscribe", "id": ledger, "ledger": ledger, "topic": topic}))
+            .await;
+        snapshots.push(socket.next().await);
+    }
+    socket.send(json!({"type": "mark"})).await;
+    for snapshot in snapshots {
+        let mark = socket.next().await;
+        assert_eq!(mark["ledger"], snapshot["id"]);
+        assert!(mark["block"].as_u64() >= snapshot["at"]["number"].as_u64());
+    }
+    rig.finish().await;
+}
+
+/// A reader who knows no marks resumes from its last update, which only that topic's log covers.
+#[tokio::test]
+async fn a_topic_whose_readers_a_silence_ended_is_kept_until_they_can_return() {
+    let (rig, web) = open().await;
+    let mut socket = web.socket(subscribe(book())).await;
+    socket.next().await;
+    let stopped = rig.leader_first(VENUE).await;
+    stopped.iter().for_each(|replica| rig.cluster.pause(*replica));
+    assert_eq!(socket.next().await["error"]["code"], "unavailable");
+    becomes(0.0, || web.metric("subscribers")).await;
+    tokio::time::sleep(gateway::limits::UPDATES_KEPT).await;
+    assert_eq!(web.metric("topics").await, 1.0);
+
+    stopped.iter().for_each(|replica| rig.cluster.resume(*replica));
+    becomes(0.0, || web.metric("topics")).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_crowd_that_resumes_together_shares_one_replay() {
     let (rig, web) = open().await;
     let alice = rig.margined("alice", 10_000).await.0;
