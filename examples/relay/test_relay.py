@@ -39,7 +39,8 @@ PROOFS = {vector["name"]: vector["proof"] for vector in VECTORS["proofs"]}
 @pytest.mark.parametrize("vector", VECTORS["messages"], ids=lambda v: v["message"]["type"])
 def test_message_vectors(vector: Json) -> None:
     refusal = "08" if "refusal" in vector["message"] else ""  # The verifier stops before it.
-    assert verify.message_bytes(vector["message"]).hex() + refusal == vector["bytes"]
+    message = verify.without(vector["message"], "refusal")
+    assert verify.message_bytes(message).hex() + refusal == vector["bytes"]
 
 
 @pytest.mark.parametrize("vector", VECTORS["proofs"], ids=lambda v: v["name"])
@@ -55,6 +56,18 @@ def test_receipt_vectors(vector: Json) -> None:
     else:
         with pytest.raises(verify.Invalid):
             verify.verify(vector["receipt"], DEPLOYMENT)
+
+
+def test_a_receipt_without_its_repair_needs_the_published_keys() -> None:
+    [whole] = [it["receipt"] for it in VECTORS["receipts"] if it["name"] == "after a repair"]
+    repair = whole["repair"][-1]["command"]["action"]["operation"]["repair"]
+    trusted = repair["epoch"], repair["own_keys"]
+    assert verify.verify(verify.without(whole, "repair"), DEPLOYMENT, trusted) == whole["message"]
+
+
+def test_a_field_that_comes_twice_is_refused() -> None:
+    with pytest.raises(verify.Invalid):
+        json.loads('{"added": "9", "added": "1"}', object_pairs_hook=verify.unambiguous)
 
 
 def heartbeat(proof: Json) -> Json:

@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 Json = dict[str, Any]
 Encoder = Callable[[Any], bytes]
+Keys = tuple[int, list[str]]  # An epoch, and its five link keys.
 
 VENUE = 0
 
@@ -50,9 +51,8 @@ def decimal(millionths: Encoder) -> Encoder:
 
 def hexadecimal(size: int) -> Encoder:
     def encode(text: str) -> bytes:
-        data = bytes.fromhex(text)
-        require(len(data) == size, f"{text!r} is not {size} bytes")
-        return data
+        require(re.fullmatch(f"[0-9a-fA-F]{{{2 * size}}}", text), f"{text!r} is not {size} bytes")
+        return bytes.fromhex(text)
 
     return encode
 
@@ -62,11 +62,37 @@ def optional(inner: Encoder) -> Encoder:
 
 
 def listed(inner: Encoder) -> Encoder:
-    return lambda values: u32(len(values)) + b"".join(map(inner, values))
+    def encode(values: list[Any]) -> bytes:
+        require(type(values) is list, f"{values!r} is not a list")
+        return u32(len(values)) + b"".join(map(inner, values))
+
+    return encode
+
+
+def only(value: Json, *names: str) -> Json:
+    """Refuses any other field, since nobody signed it and a reader might trust it."""
+    unknown = sorted(value.keys() - set(names))
+    require(not unknown, f"the fields {unknown} are not signed")
+    return value
+
+
+def without(value: Json, *names: str) -> Json:
+    return {name: field for name, field in value.items() if name not in names}
 
 
 def record(**fields: Encoder) -> Encoder:
-    return lambda value: b"".join(encode(value.get(name)) for name, encode in fields.items())
+    def encode(value: Json) -> bytes:
+        only(value, *fields)
+        return b"".join(field(value.get(name)) for name, field in fields.items())
+
+    return encode
+
+
+def variant(tags: dict[str, int], **kinds: Encoder) -> Encoder:
+    def encode(value: Json) -> bytes:
+        return bytes([tags[value["type"]]]) + kinds[value["type"]](without(value, "type"))
+
+    return encode
 
 
 def boolean(value: bool) -> bytes:
@@ -75,6 +101,7 @@ def boolean(value: bool) -> bytes:
 
 
 def lien(text: str) -> bytes:
+    require(re.fullmatch(r"[0-9]+-[0-9]+", text), f"{text!r} is not a lien")
     ledger, serial = text.split("-")
     return u16(int(ledger)) + u64(int(serial))
 
@@ -84,7 +111,7 @@ def five_keys(keys: list[str]) -> bytes:
     return b"".join(map(key, keys))
 
 
-u16, u32, u64 = integer(2), integer(4), integer(8)
+u8, u16, u32, u64 = integer(1), integer(2), integer(4), integer(8)
 amount, usd = decimal(u64), decimal(integer(16, signed=True))
 key = digest = hexadecimal(32)
 heads = listed(record(size=u64, root=digest))
@@ -124,23 +151,41 @@ CHECKPOINT = record(
     cursors=heads,
     echo=optional(record(term=u64, stamp=u64)),
 )
-SINCE_VERSION_2 = record(lane_epoch=u32, frozen=boolean)
 
+message_bytes = variant({kind: tag for tag, kind in enumerate(MESSAGES)}, **MESSAGES)
 
-def message_bytes(message: Json) -> bytes:
-    kind = message["type"]
-    return bytes([list(MESSAGES).index(kind)]) + MESSAGES[kind](message)
+# The only commands that a receipt holds.
+OPERATION = variant(
+    {"set_operators": 5, "repair_link": 10},
+    set_operators=record(operators=five_keys),
+    repair_link=record(
+        repair=record(peer=u16, epoch=u32, own_keys=five_keys, peer_keys=five_keys, cash_max=usd)
+    ),
+)
+COMMAND = record(
+    deployment=hexadecimal(16),
+    ledger=u16,
+    signer=key,
+    request=hexadecimal(16),
+    deadline=u64,
+    action=variant(
+        {"operate": 12, "propose": 13},
+        operate=record(operation=OPERATION),
+        propose=record(operation=OPERATION, basis=optional(digest), restored=optional(u64)),
+    ),
+)
 
 
 def signing_bytes(checkpoint: Json) -> bytes:
     version = checkpoint.get("version", 1)
-    require(version in (1, 2), f"version {version!r} is unknown")
+    require(u16(version) and version in (1, 2), f"version {version!r} is unknown")
     start = b"tidewater/checkpoint/%d\0" % version + hexadecimal(16)(checkpoint["deployment"])
+    fields = CHECKPOINT(without(checkpoint, "version", "deployment", "lane_epoch", "frozen"))
+    later = u32(checkpoint.get("lane_epoch", 0)) + boolean(checkpoint.get("frozen", False))
     if version == 1:
-        unsigned = checkpoint.get("lane_epoch") or checkpoint.get("frozen")
-        require(not unsigned, "version 1 does not sign lane_epoch or frozen")
-        return start + CHECKPOINT(checkpoint)
-    return start + b"\xff\xff" + u16(version) + CHECKPOINT(checkpoint) + SINCE_VERSION_2(checkpoint)
+        require(not any(later), "version 1 does not sign lane_epoch or frozen")
+        return start + fields
+    return start + b"\xff\xff" + u16(version) + fields + later
 
 
 # Lanes.
@@ -176,10 +221,11 @@ def lane_root(sizes: list[int], roots: list[bytes]) -> bytes:
 
 
 def check_inclusion(excerpt: Json, head: Json) -> None:
-    position = excerpt["before"]["size"]
+    position = int.from_bytes(u64(only(excerpt["before"], "size", "roots")["size"]), "little")
     before, after = excerpt["before"]["roots"], excerpt["boundary"]
     require(0 <= position < head["size"], "the position is outside the lane")
     left, right = cover(0, position), cover(position + 1, head["size"])
+    require(type(before) is type(after) is list, "the hashes are not lists")
     require((len(before), len(after)) == (len(left), len(right)), "the hashes do not fit the lane")
     leaf = sha256(b"\0" + bytes.fromhex(excerpt["message"])).digest()
     root = lane_root([*left, 1, *right], [*map(digest, before), leaf, *map(digest, after)])
@@ -189,32 +235,75 @@ def check_inclusion(excerpt: Json, head: Json) -> None:
 # Keys.
 
 
+def check_signature(signer: str, signature: str, signed: bytes) -> None:
+    try:
+        Ed25519PublicKey.from_public_bytes(key(signer)).verify(hexadecimal(64)(signature), signed)
+    except InvalidSignature:
+        raise Invalid(f"{signer} did not sign it") from None
+
+
 def check_final(certificate: Json, keys: list[str], deployment: Json) -> None:
+    only(certificate, "checkpoint", "attestations")
     checkpoint, attestations = certificate["checkpoint"], certificate["attestations"]
     require(checkpoint["deployment"] == deployment["id"], "it is for another deployment")
-    seats = [attestation["replica"] for attestation in attestations]
-    require(len(seats) == 3 and 0 <= seats[0] < seats[1] < seats[2] < 5, "it has no quorum")
+    seats = [u8(only(it, "replica", "signature")["replica"])[0] for it in attestations]
+    require(len(seats) == 3 and seats[0] < seats[1] < seats[2] < 5, "it has no quorum")
     for seat, attestation in zip(seats, attestations, strict=True):
-        signer = Ed25519PublicKey.from_public_bytes(key(keys[seat]))
-        try:
-            signer.verify(bytes.fromhex(attestation["signature"]), signing_bytes(checkpoint))
-        except InvalidSignature:
-            raise Invalid(f"replica {seat} did not sign it") from None
+        check_signature(keys[seat], attestation["signature"], signing_bytes(checkpoint))
 
 
-def signing_keys(checkpoint: Json, handovers: list[Json], deployment: Json) -> list[str]:
-    """The keys of a checkpoint's epoch, reached from the founding ones by handovers."""
+def founding_keys(checkpoint: Json, deployment: Json) -> list[str]:
     source, ledgers = checkpoint["source"], deployment["ledger"]
     keys: list[str] = ledgers[source]["link_keys"]
     added = deployment.get("added_links", [])
     founders = len(ledgers) - len(added)
     if source == VENUE and checkpoint["destination"] >= founders:
         keys = added[checkpoint["destination"] - founders]
-    by_epoch = {handover["checkpoint"]["epoch"]: handover for handover in handovers}
-    for epoch in range(checkpoint["epoch"]):
-        require(epoch in by_epoch, f"no handover leads on from epoch {epoch}")
-        handover = by_epoch[epoch]
-        require(handover["checkpoint"]["source"] == source, "a handover is another ledger's")
+    return keys
+
+
+def operation_of(signed: Json, operators: list[str], source: int, deployment: Json) -> Json:
+    """What three of these operators of the source asked for."""
+    command = only(signed, "command", "signature", "cosignatures")["command"]
+    is_own = (command["deployment"], command["ledger"]) == (deployment["id"], source)
+    require(is_own, "a command of the repair is another ledger's")
+    own = {"key": command["signer"], "signature": signed["signature"]}
+    signatures = [own, *signed.get("cosignatures", [])]
+    for it in signatures:
+        only(it, "key", "signature")
+        check_signature(it["key"], it["signature"], b"tidewater/command/1\0" + COMMAND(command))
+    signers = {key(it["key"]) for it in signatures} & set(map(key, operators))
+    require(len(signers) >= 3, "the ledger's operators did not sign a command of the repair")
+    operation: Json = command["action"]["operation"]
+    return operation
+
+
+def repaired_keys(checkpoint: Json, commands: list[Json], deployment: Json) -> Keys:
+    """The keys that a link's repair began with, reached from the founding operators."""
+    source = checkpoint["source"]
+    operators = deployment["ledger"][source]["operators"]
+    for signed in commands[:-1]:
+        operators = operation_of(signed, operators, source, deployment)["operators"]
+    repair = operation_of(commands[-1], operators, source, deployment)["repair"]
+    link = checkpoint["destination"], checkpoint["lane_epoch"]
+    require((repair["peer"], repair["epoch"]) == link, "the repair is not this link's")
+    return repair["epoch"], repair["own_keys"]
+
+
+def signing_keys(receipt: Json, deployment: Json, trusted: Keys | None) -> list[str]:
+    """The keys of the receipt's epoch, reached by handovers from the first that are trusted."""
+    checkpoint, handovers = receipt["excerpt"]["certificate"]["checkpoint"], receipt["handovers"]
+    first, keys = 0, founding_keys(checkpoint, deployment)
+    if "repair" in receipt:
+        first, keys = repaired_keys(checkpoint, receipt["repair"], deployment)
+    if trusted:
+        first, keys = trusted
+        handovers = [it for it in handovers if it["checkpoint"]["epoch"] >= first]
+    count = checkpoint["epoch"] - first
+    require(len(handovers) == count, f"it takes {count} handovers from epoch {first}")
+    for epoch, handover in enumerate(handovers, first):
+        leads_on = handover["checkpoint"]["source"], handover["checkpoint"]["epoch"]
+        require(leads_on == (checkpoint["source"], epoch), f"no handover leads on from {epoch}")
         check_final(handover, keys, deployment)
         keys = handover["checkpoint"]["next_keys"]
         require(keys, "a handover names no keys")
@@ -231,19 +320,20 @@ def check_route(message: Json, route: tuple[int, int, int], deployment: Json) ->
     require(VENUE < home < len(deployment["ledger"]), "the lien is on no collateral ledger")
     routes = {"locked": (home, VENUE, 0), "seize": (VENUE, home, 0), "drop": (VENUE, home, 1)}
     require(route == routes[message["type"]], "it was not sent between the lien's two ledgers")
-    for asset in deployment.get("asset", []):
+    for asset in deployment.get("asset", []) + deployment.get("later", {}).get("asset", []):
         if message["type"] == "locked" and asset["id"] == message["asset"]:
             require(asset["ledger"] == home, "the asset lives on another ledger")
 
 
-def verify(receipt: Json, deployment: Json) -> Json:
+def verify(receipt: Json, deployment: Json, trusted: Keys | None = None) -> Json:
     """Returns the message that the receipt proves, or raises Invalid."""
     try:
-        message: Json = receipt["message"]
-        excerpt = receipt["excerpt"]
-        checkpoint, lane = excerpt["certificate"]["checkpoint"], excerpt["lane"]
+        message: Json = only(receipt, "message", "excerpt", "handovers", "repair")["message"]
+        excerpt = only(receipt["excerpt"], "certificate", "lane", "before", "message", "boundary")
+        checkpoint, [lane] = excerpt["certificate"]["checkpoint"], u8(excerpt["lane"])
+        require(not checkpoint.get("frozen"), "a frozen link's checkpoint proves no message")
         check_route(message, (checkpoint["source"], checkpoint["destination"], lane), deployment)
-        keys = signing_keys(checkpoint, receipt["handovers"], deployment)
+        keys = signing_keys(receipt, deployment, trusted)
         check_final(excerpt["certificate"], keys, deployment)
         check_inclusion(excerpt, checkpoint["lanes"][lane])
         signed = bytes.fromhex(excerpt["message"])
@@ -253,14 +343,26 @@ def verify(receipt: Json, deployment: Json) -> Json:
     return message
 
 
+def unambiguous(fields: list[tuple[str, Any]]) -> Json:
+    """A JSON object. If it had a field twice, another reader might take the unchecked one."""
+    require(len(dict(fields)) == len(fields), "it has a field twice")
+    return dict(fields)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description="Verify a Tidewater receipt, offline.")
     parser.add_argument("deployment", type=Path, help="the public deployment.toml")
     parser.add_argument("receipt", type=Path, help="a file from `tidewater proof export`")
+    parser.add_argument("--link-keys", nargs=5, help="trust these keys, and no earlier ones")
+    parser.add_argument("--epoch", type=int, help="the epoch of those keys")
     args = parser.parse_args()
+    if (args.epoch is None) != (args.link_keys is None):
+        parser.error("--epoch and --link-keys go together")
+    trusted = (args.epoch, args.link_keys) if args.link_keys else None
     try:
         deployment = tomllib.loads(args.deployment.read_text("utf-8"))
-        print(json.dumps(verify(json.loads(args.receipt.read_bytes()), deployment)))
+        receipt = json.loads(args.receipt.read_bytes(), object_pairs_hook=unambiguous)
+        print(json.dumps(verify(receipt, deployment, trusted)))
     except (OSError, ValueError) as error:
         parser.error(str(error))
     except Invalid as error:

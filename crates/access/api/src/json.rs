@@ -16,30 +16,44 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Reads JSON text, and says where in it any mistake is.
 pub fn parse<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Refusal> {
+    parse_with(text, false)
+}
+
+/// The same, and also refuses a field that `T` would pass over.
+pub fn parse_exactly<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Refusal> {
+    parse_with(text, true)
+}
+
+fn parse_with<T: DeserializeOwned + Serialize>(text: &[u8], is_exact: bool) -> Result<T, Refusal> {
     let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
     let given: Value = serde_json::from_slice(text).map_err(malformed)?;
     let reader = &mut serde_json::Deserializer::from_slice(text);
     let value: T = serde_path_to_error::deserialize(reader).map_err(malformed)?;
     let written = serde_json::to_vec(&value).map_err(malformed)?;
-    match misfit(&given, &serde_json::from_slice(&written).map_err(malformed)?) {
-        Some(path) => Err(malformed(format_args!("${path} has the wrong JSON type"))),
+    match misfit(&given, &serde_json::from_slice(&written).map_err(malformed)?, is_exact) {
+        Some(misfit) => Err(malformed(format_args!("${misfit}"))),
         None => Ok(value),
     }
 }
 
-/// The path of the first part of `given` that is of another JSON type in `written`.
-fn misfit(given: &Value, written: &Value) -> Option<String> {
+/// The path of the first part of `given` that does not fit `written`, and how.
+fn misfit(given: &Value, written: &Value, is_exact: bool) -> Option<String> {
     match (given, written) {
         (Value::Object(given), Value::Object(written)) => given.iter().find_map(|(name, given)| {
-            misfit(given, written.get(name)?).map(|path| format!(".{name}{path}"))
+            let found = match written.get(name) {
+                Some(written) => misfit(given, written, is_exact),
+                None => is_exact.then(|| " is not a known field".to_owned()),
+            };
+            found.map(|path| format!(".{name}{path}"))
         }),
         (Value::Array(given), Value::Array(written)) => {
             let mut items = given.iter().zip(written).enumerate();
             items.find_map(|(index, (given, written))| {
-                misfit(given, written).map(|path| format!("[{index}]{path}"))
+                misfit(given, written, is_exact).map(|path| format!("[{index}]{path}"))
             })
         }
-        _ => (discriminant(given) != discriminant(written)).then(String::new),
+        _ => (discriminant(given) != discriminant(written))
+            .then(|| " has the wrong JSON type".to_owned()),
     }
 }
 

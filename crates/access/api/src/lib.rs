@@ -40,7 +40,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 pub use feeds::FeedRequest;
 pub use guards::Sites;
-pub use json::parse;
+pub use json::{parse, parse_exactly};
 pub use remote::{Remote, RemoteError, RemoteStatement};
 pub use risk_desk::RiskDesk;
 pub use server::{Tls, serve};

@@ -115,21 +115,15 @@ async fn receipts_of(
 /// One receipt as a proof file, which `tidewater proof verify` checks offline
 #[utoipa::path(get, path = "/v1/receipts/{id}", params(("id" = u64, Path)), responses((status = OK, body = ProofFile)))]
 async fn receipt(State(archive): State<Archive>, Path(id): Path<u64>) -> Answer<ProofFile> {
-    let excerpt = archive.read(move |history| history.excerpt(id)).await?;
-    let excerpt = excerpt.ok_or(Fault::UnknownReceipt)?;
-    let Checkpoint { source, destination: peer, epoch, .. } = excerpt.certificate.checkpoint;
-    // The founding keys need no handover, so such a receipt can be had while its ledger is down.
-    let handovers = match epoch {
-        0 => View::Handovers(vec![]),
-        _ => {
-            archive
-                .gateway
-                .upstream(source)?
-                .query(Query::Handovers { peer }, Linearizable)
-                .await?
-                .value
-        }
+    let file = archive.read(move |history| history.proof_file(id)).await?;
+    let file = file.ok_or(Fault::UnknownReceipt)?;
+    if file.has_all_handovers() {
+        return Ok(Json(file));
+    }
+    let Checkpoint { source, destination: peer, .. } = *file.checkpoint();
+    let asked = archive.gateway.upstream(source)?.query(Query::Handovers { peer }, Linearizable);
+    let View::Handovers(handovers) = asked.await?.value else {
+        return Err(unexpected_view().into());
     };
-    let View::Handovers(handovers) = handovers else { return Err(unexpected_view().into()) };
-    Ok(Json(ProofFile::new(excerpt, handovers)?))
+    Ok(Json(ProofFile { repair: file.repair, ..ProofFile::new(file.excerpt, handovers)? }))
 }

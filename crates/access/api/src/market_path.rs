@@ -3,11 +3,14 @@
 use axum::extract::{FromRef, FromRequestParts};
 use axum::http::request::Parts;
 use gateway::Gateway;
+use history::History;
 use serde::Deserialize;
+use tokio::time::timeout;
 use utoipa::IntoParams;
 use wire::stream::Consistency;
 use wire::{MarketId, Query, View};
 
+use crate::archive::{Archive, VENUE_WAIT};
 use crate::extract::{Params, Path};
 use crate::problem::{Fault, Problem, unexpected_view};
 use crate::queries::Freshness;
@@ -23,7 +26,25 @@ where
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let Path(name) = Path::<String>::from_request_parts(parts, state).await?;
         let Params(Freshness { consistency }) = Params::from_request_parts(parts, state).await?;
-        Ok(Self(find(&Gateway::from_ref(state), &name, consistency.unwrap_or_default()).await?))
+        // The venue refuses an id that it does not know.
+        match name.parse() {
+            Ok(id) => Ok(Self(MarketId(id))),
+            Err(_) => find(&Gateway::from_ref(state), &name, consistency.unwrap_or_default())
+                .await
+                .map(Self),
+        }
+    }
+}
+
+/// The same for a route of the history.
+pub struct StoredMarketPath(pub MarketId);
+
+impl FromRequestParts<Archive> for StoredMarketPath {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, archive: &Archive) -> Result<Self, Problem> {
+        let Path(name) = Path::<String>::from_request_parts(parts, archive).await?;
+        find_stored(archive, &name).await.map(Self)
     }
 }
 
@@ -37,17 +58,35 @@ pub struct InMarket {
 /// The market that [`InMarket`] names, if any.
 pub struct MarketQuery(pub Option<MarketId>);
 
-impl<S: Send + Sync> FromRequestParts<S> for MarketQuery
-where
-    Gateway: FromRef<S>,
-{
+impl FromRequestParts<Archive> for MarketQuery {
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        let Params(InMarket { market }) = Params::from_request_parts(parts, state).await?;
+    async fn from_request_parts(parts: &mut Parts, archive: &Archive) -> Result<Self, Problem> {
+        let Params(InMarket { market }) = Params::from_request_parts(parts, archive).await?;
         let Some(name) = market else { return Ok(Self(None)) };
-        Ok(Self(Some(find(&Gateway::from_ref(state), &name, Consistency::Linearizable).await?)))
+        Ok(Self(Some(find_stored(archive, &name).await?)))
     }
+}
+
+/// The one of `markets` that has this id or name.
+fn pick<'a>(
+    wanted: &str,
+    markets: impl IntoIterator<Item = (MarketId, &'a str)>,
+) -> Option<MarketId> {
+    let number = wanted.parse().ok().map(MarketId);
+    let is_meant =
+        |id, name: &str| number.map_or_else(|| name.eq_ignore_ascii_case(wanted), |it| it == id);
+    markets.into_iter().find(|(id, name)| is_meant(*id, name)).map(|(id, _)| id)
+}
+
+/// Goes by the listings that the history has stored, if the venue is silent.
+async fn find_stored(archive: &Archive, name: &str) -> Result<MarketId, Problem> {
+    let asked = find(&archive.gateway, name, Consistency::Linearizable);
+    if let Ok(found) = timeout(VENUE_WAIT, asked).await {
+        return found;
+    }
+    let names = archive.read(History::names).await?;
+    Ok(pick(name, names.markets()).ok_or_else(|| archive.gateway.venue().silent())?)
 }
 
 async fn find(
@@ -55,13 +94,12 @@ async fn find(
     name: &str,
     consistency: Consistency,
 ) -> Result<MarketId, Problem> {
-    let is_meant = |it: &&wire::Market| it.name.eq_ignore_ascii_case(name);
-    let founding = || gateway.deployment().markets.iter().find(is_meant).map(|it| it.id);
-    if let Some(id) = name.parse().ok().map(MarketId).or_else(founding) {
+    let founding = gateway.deployment().markets.iter().map(|it| (it.id, it.name.as_str()));
+    if let Some(id) = pick(name, founding) {
         return Ok(id);
     }
     let read = gateway.venue().query_shared(Query::Listings, consistency).await?;
     let View::Listings(listings) = &read.value else { return Err(unexpected_view().into()) };
-    let found = listings.markets.iter().map(|it| &it.market).find(is_meant);
-    Ok(found.ok_or(Fault::UnknownMarket)?.id)
+    let listed = listings.markets.iter().map(|it| (it.market.id, it.market.name.as_str()));
+    Ok(pick(name, listed).ok_or(Fault::UnknownMarket)?)
 }

@@ -10,7 +10,7 @@ use wire::*;
 
 use crate::archive::Archive;
 use crate::extract::Params;
-use crate::market_path::MarketPath;
+use crate::market_path::StoredMarketPath;
 use crate::problem::Answer;
 
 #[derive(Deserialize, IntoParams)]
@@ -32,7 +32,7 @@ pub fn routes() -> OpenApiRouter<Archive> {
     responses((status = OK, body = Page<Candle>)))]
 async fn candles(
     State(archive): State<Archive>,
-    MarketPath(market): MarketPath,
+    StoredMarketPath(market): StoredMarketPath,
     Params(Length { interval }): Params<Length>,
     Params(period): Params<Period>,
     Params(paging): Params<Paging>,
@@ -50,7 +50,7 @@ async fn candles(
     responses((status = OK, body = Page<FundingRate>)))]
 async fn funding(
     State(archive): State<Archive>,
-    MarketPath(market): MarketPath,
+    StoredMarketPath(market): StoredMarketPath,
     Params(period): Params<Period>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<FundingRate>> {

@@ -28,7 +28,7 @@ use crate::archive::{Archive, VENUE_WAIT};
 use crate::extract::{Params, Path};
 use crate::problem::{Problem, unexpected_view};
 
-/// How many runs of blocks the history lacks, on the ledgers that the statement covers.
+/// How many runs of blocks the history lacks, on the ledgers and in the range that the statement covers.
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
 /// Whether one of them was silent, so that the statement ends at the last block stored.
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
@@ -72,7 +72,7 @@ pub fn routes() -> OpenApiRouter<Archive> {
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
         ("tidewater-history-only" = bool, description = "The venue was silent, so it ends with the cash"),
-    ))))]
+    )), (status = UNPROCESSABLE_ENTITY, body = Problem, description = "It would end within a gap")))]
 async fn statement(
     State(archive): State<Archive>,
     Path(account): Path<Key>,
@@ -81,7 +81,8 @@ async fn statement(
 ) -> Result<impl IntoResponse, Problem> {
     let period = period.check()?;
     let closing = timeout(VENUE_WAIT, closing(&archive, account)).await.ok().transpose()?;
-    let headers = headers(&archive, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))]).await?;
+    let headers =
+        headers(&archive, period, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))]).await?;
     let statement = archive.read(move |it| it.statement(account, period, closing)).await?;
     Ok((headers, body(archive, statement, ending).await?))
 }
@@ -95,7 +96,7 @@ async fn statement(
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
         ("tidewater-history-only" = bool, description = "A ledger was silent, so its part ends at the last block stored"),
-    ))))]
+    )), (status = UNPROCESSABLE_ENTITY, body = Problem, description = "It would end within a gap")))]
 async fn collateral_statement(
     State(archive): State<Archive>,
     Path(owner): Path<Key>,
@@ -106,7 +107,7 @@ async fn collateral_statement(
     let homes = Vec::from_iter(archive.gateway.deployment().ledger_ids().skip(1));
     let closings = join_all(homes.iter().map(|home| holdings(&archive, *home, owner))).await;
     let ends = closings.iter().map(|it| it.as_ref().map(|(at, _)| *at));
-    let headers = headers(&archive, &Vec::from_iter(homes.into_iter().zip(ends))).await?;
+    let headers = headers(&archive, period, &Vec::from_iter(homes.into_iter().zip(ends))).await?;
     let statement =
         archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
     Ok((headers, body(archive, statement, ending).await?))
@@ -115,6 +116,7 @@ async fn collateral_statement(
 /// Waits until the history has the block at which each ledger answered, and returns the headers.
 async fn headers(
     archive: &Archive,
+    period: Period,
     ends: &[(LedgerId, Option<BlockInfo>)],
 ) -> Result<[(&'static str, String); 3], Problem> {
     for &(ledger, end) in ends {
@@ -123,7 +125,7 @@ async fn headers(
         }
     }
     let history = archive.history()?;
-    let gaps: usize = ends.iter().map(|(id, _)| history.coverage(*id).gaps.len()).sum();
+    let gaps: usize = ends.iter().map(|(id, _)| history.gaps_within(*id, period)).sum();
     Ok([
         (CONTENT_TYPE.as_str(), "text/csv".to_owned()),
         (GAPS_HEADER, gaps.to_string()),

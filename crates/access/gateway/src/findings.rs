@@ -35,7 +35,7 @@ impl HistoryStatus {
                     "the history of {name} is stuck at block {through}, {behind} behind ({})",
                     error.as_deref().unwrap_or("no block arrives")
                 ),
-                "check the gateway's disk and log, before the replicas discard what it lacks",
+                "check the gateway's disk, network and log, before the replicas discard what it lacks",
             )),
             HistoryState::Behind if behind > BEHIND_MAX => Some(Finding::warning(
                 "history_behind",

@@ -3,42 +3,52 @@
 use std::path::PathBuf;
 use std::thread::JoinHandle;
 
+use parking_lot::RwLock;
 use rusqlite::Connection;
 
 use crate::Error;
 
 /// A checkpoint starts once this many pages wait, which is 64 MiB.
-const WAITING_PAGES: u64 = 4_096;
-/// The log starts again only if a checkpoint leaves nothing in it. So past this length, checkpoints
-/// follow each other until few pages wait, and the writer folds those in. Past twice it, it folds in all.
-const LOG_PAGES: u64 = 4 * WAITING_PAGES;
-const FEW_PAGES: u64 = WAITING_PAGES / 8;
+pub(crate) const WAITING_PAGES: u64 = 4_096;
+/// The log starts again only if a checkpoint leaves nothing in it. So past this many times that
+/// length, checkpoints follow each other until few pages wait, and the writer folds those in.
+const LONG_TIMES: u64 = 4;
+/// Past this many times, the writer folds in all. That leaves room for a batch within 512 MiB.
+const FULL_TIMES: u64 = 6;
+const FEW_ONE_IN: u64 = 8;
 
 pub(crate) struct Checkpointer {
     path: PathBuf,
+    waiting_pages: u64,
     running: Option<JoinHandle<Result<(), Error>>>,
 }
 
 impl Checkpointer {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, running: None }
+    pub fn new(path: PathBuf, waiting_pages: u64) -> Self {
+        Self { path, waiting_pages, running: None }
     }
 
-    /// Call this between transactions.
-    pub fn advance(&mut self, database: &Connection) -> Result<(), Error> {
+    /// Call this between transactions. Each read shares `reading` while it runs.
+    pub fn advance(&mut self, database: &Connection, reading: &RwLock<()>) -> Result<(), Error> {
         let mut lengths = database.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?;
         let (_, pages, folded): (bool, u64, u64) = lengths.query_row([], |row| row.try_into())?;
-        let (waiting, is_long, is_full) =
-            (pages - folded, pages >= LOG_PAGES, pages >= 2 * LOG_PAGES);
+        let waiting = pages - folded;
+        let [is_long, is_full] =
+            [LONG_TIMES, FULL_TIMES].map(|it| pages >= it * self.waiting_pages);
         if let Some(ended) = self.running.take_if(|it| it.is_finished() || is_full) {
             ended.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         }
         if self.running.is_some() {
             return Ok(());
         }
-        if is_full || (is_long && waiting <= FEW_PAGES) {
+        if is_full {
             checkpoint(database)?;
-        } else if is_long || waiting >= WAITING_PAGES {
+            // A read keeps its part of the log from being folded in, and reads may always overlap.
+            let _alone = reading.write();
+            checkpoint(database)?;
+        } else if is_long && waiting <= self.waiting_pages / FEW_ONE_IN {
+            checkpoint(database)?;
+        } else if is_long || waiting >= self.waiting_pages {
             let database = Connection::open(&self.path)?;
             self.running = Some(std::thread::spawn(move || checkpoint(&database)));
         }
@@ -55,4 +65,41 @@ impl Drop for Checkpointer {
 
 fn checkpoint(database: &Connection) -> Result<(), Error> {
     Ok(database.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn reads_that_always_overlap_do_not_let_the_log_grow() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, reading) = (folder.path().join("file"), RwLock::new(()));
+        let database = crate::writer::connect(&path).unwrap();
+        database.execute_batch("PRAGMA synchronous = OFF; CREATE TABLE rows (body BLOB)").unwrap();
+        let mut checkpointer = Checkpointer::new(path.clone(), 8);
+        std::thread::scope(|scope| {
+            // Each read lasts until the next has begun, or is plainly being held back.
+            let mut last_read = None;
+            for _ in 0..40 {
+                let ((begun, has_begun), (running, end)) = (mpsc::channel(), mpsc::channel::<()>());
+                let (path, reading) = (&path, &reading);
+                scope.spawn(move || {
+                    let (_running, reader) = (reading.read(), Connection::open(path).unwrap());
+                    reader.execute_batch("BEGIN; SELECT count(*) FROM rows").unwrap();
+                    begun.send(()).unwrap();
+                    _ = end.recv_timeout(Duration::from_millis(300));
+                });
+                has_begun.recv().unwrap();
+                last_read.replace(running);
+                database.execute("INSERT INTO rows VALUES (zeroblob(100000))", []).unwrap();
+                checkpointer.advance(&database, reading).unwrap();
+            }
+        });
+        let pages = path.with_file_name("file-wal").metadata().unwrap().len() >> 14;
+        assert!(pages <= 8 * 8, "{pages}");
+    }
 }

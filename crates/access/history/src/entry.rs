@@ -90,6 +90,8 @@ pub(crate) enum Subject {
     StrayFills(Key),
     /// The client ids that passed from an order that traded to one that ended unfilled.
     ReusedIds,
+    /// The changes to a ledger's link keys.
+    Keys(LedgerId),
 }
 
 impl Subject {

@@ -9,7 +9,7 @@ use crate::Error;
 use crate::row::Row;
 use crate::seal::{seal, unseal};
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Extent {
     pub ledgers: u16,
     /// The number of the next row of the log of orders.

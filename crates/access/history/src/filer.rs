@@ -11,6 +11,7 @@ use crate::candles::Candles;
 use crate::entry::{Subject, filing, is_liquidation, lien_of, market_of};
 use crate::fees::Fees;
 use crate::heads::{Head, Heads};
+use crate::keys::KeyChange;
 use crate::row::{Label, Row};
 use crate::seal::seal;
 use crate::{Error, Kind, Names};
@@ -66,6 +67,9 @@ impl<'a> Filer<'a> {
             } else if ledger == LedgerId::VENUE && Names::default().learn(event) {
                 self.file(label(Subject::Listings, Kind::Cash), encode(event))?;
             }
+        }
+        for change in KeyChange::all_in(record) {
+            self.file(KeyChange::label(ledger, block, stamp), encode(&change))?;
         }
         for delivery in &record.effects.deliveries {
             for (lien, pointer) in self.keep_receipts(&record.block, delivery)? {

@@ -21,6 +21,7 @@ mod filter;
 mod fork;
 mod funding;
 mod heads;
+mod keys;
 mod line;
 mod list;
 mod names;

@@ -30,6 +30,10 @@ impl Names {
         true
     }
 
+    pub fn markets(&self) -> impl Iterator<Item = (MarketId, &str)> {
+        self.markets.iter().map(|(id, name)| (*id, name.as_str()))
+    }
+
     pub(crate) fn market(&self, id: MarketId) -> String {
         self.markets.get(&id).cloned().unwrap_or_else(|| id.to_string())
     }

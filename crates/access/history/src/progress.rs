@@ -202,10 +202,13 @@ impl Progress {
         })
     }
 
-    /// The coverage of a list. It leaves out the gaps and summaries that ended before `period`.
+    /// The coverage of a list. It leaves out the gaps and summaries that lie outside `period`.
     pub fn coverage_of(&self, ledger: LedgerId, period: Period) -> Coverage {
         let Self { through, stamp, .. } = *self;
-        let gaps = self.gaps.iter().filter(|gap| !period.starts_after(gap.next.1));
+        let gaps = self
+            .gaps
+            .iter()
+            .filter(|gap| !period.starts_after(gap.next.1) && !period.has_ended_by(gap.start));
         let summarised = self.summarised.iter().filter(|(_, end)| !period.starts_after(*end));
         Coverage {
             ledger,

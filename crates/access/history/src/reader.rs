@@ -16,7 +16,7 @@ use crate::orders::index::OrderNames;
 use crate::orders::recent::Recent;
 use crate::progress::Progress;
 use crate::row::{Label, Row};
-use crate::{Coverage, Entry, Error, Filter, Names, Page, Paging};
+use crate::{Coverage, Entry, Error, Filter, Names, Page, Paging, Period};
 
 /// Reads one history. Cheap to clone. Each call that runs at once has a connection, and those that
 /// can fail block.
@@ -28,6 +28,8 @@ struct Shared {
     founding_names: Names,
     idle: Mutex<Vec<Connection>>,
     index: RwLock<Index>,
+    /// Shared by the reads that are running.
+    reading: RwLock<()>,
 }
 
 /// What has been committed.
@@ -59,12 +61,18 @@ impl Replay {
 impl History {
     pub(crate) fn new(path: PathBuf, deployment: &Deployment, index: Index) -> Self {
         let founding_names = Names::at_founding(deployment);
-        Self(Arc::new(Shared { path, founding_names, idle: Mutex::default(), index: index.into() }))
+        let (idle, reading) = Default::default();
+        Self(Arc::new(Shared { path, founding_names, idle, index: index.into(), reading }))
     }
 
     /// Which of a ledger's blocks are stored.
     pub fn coverage(&self, ledger: LedgerId) -> Coverage {
         self.progress(ledger).coverage(ledger)
+    }
+
+    /// How many of a ledger's gaps may lie within `period`.
+    pub fn gaps_within(&self, ledger: LedgerId, period: Period) -> usize {
+        self.progress(ledger).coverage_of(ledger, period).gaps.len()
     }
 
     /// The last of a ledger's restores that this history has taken in.
@@ -152,6 +160,10 @@ impl History {
         &self.0.index
     }
 
+    pub(crate) fn reading(&self) -> &RwLock<()> {
+        &self.0.reading
+    }
+
     pub(crate) fn progress(&self, ledger: LedgerId) -> Progress {
         self.0.index.read().ledgers[ledger.index()].clone()
     }
@@ -190,11 +202,13 @@ impl History {
         Ok(self.0.index.read().heads.get(database, list.subject)?.newest(list.filter.kind))
     }
 
+    /// `work` must be short and must not call this again, since a checkpoint may wait for it.
     pub(crate) fn read<T>(
         &self,
         work: impl FnOnce(&Connection) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let _running = self.0.reading.read();
         let idle = self.0.idle.lock().pop();
         let database = idle.map_or_else(|| Connection::open_with_flags(&self.0.path, flags), Ok)?;
         let result = work(&database);

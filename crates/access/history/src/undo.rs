@@ -46,12 +46,13 @@ pub(crate) fn undo(batch: &Connection, index: &Index, after: &Progress) -> Resul
                     order.count(&fill, -1);
                 }
             }
-            (Subject::Orders(_) | Subject::StrayFills(_) | Subject::ReusedIds, _) | (_, true) => {}
-            (_, false) if first_lost.is_some_and(|(_, minute)| row.label.stamp >= minute) => {}
-            (_, false) => {
+            (Subject::Account(_), false)
+                if first_lost.is_none_or(|(_, minute)| row.label.stamp < minute) =>
+            {
                 before_minute = row.id;
                 break;
             }
+            _ => {}
         }
     }
     if let Some((id, minute)) = first_lost {

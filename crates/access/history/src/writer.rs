@@ -8,12 +8,13 @@ use rusqlite::{Connection, params};
 use wire::*;
 
 use crate::candles::CANDLES;
-use crate::checkpoint::Checkpointer;
+use crate::checkpoint::{Checkpointer, WAITING_PAGES};
 use crate::extent::Extent;
 use crate::fees::FEES;
 use crate::filer::Filer;
 use crate::fork::{Outline, last_shared};
 use crate::heads::{HEADS, Heads, SAVING_ENTRIES, Saving};
+use crate::keys::KeyChange;
 use crate::orders::filing::{TradedIds, file_orders};
 use crate::orders::index::{ORDER_NAMES, OrderNames, names_in};
 use crate::orders::log::Log;
@@ -30,7 +31,8 @@ const FORMAT: u32 = 3;
 /// before readers see it: after a power cut its blocks would be read again, but in another order.
 const SETTINGS: &str =
     "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-    PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 0;";
+    PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 0;
+    PRAGMA journal_size_limit = 536870912;";
 /// More than the writer has.
 const STATEMENTS_CACHED: usize = 64;
 
@@ -74,7 +76,7 @@ impl Writer {
         let extent = add_ledgers(&mut database, deployment)?;
         let (index, log) = recover(&database, deployment, extent)?;
         let traded_ids = TradedIds::recover(&database, &index)?;
-        let checkpointer = Checkpointer::new(path.clone());
+        let checkpointer = Checkpointer::new(path.clone(), WAITING_PAGES);
         let (history, saving) = (History::new(path, deployment, index), None);
         Ok(Self {
             checkpointer,
@@ -102,6 +104,28 @@ impl Writer {
     /// Stores each ledger's records, which are in order. Those already stored are skipped, and
     /// any that are missing in between become a gap.
     pub fn store(&mut self, records: &[(LedgerId, Record)]) -> Result<(), Error> {
+        self.store_with(records, |_| Ok(()))
+    }
+
+    /// Stores those of a ledger's handovers that are of blocks which the history has not had.
+    pub fn store_handovers(
+        &mut self,
+        source: LedgerId,
+        all: Vec<Certificate>,
+    ) -> Result<(), Error> {
+        let label = KeyChange::label(source, 0, Stamp(0));
+        let mut changes =
+            self.history.unknown_handovers(source, all)?.into_iter().map(KeyChange::Handover);
+        self.store_with(&[], |filer| {
+            changes.try_for_each(|it| filer.file(label, encode(&it)).map(drop))
+        })
+    }
+
+    fn store_with(
+        &mut self,
+        records: &[(LedgerId, Record)],
+        file_more: impl FnOnce(&mut Filer) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let batch = self.database.transaction()?;
         let index = self.history.index().read();
         let (mut advanced, mut fresh) = (BTreeMap::new(), vec![]);
@@ -114,6 +138,7 @@ impl Writer {
         }
         advanced.iter().try_for_each(|(ledger, progress)| progress.save(&batch, *ledger))?;
         let mut filer = Filer::new(&batch, &index.heads, self.id_floor);
+        file_more(&mut filer)?;
         let mut tracker = Tracker::new(&index.orders);
         for (ledger, record, missed) in fresh {
             filer.record(ledger, record)?;
@@ -131,7 +156,9 @@ impl Writer {
         }
         let (moved, filed) = filer.finish()?;
         extent.add(filed.clone());
-        extent.save(&batch)?;
+        if extent != index.extent {
+            extent.save(&batch)?;
+        }
         drop(index);
         batch.commit()?;
 
@@ -151,7 +178,7 @@ impl Writer {
         if is_due {
             self.save_heads(added)?;
         }
-        self.checkpointer.advance(&self.database)
+        self.checkpointer.advance(&self.database, self.history.reading())
     }
 
     /// Takes in a ledger's list of its restores. Entries of the blocks that they lost are marked

@@ -82,7 +82,7 @@ impl Block {
 }
 
 impl Record {
-    /// The `term` of a summary, which lacks its commands and the events that no history keeps.
+    /// The `term` of a summary, which lacks traders' commands and the events that no history keeps.
     /// No leader has this term.
     pub const SUMMARY_TERM: u64 = 0;
 }

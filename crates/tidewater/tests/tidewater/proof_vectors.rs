@@ -13,7 +13,7 @@ use crate::harness::{SALT, SALTMARSH, VENUE};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/proof-vectors.json");
 const LIEN: LienId = LienId { ledger: SALTMARSH, serial: 42 };
-const EPOCHS: [&str; 2] = ["link", "next"];
+const EPOCHS: [&str; 4] = ["link", "next", "repaired", "after the repair"];
 
 fn hex(bytes: impl Into<Vec<u8>>) -> String {
     Payload(bytes.into().into()).to_string()
@@ -182,6 +182,38 @@ fn delivered(proofs: Vec<(&str, Proof, &str)>) -> Vec<Value> {
     proofs.into_iter().map(deliver).collect()
 }
 
+/// A command of Saltmarsh's, signed by three of the keys called `operators`.
+fn operated(operators: &str, action: Action) -> Signed {
+    let [first, second, third] = [0, 2, 4].map(|seat| key(operators, SALTMARSH, seat));
+    let command = Command {
+        deployment: deployment(1).id,
+        ledger: SALTMARSH,
+        signer: first.public(),
+        request: RequestId([7; 16]),
+        deadline: Stamp(1_800_000_000_000_000),
+        action,
+    };
+    command.sign(&first).cosign(&second).cosign(&third)
+}
+
+/// Saltmarsh changes its operators, they repair the link in epoch 2, and its keys are rotated.
+fn after_a_repair(source: &Source, peer: LedgerId) -> ProofFile {
+    let checkpoint = |epoch, size| Checkpoint { lane_epoch: 2, ..source.checkpoint(epoch, size) };
+    let next_keys = Some(key_set(EPOCHS[3], SALTMARSH));
+    let handover = source.proof(Checkpoint { next_keys, ..checkpoint(2, 5) }, 0, 0).certificate;
+    let excerpt = Excerpt::cut(&source.proof(checkpoint(3, 7), 0, 7), &Frontier::default(), 6);
+    let [own_keys, peer_keys] = [SALTMARSH, VENUE].map(|ledger| key_set(EPOCHS[2], ledger));
+    let repair = Repair { peer, epoch: 2, own_keys, peer_keys, cash_max: Usd::whole(9) };
+    let operation = Operation::RepairLink { repair: repair.into() }.into();
+    let (basis, restored) = (Some(Hash([3; 32])), Some(Stamp(5)));
+    let change = Operation::SetOperators { operators: key_set("successor", SALTMARSH) };
+    let repair = vec![
+        operated("operator", Action::Operate { operation: change.into() }),
+        operated("successor", Action::Propose { operation, basis, restored }),
+    ];
+    ProofFile { repair, ..ProofFile::new(excerpt.unwrap(), vec![handover]).unwrap() }
+}
+
 fn receipts(source: &Source) -> Vec<Value> {
     let receipt = |checkpoint: Checkpoint, position, version| {
         let excerpt = Excerpt::cut(&source.proof(checkpoint, 0, 7), &Frontier::default(), position);
@@ -194,10 +226,14 @@ fn receipts(source: &Source) -> Vec<Value> {
     let forged = |it: &mut ProofFile| {
         (it.message, it.excerpt.message) = (locked(9), Payload::of(&locked(9)))
     };
+    let first_version =
+        receipt(Checkpoint { version: Version::V1, ..early.clone() }, 1, Version::V1);
+    let frozen = changed(&early, |it| it.frozen = true);
+    let repaired = after_a_repair(source, VENUE);
     let all = [
         ("the first message", receipt(early.clone(), 0, Version::V2), true),
         ("the last message", receipt(early.clone(), 2, Version::V2), true),
-        ("version 1", receipt(Checkpoint { version: Version::V1, ..early }, 1, Version::V1), true),
+        ("version 1", first_version.clone(), true),
         ("after a handover", good.clone(), true),
         ("after a handover of version 1", receipt(late, 4, Version::V1), true),
         ("no handover", spoiled(|it| it.handovers.clear()), false),
@@ -212,12 +248,36 @@ fn receipts(source: &Source) -> Vec<Value> {
         ("a hash too few", spoiled(|it| _ = it.excerpt.boundary.pop()), false),
         ("two signatures", spoiled(|it| it.excerpt.certificate.attestations.truncate(2)), false),
         ("a lock that is not for the venue", receipt(elsewhere, 0, Version::V2), false),
+        ("after a repair", repaired.clone(), true),
+        ("no repair", changed(&repaired, |it| it.repair.clear()), false),
+        ("a repair by unknown operators", changed(&repaired, |it| _ = it.repair.remove(0)), false),
+        (
+            "a repair by two operators",
+            changed(&repaired, |it| _ = it.repair[1].cosignatures.pop()),
+            false,
+        ),
+        ("a changed repair", changed(&repaired, |it| it.repair[1].command.deadline.0 += 1), false),
+        ("another link's repair", after_a_repair(source, LedgerId(2)), false),
+        ("a frozen link", receipt(frozen, 0, Version::V2), false),
+        ("a needless handover", spoiled(|it| it.handovers.push(it.handovers[0].clone())), false),
+        (
+            "a lane epoch that version 1 does not sign",
+            changed(&first_version, |it| it.excerpt.certificate.checkpoint.lane_epoch = 1),
+            false,
+        ),
     ];
-    let check = |(name, receipt, valid): (&str, ProofFile, bool)| {
-        assert_eq!(receipt.verify(&deployment(1), None).is_ok(), valid, "{name}");
+    let with_field_in = |path: &str| {
+        let add = |it: &mut Value| it.pointer_mut(path).unwrap()["amount"] = json!("9999");
+        (format!("an unsigned field in {path}"), changed(&json!(good), add), false)
+    };
+    let paths = ["/message", "/excerpt/certificate/checkpoint", "/handovers/0"];
+    let check = |(name, receipt, valid): (String, Value, bool)| {
+        let file = api::parse_exactly::<ProofFile>(receipt.to_string().as_bytes());
+        assert_eq!(file.and_then(|it| it.verify(&deployment(1), None)).is_ok(), valid, "{name}");
         json!({ "name": name, "valid": valid, "receipt": receipt })
     };
-    all.map(check).into()
+    let all = all.map(|(name, receipt, valid)| (name.to_owned(), json!(receipt), valid));
+    all.into_iter().chain(paths.map(with_field_in)).map(check).collect()
 }
 
 fn frames(source: &Source) -> Vec<Value> {
@@ -259,7 +319,10 @@ fn every_published_vector_encodes_and_is_judged_as_written() {
         decode::<Message>(&[messages().len() as u8; 1])
             .is_err_and(|it| it.to_string().contains("variant"))
     );
-    let ledgers = founded.ledgers.iter().map(|it| json!({ "link_keys": it.link_keys }));
+    let ledgers = founded
+        .ledgers
+        .iter()
+        .map(|it| json!({ "link_keys": it.link_keys, "operators": it.operators }));
     let assets = founded.assets.iter().map(|it| json!({ "id": it.id, "ledger": it.ledger }));
     let parts = [
         ("ledgers", ledgers.collect()),

@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use wire::{LedgerId, Record, Refusal, Restore, Stamp};
+use wire::stream::Consistency::Committed;
+use wire::{LedgerId, Query, Record, Refusal, Restore, Stamp, View};
 
 pub use health::{HistoryState, HistoryStatus};
 
@@ -27,6 +28,8 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 /// How long records gather between two writes.
 const GATHER: Duration = Duration::from_millis(25);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Records bring new handovers at once, so this matters only after a gap or an upgrade.
+const HANDOVERS_EVERY: Duration = Duration::from_secs(60);
 
 type Queued = ((LedgerId, Record), OwnedSemaphorePermit);
 /// What has gone wrong with each ledger's blocks since some were last stored.
@@ -61,6 +64,7 @@ pub async fn keep(
     let mut tasks = JoinSet::new();
     for ledger in gateway.0.followers.ledgers() {
         tasks.spawn(keeper.clone().follow(ledger.clone()));
+        tasks.spawn(keeper.clone().fetch_handovers(ledger.clone()));
     }
     tasks.spawn(health::report(gateway, keeper.history.clone(), keeper.troubles.clone()));
     let mut shutdown = std::pin::pin!(shutdown);
@@ -126,6 +130,24 @@ impl Keeper {
                 }
                 Err(error) => self.pause_for(id, error).await,
             }
+        }
+    }
+
+    /// Keeps the handovers of blocks that the history has not had, which later receipts need.
+    async fn fetch_handovers(self, ledger: Ledger) {
+        let source = ledger.id();
+        loop {
+            for peer in self.gateway.deployment().peers_of(source) {
+                let answer = ledger.query(Query::Handovers { peer }, Committed).await;
+                if let Ok(View::Handovers(all)) = answer.map(|it| it.value)
+                    && !all.is_empty()
+                    && let Err(error) =
+                        self.writer.run(move |it| it.store_handovers(source, all)).await
+                {
+                    tracing::error!(%source, %error, "the history cannot store a ledger's handovers");
+                }
+            }
+            sleep(HANDOVERS_EVERY).await;
         }
     }
 

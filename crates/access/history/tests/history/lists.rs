@@ -192,6 +192,16 @@ fn a_period_that_follows_every_gap_is_told_of_none() {
 }
 
 #[test]
+fn a_period_that_ends_before_a_gap_is_not_told_of_it() {
+    let (_folder, mut writer) = open();
+    writer.store(&[block(1, vec![]), block(2, vec![]), block(5, vec![])]).unwrap();
+    assert_eq!(
+        [2, 3].map(|to| writer.history().gaps_within(LedgerId::VENUE, seconds(1, to))),
+        [0, 1]
+    );
+}
+
+#[test]
 fn a_history_that_is_begun_again_gives_out_no_id_that_was_served() {
     let receipts_from = |start: u64, serials: &[u64]| {
         let (folder, mut writer) = open();

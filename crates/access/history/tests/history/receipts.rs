@@ -79,3 +79,15 @@ fn equal_locks_have_receipts_with_different_positions() {
     assert!(files.iter().all(|file| file.verify(&deployment(2), None).is_ok()));
     assert_eq!(files.map(|file| file.position()), [0, 1, 2]);
 }
+
+#[test]
+fn a_lock_of_an_asset_that_was_listed_later_must_be_of_that_assets_ledger() {
+    let mut deployment = deployment(2);
+    deployment.later.assets.push(AssetName {
+        id: AssetId(2),
+        name: "GOLD".into(),
+        ledger: LedgerId(2),
+    });
+    let counts = |home| receipts(home, 0, &lock(home, 2))[0].verify(&deployment, None).is_ok();
+    assert_eq!([1, 2].map(counts), [false, true]);
+}

@@ -111,7 +111,11 @@ fn summarise(records: &Contents, through: u64) -> Option<(u64, Vec<u8>)> {
         let summary = summary_of(record, previous);
         let Record { block, effects, number, .. } = &summary;
         // The last is kept even if it is empty, because it says how far the summaries reach.
-        if !effects.events.is_empty() || !block.proofs.is_empty() || blocks.peek().is_none() {
+        let is_empty = effects.events.is_empty()
+            && block.proofs.is_empty()
+            && block.handovers.is_empty()
+            && block.commands.is_empty();
+        if !is_empty || blocks.peek().is_none() {
             previous = *number;
             segment::put(&mut stored, previous, &encode(&summary));
         }
@@ -119,7 +123,7 @@ fn summarise(records: &Contents, through: u64) -> Option<(u64, Vec<u8>)> {
     (!stored.is_empty()).then_some((previous, stored))
 }
 
-/// `record` without its commands, the proofs that brought no message, and the events that no
+/// `record` without its commands but what operators did, the proofs that brought no message, and the events that no
 /// history keeps. It names block `previous` as the one before it.
 fn summary_of(mut record: Record, previous: u64) -> Record {
     let Record { block, effects, .. } = &mut record;
@@ -128,8 +132,14 @@ fn summary_of(mut record: Record, previous: u64) -> Record {
         block.proofs.extend(proofs.get(delivery.proof as usize).cloned());
         delivery.proof = number;
     }
-    (block.handovers, block.commands) = Default::default();
-    (effects.previous, effects.receipts, effects.sent) = (previous, vec![], vec![]);
+    let commands =
+        std::mem::take(&mut block.commands).into_iter().zip(std::mem::take(&mut effects.receipts));
+    (block.commands, effects.receipts) = commands
+        .filter(|(signed, receipt)| {
+            signed.command.action.operation().is_some() && receipt.outcome.is_ok()
+        })
+        .unzip();
+    (effects.previous, effects.sent) = (previous, vec![]);
     effects.events.retain(Event::is_history);
     record.term = Record::SUMMARY_TERM;
     record
@@ -145,4 +155,25 @@ fn first_after(contents: &Contents, block: u64) -> Option<Record> {
     let mut bookmark = Bookmark::new(block);
     let mut batches = std::iter::from_fn(|| contents.read(&mut bookmark, 1).ok());
     decode(&batches.find_map(|batch| batch.into_iter().next())?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::{Puppet, Solo};
+    use wire::{Action, Key, LedgerId, Operation, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn a_summary_keeps_the_commands_that_operators_ran_and_no_others() {
+        let mut ledger = Solo::<Puppet>::found(&fixtures::deployment(1), LedgerId(1));
+        let suspend = |peer| Operation::SuspendLink { peer: LedgerId(peer) };
+        let approve = Action::ApproveAgent { agent: Key::FUND, life: None };
+        let traders = ledger.sign(&SecretKey::from_phrase("trader"), approve);
+        let [refused, ran] = [9, 0].map(|peer| ledger.sign_operation(suspend(peer)));
+        let block = ledger.block(vec![], vec![traders, refused, ran.clone()]);
+        let effects = ledger.commit_block(block.clone());
+        let summary = summary_of(Record { number: 1, term: 1, block, effects }, 0);
+        assert_eq!((summary.block.commands, summary.effects.receipts.len()), (vec![ran], 1));
+    }
 }

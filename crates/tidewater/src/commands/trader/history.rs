@@ -6,10 +6,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
-use history::{Entry, LIENS_MAX, PAGE_MAX, Page, Period, ProofFile, Proven};
+use history::{Coverage, Entry, LIENS_MAX, PAGE_MAX, Page, Period, ProofFile, Proven};
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use wire::{Amount, Asset, Event, KEYS, Key, KeySet, LienId, Message, Stamp};
+use wire::{Amount, AssetName, Event, KEYS, Key, KeySet, LienId, Message, Stamp};
 
 use super::KeyFile;
 use crate::api_address::ApiAddress;
@@ -101,7 +101,7 @@ enum Step {
 struct Verify {
     /// The proof file
     file: PathBuf,
-    /// Trust these five keys instead of the founding ones, as is needed after a link's repair
+    /// Trust these five keys, and no earlier ones
     #[arg(long, value_name = "KEY", num_args = KEYS, action = clap::ArgAction::Set, requires = "epoch")]
     link_keys: Option<Vec<Key>>,
     /// The epoch of those keys
@@ -157,8 +157,11 @@ impl Proof {
                     liens = liens_of(&remote, key.account_or_own(account)?)?;
                 }
                 let receipts = receipts_of(&remote, &liens)?;
-                let assets = api.deployment.read().map(|it| it.assets).unwrap_or_default();
-                let row = |it: &Proven| [it.id.to_string(), describe(&it.message, &assets)];
+                let assets = api.deployment.read().map(|it| it.names().assets).unwrap_or_default();
+                let row = |it: &Proven| {
+                    let note = if it.undone { " (undone by a restore)" } else { "" };
+                    [it.id.to_string(), describe(&it.message, &assets) + note]
+                };
                 output.show(&receipts, table(["RECEIPT", "WHAT"], receipts.iter().map(row)))
             }
             Step::Export { receipt, api } => {
@@ -176,15 +179,16 @@ impl Verify {
         let keys = self.link_keys.map(|keys| KeySet(std::array::from_fn(|seat| keys[seat])));
         keys.iter().try_for_each(KeySet::check)?;
         file.verify(&deployment, self.epoch.zip(keys)).map_err(|refusal| {
-            let advice = match (file.checkpoint().lane_epoch, keys) {
-                (0, _) | (_, Some(_)) => String::new(),
-                (epoch, None) => format!(
-                    "; its link was repaired, so give the published keys with --epoch {epoch} --link-keys"
+            let advice = match (file.checkpoint().lane_epoch, keys.is_none() && file.repair.is_empty()) {
+                (0, _) | (_, false) => String::new(),
+                (epoch, true) => format!(
+                    "; it lacks its link's repair, so give the published keys with --epoch {epoch} --link-keys"
                 ),
             };
             Failure::new(refusal.code(), format!("{refusal}{advice}"))
         })?;
-        let (checkpoint, what) = (file.checkpoint(), describe(&file.message, &deployment.assets));
+        let (checkpoint, what) =
+            (file.checkpoint(), describe(&file.message, &deployment.names().assets));
         let (source, block) = (&deployment.ledger(checkpoint.source)?.name, checkpoint.block);
         let (destination, lane, position) =
             (&deployment.ledger(checkpoint.destination)?.name, file.excerpt.lane, file.position());
@@ -213,7 +217,8 @@ impl Verify {
 /// Every lien that the account's history mentions.
 fn liens_of(remote: &Remote, account: Key) -> Outcome<Vec<LienId>> {
     let route = format!("/v1/accounts/{account}/history");
-    let (entries, _) = read_pages::<Entry>(remote, &route, &["kind=lien".to_owned()], usize::MAX)?;
+    let (entries, _) =
+        read_pages::<Entry>(remote, &route, &["kind=lien".to_owned()], usize::MAX, |_| true)?;
     let liens = entries.iter().filter_map(|entry| match entry.event {
         Event::Lien { lien, .. } => Some(lien.id),
         Event::Claim { claim, .. } => Some(claim.lien),
@@ -226,7 +231,7 @@ fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
     let read = |liens: &[LienId]| {
         let query =
             format!("liens={}", Vec::from_iter(liens.iter().map(LienId::to_string)).join(","));
-        read_pages::<Proven>(remote, "/v1/receipts", &[query], usize::MAX)
+        read_pages::<Proven>(remote, "/v1/receipts", &[query], usize::MAX, |_| true)
     };
     let lists = std::thread::scope(|scope| {
         let shares = liens.chunks(liens.len().div_ceil(CONNECTIONS).max(1));
@@ -235,46 +240,57 @@ fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
         let readers = Vec::from_iter(readers).into_iter();
         readers.map(|it| it.join().expect("reading never panics")).collect::<Outcome<Vec<_>>>()
     })?;
-    let (lists, gaps): (Vec<_>, Vec<_>) = lists.into_iter().flatten().unzip();
-    let (mut receipts, gaps) = (lists.concat(), gaps.into_iter().max().unwrap_or(0));
+    let (lists, coverages): (Vec<_>, Vec<_>) = lists.into_iter().flatten().unzip();
+    let (mut receipts, gaps) =
+        (lists.concat(), coverages.iter().map(|it| gaps_in(it)).max().unwrap_or(0));
     warn_of(gaps, "receipts may be missing");
     warn_of_silence(remote);
     receipts.sort_by_key(|it| Reverse(it.id));
     Ok(receipts)
 }
 
-/// The newest `most` items of a paged list. `query` holds `NAME=VALUE` pairs.
+/// The newest `most` items of a paged list that are `wanted`, and the list's coverage. `query` holds
+/// `NAME=VALUE` pairs.
 pub(super) fn read_list<T: DeserializeOwned>(
     remote: &Remote,
     route: &str,
     query: &[String],
     most: usize,
-) -> Outcome<Vec<T>> {
-    let (items, gaps) = read_pages(remote, route, query, most)?;
-    warn_of(gaps, "some may be missing");
+    wanted: fn(&T) -> bool,
+) -> Outcome<(Vec<T>, Vec<Coverage>)> {
+    let (items, coverage) = read_pages(remote, route, query, most, wanted)?;
+    warn_of(gaps_in(&coverage), "some may be missing");
     warn_of_silence(remote);
-    Ok(items)
+    Ok((items, coverage))
 }
 
-/// The same, and how many gaps the history has.
+/// The same, with no warnings.
 fn read_pages<T: DeserializeOwned>(
     remote: &Remote,
     route: &str,
     query: &[String],
     most: usize,
-) -> Outcome<(Vec<T>, usize)> {
-    let limit = format!("limit={}", most.min(PAGE_MAX as usize));
-    let (query, mut items, mut before) =
-        ([query, &[limit]].concat().join("&"), vec![], String::new());
+    wanted: fn(&T) -> bool,
+) -> Outcome<(Vec<T>, Vec<Coverage>)> {
+    let (mut paging, mut items) = (format!("limit={}", most.min(PAGE_MAX as usize)), vec![]);
+    let mut coverage = None;
     loop {
-        let page: Page<T> = remote.json(&format!("{route}?{query}{before}"))?;
-        items.extend(page.items);
+        let query = [query, &[paging]].concat().join("&");
+        let page: Page<T> = remote.json(&format!("{route}?{query}"))?;
+        items.extend(page.items.into_iter().filter(wanted));
+        // A later page may cover less time.
+        coverage.get_or_insert(page.coverage);
         let Some(next) = page.next.filter(|_| items.len() < most) else {
             items.truncate(most);
-            return Ok((items, page.coverage.iter().map(|it| it.gaps.len()).sum()));
+            return Ok((items, coverage.unwrap_or_default()));
         };
-        before = format!("&before={next}");
+        // The page was short, so the next one may have far to go.
+        paging = format!("limit={PAGE_MAX}&before={next}");
     }
+}
+
+fn gaps_in(coverage: &[Coverage]) -> usize {
+    coverage.iter().map(|it| it.gaps.len()).sum()
 }
 
 fn broke_off(cause: impl std::fmt::Display) -> Failure {
@@ -298,11 +314,11 @@ fn read_proof(path: &Path) -> Outcome<ProofFile> {
         Failure::bad_input("bad_proof_file", format!("{}: {why}", path.display()))
     };
     let text = cluster::files::read_public(path, PROOF_MIB_MAX).map_err(|why| unusable(&why))?;
-    api::parse(text.as_bytes()).map_err(|why| unusable(&why))
+    api::parse_exactly(text.as_bytes()).map_err(|why| unusable(&why))
 }
 
 /// An asset that is not among `assets`, having been listed later, goes by its number.
-fn describe(message: &Message, assets: &[Asset]) -> String {
+fn describe(message: &Message, assets: &[AssetName]) -> String {
     match message {
         Message::Locked { lien, owner, added: Amount::ZERO, expiry, .. } => {
             format!("extension of lien {lien}, until height {expiry}, by {owner}")

@@ -1,7 +1,9 @@
 //! Commands that list what has happened: `orders`, `fills`, `candles` and `funding`.
 
+use std::collections::BTreeSet;
+
 use api::Remote;
-use history::{Candle, Entry, FundingRate, OrderReport, OrderStatus};
+use history::{Candle, Coverage, Entry, FundingRate, OrderReport, OrderStatus};
 use serde::de::DeserializeOwned;
 use wire::*;
 
@@ -104,12 +106,17 @@ impl Selection {
         self.address.connect(&self.target.deployment)
     }
 
-    /// Reads `route`, with the `query` that is its own.
-    fn read<T: DeserializeOwned>(&self, route: &str, query: &[String]) -> Outcome<Vec<T>> {
+    /// Reads the `wanted` items of `route`, with the `query` that is its own.
+    fn read<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        query: &[String],
+        wanted: fn(&T) -> bool,
+    ) -> Outcome<(Vec<T>, Vec<Coverage>)> {
         let times = [("from", self.from), ("to", self.to)].into_iter();
         let times = times.filter_map(|(name, time)| Some(format!("{name}={}", time?.0)));
         let query: Vec<_> = times.chain(query.iter().cloned()).collect();
-        read_list(&self.remote()?, route, &query, self.limit as usize)
+        read_list(&self.remote()?, route, &query, self.limit as usize, wanted)
     }
 
     async fn market_route(&self, name: &str, list: &str) -> Outcome<String> {
@@ -139,17 +146,30 @@ impl Orders {
         }
         let mut reports: Vec<OrderReport> = vec![];
         if !traded && selection.from.or(selection.to).is_none() {
-            reports = selection.read(&format!("{route}/orders/open"), &query)?;
+            reports = selection.read(&format!("{route}/orders/open"), &query, |_| true)?.0;
         }
         if !open {
             query.push(format!("traded={traded}"));
-            reports.extend(
-                selection.read::<OrderReport>(&format!("{route}/orders/finished"), &query)?,
-            );
+            let (finished, coverage) =
+                selection.read(&format!("{route}/orders/finished"), &query, |_| true)?;
+            if coverage.iter().any(|it| !it.summarised.is_empty()) {
+                eprintln!(
+                    "warning: orders that were placed while this gateway was down may be missing; \
+                     `tidewater fills` has all their fills"
+                );
+            }
+            reports = join(reports, finished);
         }
         reports.truncate(selection.limit as usize);
         output.show(&reports, order_table(&reports, &labels))
     }
+}
+
+/// An order that ended between the reading of the two lists is in both.
+fn join(mut open: Vec<OrderReport>, finished: Vec<OrderReport>) -> Vec<OrderReport> {
+    let ended = BTreeSet::from_iter(finished.iter().map(|order| order.id));
+    open.retain(|order| !ended.contains(&order.id));
+    [open, finished].concat()
 }
 
 fn order_table(reports: &[OrderReport], labels: &Labels) -> String {
@@ -174,8 +194,8 @@ fn order_table(reports: &[OrderReport], labels: &Labels) -> String {
 impl Fills {
     pub async fn run(self, output: Output) -> Outcome {
         let (route, query, labels) = self.whose.resolve(&self.selection.target).await?;
-        let mut entries: Vec<Entry> = self.selection.read(&format!("{route}/fills"), &query)?;
-        entries.retain(|entry| !entry.undone);
+        let (entries, _) =
+            self.selection.read(&format!("{route}/fills"), &query, |it: &Entry| !it.undone)?;
         let row = |entry: &Entry| {
             let Event::Fill { fill, .. } = entry.event else { return None };
             Some([
@@ -203,7 +223,8 @@ impl Fills {
 impl Candles {
     pub async fn run(self, output: Output) -> Outcome {
         let route = self.selection.market_route(&self.market, "candles").await?;
-        let candles = self.selection.read(&route, &[format!("interval={}us", self.interval.0)])?;
+        let query = [format!("interval={}us", self.interval.0)];
+        let (candles, _) = self.selection.read(&route, &query, |_| true)?;
         let row = |it: &Candle| {
             let [open, high, low, close] =
                 [it.open, it.high, it.low, it.close].map(|it| it.to_string());
@@ -217,10 +238,28 @@ impl Candles {
 impl Funding {
     pub async fn run(self, output: Output) -> Outcome {
         let route = self.selection.market_route(&self.market, "funding").await?;
-        let mut rates: Vec<FundingRate> = self.selection.read(&route, &[])?;
-        rates.retain(|rate| !rate.undone);
+        let (rates, _) = self.selection.read(&route, &[], |it: &FundingRate| !it.undone)?;
         let row = |it: &FundingRate| [time(it.stamp), percent(it.rate), or_dash(it.per_contract)];
         let headings = ["TIME", "RATE, 8H", "PAID BY A LONG CONTRACT"];
         output.show(&rates, table(headings, rates.iter().map(row)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_that_ended_between_the_two_lists_is_shown_once_as_finished() {
+        let order =
+            NewOrder::new(MarketId(0), Side::Buy, Size(1), OrderKind::Limit { price: Price(1) });
+        let report = |id, status| {
+            let open = OpenOrder { id: OrderId(id), order };
+            let mut report = OrderReport::confirmed(None, open, BlockInfo::default());
+            report.status = status;
+            report
+        };
+        let (open, filled) = (report(2, OrderStatus::Open), report(1, OrderStatus::Filled));
+        assert_eq!(join(vec![open, report(1, OrderStatus::Open)], vec![filled]), [open, filled]);
     }
 }

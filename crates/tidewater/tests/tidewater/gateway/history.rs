@@ -194,8 +194,9 @@ async fn a_lock_a_seizure_and_a_drop_are_each_proven_offline() {
 }
 
 #[tokio::test]
-async fn a_receipt_signed_by_new_keys_is_checked_from_the_founding_ones() {
-    let (rig, _) = open().await;
+async fn a_receipt_signed_by_new_keys_is_had_without_its_ledger_and_checked_from_the_founding_ones()
+{
+    let (rig, web) = open().await;
     let new_key = |seat: usize| {
         let folder = rig.site().replica_keys(SALTMARSH, ReplicaId(seat as u8));
         cluster::keys::create(&folder.0.join("link-1.key")).unwrap().public()
@@ -205,9 +206,18 @@ async fn a_receipt_signed_by_new_keys_is_checked_from_the_founding_ones() {
         .unwrap();
     becomes(1, async || rig.link().await.peer_epoch).await;
     let (_, lien) = rig.margined("alice", 100).await;
+    let locked_by = rig.ledger(SALTMARSH).overview().await.unwrap().at.number;
     let list = async || rig.shell.json(&format!("proof list {lien}")).await;
     becomes(true, async || list().await[0].is_object()).await;
+    let stopped = rig.leader_first(SALTMARSH).await;
+    let has_caught_up = async || {
+        let stored = web.peek("/v1/status").await["history"][1]["through"].as_u64().unwrap();
+        stored >= locked_by
+    };
+    becomes(true, has_caught_up).await;
+    rig.cluster.kill_all(stopped.clone());
     let file = rig.shell.json(&format!("proof export {}", list().await[0]["id"])).await;
+    stopped.into_iter().for_each(|replica| rig.cluster.start(replica).unwrap());
     assert_eq!(file["excerpt"]["certificate"]["checkpoint"]["epoch"], 1);
     std::fs::write(rig.shell.path().join("lock.json"), file.to_string()).unwrap();
     assert_eq!(rig.shell.json("proof verify lock.json").await["source"], "saltmarsh");

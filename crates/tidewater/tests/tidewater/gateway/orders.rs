@@ -76,3 +76,53 @@ async fn orders_fills_and_candles_are_listed_across_a_crash_of_the_gateway() {
     }
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn an_open_order_that_the_history_missed_takes_its_client_id_from_an_older_one() {
+    let (rig, mut web) = open().await;
+    let (maker, ann) = (rig.margined("maker", 9_000).await.0, rig.margined("ann", 9_000).await.0);
+    trade(&ann, &maker, named(limit(Side::Buy, 1, 100), 1)).await;
+    let route = format!("/v1/accounts/{}/orders/{}", ann.key(), "01".repeat(16));
+    assert_eq!(web.get(&route).await["status"], "filled");
+
+    // The history gets the newer order's block as a summary, in which an order leaves nothing.
+    rig.cluster.kill(GATEWAY);
+    let newer = persist(|| ann.place(named(limit(Side::Buy, 1, 99), 1))).await.unwrap().order;
+    let at = rig.client.venue().overview().await.unwrap().at;
+    let mut writer =
+        ::history::Writer::open(&rig.site().data(GATEWAY), rig.site().deployment()).unwrap();
+    let effects =
+        Effects { previous: writer.history().coverage(VENUE).through, ..Effects::default() };
+    let (term, block) = (Record::SUMMARY_TERM, Block { stamp: at.stamp, ..Block::default() });
+    writer.store(&[(VENUE, Record { number: at.number, term, block, effects })]).unwrap();
+    drop(writer);
+
+    let report = start_gateway(&rig).await.get(&route).await;
+    assert_eq!(json!([report["id"], report["status"]]), json!([newer, "open"]));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_list_refuses_a_market_that_does_not_exist_and_finds_a_later_one_without_the_venue() {
+    let (rig, mut web) = open().await;
+    let market = Market::standard(MarketId(3), "DOGE");
+    rig.operate(VENUE, Operation::SetMarket { market }).await.unwrap();
+    let lists = |market: &str| {
+        let own = ["fills", "history", "orders/finished"];
+        let own = own.map(|list| format!("/v1/accounts/{}/{list}?market={market}", Key::FUND));
+        own.into_iter().chain(["candles", "funding"].map(|it| format!("/v1/markets/{market}/{it}")))
+    };
+    let statuses = async |address: &str, market| {
+        let ask = async |route: String| Web::open(address).await.send("GET", &route, "").await.0;
+        futures::future::join_all(lists(market).map(ask)).await
+    };
+    assert_eq!(statuses(&web.address, "9").await, [404; 5]);
+    web.get(&lists("3").next().unwrap()).await;
+
+    let stopped = rig.leader_first(VENUE).await;
+    rig.cluster.kill_all(stopped.clone());
+    assert_eq!(statuses(&web.address, "doge").await, [200; 5]);
+    assert_eq!(statuses(&web.address, "9").await, [503; 5]);
+    stopped.into_iter().for_each(|replica| rig.cluster.start(replica).unwrap());
+    rig.finish().await;
+}

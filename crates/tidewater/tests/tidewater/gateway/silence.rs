@@ -54,6 +54,21 @@ async fn without_the_venue_no_order_is_denied_or_called_open_and_lists_are_marke
 }
 
 #[tokio::test]
+async fn a_history_that_cannot_hear_its_ledger_is_stuck_and_says_why() {
+    let (rig, web) = open().await;
+    let stopped = rig.leader_first(SALTMARSH).await;
+    rig.cluster.kill_all(stopped.clone());
+    let status = async || web.peek("/v1/status").await["history"][1].take();
+    becomes(json!("stuck"), async || status().await["state"].take()).await;
+    let stuck = status().await;
+    assert!(stuck["error"].as_str().unwrap().contains("cannot hear saltmarsh"), "{stuck}");
+    assert!(stuck["behind_ms"].as_u64() >= Some(20_000), "{stuck}");
+    stopped.into_iter().for_each(|replica| rig.cluster.start(replica).unwrap());
+    becomes(json!("current"), async || status().await["state"].take()).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn feeds_and_proofs_end_when_their_ledger_falls_silent() {
     let (rig, web) = open().await;
     let mut sockets = vec![];

@@ -343,6 +343,8 @@ async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
     };
     assert_eq!(first["view"]["value"]["positions"][0]["size"], "1");
     Repairing::begin(&rig, 0).await.end(&rig).await;
+    let fills = rig.shell.json(&format!("fills --limit 1 --account {}", ann.key())).await;
+    assert_eq!(fills[0]["event"]["fill"]["size"], "1", "the limit counts only fills that stand");
     trade(&ann, &bob, limit(Side::Sell, 3, 100)).await;
     assert_eq!(lines().await, ["fill 1", "undone_fill 2", "fill -3"]);
 
@@ -352,6 +354,27 @@ async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
     let from = json!({"sequence": 0, "block": at["number"], "stamp": at["stamp"]});
     let resumed = subscribe(from).await.next().await;
     assert_eq!(resumed["view"]["value"]["positions"][0]["size"], "-2");
+}
+
+#[tokio::test]
+async fn a_receipt_from_after_a_repair_is_checked_with_the_deployment_file_alone() {
+    let rig = Rig::start().await;
+    start_gateway(&rig).await;
+    enact(&rig, SALTMARSH, runbook("Suspend a link").next(), &[]).await;
+    becomes(Some(FreezeCause::Peer), || freeze_at_the_venue(&rig)).await;
+    Repairing::begin(&rig, 0).await.end(&rig).await;
+    let (_, lien) = rig.margined("ann", 100).await;
+    let is_exported = async || {
+        let Some(id) = rig.shell.json(&format!("proof list {lien}")).await[0]["id"].as_u64() else {
+            return false;
+        };
+        let file = rig.shell.json(&format!("proof export {id}")).await;
+        fs::write(rig.shell.path().join("lock.json"), file.to_string()).unwrap();
+        file["repair"].is_array()
+    };
+    becomes(true, is_exported).await;
+    assert_eq!(rig.shell.json("proof verify lock.json").await["lane_epoch"], 1);
+    rig.finish().await;
 }
 
 #[tokio::test]
