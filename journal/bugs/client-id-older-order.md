@@ -9,7 +9,7 @@
 **Fix:** When an order ends unfilled with a client id that a traded one may have had, a note is filed under that name. A set in memory says which
 client ids those are.
 
-**Cost:** The set takes up to 75 MB. Past 7 million names it is given up, and each unfilled order with a client id then takes 24 bytes of disk.
+**Cost:** The set takes up to 75 MB. At about 3.5 million traded orders it is given up, and each unfilled order with a client id then takes 24 bytes of disk.
 
 **What failed on the way:** A search of the index for each cancelled order would slow with the history's age, until it fell behind.
 
