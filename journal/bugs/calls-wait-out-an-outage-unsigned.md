@@ -9,8 +9,7 @@
 **Fix:** Every call takes the time on entry and passes it down. A command that is already late is refused unsent. A call for many liens
 stops sending to a ledger once one command has missed its deadline there.
 
-**Cost:** A slow first read can now end in `deadline_passed`. Time spent asking for a silent ledger's liens is not counted, or one dark
-ledger would stop renewals on the others.
+**Cost:** A slow first read can now end in `deadline_passed`.
 
 **What failed on the way:** A context variable was rejected, since a signal handler's cancel would inherit the time of the call that it
 interrupted.

@@ -6,7 +6,7 @@ import pickle
 import pytest
 
 from stand_in import ACCOUNT, BOB, KEY, after, collateral, lien, with_a_market
-from tidewater import Client, OutcomeUnknown, Refused, Unreachable, orders
+from tidewater import Client, OutcomeUnknown, Refused, Unreachable, orders, treasury
 
 OWNERS_CALLS = {
     "transfer": ("SALT", BOB, 7),
@@ -68,6 +68,17 @@ def test_commands_for_many_liens_do_not_wait_out_an_outage(gateway):
         failed = client.release_all().failed
     assert [type(it) for it in failed.values()] == [Refused] + [Unreachable] * 69
     assert len(gateway.commands) == 1
+
+
+def test_a_dark_ledger_excuses_only_a_gateways_wait_for_it(gateway, monkeypatch):
+    monkeypatch.setattr(treasury, "LEDGER_WAIT_SECONDS", 0.1)
+    liens = collateral(None, "dark", liens=[lien("1-1", 1)])
+    gateway.answers[ACCOUNT + "/collateral"] = after(0.4, liens)
+    with Client(gateway.url, KEY, deadline="250ms") as client:
+        assert (client.release_all().failed["1-1"].code, gateway.commands) == (
+            "deadline_passed",
+            [],
+        )
 
 
 def test_a_feed_refuses_a_market_that_it_would_not_filter_by(gateway):

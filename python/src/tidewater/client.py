@@ -11,6 +11,8 @@ from ssl import SSLContext
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
+import aiohttp
+
 from . import feeds, models, risk, treasury
 from .clocks import Clocks
 from .commands import Commands
@@ -21,7 +23,7 @@ from .files import whole_file
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey
 from .orders import reference
-from .transport import Transport, pauses, read_json
+from .transport import Incomplete, Transport, pauses, read_json
 from .values import (
     ClientId,
     Duration,
@@ -538,11 +540,24 @@ class AsyncClient:
     async def _survey(self, called: float) -> tuple[models.Collateral, float]:
         """The collateral, and the moment that commands for its liens count their deadlines from.
 
-        Asking every gateway for a silent ledger does not use up the time of those on the others.
+        A silent ledger must not use up the time of the liens on the others. So one gateway's wait
+        for it is not counted, nor is asking the other gateways once the answer is in hand.
         """
-        asked, collateral = time.monotonic(), await self.collateral()
-        is_whole = not any(it.error for it in collateral.ledgers)
-        return collateral, called if is_whole else called + time.monotonic() - asked
+        asked, path = time.monotonic(), self._path() + "/collateral"
+        received: list[tuple[models.Collateral, float]] = []
+
+        async def read(gateway: str, response: aiohttp.ClientResponse) -> models.Collateral:
+            try:
+                return await treasury.read(gateway, response)
+            except Incomplete as answer:
+                received.append((answer.value, time.monotonic()))
+                raise
+
+        collateral = await self._transport.call(path, read)
+        for answer, at in received:
+            if answer is collateral:
+                called += time.monotonic() - max(at - treasury.LEDGER_WAIT_SECONDS, asked)
+        return collateral, called
 
     def _kept(self, upkeep: Json) -> Json:
         """For another's account, a lock, top-up or extension is sent as its keeper."""

@@ -18,6 +18,8 @@ from .transport import Incomplete, read_json
 from .values import Json
 
 IN_FLIGHT_MAX = 64
+LEDGER_WAIT_SECONDS = 3.0
+"""The longest that a gateway waits for one ledger's part of the collateral."""
 NOTHING_TO_DO = ("expiry_not_later", "margin_short", "below_minimum", "unknown_lien")
 """The lien lasts longer already, margin needs it, or a seizure has just emptied it."""
 

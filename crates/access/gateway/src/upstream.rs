@@ -43,6 +43,7 @@ pub struct Upstream {
     started: Instant,
     /// How long the ledger may go unheard before clients are sent elsewhere.
     pub(crate) silence_max: Duration,
+    pub(crate) feed_silence_max: Duration,
     _listening: AbortOnDropHandle<()>,
 }
 
@@ -81,6 +82,7 @@ impl Upstream {
             pulse,
             started: Instant::now(),
             silence_max: Duration::from(protocol.stale_after) + SILENCE_GRACE,
+            feed_silence_max: crate::feed::silence_max(protocol),
             metrics,
         }
     }

@@ -52,6 +52,10 @@ impl Step {
         Resume { sequence, block: self.block, stamp: Some(self.stamp) }
     }
 
+    pub(super) fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.encoded.len()
     }
@@ -125,14 +129,18 @@ impl Log {
     }
 
     /// What follows for a reader that has seen everything up to `after`, or nothing.
-    pub fn next(&self, after: Option<Resume>) -> Result<Next, Refusal> {
+    ///
+    /// Its snapshot may be of a restored ledger that this log has yet to hear from. Updates that are
+    /// older than the stamp that it has `seen` were then undone.
+    pub fn next(&self, after: Option<Resume>, seen: Stamp) -> Result<Next, Refusal> {
         if let Some(refusal) = &self.ended {
             return Err(Refusal::clone(refusal));
         }
         let next = match after.filter(|after| self.covers(*after)) {
             _ if self.floor.is_none() => Next::Wait,
             Some(after) => {
-                let unseen = self.updates.partition_point(|update| update.block <= after.block);
+                let unseen =
+                    self.updates.partition_point(|it| it.block <= after.block || it.stamp < seen);
                 self.updates.get(unseen).cloned().map_or(Next::Wait, Next::Step)
             }
             None => self.snapshot.clone().map_or(Next::Snapshot, Next::Step),
@@ -233,7 +241,7 @@ mod tests {
     }
 
     fn next(log: &Log, after: Option<u64>) -> String {
-        match log.next(after.map(|block| Resume::after(0, at(block)))).unwrap() {
+        match log.next(after.map(|block| Resume::after(0, at(block))), Stamp(0)).unwrap() {
             Next::Step(step) if step.is_snapshot => format!("snapshot {}", step.block),
             Next::Step(step) => format!("update {}", step.block),
             Next::Wait => "wait".into(),
@@ -269,9 +277,16 @@ mod tests {
         let at = |number, stamp| BlockInfo { stamp: Stamp(stamp), ..at(number) };
         let mut log = Log::default();
         log.restart(Step::snapshot(At { at: at(8, 500), value: View::Margin(Margin::default()) }));
-        let next = |at| log.next(Some(Resume::after(0, at))).unwrap();
+        let next = |at| log.next(Some(Resume::after(0, at)), at.stamp).unwrap();
         assert!(matches!(next(at(10, 100)), Next::Step(step) if step.is_snapshot));
         assert!(matches!(next(at(10, 502)), Next::Wait));
+    }
+
+    #[tokio::test]
+    async fn no_undone_update_follows_a_snapshot_of_the_restored_ledger() {
+        let restored = BlockInfo { stamp: Stamp(500), ..at(11) };
+        let next = log_of(&[12, 15], 1).next(Some(Resume::after(0, restored)), restored.stamp);
+        assert!(matches!(next, Ok(Next::Wait)));
     }
 
     #[tokio::test]

@@ -20,18 +20,25 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Consistency, Resume};
-use wire::{Key, LedgerId, Refusal, Topic};
+use wire::{Key, LedgerId, Protocol, Refusal, Stamp, Topic};
 
 pub use log::Step;
 use log::{Log, Next};
 
 use crate::Upstream;
-use crate::limits::{MARGIN_QUERIES_MAX, SNAPSHOT_KEPT, TOPICS_MAX, UPDATES_KEPT};
+use crate::limits::{MARGIN_QUERIES_MAX, SILENCE_GRACE, SNAPSHOT_KEPT, TOPICS_MAX, UPDATES_KEPT};
 use crate::metrics::Counted;
 use crate::sharing::{Held, Live, Recent};
 
 /// How often a quiet topic looks at its follower's latest mark.
 const PROGRESS_GAP: Duration = Duration::from_secs(1);
+
+/// How long a topic may go unheard. However long `stale_after` is, its readers must reach another
+/// gateway within the 10 s that replicas replay.
+pub(crate) fn silence_max(protocol: &Protocol) -> Duration {
+    let usual = (4 * Duration::from(protocol.pace)).max(Duration::from_secs(2));
+    usual.min(protocol.stale_after.into()) + SILENCE_GRACE
+}
 
 /// One ledger's topics that have readers.
 pub(crate) struct Topics {
@@ -61,6 +68,8 @@ pub struct Subscriber {
     upstream: Arc<Upstream>,
     progress: Arc<Progress>,
     position: Option<Resume>,
+    /// The stamp of the last step that it was given.
+    seen: Stamp,
     start: Start,
     _counted: Counted,
 }
@@ -80,6 +89,8 @@ enum Start {
         opened_topic: bool,
     },
     CatchingUp(oneshot::Receiver<()>),
+    /// The log covers its position, perhaps only on the word of the reader who opened the topic.
+    Covered,
     NeedsSnapshot,
     Done,
 }
@@ -117,6 +128,7 @@ impl Upstream {
                 place: Mutex::default(),
             }),
             position: resume,
+            seen: Stamp(0),
             start: Start::Claimed { opened_topic },
             _counted: Counted::new(&self.metrics.subscribers),
         })
@@ -174,7 +186,8 @@ impl Upstream {
                         heard_at = Instant::now();
                     }
                     newest = newest.max(marked);
-                    let silence = (heard_at.elapsed() >= self.silence_max).then(|| self.silent());
+                    let silence =
+                        (heard_at.elapsed() >= self.feed_silence_max).then(|| self.silent());
                     log.send_if_modified(|log| {
                         log.trim(Instant::now());
                         log.mark(feed.position(), silence)
@@ -238,6 +251,7 @@ impl Subscriber {
             self.upstream.metrics.resnapshots.inc();
         }
         (self.position, self.start) = (Some(step.place(sequence)), Start::Done);
+        self.seen = step.stamp();
         *self.progress.place.lock() = self.position;
         Ok((sequence, step))
     }
@@ -258,33 +272,33 @@ impl Subscriber {
                 Start::NeedsSnapshot
             } else {
                 *self.progress.place.lock() = Some(claimed);
-                match *opened_topic || shared.log.borrow().covers(claimed) {
-                    true => Start::Done,
-                    false => Start::CatchingUp(self.upstream.catch_up(shared, claimed)),
-                }
+                if *opened_topic { Start::Done } else { Start::Covered }
             };
+        }
+        let is_behind = || self.position.filter(|place| !shared.log.borrow().covers(*place));
+        if let (Start::Covered, Some(place)) = (&self.start, is_behind()) {
+            self.start = Start::CatchingUp(self.upstream.catch_up(shared, place));
         }
         if let Start::CatchingUp(done) = &mut self.start {
             _ = done.await;
-            self.start = Start::Done;
+            self.start = if is_behind().is_none() { Start::Covered } else { Start::Done };
         }
-        Ok(self.position.filter(|_| matches!(self.start, Start::Done)))
+        Ok(self.position.filter(|_| matches!(self.start, Start::Covered | Start::Done)))
     }
 
     /// Its rare queries are boxed, or they would make up most of every subscriber's memory.
     async fn step(&mut self) -> Result<Arc<Step>, Refusal> {
-        let after = match self.start {
-            Start::Done => self.position,
-            _ => Box::pin(self.start()).await?,
-        };
-        let Channel { topic, log, .. } = &**self.progress.shared;
-        let mut log = log.subscribe();
+        let (topic, mut log) = (self.progress.shared.topic, self.progress.shared.log.subscribe());
         loop {
-            let next = log.borrow_and_update().next(after)?;
+            let after = match self.start {
+                Start::Done => self.position,
+                _ => Box::pin(self.start()).await?,
+            };
+            let next = log.borrow_and_update().next(after, self.seen)?;
             match next {
                 Next::Step(step) => return Ok(step),
                 Next::Wait => _ = log.changed().await,
-                Next::Snapshot => match Box::pin(self.upstream.snapshot(*topic)).await {
+                Next::Snapshot => match Box::pin(self.upstream.snapshot(topic)).await {
                     Ok(step) if log.borrow().covers(step.place(0)) => return Ok(step),
                     Err(refusal) if !refusal.is_retryable() => return Err(refusal),
                     _ => sleep(SNAPSHOT_KEPT).await,
@@ -296,4 +310,18 @@ impl Subscriber {
 
 fn sequence_after(position: Option<Resume>) -> u64 {
     position.map_or(0, |last| last.sequence.wrapping_add(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::Span;
+
+    use super::*;
+
+    #[test]
+    fn a_long_stale_after_does_not_keep_a_silent_feed_past_the_replay() {
+        let protocol = Protocol { stale_after: Span::seconds(8), ..Protocol::default() };
+        assert_eq!(silence_max(&protocol).as_secs(), 5);
+        assert_eq!(silence_max(&Protocol { pace: Span::seconds(2), ..protocol }).as_secs(), 11);
+    }
 }

@@ -260,6 +260,33 @@ async fn a_topic_whose_readers_a_silence_ended_is_kept_until_they_can_return() {
 }
 
 #[tokio::test]
+async fn a_reader_whose_place_is_too_old_costs_no_other_its_updates() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let mut socket = web.socket(subscribe(book())).await;
+    let old = socket.next().await;
+    // A replica replays 10 s.
+    let mut last = mark_after(&mut socket, &old, Span::seconds(11)).await;
+    drop(socket);
+    for size in 1..=5 {
+        becomes(0.0, || web.metric("topics")).await;
+        persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+        let mut socket = web.socket_at("/v1/feeds").await;
+        for (id, at) in [(8, json!({"block": 1, "stamp": 1})), (7, last)] {
+            let resume = json!({"sequence": size - 1, "block": at["block"], "stamp": at["stamp"]});
+            socket
+                .send(json!({"type": "subscribe", "id": id, "topic": book(), "resume": resume}))
+                .await;
+        }
+        let mut firsts = [socket.next().await, socket.next().await];
+        firsts.sort_by_key(|it| it["id"].as_u64());
+        assert_eq!([&firsts[0]["type"], &firsts[1]["type"]], ["update", "snapshot"]);
+        last = json!({"block": firsts[0]["at"]["number"], "stamp": firsts[0]["at"]["stamp"]});
+    }
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_crowd_that_resumes_together_shares_one_replay() {
     let (rig, web) = open().await;
     let alice = rig.margined("alice", 10_000).await.0;
