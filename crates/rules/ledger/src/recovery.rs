@@ -85,7 +85,7 @@ impl<R: Rules> Ledger<R> {
         for (link, peer) in links.filter(|(link, _)| link.is_restating()) {
             match peer.state {
                 LinkState::Open => link.reopen(self.last.number),
-                LinkState::Frozen => link.freeze(FreezeCause::PastLimit, None),
+                LinkState::Frozen => link.refuse_statement(self.version),
                 LinkState::Restating => {}
             }
         }

@@ -18,7 +18,7 @@ pub(crate) struct HeightBound {
     /// The newest height and echo that arrived fresh.
     pair: Option<(Height, Echo)>,
     /// The height of the newest checkpoint that is applied in full.
-    proven: Height,
+    pub proven: Height,
     /// The greatest height in any final checkpoint.
     pub seen: Height,
 }

@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Certificate, Freeze, FreezeCause, KeySet, LedgerId, Proof, Refusal, Repair};
+use wire::{
+    Certificate, Change, Freeze, FreezeCause, Height, KeySet, LedgerId, Proof, Refusal, Repair,
+    Version,
+};
 
 use crate::lane::Lane;
 use crate::link::Link;
@@ -106,6 +109,15 @@ impl Link {
             is_held: self.recovery.is_held && at_venue,
         };
         Ok(old_lanes)
+    }
+
+    /// Freezes the link again, in the block that refused the statement. The venue's claims are not
+    /// the peer's liens at that height, so it shows none of them to have expired.
+    pub fn refuse_statement(&mut self, version: Version) {
+        self.freeze(FreezeCause::PastLimit, None);
+        if version.has(Change::RefusalProvesNothing) {
+            self.bound.proven = Height(0);
+        }
     }
 
     /// Ends the venue's wait, in the block that applied the statement.

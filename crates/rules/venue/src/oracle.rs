@@ -116,18 +116,19 @@ impl Venue {
     /// Works out which prices are in doubt, by the terms now in force, and announces any change.
     pub(crate) fn assess_prices(&mut self, context: &mut Context) {
         let (now, age_max, mut changed) = (self.now, self.terms.price_age_max, false);
+        let pause = self.pause.filter(|_| self.version.has(Change::HeldPrices));
         let mut announce = |of, pricing: &Pricing| {
             context.emit(Event::Doubt { of, doubt: pricing.doubt() });
             changed = true;
         };
         for market in &mut self.listings.markets {
-            if market.pricing.assess(now, age_max, market.status) {
+            if market.pricing.assess(now, age_max, market.status, pause) {
                 announce(Priced::Market { market: market.terms.id }, &market.pricing);
             }
         }
         for asset in &mut self.listings.assets {
             let low = asset.pricing.low();
-            if asset.pricing.assess(now, age_max, MarketStatus::Open) {
+            if asset.pricing.assess(now, age_max, MarketStatus::Open, pause) {
                 announce(Priced::Asset { asset: asset.terms.id }, &asset.pricing);
                 let step = gap(low, asset.pricing.low());
                 self.fund.survey.drift(worth_floor(asset.claimed, step, Rate::ZERO));

@@ -227,7 +227,7 @@ impl Rules for Venue {
                 scope.spawn(|| self.repairs.all_totals().try_for_each(|totals| totals.reindex())),
             ];
             self.accounts.reindex()?;
-            self.listings.index_holders(&self.accounts);
+            self.listings.index_holders(&self.accounts)?;
             others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
         })
     }

@@ -35,6 +35,8 @@ changes! {
     UsedCredit,
     /// A grace excuses a lien that may have expired only just after the outage.
     GraceEndsAtExpiry,
+    /// A short outage does not renew the wait that follows an outage.
+    WaitsRunOut,
     /// A lapse on a dark link pays no fee.
     FreeLapseInTheDark,
     /// Cash counts at what the pools would pay with stale links lost and prices at their worse.
@@ -65,6 +67,10 @@ changes! {
     OwnOrders,
     /// For funding, all of an account's orders that only reduce share its position.
     FirmDepth,
+    /// A funding sample goes by this block's deficit, and none is taken in a pause.
+    TrueSamples,
+    /// A price that a pause keeps from moving does not come out of doubt, and in a hold is old.
+    HeldPrices,
     /// A stop fires even if the mark has left its level before its turn.
     StopsRememberDips,
     /// One account's assured makers are limited, and an account that must wait is not queued again.
@@ -77,6 +83,8 @@ changes! {
     RepairNeedsPrices,
     /// A statement is taken only under a checkpoint that bounds its ledger's present height.
     RepairNeedsEcho,
+    /// A statement that is refused proves no height, so it writes off no claim.
+    RefusalProvesNothing,
     /// A repair lists lost renewals, and its row for a pool always adds up.
     RepairListsAll,
     /// A statement sets the deposits that wait for their asset to be listed.

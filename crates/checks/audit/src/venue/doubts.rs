@@ -8,6 +8,7 @@ use wire::*;
 
 use super::Venue;
 use super::account::Book;
+use super::links::Lean;
 use super::margin::Scene;
 use super::prices::{Named, priced};
 use crate::report::{Findings, require};
@@ -181,11 +182,15 @@ impl Venue {
     }
 
     /// Today's prices with those in doubt at the worst that has been reported for an account.
-    pub(super) fn reported_scene(&self, book: &Book) -> Scene {
+    /// Unless `payer` is in doubt itself, an asset with no price counts nothing.
+    pub(super) fn reported_scene(&self, book: &Book, payer: AssetId) -> Scene {
         let mut scene = self.world.scene.clone();
-        for &priced in self.doubts.declared.keys() {
-            let (low, high) =
-                self.doubts.reported.get(&priced).copied().unwrap_or((Price::ZERO, Price::MAX));
+        let payer_is_sure = !self.is_in_doubt(Priced::Asset { asset: payer }, Lean::Surely);
+        for (&priced, &(doubt, _)) in &self.doubts.declared {
+            let is_dropped =
+                payer_is_sure && matches!((priced, doubt), (Priced::Asset { .. }, Doubt::Old));
+            let reported = self.doubts.reported.get(&priced).filter(|_| !is_dropped);
+            let (low, high) = reported.copied().unwrap_or((Price::ZERO, Price::MAX));
             let price = scene.price_mut(priced);
             *price = if book.is_short_of(priced) { high.max(*price) } else { low.min(*price) };
         }

@@ -25,6 +25,8 @@ pub struct Interruptions {
     /// For how long the audit has followed the venue.
     followed: Span,
     since_outage: Option<Span>,
+    /// What is surely left of the wait that follows an outage.
+    wait_left: Span,
     /// For how much longer each link is awaited whenever it is not fresh.
     awaited: BTreeMap<LedgerId, Span>,
     /// Whether a link has frozen or been repaired during these waits, which may have ended one.
@@ -43,7 +45,16 @@ impl Venue {
         let stale_after = self.world.protocol.stale_after;
         let is_interrupted = record.term != self.now.term || passed.0 > stale_after.0 / 2;
         let was_down = passed > stale_after || self.sweep.pause == Some(Pause::Restored);
+        let wait = self.outage_wait();
         let it = &mut self.interruptions;
+        // A shorter outage renews no wait that is running.
+        let may_be_waiting = it.since_outage.unwrap_or(it.followed) < wait;
+        let renews = passed >= wait || record.block.version < Version::V3;
+        it.wait_left = match was_down {
+            true if renews || !may_be_waiting => wait,
+            true => it.wait_left,
+            false => Span(it.wait_left.0.saturating_sub(passed.0)),
+        };
         it.followed.0 += if is_interrupted { 0 } else { passed.0 };
         it.since_outage = match was_down {
             true => Some(Span(0)),
@@ -76,9 +87,11 @@ impl Venue {
 
     /// Whether the venue came back from an outage only moments ago.
     pub(super) fn follows_outage(&self, lean: Lean) -> bool {
-        let Interruptions { followed, since_outage, .. } = self.interruptions;
-        let since = since_outage.or((lean == Lean::Maybe).then_some(followed));
-        since.is_some_and(|since| since < self.outage_wait())
+        let Interruptions { followed, since_outage, wait_left, .. } = self.interruptions;
+        match lean {
+            Lean::Surely => wait_left > Span(0),
+            Lean::Maybe => since_outage.unwrap_or(followed) < self.outage_wait(),
+        }
     }
 
     fn is_awaited(&self, ledger: LedgerId, lean: Lean) -> bool {

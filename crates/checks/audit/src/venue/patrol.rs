@@ -206,8 +206,17 @@ impl Venue {
         can_arrive.max().is_some_and(|can_arrive| {
             let unconfirmed =
                 if can_arrive { self.unconfirmed_in_the_dark(book, Lean::Surely) } else { ZERO };
-            unconfirmed - self.world.now().standing(book).balance() > book.rounding()
+            unconfirmed - self.world.now().standing(book).balance()
+                > book.rounding() + self.paid_before_claims_in_doubt(book)
         })
+    }
+
+    /// What the other claims may fetch, if all the ending claims may be in doubt and so pay last.
+    fn paid_before_claims_in_doubt(&self, book: &Book) -> Wide {
+        let in_doubt = |it: &Held, lean| self.is_in_doubt(Priced::Asset { asset: it.asset }, lean);
+        let pays_last = self.ending_claims(book).all(|it| in_doubt(it, Lean::Maybe));
+        let others = book.claims.iter().filter(|it| pays_last && !in_doubt(it, Lean::Surely));
+        others.fold(ZERO, |sum, it| sum + self.world.fetches(it.asset, it.amount))
     }
 
     /// Whether positions have outlived their collateral, or are about to. In an open market they

@@ -54,7 +54,8 @@ impl Venue {
         let most = if self.may_be_last(claim, reason) {
             let is_stuck =
                 book.has_positions() && (self.has_price_in_doubt(book) || self.may_be_in_grace());
-            let gap = is_stuck.then(|| self.gap_under(book, &self.reported_scene(book)));
+            let gap =
+                is_stuck.then(|| self.gap_under(book, &self.reported_scene(book, claim.asset)));
             let unconfirmed = match self.is_dark(claim.lien.ledger, Lean::Surely) {
                 true => ZERO,
                 false => self.unconfirmed_in_the_dark(book, Lean::Maybe),

@@ -43,6 +43,9 @@ impl Venue {
             self.apply_statement(context, ledger, stated, &comparison);
         } else {
             context.refuse_statement(ledger);
+            if self.version.has(Change::RefusalProvesNothing) {
+                self.links.forget_proven(ledger);
+            }
         }
         self.repairs.of(ledger).last = Some(Arc::new((statement, comparison.differences)));
     }

@@ -1,7 +1,7 @@
 //! The last seizure. A lien expires without the venue's consent, so half-way through its window a
 //! lapsed claim also pays for all that is still unsure. The proceeds are its owner's cash.
 
-use wire::{Amount, Change, SeizureReason, Usd};
+use wire::{Amount, Change, Doubt, Price, SeizureReason, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
@@ -11,6 +11,8 @@ use crate::standing::Standing;
 use crate::state::account::{Account, AccountId};
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
+use crate::state::links::Phase;
+use crate::state::pricing::Pricing;
 use crate::state::stake::NetPosition;
 
 impl Venue {
@@ -21,19 +23,33 @@ impl Venue {
         standing: &Standing,
         budget: &mut Budget,
     ) -> Option<Plan> {
-        let waits_for_prices = standing.in_doubt && self.links.follows_outage();
-        if !standing.has_lapsed || waits_for_prices || !self.version.has(Change::LastSeizure) {
+        if !standing.has_lapsed || !self.version.has(Change::LastSeizure) {
             return None;
         }
-        let holdings = &self.accounts[id].holdings;
+        let account = &self.accounts[id];
+        let holdings = &account.holdings;
         holdings.iter().find_map(|holding| self.half_way_claims(id, holding).next())?;
-        let unsure = self.margin_to_keep(id, standing).unwrap_or(-standing.balance);
+        if self.links.follows_outage() && self.has_old_price(account) {
+            return None;
+        }
         let maybe_late = holdings.iter().filter(|it| self.is_dark(it)).map(Holding::seized_value);
-        // A seizure on a dark link is itself unconfirmed, so it cannot stand in for another.
-        [(false, unsure + maybe_late.sum()), (true, unsure)].into_iter().find_map(|(dark, owed)| {
+        let maybe_late: Usd = maybe_late.sum();
+        let turns = [(false, false), (false, true), (true, false), (true, true)];
+        turns.into_iter().find_map(|turn @ (in_doubt, dark)| {
+            let has_turn = |it: &&Holding| (self.is_in_doubt(it), self.is_dark(it)) == turn;
+            let claims =
+                holdings.iter().filter(has_turn).flat_map(|it| self.half_way_claims(id, it));
+            let mut claims = claims.peekable();
+            claims.peek()?;
+            let unsure = match in_doubt {
+                // Turning a sure claim into cash risks nothing, so the others count their least.
+                false => self.unsure(id, standing, Pricing::low),
+                true => self.left_for_claims_in_doubt(id, standing),
+            };
+            // A seizure on a dark link is itself unconfirmed, so it cannot stand in for another.
+            let owed = if dark { unsure } else { unsure + maybe_late };
             let mut plan = Plan::new(owed, SeizureReason::Lapse);
-            let holdings = holdings.iter().filter(|holding| self.is_dark(holding) == dark);
-            for (place, claimed) in holdings.flat_map(|it| self.half_way_claims(id, it)) {
+            for (place, claimed) in claims {
                 if plan.is_complete() || budget.is_spent() && !plan.seizures.is_empty() {
                     break;
                 }
@@ -42,6 +58,38 @@ impl Venue {
             }
             (!plan.seizures.is_empty()).then_some(plan)
         })
+    }
+
+    fn is_in_doubt(&self, holding: &Holding) -> bool {
+        self.listings[holding.asset].pricing.in_doubt()
+    }
+
+    /// Whether it waits for a report, which would not end a halt or clear a suspect price.
+    fn has_old_price(&self, account: &Account) -> bool {
+        let marks = account.positions().nets().map(|it| &self.listings[it.market].pricing);
+        let held = account.holdings.iter().filter(|it| it.live() + it.lapsed() > Amount::ZERO);
+        let prices = held.map(|holding| &self.listings[holding.asset].pricing);
+        marks.chain(prices).any(|pricing| pricing.doubt() == Some(Doubt::Old))
+    }
+
+    /// What the account's debt and margin lack, with its collateral at `value`.
+    fn unsure(&self, id: AccountId, standing: &Standing, value: fn(&Pricing) -> Price) -> Usd {
+        self.margin_to_keep(id, standing, value).unwrap_or(-standing.balance)
+    }
+
+    /// A claim in doubt is bought at a price that may be far too high. So it pays only what the
+    /// other claims will not, and no margin unless used credit has lapsed.
+    fn left_for_claims_in_doubt(&self, id: AccountId, standing: &Standing) -> Usd {
+        let fetch = |claimed: fn(&Holding) -> Amount| -> Usd {
+            let holdings = self.accounts[id].holdings.iter();
+            let sure = holdings.filter(|it| !self.is_in_doubt(it) && !self.is_dark(it));
+            sure.map(|it| self.listings[it.asset].fetch(claimed(it))).sum()
+        };
+        let lapsed = fetch(|it| it[Phase::Lapsed].claimed);
+        match self.unexcused_margin_to_free(id) > Usd::ZERO {
+            true => self.unsure(id, standing, Pricing::reported_low) - lapsed,
+            false => -standing.balance - lapsed - fetch(Holding::live),
+        }
     }
 
     /// The claims that may have only half a window left, and are not known to have expired.
@@ -59,7 +107,12 @@ impl Venue {
 
     /// The cash that the account lacks for its debt and for positions that no close will deal with
     /// in time, if it has any. That is negative if it has cash to spare.
-    fn margin_to_keep(&self, id: AccountId, standing: &Standing) -> Option<Usd> {
+    fn margin_to_keep(
+        &self,
+        id: AccountId,
+        standing: &Standing,
+        value: fn(&Pricing) -> Price,
+    ) -> Option<Usd> {
         let account = &self.accounts[id];
         let (mut counted, mut is_stuck) = (Usd::ZERO, standing.exposure.unpriced > Usd::ZERO);
         for holding in account.holdings.iter().filter(|holding| !holding.is_pending()) {
@@ -76,7 +129,7 @@ impl Venue {
         if !is_stuck || account.positions().is_empty() || self.lapse_close(id, standing).is_some() {
             return None;
         }
-        let equity = standing.balance + counted + self.reported_credit(account);
+        let equity = standing.balance + counted + self.credit_at(account, value);
         let loss = account.positions().nets().map(|it| self.reported_loss(it)).sum();
         let lacking = match self.unexcused_margin_to_free(id) > Usd::ZERO {
             true => standing.gap(equity, loss),
@@ -85,12 +138,10 @@ impl Venue {
         Some(lacking.max(-standing.balance))
     }
 
-    /// Credit, at what the reporters say where that is worse.
-    fn reported_credit(&self, account: &Account) -> Usd {
+    fn credit_at(&self, account: &Account, value: fn(&Pricing) -> Price) -> Usd {
         let credit = |holding: &Holding| {
             let asset = &self.listings[holding.asset];
-            let price = asset.pricing.price.min(asset.pricing.reported());
-            worth_floor(holding.live(), price, asset.haircut())
+            worth_floor(holding.live(), value(&asset.pricing), asset.haircut())
         };
         account.holdings.iter().filter(|holding| !holding.is_pending()).map(credit).sum()
     }

@@ -6,6 +6,7 @@
 //! It follows from the positions, and is rebuilt on loading.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use roaring::RoaringBitmap;
@@ -100,14 +101,18 @@ impl Holders {
     }
 
     /// The holders of each of so many markets, given every position, ranked already.
-    pub fn of(markets: usize, all: impl Iterator<Item = (AccountId, Position)>) -> Vec<Self> {
+    pub fn of(
+        markets: usize,
+        all: impl Iterator<Item = (AccountId, Position)>,
+    ) -> io::Result<Vec<Self>> {
         let mut markets = vec![Self::default(); markets];
         for (account, position) in all {
+            table::require(position.market.index() < markets.len(), "a position is in no market")?;
             let ranking =
                 &mut markets[position.market.index()].0[position.net().closing_side() as usize];
             ranking.moves.push(Place { rank: position.rank, account });
         }
-        markets
+        Ok(markets)
     }
 
     /// Joins what [`of`](Self::of) found in one market, for consecutive ranges of accounts.

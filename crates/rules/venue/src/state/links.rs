@@ -95,8 +95,12 @@ impl Links {
         let (window, was_down) =
             (self.protocol.seizure_window.0, was_held || self.is_jump(elapsed));
         let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
+        let wait = OUTAGE_WAIT.min(Span(window / 10));
+        // Short outages do not renew the wait, or a series of them could put off lapses for ever.
+        let is_short = !was_held && elapsed < wait && context.version.has(Change::WaitsRunOut);
         self.outage_wait = match was_down {
-            true => OUTAGE_WAIT.min(Span(window / 10)),
+            true if is_short && self.follows_outage() => self.outage_wait,
+            true => wait,
             false => run_down(self.outage_wait),
         };
         let all_fresh = self.links.iter().all(|it| it.bound.fresh || it.bound.is_retired());
@@ -111,6 +115,11 @@ impl Links {
             let is_over = all_fresh || link.bound.is_retired() || link.bound.fresh && has_waited;
             if is_over { Span(0) } else { left }
         });
+    }
+
+    /// For the rest of a block that refuses a statement, as the link itself does from the next.
+    pub fn forget_proven(&mut self, ledger: LedgerId) {
+        self.links[ledger.index() - 1].bound.proven = Height(0);
     }
 
     /// Ends every link's grace at the operators' word.

@@ -92,13 +92,14 @@ impl Listings {
     }
 
     /// Lists the holders of each market afresh.
-    pub fn index_holders(&mut self, accounts: &Accounts) {
+    pub fn index_holders(&mut self, accounts: &Accounts) -> std::io::Result<()> {
         let (count, share) = (self.markets.len(), accounts.len().div_ceil(INDEXING_THREADS));
         let shares = in_parallel(0..INDEXING_THREADS, |thread| {
             let ids = (thread * share..accounts.len().min((thread + 1) * share)).map(AccountId);
             let positions = |id| accounts[id].positions().iter().map(move |it| (id, it));
             Holders::of(count, ids.flat_map(positions))
         });
+        let shares = shares.into_iter().collect::<std::io::Result<Vec<_>>>()?;
         // Neighbouring markets are about as busy, so they are dealt out in turn.
         let mut hands = Vec::from_iter((0..INDEXING_THREADS).map(|_| vec![]));
         for (index, market) in self.markets.iter_mut().enumerate() {
@@ -109,6 +110,7 @@ impl Listings {
                 *holders = Holders::join(shares.iter().map(|share| &share[index]));
             }
         });
+        Ok(())
     }
 
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {

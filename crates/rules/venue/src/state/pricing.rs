@@ -5,7 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Change, Doubt, MICRO, MarketStatus, Price, Rate, Refusal, Span, Stamp, VenueTerms, Version,
+    Change, Doubt, MICRO, MarketStatus, Pause, Price, Rate, Refusal, Span, Stamp, VenueTerms,
+    Version,
 };
 
 use super::guard::Guard;
@@ -107,6 +108,11 @@ impl Pricing {
         self.doubt.and(self.guard.suspect()).unwrap_or(self.price)
     }
 
+    /// The price, or what the reporters say if that is lower.
+    pub fn reported_low(&self) -> Price {
+        self.price.min(self.reported())
+    }
+
     /// Makes the price too old until a majority reports again.
     pub fn forget(&mut self) {
         self.reports.clear();
@@ -185,9 +191,19 @@ impl Pricing {
     }
 
     /// Works out whether the price is in doubt, and returns whether the answer has changed.
-    pub fn assess(&mut self, now: Stamp, age_max: Span, status: MarketStatus) -> bool {
-        let is_old =
-            self.price == Price::ZERO || self.heard.is_none_or(|it| now.since(it) > age_max);
+    pub fn assess(
+        &mut self,
+        now: Stamp,
+        age_max: Span,
+        status: MarketStatus,
+        pause: Option<Pause>,
+    ) -> bool {
+        // Reports vouch for the accepted price. A short pause may trail that, but ends no doubt.
+        let is_left_behind = self.price != self.guard.accepted
+            && pause.is_some_and(|pause| pause == Pause::Restored || self.in_doubt());
+        let is_old = self.price == Price::ZERO
+            || self.heard.is_none_or(|it| now.since(it) > age_max)
+            || is_left_behind;
         let doubt = match status {
             MarketStatus::Delisted if self.price == self.guard.accepted => None,
             MarketStatus::Delisted | MarketStatus::Halted => Some(Doubt::Halted),

@@ -71,6 +71,13 @@ impl Venue {
     }
 
     pub(crate) fn take_samples(&mut self, context: &mut Context, budget: &mut Budget) {
+        if self.timers.unsampled > 0 && self.version.has(Change::TrueSamples) {
+            match self.pause() {
+                Some(_) => self.timers.unsampled = 0,
+                // A link may have come back in this block, and with it what cash counts for.
+                None => _ = self.reckon(),
+            }
+        }
         while self.timers.unsampled > 0 && !budget.is_spent() {
             self.timers.unsampled -= 1;
             let market = MarketId(self.timers.unsampled);

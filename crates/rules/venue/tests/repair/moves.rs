@@ -108,3 +108,24 @@ fn units_that_move_leave_no_room_for_another_owner() {
     let asset = world.risk().assets.remove(0);
     assert!(asset.claimed + asset.pool + salt(5_000) <= salt(22_000), "{asset:?}");
 }
+
+#[test]
+fn a_refused_statement_writes_off_no_claim_whose_lien_it_shows_renewed() {
+    let mut world = World::new();
+    world.ann_loses();
+    let backup = world.clone();
+    for (name, lien) in [(ANN, ANNS), (BOB, BOBS)] {
+        world.at_home(name, Action::Extend { lien, life: Span::hours(48) }).unwrap();
+    }
+    world.payout(BOB, 400).unwrap();
+    world.relay();
+    world.pass(Span::hours(25));
+    world.restore_venue(&backup);
+
+    world.repair(399);
+    world.pass(Span::seconds(1));
+    assert_eq!([ANN, BOB].map(|name| world.claimed(name)), [salt(5_000); 2]);
+    world.repair(400);
+    world.assert_sound();
+    assert_eq!(world.cash(ANN), usd(-400));
+}

@@ -80,3 +80,19 @@ fn what_a_payout_loses_to_rounding_stays_in_the_account() {
     let payout = desk.payout('W', ETH, "100.001", "0").unwrap();
     assert_eq!((payout.value, payout.cut, desk.margin('W').cash), (n("100"), n("0"), n("9650")));
 }
+
+#[test]
+fn a_sample_in_the_block_of_a_links_return_cancels_no_order_that_rests_on_cash() {
+    let mut desk = winner_of_ferro();
+    let lien = desk.account('W').claims[0].lien;
+    desk.release('W', lien, None).unwrap();
+    desk.place('W', limit(Buy, "80", "101")).unwrap();
+    for blocks in 0..60 {
+        let mut desk = desk.clone();
+        desk.set_link(FERRO, false);
+        (0..=blocks).for_each(|_| desk.tick());
+        desk.set_link(FERRO, true);
+        desk.tick();
+        assert_eq!(desk.account('W').orders.len(), 1, "after {blocks} blocks");
+    }
+}

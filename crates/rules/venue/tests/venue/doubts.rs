@@ -309,3 +309,80 @@ fn a_late_lock_of_collapsed_collateral_is_not_turned_into_margin_at_its_old_pric
     desk.pass(minutes(1));
     assert_eq!(seized(&desk), []);
 }
+
+/// Reporters say that ETH has fallen to a twentieth, which waits for the operators.
+fn collapse_eth(desk: &mut Desk) {
+    desk.prices[ETH.index()] = Price(desk.prices[ETH.index()].0 / 20);
+    desk.wait(Span::seconds(2));
+}
+
+fn seized_from(desk: &Desk, lien: LienId) -> Amount {
+    seized(desk).iter().filter(|(from, _)| *from == lien).map(|(_, amount)| *amount).sum()
+}
+
+#[test]
+fn a_collapsed_claim_pays_no_margin_that_a_healthy_lapsed_claim_can() {
+    let mut desk = usual();
+    collapse_eth(&mut desk);
+    desk.lock('A', ETH, "5");
+    desk.lock_for('A', USD, "3000", minutes(49));
+    let collapsed = desk.lock_for('A', ETH, "5", minutes(50));
+    let mut desk = desk.with_long(USD, "7000", "800", minutes(55));
+    desk.pass(minutes(56));
+    assert_eq!((desk.position('A'), seized_from(&desk, collapsed)), (n("800"), n("0")));
+    assert!(desk.margin('A').cash > n("7000"));
+}
+
+#[test]
+fn a_collapsed_claim_that_was_never_used_is_not_bought_at_its_old_price() {
+    let mut desk = usual().with_long(ETH, "10", "800", DAY);
+    collapse_eth(&mut desk);
+    desk.lock_for('A', ETH, "10", minutes(50));
+    desk.pass(minutes(51));
+    assert_eq!((seized(&desk), desk.margin('A').cash), (vec![], n("0")));
+}
+
+/// The venue stops for 3 s in every 13, for `span`.
+fn stall_repeatedly(desk: &mut Desk, span: Span) {
+    for _ in 0..span.0 / Span::seconds(13).0 {
+        desk.block_after(Span::seconds(3), vec![]);
+        desk.wait(Span::seconds(10));
+    }
+}
+
+#[test]
+fn short_outages_do_not_put_off_the_last_seizure() {
+    let mut desk = usual().with_long(ETH, "10", "800", minutes(50));
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.dead_feeds = true;
+    stall_repeatedly(&mut desk, minutes(49));
+    assert!(desk.margin('A').cash >= n("8000"));
+}
+
+#[test]
+fn short_outages_do_not_keep_an_expired_lien_excused() {
+    let mut desk = usual().with_long(USD, "12000", "1000", minutes(50));
+    desk.set_link(USD, false);
+    desk.block_after(minutes(60), vec![]);
+    stall_repeatedly(&mut desk, minutes(1));
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn a_halt_does_not_make_the_last_seizure_wait_after_an_outage() {
+    let mut desk = halted_long("100");
+    desk.block_after(Span::seconds(49 * 60 + 40), vec![]);
+    desk.wait(Span::seconds(10));
+    assert_eq!(desk.margin('A').cash, n("8000"));
+}
+
+#[test]
+fn a_claim_with_no_price_does_not_let_a_healthy_lien_expire_behind_a_position() {
+    let mut desk = usual();
+    desk.dead_feeds = true;
+    desk.wait(minutes(1));
+    desk.lock('A', ETH, "5");
+    let mut desk = desk.with_long(USD, "10000", "800", minutes(50));
+    desk.pass(minutes(51));
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("800"), n("8000")));
+}

@@ -14,6 +14,7 @@ mod faults;
 mod fees;
 mod funding;
 mod histories;
+mod holds;
 mod lapses;
 mod layout;
 mod liens;

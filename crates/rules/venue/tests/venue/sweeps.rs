@@ -298,7 +298,8 @@ fn a_restored_venue_moves_no_mark_and_no_money_while_it_is_held() {
     let mut desk = usual().with_thin_long();
     desk.held = true;
     desk.mark("60");
-    assert_eq!(desk.events, [Event::Paused { pause: Some(Pause::Restored) }]);
+    let old = Event::Doubt { of: Priced::Market { market: BTC }, doubt: Some(Doubt::Old) };
+    assert_eq!(desk.events, [Event::Paused { pause: Some(Pause::Restored) }, old]);
     let (lien, refusal) =
         (desk.account('S').claims[0].lien, Refusal::Paused { pause: Pause::Restored });
     assert_eq!(desk.release('S', lien, Some("1")), Err(refusal));

@@ -1,0 +1,44 @@
+//! While a restored venue is held, its marks stand still and nothing can fill.
+
+use wire::Side::Sell;
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+/// `A` is long 100 at a mark of 100, and the venue is held.
+fn held_long() -> Desk {
+    let mut desk = usual().with_long(USD, "10000", "100", DAY);
+    desk.held = true;
+    desk.block_after(minutes(1), vec![]);
+    desk
+}
+
+#[test]
+fn a_mark_that_the_reporters_have_left_is_old_and_fires_no_stop() {
+    let mut desk = held_long();
+    desk.report_marks(&["120"]);
+    desk.wait(Span::seconds(2));
+    assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
+    let trigger = Some(Trigger::Stop { mark: n("110") });
+    let _ = desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") });
+    desk.held = false;
+    desk.tick();
+    assert_eq!(desk.btc(), (n("120"), None));
+    desk.place('B', limit(Side::Buy, "100", "120")).unwrap();
+    desk.wait(Span::seconds(2));
+    assert_eq!(desk.position('A'), n("100"));
+}
+
+#[test]
+fn an_offer_that_nobody_could_take_sets_no_funding() {
+    let mut desk = usual().with_long(USD, "10000", "100", DAY);
+    desk.place('B', limit(Sell, "100", "97")).unwrap();
+    desk.held = true;
+    desk.wait(minutes(10));
+    desk.run('B', trade([Instruction::CancelAll { market: None }])).unwrap();
+    assert_eq!(desk.account('B').orders, []);
+    desk.held = false;
+    desk.wait(minutes(70));
+    assert_eq!(desk.margin('A').balance, n("0"));
+}
