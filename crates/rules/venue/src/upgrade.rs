@@ -9,6 +9,7 @@ use crate::loss::fund::Fund;
 use crate::loss::review::Trouble;
 use crate::settlement::Settlement;
 use crate::state::account::Accounts;
+use crate::state::claims::Claims;
 use crate::state::links::Links;
 use crate::state::listings::Listings;
 use crate::state::reporting::Reporting;
@@ -24,7 +25,8 @@ impl Venue {
             listings: Listings::upgraded(old),
             reporting: Reporting { moved: old.prices_moved, ..Reporting::default() },
             accounts: Accounts::upgraded(old),
-            claims: same(&old.claims),
+            claims: Claims::read(&mut &wire::encode(&old.claims)[..], u32::MAX)
+                .expect("the same encoding"),
             repairs: Repairs::upgraded(old.links.bounds.len()),
             ageing: Ageing::upgraded(&old.sweeps),
             orders: Default::default(),

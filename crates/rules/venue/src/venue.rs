@@ -34,7 +34,7 @@ use crate::trading::Timers;
 const EVENTS_KEPT_MAX: usize = 1 << 16;
 
 /// The venue's whole state. All but its tables is cheap to clone.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize)]
 pub struct Venue {
     /// The stamp of the block being executed, or of the last.
     pub(crate) now: Stamp,
@@ -69,6 +69,42 @@ pub struct Venue {
     /// their size, since feeds keep it.
     #[borsh(skip)]
     pub(crate) events: Vec<Event>,
+}
+
+impl BorshDeserialize for Venue {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        fn read<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
+            T::deserialize_reader(reader)
+        }
+        let (now, terms, links, listings, reporting) = read(reader)?;
+        let accounts: Accounts = read(reader)?;
+        Ok(Self {
+            now,
+            terms,
+            links,
+            listings,
+            reporting,
+            claims: Claims::read(reader, accounts.len())?,
+            accounts,
+            repairs: read(reader)?,
+            ageing: read(reader)?,
+            orders: read(reader)?,
+            timers: read(reader)?,
+            trouble: read(reader)?,
+            sweep: read(reader)?,
+            write_downs: read(reader)?,
+            pause: read(reader)?,
+            fund: read(reader)?,
+            settlement: read(reader)?,
+            calls: read(reader)?,
+            counts: read(reader)?,
+            allowance: read(reader)?,
+            version: Version::default(),
+            watch: Watch::default(),
+            touched: vec![],
+            events: vec![],
+        })
+    }
 }
 
 /// `positions` are those open now. The rest count from founding.

@@ -41,7 +41,7 @@ pub(crate) struct Claimed {
     pub told: Stage,
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize)]
 pub(crate) struct Claims {
     claimed: Stripes<Place, Claimed, CLAIMS_IN_ROW>,
     seized: Stripes<(Place, SeizureId), Seizure, 1>,
@@ -107,6 +107,12 @@ impl Grouped for (Place, SeizureId) {
 }
 
 impl Claims {
+    /// Decodes the claims of so many accounts.
+    pub fn read(reader: &mut impl io::Read, accounts: u32) -> io::Result<Self> {
+        let claimed = Stripes::read(reader, accounts)?;
+        Ok(Self { claimed, seized: Stripes::read(reader, accounts)?, ..Self::default() })
+    }
+
     pub fn tables(&mut self) -> [Listed<'_>; 5] {
         let Self { claimed, seized, places, seized_places, calendar, .. } = self;
         [
@@ -346,7 +352,7 @@ mod tests {
                 assert!(claims.tally(account, asset, expiries).0 == expected);
             }
             covered.push(claims.sums.covers(AccountId(1)));
-            claims = borsh::from_slice(&borsh::to_vec(&claims).unwrap()).unwrap();
+            claims = Claims::read(&mut &wire::encode(&claims)[..], u32::MAX).unwrap();
             claims.reindex().unwrap();
         }
         assert_eq!(covered, [false, true, true, false]);

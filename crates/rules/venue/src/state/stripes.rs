@@ -216,12 +216,12 @@ impl<K: Grouped + BorshSerialize, V: Value + BorshSerialize, const N: usize> Bor
     }
 }
 
-impl<K: Grouped + BorshDeserialize, V: Value + BorshDeserialize, const N: usize> BorshDeserialize
-    for Stripes<K, V, N>
-{
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+impl<K: Grouped + BorshDeserialize, V: Value + BorshDeserialize, const N: usize> Stripes<K, V, N> {
+    /// Decodes entries of the first `groups` groups. A later one could ask for any amount of memory.
+    pub fn read(reader: &mut impl io::Read, groups: u32) -> io::Result<Self> {
         let mut stripes = Self::default();
         for (key, value) in Vec::<(K, V)>::deserialize_reader(reader)? {
+            table::require(key.group() < groups, "an entry has no owner")?;
             stripes.insert(key, value);
         }
         Ok(stripes)
