@@ -266,6 +266,63 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidewaterMajorityAtRisk"}', value: 1 }
 
+  - name: a ledger that has a leader and executes nothing is critical
+    interval: 5s
+    input_series:
+      - series: tidewater_sound{ledger="tidewater", instance="a"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="b"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="c"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="d"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="e"}
+        values: 1x24
+      - series: tidewater_is_leader{ledger="tidewater", instance="a"}
+        values: 1x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="a"}
+        values: 0+5x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="b"}
+        values: 0+5x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="c"}
+        values: 0+5x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="d"}
+        values: 0+5x24
+      - series: tidewater_block_age_seconds{ledger="tidewater", instance="e"}
+        values: 0+5x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterLedgerStopped"}', value: 1 }
+          - { labels: '{alertname="TidewaterMajorityAtRisk"}', value: 1 }
+
+  - name: replicas whose disks have stalled do not count toward a majority
+    interval: 5s
+    input_series:
+      - series: tidewater_sound{ledger="tidewater", instance="a"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="b"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="c"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="d"}
+        values: 1x24
+      - series: tidewater_sound{ledger="tidewater", instance="e"}
+        values: 1x24
+      - series: tidewater_disk_stalled{ledger="tidewater", instance="c"}
+        values: 0x24
+      - series: tidewater_disk_stalled{ledger="tidewater", instance="d"}
+        values: 1x24
+      - series: tidewater_disk_stalled{ledger="tidewater", instance="e"}
+        values: 1x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterMajorityAtRisk"}', value: 1 }
+
   - name: a new replica does not hide the fund's fall
     interval: 5s
     input_series:

@@ -10,8 +10,15 @@ groups:
         annotations:
           summary: "{{ $labels.ledger }} has no leader"
           action: "Run `tidewater status`. It names the replicas that the others are waiting for."
+      - alert: TidewaterLedgerStopped
+        expr: count by (ledger) (tidewater_block_age_seconds > 5) >= 3 unless on (ledger) tidewater_block_age_seconds <= 5
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No replica of {{ $labels.ledger }} is executing blocks"
+          action: "Run `tidewater doctor`. Look for stalled disks, and for a blocked peer port."
       - alert: TidewaterMajorityAtRisk
-        expr: sum by (ledger) (tidewater_sound unless on (instance) tidewater_block_age_seconds > 5) <= 3 or sum by (ledger) (tidewater_sound) <= 3 or sum by (ledger) (up{job="tidewater"}) <= 3
+        expr: sum by (ledger) (0 * tidewater_sound and on (instance) (tidewater_block_age_seconds > 5 or tidewater_disk_stalled == 1) or tidewater_sound) <= 3 or sum by (ledger) (up{job="tidewater"}) <= 3
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -45,6 +52,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is executing no blocks"
           action: "Check its network and its disk."
+      - alert: TidewaterDiskStalled
+        expr: tidewater_disk_stalled == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is waiting for its disk, and helps to commit nothing"
+          action: "Repair the disk, or start the replica with an empty folder on another."
       - alert: TidewaterLeaderChanging
         expr: max by (ledger) (changes(tidewater_term[10m])) > 3
         labels: { severity: warning }

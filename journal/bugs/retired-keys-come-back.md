@@ -12,8 +12,7 @@ elsewhere, so `plan-repair` and `repair-link` ask both ledgers, with the new que
 **Cost:** `plan-repair`, `repair-link` and `doctor` wait a few seconds for a ledger that is not upgraded, which does not answer
 that query.
 
-**What failed on the way:** Rotating the other links in the repair itself was rejected. The old keys may be lost, and a restored
-venue gives the same cards to each repair.
-A warning from `doctor` about those links was tried and removed, since it followed every ordinary repair. The runbook says what to do after a theft.
+**What failed on the way:** A warning from `doctor` about the other links was tried and removed, since it followed every ordinary repair.
+They are now [rotated by the repair](other-links-trust-retired-keys.md).
 
 **Test:** `keys_that_one_link_has_retired_repair_no_other` in crates/rules/ledger/tests/ledger/proposals.rs.

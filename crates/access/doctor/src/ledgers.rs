@@ -4,8 +4,6 @@ use wire::*;
 
 use super::{Finding, LedgerFacts, whole_seconds};
 
-/// A follower whose newest block is this much older than another's is not keeping up.
-const LAG_MAX: Span = Span::seconds(2);
 /// Deadlines are seconds long, so clocks further apart than this make commands fail.
 const CLOCK_ERROR_MAX: Span = Span::seconds(3);
 
@@ -91,8 +89,7 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
         }
     };
     let absent: Vec<_> = status.waiting_for.iter().map(ToString::to_string).collect();
-    let newest = ledger.replicas.iter().flatten().map(|it| it.executed.stamp).max()?;
-    let lag = newest.since(status.executed.stamp);
+    let lag = status.lag_behind(ledger.replicas.iter().flatten());
     let answers = |seat: &ReplicaId| ledger.replicas.get(seat.index()).is_some_and(Result::is_ok);
     let has_leader = ledger.view.is_some();
     let lost = ledger.replicas.iter().flatten().filter(|it| it.lost_data).count();
@@ -100,6 +97,11 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
         crate::listed(&status.damaged_files).map(|it| format!("; it has set aside {it}"));
     let set_aside = set_aside.unwrap_or_default();
     Some(match status.role {
+        _ if status.is_disk_stalled() => Finding::warning(
+            "replica_disk_stalled",
+            format!("the disk of {who} has stalled, so it helps to commit nothing"),
+            "repair that disk, or start the replica with an empty folder on another",
+        ),
         Role::Diverged => Finding::error(
             "replica_diverged",
             format!("the state of {who} differs from its peers'"),
@@ -146,9 +148,9 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
             format!("{who} does not hear its leader"),
             "open its peer port to the other four, or raise --silence above the round trip",
         ),
-        _ if lag > LAG_MAX => Finding::warning(
+        _ if lag.is_some() => Finding::warning(
             "replica_lagging",
-            format!("{who} is {} behind", whole_seconds(lag)),
+            format!("{who} is {} behind", whole_seconds(lag?)),
             "give it a faster disk or more cores, if it does not catch up",
         ),
         _ if status.lacks_link_key => Finding::warning(

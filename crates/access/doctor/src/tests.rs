@@ -116,6 +116,11 @@ fn each_replica_that_is_lost_makes_it_worse() {
 fn a_replica_that_answers_may_still_be_in_trouble() {
     check(|facts| replica(facts, 2).role = Role::Diverged, &["replica_diverged"]);
     check(|facts| replica(facts, 2).role = Role::CatchingUp, &["replica_rejoining"]);
+    let stall = |facts: &mut Facts| {
+        let status = replica(facts, 2);
+        status.waiting_for = vec![status.replica];
+    };
+    check(stall, &["replica_disk_stalled"]);
     check(|facts| replica(facts, 2).role = Role::Candidate, &["replica_cut_off"]);
     check(|facts| replica(facts, 2).executed.stamp = Stamp(57_000_000), &["replica_lagging"]);
     check(|facts| facts.ledgers[HOME].clock_error = Some(Span::seconds(4)), &["clock_skew"]);

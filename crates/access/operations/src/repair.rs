@@ -49,12 +49,26 @@ impl End {
         }
     }
 
-    fn new_keys(&self, cards: &[Card]) -> Result<KeySet> {
-        let (view, old) = (&self.view, self.link.own_keys);
-        let own = Vec::from_iter(cards.iter().filter(|it| it.seat_in(view).is_some()).cloned());
-        let keys = Card::seat_keys(&own, view, old)?;
-        let Some(seat) = keys.0.iter().position(|key| old.0.contains(key)) else {
-            return Ok(keys);
+    /// Its keys, with those of its own replicas' `cards` in their seats.
+    fn keys_with(&self, cards: &[Card]) -> Result<KeySet> {
+        let own = cards.iter().filter(|it| it.seat_in(&self.view).is_some());
+        Card::seat_keys(&Vec::from_iter(own.cloned()), &self.view, self.link.own_keys)
+    }
+
+    fn last_epoch(&self) -> u32 {
+        self.link.own_epoch.max(self.link.peer_epoch)
+    }
+
+    /// Whether it has run its half of a repair to these keys, and `peer` still can.
+    fn awaits(&self, peer: &Self, own_keys: KeySet, peer_keys: KeySet) -> bool {
+        (self.link.own_keys, self.link.peer_keys) == (own_keys, peer_keys)
+            && self.link.frozen.is_none()
+            && self.link.lane_epoch > peer.last_epoch()
+    }
+
+    fn require_new(&self, keys: &KeySet) -> Result<()> {
+        let Some(seat) = keys.0.iter().position(|key| self.link.own_keys.0.contains(key)) else {
+            return Ok(());
         };
         let (name, how) = (self.ledger.name(), "`tidewater operator new-link-key` makes one");
         Err(Error::invalid(format!(
@@ -64,12 +78,20 @@ impl End {
 }
 
 /// The venue's half and the collateral ledger's. `cards` hold a new link key for all ten replicas.
+/// The plan is the same after one end has run its half, so the parties need not draw it up together.
 pub async fn plan(ends: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Repair; 2]> {
     let [venue, home] = ends;
     Refusal::unless(cash_max >= Usd::ZERO, "the limit on cash cannot be negative")?;
-    let (venue_keys, home_keys) = (venue.new_keys(cards)?, home.new_keys(cards)?);
-    let epochs = [venue, home].map(|end| end.link.own_epoch.max(end.link.peer_epoch));
-    let epoch = epochs[0].max(epochs[1]).saturating_add(1);
+    let (venue_keys, home_keys) = (venue.keys_with(cards)?, home.keys_with(cards)?);
+    let epoch = if venue.awaits(home, venue_keys, home_keys) {
+        venue.link.lane_epoch
+    } else if home.awaits(venue, home_keys, venue_keys) {
+        home.link.lane_epoch
+    } else {
+        venue.require_new(&venue_keys)?;
+        home.require_new(&home_keys)?;
+        venue.last_epoch().max(home.last_epoch()).saturating_add(1)
+    };
     let half = |end: &End, own_keys, peer_keys| Repair {
         peer: end.link.peer,
         epoch,

@@ -16,14 +16,23 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// The block in which the setting of `operation` last changed, or 0.
+    /// The block in which anything that `operation` rests on last changed, or 0.
     pub fn last(&self, operation: &Operation) -> u64 {
-        self.last.get(&operation.setting()).copied().unwrap_or(0)
+        operation.rests_on().into_iter().map(|setting| self.last_of(setting)).max().unwrap_or(0)
+    }
+
+    pub fn last_of(&self, setting: Setting) -> u64 {
+        self.last.get(&setting).copied().unwrap_or(0)
+    }
+
+    pub fn note(&mut self, setting: Setting, block: u64) {
+        Arc::make_mut(&mut self.last).insert(setting, block);
     }
 
     /// Refuses an operation whose setting has changed since the block `drawn_at`, or is about to.
     pub fn require_none_since(&self, operation: &Operation, drawn_at: u64) -> Result<(), Refusal> {
-        if self.last(operation) > drawn_at || self.expected.contains(&operation.setting()) {
+        let is_expected = operation.rests_on().iter().any(|it| self.expected.contains(it));
+        if self.last(operation) > drawn_at || is_expected {
             return Err(Refusal::ProposalOutdated);
         }
         Ok(())
@@ -35,8 +44,6 @@ impl Changes {
 
     pub fn finish_block(&mut self, block: u64, events: &[Event]) {
         self.expected.clear();
-        for setting in events.iter().flat_map(Event::outdates) {
-            Arc::make_mut(&mut self.last).insert(setting, block);
-        }
+        events.iter().flat_map(Event::outdates).for_each(|setting| self.note(setting, block));
     }
 }

@@ -1,8 +1,10 @@
-//! A ledger's link keys, over all its links. Each link has its own, since a repair changes only one.
+//! A ledger's link keys, over all its links. Each link has its own, since a frozen one
+//! keeps them until its repair.
 
 use link::Link;
-use wire::{KeySet, LinkKeys, Refusal};
+use wire::{KeySet, LinkKeys, Refusal, Setting};
 
+use crate::ledger::UNSIGNED_HANDOVERS_MAX;
 use crate::{Ledger, Rules};
 
 impl<R: Rules> Ledger<R> {
@@ -12,11 +14,32 @@ impl<R: Rules> Ledger<R> {
     }
 
     /// Of the `usable` links' keys, those that were last put in force. A rotation gives every link
-    /// that signs the same keys, so they are those of the last repair.
+    /// that signs the same keys, so they are those of the last repair. A frozen link's come last,
+    /// since it may have been suspended for their theft.
     pub(crate) fn latest_keys_of(&self, usable: impl Fn(&Link) -> bool) -> Option<KeySet> {
         let is_sound = |link: &Link| self.require_unretired(link.outbox().keys()).is_ok();
         let links = self.links.iter().filter(|link| usable(link));
-        links.max_by_key(|link| (is_sound(link), link.opened_at())).map(|it| *it.outbox().keys())
+        let rank = |link: &&Link| {
+            // Version 2 noted only when a repair ended, and one that never did has no age.
+            let ended_at = Some(link.opened_at()).filter(|block| *block <= self.last().number + 1);
+            let began_at = self.changes.last_of(Setting::RepairedKeys(link.peer()));
+            (is_sound(link), !link.is_frozen(), began_at, ended_at)
+        };
+        links.max_by_key(rank).map(|it| *it.outbox().keys())
+    }
+
+    /// Hands every open link that still uses a retired key over to `keys`, which a repair has just
+    /// put in force on another. A frozen link signs nothing more that matters until its own repair.
+    pub(crate) fn replace_retired_keys(&mut self, keys: KeySet) {
+        let (now, version) = (*self.last(), self.version);
+        let is_due = |link: &Link| {
+            !link.is_frozen()
+                && link.outbox().unsigned_handovers().len() < UNSIGNED_HANDOVERS_MAX
+                && self.require_unretired(link.outbox().keys()).is_err()
+        };
+        let due = Vec::from_iter(self.links.iter().map(is_due));
+        let links = self.links.iter_mut().zip(due).filter(|(_, is_due)| *is_due);
+        links.for_each(|(link, _)| link.rotate(keys, &now, version));
     }
 
     pub(crate) fn link_keys(&self) -> LinkKeys {

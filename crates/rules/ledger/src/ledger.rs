@@ -24,7 +24,7 @@ use crate::rules::{Context, Peer, Rules, Work};
 /// The version of the state's encoding, which is its first two bytes.
 const STATE_FORMAT: u16 = 2;
 /// How many key rotations may wait for their signatures at once.
-const UNSIGNED_HANDOVERS_MAX: usize = 16;
+pub(crate) const UNSIGNED_HANDOVERS_MAX: usize = 16;
 
 /// What a block and a proof count for in [`Ledger::effort`], beside their steps.
 const BLOCK_EFFORT: u64 = 4;
@@ -53,7 +53,7 @@ pub struct Ledger<R> {
     receipts: Receipts,
     rules: R,
     /// It is stored from version 3 on.
-    changes: Changes,
+    pub(crate) changes: Changes,
 }
 
 impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
@@ -440,6 +440,7 @@ impl<R: Rules> Ledger<R> {
         for (proof, checked) in (0..).zip(&block.proofs) {
             let peer = checked.proof().certificate.checkpoint.source;
             let Ok(index) = self.link_index(peer) else { continue };
+            let epoch = self.links[index].inbox().epoch();
             match self.links[index].receive(checked, &self.last, self.version) {
                 Ok(Received::Messages { messages: [], .. }) | Err(_) => {}
                 Ok(Received::Messages { before, messages }) => {
@@ -448,6 +449,11 @@ impl<R: Rules> Ledger<R> {
                     inbox.extend(messages.iter().flat_map(Payload::message).map(|it| (peer, it)));
                 }
                 Ok(Received::Froze(cause)) => context.emit(Event::Frozen { peer, cause }),
+            }
+            if self.links[index].inbox().epoch() != epoch
+                && self.version.has(Change::ProposalsExpireOnChange)
+            {
+                self.changes.note(wire::Setting::PeerSigners(peer), self.last.number);
             }
         }
         inbox

@@ -58,6 +58,9 @@ impl<R: Rules> Ledger<R> {
             self.require_unretired(&repair.own_keys)?;
         }
         let old_lanes = self.links[index].repair(repair)?;
+        if self.version.has(Change::KeysRetireEverywhere) {
+            self.replace_retired_keys(repair.own_keys);
+        }
         if repair.peer == LedgerId::VENUE {
             let unacknowledged = old_lanes.iter().flat_map(link::Lane::messages);
             let kept = unacknowledged.flat_map(Payload::message).filter(survives_repair);

@@ -95,7 +95,7 @@ changes! {
     // Operators and keys.
     /// A proposal is refused if its setting has changed since it was drawn up, even back again.
     ProposalsExpireOnChange,
-    /// A link key that any link has retired is refused for a repair, and never begins a new link.
+    /// A link key that any link has retired is refused for a repair, begins no new link, and leaves every open one.
     KeysRetireEverywhere,
     /// No other command can use up a proposal's request id.
     ProposalsKeepTheirIds,

@@ -29,6 +29,12 @@ pub enum Setting {
     Link(LedgerId),
     /// Whether a collateral ledger is added or retired.
     Membership(LedgerId),
+    /// Which machines sign, and with what, as a rotation or a replacement leaves it.
+    Signers,
+    /// The same for a peer, as far as its handovers show.
+    PeerSigners(LedgerId),
+    /// The keys that a repair gave one link.
+    RepairedKeys(LedgerId),
 }
 
 impl Operation {
@@ -60,13 +66,28 @@ impl Operation {
         }
     }
 
+    /// Its own setting, and any others that it would undo a change to.
+    pub fn rests_on(&self) -> Vec<Setting> {
+        match self {
+            Self::RepairLink { repair } => {
+                vec![self.setting(), Setting::Signers, Setting::PeerSigners(repair.peer)]
+            }
+            _ => vec![self.setting()],
+        }
+    }
+
     /// Its own setting, and those whose earlier proposals were drawn up on grounds that it removes.
     pub fn outdates(&self) -> Vec<Setting> {
         match self {
             Self::RepairLink { repair } => {
-                vec![self.setting(), Setting::LinkKeys, Setting::Membership(repair.peer)]
+                let of_link =
+                    [Setting::Membership(repair.peer), Setting::RepairedKeys(repair.peer)];
+                [[self.setting(), Setting::LinkKeys], of_link].concat()
             }
-            Self::ReplaceReplica { .. } => vec![self.setting(), Setting::LinkKeys],
+            Self::ReplaceReplica { .. } => {
+                vec![self.setting(), Setting::LinkKeys, Setting::Signers]
+            }
+            Self::RotateKeys { .. } => vec![self.setting(), Setting::Signers],
             _ => vec![self.setting()],
         }
     }

@@ -128,7 +128,7 @@ pub struct ReplicaStatus {
     pub leader: Option<ReplicaId>,
     /// The newest block that it has executed.
     pub executed: BlockInfo,
-    /// While it is in doubt: the replicas that it has not heard from.
+    /// While it is in doubt: the replicas that it has not heard from. It names itself while its disk has stalled.
     pub waiting_for: Vec<ReplicaId>,
     /// It should sign with a link key that it does not hold.
     pub lacks_link_key: bool,
@@ -138,6 +138,20 @@ pub struct ReplicaStatus {
     /// The files in that folder that it has set aside.
     #[serde(default)]
     pub damaged_files: Vec<String>,
+}
+
+impl ReplicaStatus {
+    /// Whether its log has waited seconds for its disk, so that it helps to commit nothing.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.waiting_for.contains(&self.replica)
+    }
+
+    /// How far it is behind the newest of `all`, if that is too far to count as keeping up.
+    pub fn lag_behind<'a>(&self, all: impl Iterator<Item = &'a Self>) -> Option<Span> {
+        const LAG_MAX: Span = Span::seconds(2);
+        let lag = all.map(|it| it.executed.stamp).max()?.since(self.executed.stamp);
+        (lag > LAG_MAX).then_some(lag)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

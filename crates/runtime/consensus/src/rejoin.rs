@@ -182,6 +182,10 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
 pub(crate) async fn adopt(service: &Service, floor: Floor) -> io::Result<()> {
     // A disk that is believed must not forget a replacement that its last one had recorded.
     service.node.roster.all_recorded().await;
+    // An empty disk would pass for an intact one as soon as it had fetched a snapshot.
+    if folder::last(&service.store).is_none() && floor.last > Some(Position::default()) {
+        service.store.note_loss().await?;
+    }
     enter_term(&service.node, &service.store, floor.term).await?;
     witness(service, floor).await
 }

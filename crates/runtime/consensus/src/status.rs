@@ -51,6 +51,9 @@ pub struct Progress {
     pub last_index: u64,
     pub committed_index: u64,
     pub snapshot_index: u64,
+    /// How long its log's oldest unfinished write has waited for the disk. A follower executes committed
+    /// blocks meanwhile, so nothing else shows that it has stopped counting toward a majority.
+    pub disk_wait: std::time::Duration,
     /// On a leader, the index that each seat is known to hold. Otherwise empty.
     pub matched: Vec<Option<u64>>,
 }

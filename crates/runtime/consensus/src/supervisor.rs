@@ -140,7 +140,12 @@ impl Supervisor {
             end => end,
         };
         let closed = match end {
-            End::Superseded => service.store.close_and_doubt().await,
+            End::Superseded => {
+                // A folder that has only forgotten its incarnation may still be the latest.
+                let is_old = node.roster.recorded().own.is_some();
+                let noted = if is_old { service.store.note_loss().await } else { Ok(()) };
+                service.store.close_and_doubt().await.and(noted)
+            }
             End::Rebuild | End::Outvoted | End::GivenUp => service.store.close_and_discard().await,
             _ => service.store.close().await,
         };
@@ -207,8 +212,8 @@ impl Supervisor {
         let raft = Raft::new(node.config.seat.into(), settings, network, log, state);
         let raft = raft.await.map_err(io::Error::other)?;
         let raft = service.raft.get_or_init(|| raft);
-        let metrics = raft.metrics();
-        *node.progress.lock() = Some(Box::new(move || progress(&metrics.borrow_watched())));
+        let (metrics, disk) = (raft.metrics(), store.clone());
+        *node.progress.lock() = Some(Box::new(move || progress(&metrics.borrow_watched(), &disk)));
 
         // These wake rarely, so they share a task, apart from the one that every block wakes.
         let mut upkeep =
@@ -284,13 +289,14 @@ async fn halted(raft: &Raft) -> String {
     }
 }
 
-fn progress(metrics: &openraft::RaftMetrics<raft::Types>) -> Progress {
+fn progress(metrics: &openraft::RaftMetrics<raft::Types>, store: &store::Store) -> Progress {
     let index = |id: Option<raft::LogId>| id.map(|id| id.index);
     let matched = metrics.replication.iter().flat_map(|seats| seats.values());
     Progress {
         last_index: metrics.last_log_index.unwrap_or(0),
         committed_index: index(metrics.local_committed).unwrap_or(0),
         snapshot_index: index(metrics.snapshot).unwrap_or(0),
+        disk_wait: store.disk_wait(),
         matched: matched.map(|&id| index(id)).collect(),
     }
 }

@@ -17,6 +17,8 @@ use crate::{Config, config};
 
 /// How long a [barrier](Node::barrier) may wait for a leader and for execution.
 const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
+/// A replica whose disk takes longer than this over one write cannot be counted on for a majority.
+const DISK_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub struct Node {
     pub host: Host,
@@ -111,9 +113,13 @@ impl Node {
         })
     }
 
+    pub fn is_disk_stalled(&self) -> bool {
+        self.consensus.progress().disk_wait > DISK_WAIT_MAX
+    }
+
     pub fn describe(&self) -> ReplicaStatus {
         let (status, loss) = (self.status.borrow().clone(), self.consensus.loss());
-        let (role, waiting_for) = match status.readiness {
+        let (role, mut waiting_for) = match status.readiness {
             _ if self.diverged.load(Relaxed) => (Role::Diverged, vec![]),
             Readiness::InDoubt { waiting_for } => (Role::InDoubt, waiting_for),
             Readiness::CatchingUp { waiting_for, .. } => (Role::CatchingUp, waiting_for),
@@ -122,6 +128,7 @@ impl Node {
             Readiness::Sound => (Role::Candidate, vec![]),
             _ => (Role::InDoubt, vec![]),
         };
+        waiting_for.extend(self.is_disk_stalled().then_some(self.config.replica.0));
         ReplicaStatus {
             ledger: self.config.ledger,
             replica: self.config.replica,

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use host::{Host, Worker};
 use tokio::sync::oneshot;
@@ -117,6 +118,27 @@ impl Store {
     /// until [`clear_loss`](Self::clear_loss). It lists the files that were set aside.
     pub fn loss(&self) -> Option<Vec<String>> {
         self.shared.loss.lock().clone()
+    }
+
+    /// Declares that the folder lacks writes that its replica may have completed, for a reason that
+    /// it cannot see itself.
+    pub async fn note_loss(&self) -> Result<()> {
+        let shared = self.shared.clone();
+        let noted = move |_: &mut Janitor| {
+            shared.guard(|| loss::note(&*shared.folder).map_err(Error::from))?;
+            *shared.loss.lock() = loss::read(&*shared.folder)?;
+            Ok(())
+        };
+        self.janitor.run(noted).await
+    }
+
+    /// How long the oldest unfinished change has waited for the disk.
+    pub fn disk_wait(&self) -> Duration {
+        let (since, now) = (
+            self.shared.view.lock().waiting_since.front().copied(),
+            self.shared.clock.boot_micros(),
+        );
+        Duration::from_micros(now.saturating_sub(since.unwrap_or(now)))
     }
 
     /// Declares that what the folder lost has been fetched again, or given up.
@@ -256,6 +278,7 @@ impl Store {
         let change = change(&mut view);
         view.queue.push((change, completion));
         let first_in_queue = view.queue.len() == 1;
+        view.waiting_since.extend(first_in_queue.then(|| self.shared.clock.boot_micros()));
         drop(view);
         if first_in_queue {
             self.writer.submit(Writer::drain);

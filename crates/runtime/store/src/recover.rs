@@ -65,7 +65,14 @@ pub(crate) fn recover(
     segments.push_back(Used::new(segment));
 
     let last_part = names.iter().filter_map(|name| part::number_in(name)).max().unwrap_or(0);
-    let view = View { index, state: state.clone(), snapshot: None, queue: Vec::new(), last_part };
+    let view = View {
+        index,
+        state: state.clone(),
+        snapshot: None,
+        queue: Vec::new(),
+        waiting_since: Default::default(),
+        last_part,
+    };
     let shared = Arc::new(Shared {
         loss: Mutex::new(loss::read(&*folder)?),
         folder,
@@ -73,6 +80,7 @@ pub(crate) fn recover(
         view: Mutex::new(view),
         spare: Mutex::new(None),
         failure: watch::Sender::new(None),
+        clock: host.clock.clone(),
         lock: Mutex::new(Some(lock)),
     });
     let (janitor, mark) = (host.worker("log-janitor", janitor), mark.unwrap_or_default());

@@ -1,8 +1,9 @@
 //! What a store's handles and its threads have in common.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use host::{Folder, FolderLock};
+use host::{Clock, Folder, FolderLock};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -20,6 +21,7 @@ pub(crate) struct Shared {
     pub(crate) failure: watch::Sender<Option<Error>>,
     /// See [`Store::loss`](crate::Store::loss).
     pub(crate) loss: Mutex<Option<Vec<String>>>,
+    pub(crate) clock: Arc<dyn Clock>,
     pub(crate) lock: Mutex<Option<FolderLock>>,
 }
 
@@ -29,6 +31,8 @@ pub(crate) struct View {
     pub(crate) state: State,
     pub(crate) snapshot: Option<Snapshot>,
     pub(crate) queue: Vec<(Change, Completion)>,
+    /// When each batch that is being written or queued began to wait, in boot-time microseconds.
+    pub(crate) waiting_since: VecDeque<u64>,
     /// The highest number that any part of a snapshot has had.
     pub(crate) last_part: u64,
 }

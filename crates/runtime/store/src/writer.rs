@@ -50,6 +50,7 @@ impl Writer {
         let queue = std::mem::take(&mut shared.view.lock().queue);
         let (changes, completions): (Vec<_>, Vec<_>) = queue.into_iter().unzip();
         let result = shared.guard(|| self.write(changes));
+        shared.view.lock().waiting_since.pop_front();
         completions.into_iter().for_each(|complete| complete(result.clone()));
     }
 

@@ -60,7 +60,7 @@ impl Status {
 }
 
 fn ledger_cells(LedgerSurvey { reading, leader, replicas }: &LedgerSurvey) -> [String; 6] {
-    let serving = replicas.iter().filter(|replica| trouble(replica).is_none()).count();
+    let serving = replicas.iter().filter(|replica| trouble(replica, replicas).is_none()).count();
     [
         reading.name.clone(),
         or_dash(*leader),
@@ -96,20 +96,24 @@ fn backlog((messages, oldest_ms): (u64, u64)) -> String {
 fn notes(ledger: &LedgerSurvey) -> Vec<String> {
     let name = &ledger.reading.name;
     if ledger.replicas.iter().all(|replica| replica.status.is_none()) {
-        let note = ledger.replicas.first().map_or(ledger.reading.error.clone(), trouble);
+        let note = ledger.replicas.first().map_or(&ledger.reading.error, |it| &it.error).clone();
         return note.into_iter().collect();
     }
-    let note =
-        |it: &ReplicaSurvey| Some(format!("{name} replica {}: {}", it.replica, trouble(it)?));
+    let note = |it: &ReplicaSurvey| {
+        Some(format!("{name} replica {}: {}", it.replica, trouble(it, &ledger.replicas)?))
+    };
     ledger.replicas.iter().filter_map(note).collect()
 }
 
-fn trouble(replica: &ReplicaSurvey) -> Option<String> {
+fn trouble(replica: &ReplicaSurvey, all: &[ReplicaSurvey]) -> Option<String> {
     let Some(status) = &replica.status else { return replica.error.clone() };
     let seats: Vec<_> = status.waiting_for.iter().map(ToString::to_string).collect();
     let role = match status.role {
+        _ if status.is_disk_stalled() => "its disk has stalled".into(),
         Role::Leader | Role::Follower => {
-            return status.lacks_link_key.then(|| "lacks its link key".into());
+            let lag = status.lag_behind(all.iter().flat_map(|it| &it.status));
+            let behind = lag.map(|lag| format!("{} behind", Span::seconds(lag.0 / 1_000_000)));
+            return behind.or(status.lacks_link_key.then(|| "lacks its link key".into()));
         }
         _ if seats.is_empty() => word(&status.role),
         _ => format!("{}, waiting for replicas {}", word(&status.role), seats.join(", ")),

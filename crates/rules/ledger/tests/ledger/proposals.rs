@@ -118,6 +118,7 @@ fn keys_that_one_link_has_retired_repair_no_other() {
 #[test]
 fn the_latest_keys_are_not_those_of_the_highest_epoch() {
     let (mut venue, _) = pair();
+    venue.operate(Operation::SuspendLink { peer: HOME }).unwrap();
     repair(&mut venue, OTHER, 5);
     let keys = hold(&mut venue, "next");
     venue.operate(Operation::RotateKeys { keys }).unwrap();
@@ -134,4 +135,37 @@ fn the_latest_keys_are_not_those_of_the_highest_epoch() {
     let latest = repair(&mut venue, LedgerId(3), 1);
     let known = link_keys(&venue);
     assert_eq!((known.latest, known.silent), (Some(latest), vec![HOME, OTHER]));
+}
+
+#[test]
+fn the_latest_keys_are_not_those_of_a_repair_that_never_ended() {
+    let (mut venue, _) = pair();
+    venue.operate(Operation::SuspendLink { peer: HOME }).unwrap();
+    repair(&mut venue, OTHER, 1);
+    venue.operate(Operation::SuspendLink { peer: OTHER }).unwrap();
+    let latest = repair(&mut venue, HOME, 2);
+    assert_eq!(link_keys(&venue).latest, Some(latest));
+    venue.operate(Operation::SuspendLink { peer: HOME }).unwrap();
+    assert_eq!(link_keys(&venue).latest, Some(latest));
+}
+
+#[test]
+fn a_rotation_outdates_both_halves_of_a_repair() {
+    let (mut venue, mut home) = pair();
+    let halves = [venue.plan_repair(HOME, 9, Usd::ZERO), home.plan_repair(VENUE, 9, Usd::ZERO)];
+    let [own, other] = halves;
+    let (own, other) = (venue.sign_operation(own), home.sign_operation(other));
+    let keys = hold(&mut venue, "next");
+    venue.operate(Operation::RotateKeys { keys }).unwrap();
+    round_trip(&mut venue, &mut home);
+    assert_eq!([venue.submit(own), home.submit(other)], [OUTDATED; 2]);
+}
+
+#[test]
+fn a_repair_hands_the_other_links_over_to_its_keys() {
+    let (mut venue, mut home) = pair();
+    let keys = repair(&mut venue, OTHER, 1);
+    round_trip(&mut venue, &mut home);
+    assert_eq!(home.link(VENUE).inbox().keys(), &keys);
+    assert!(bound(&venue).fresh);
 }

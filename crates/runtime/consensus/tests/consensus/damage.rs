@@ -1,8 +1,10 @@
 //! Replicas that know that their disks have lost writes do not outvote those writes.
 
+use std::path::Path;
+
 use tidewater_consensus::{Readiness, Seat, override_doubt, skip_terms};
 
-use crate::group::{ALL, FOLDER, Group, others};
+use crate::group::{ALL, FOLDER, Group, fill, ms, others, short_log};
 
 /// Ten blocks in five logs and in no snapshot, and no replica running.
 async fn stopped_group() -> (Group, Vec<String>) {
@@ -43,6 +45,30 @@ async fn two_damaged_logs_are_healed() {
     start_all(&mut group).await;
     group.settle(&blocks).await;
     assert_eq!(ALL.map(|seat| group.consensus(seat).loss()), [const { None }; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_counts_as_lost_until_it_has_caught_up() {
+    let mut group = Group::tuned(2, short_log()).await;
+    let ([a, b, c, d, e], mut blocks) = (group.cast().await, group.blocks(0));
+    fill(&group, &mut blocks, 30).await;
+    for seat in [b, c] {
+        group.machine(seat).set_job_delay(ms(30)..ms(30));
+        group.wipe(seat).await;
+    }
+    let mut half_filled = Vec::new();
+    for seat in [b, c] {
+        let has_snapshot =
+            |it: &Group| it.machine(seat).disk_image().contains_key(Path::new("data/snapshot"));
+        group.until("it has a snapshot", has_snapshot).await;
+        assert!(!group.status(seat).is_sound());
+        half_filled.push((seat, group.machine(seat).disk_image()));
+    }
+    [a, b, c, d, e].into_iter().for_each(|seat| group.power_off(seat));
+    group.machine(a).restore_disk(&Default::default());
+    half_filled.iter().for_each(|(seat, disk)| group.machine(*seat).restore_disk(disk));
+    start_all(&mut group).await;
+    group.assert_leaderless(&ALL).await;
 }
 
 #[tokio::test(start_paused = true)]

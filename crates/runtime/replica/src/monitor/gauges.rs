@@ -66,6 +66,7 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
         ("is_leader", "1 while it leads", (status.role == Role::Leader).into()),
         ("has_leader", "1 while it knows a leader", status.leader.is_some().into()),
         ("lost_data", "1 until it has replaced data that it lost", status.lost_data.into()),
+        ("disk_stalled", "1 while a write has waited over 2 s", status.is_disk_stalled().into()),
         ("term", "The highest term seen", status.term as f64),
         ("height", "The height of the last block executed", status.executed.height.0 as f64),
         ("log_index", "The last entry in the log", progress.last_index as f64),

@@ -55,6 +55,9 @@ async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
 /// Only the leader can tell a replica that it keeps up: its own log may end far short of the leader's.
 async fn require_ready(node: &Node) -> Result<(), Refusal> {
     node.require_sound()?;
+    if node.is_disk_stalled() {
+        return Err(Refusal::unavailable("this replica's disk has stalled"));
+    }
     node.ledger_clock()
         .ok_or_else(|| Refusal::unavailable("this replica has executed no recent block"))?;
     node.barrier().await

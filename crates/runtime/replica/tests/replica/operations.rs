@@ -290,3 +290,21 @@ async fn a_resend_gets_its_first_receipt_after_its_signers_have_been_replaced() 
     let answer = group.connect(group.leader().await).await.call(&Request::Submit(anew)).await;
     assert_eq!(answer, Some(Response::Refused(Refusal::QuorumShort { signed: 0 })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_says_when_its_disk_has_stalled() {
+    let mut group = Group::home().await;
+    let [_, follower, ..] = group.ranks().await;
+    let disk = Held::restart(&mut group.seats[follower], "log");
+    let is_ready = async || (group.get(follower, "/readyz").await.0 == 200).then_some(());
+    until("it is ready", is_ready).await;
+    disk.hold();
+    pass(2_500).await;
+    assert!(group.status(follower).await.unwrap().is_disk_stalled());
+    assert!(group.get(follower, "/metrics").await.1.contains("tidewater_disk_stalled 1"));
+    assert_eq!(group.get(follower, "/readyz").await.0, 503);
+
+    disk.release();
+    until("it is ready", is_ready).await;
+    assert!(!group.status(follower).await.unwrap().is_disk_stalled());
+}

@@ -57,8 +57,10 @@ impl Repairing {
         }
         let incomplete = "operator plan-repair saltmarsh saltmarsh-0.card --out other";
         rig.shell.fails(incomplete, 2, "invalid").await;
-        run(&rig.shell, plan, &[("CASH_MAX", cash_max.to_string())]).await;
+        // The second party draws up its plan only after the first has run its half.
         for ledger in [SALTMARSH, VENUE] {
+            run(&rig.shell, "rm -rf repair", &[]).await;
+            run(&rig.shell, plan, &[("CASH_MAX", cash_max.to_string())]).await;
             enact(rig, ledger, propose, &machine(rig, ledger, 0)).await;
         }
         Self { evidence, list_differences: section.next() }
