@@ -17,6 +17,8 @@ use crate::finder::Dialer;
 use crate::roster::{Holder, Roster, named_by_three};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
+/// How many replicas of a linked ledger must agree on where its others are. One may be a liar.
+const GUIDES_MIN: usize = 2;
 /// Asks a replica who holds its ledger's seats.
 pub(crate) const LIST_REPLICAS: Request =
     Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
@@ -68,23 +70,65 @@ impl Directory {
         if !(1..QUORUM).contains(&answered) {
             return;
         }
-        // With no quorum left to ask, those that remain say where to look. Their word is not kept.
-        let lists = ask(&peer, &keepers, LIST_REPLICAS).await.filter_map(replicas_in);
-        let mut lists = Vec::from_iter(lists.filter(|listed| *listed != keepers));
-        lists.dedup();
-        join_all(lists.iter().map(|listed| self.read_boards(&peer, listed, known))).await;
+        // With no quorum left to ask, two that remain say where to look. Their word is not kept.
+        let lists =
+            Vec::from_iter(ask(&peer, &keepers, LIST_REPLICAS).await.filter_map(replicas_in));
+        if let Some(listed) = said_by(GUIDES_MIN, &lists).filter(|listed| **listed != keepers) {
+            self.read_boards(&peer, listed, known).await;
+        }
     }
 
     /// Returns how many of the `keepers` answered.
     async fn read_boards(&self, peer: &Dialer, keepers: &[ReplicaInfo], known: Signers) -> usize {
         let boards = ask(peer, keepers, Request::Notices { ledger: known.ledger }).await;
         let boards = Vec::from_iter(boards.filter_map(|answer| match answer {
-            Response::Notices(notices) => Some(signed(known, &notices)),
+            Response::Notices(notices) => Some(notices),
             _ => None,
         }));
-        self.roster(known.ledger).send_if_modified(|roster| roster.seat(&named_by_three(&boards)));
+        let named =
+            |keys| named_by_three(&Vec::from_iter(boards.iter().map(|it| signed(keys, it))));
+        let mut holders = named(known);
+        if holders.is_empty()
+            && boards.iter().any(|board| !board.is_empty())
+            && let Some(accepted) =
+                accepted_signers(peer, keepers, known).await.filter(|it| *it != known)
+        {
+            // The keepers could make such keys up, so the ledger's own replicas must bear them out.
+            let own = Dialer { ledger: known.ledger, ..peer.clone() };
+            let lists = ask(&own, &self.holders(known.ledger), LIST_REPLICAS).await;
+            holders = borne_out(named(accepted), &Vec::from_iter(lists.filter_map(replicas_in)));
+        }
+        self.roster(known.ledger).send_if_modified(|roster| roster.seat(&holders));
         boards.len()
     }
+}
+
+/// The keys that three `keepers` now accept from the ledger of the `known` ones. After a repair, no
+/// handover leads to them.
+async fn accepted_signers(
+    peer: &Dialer,
+    keepers: &[ReplicaInfo],
+    known: Signers,
+) -> Option<Signers> {
+    let accepted = ask(peer, keepers, LIST_REPLICAS).await.filter_map(|answer| {
+        let Response::View { view: View::Ledger(view), .. } = answer else { return None };
+        let link = view.links.iter().find(|link| link.peer == known.ledger)?;
+        Some(Signers { epoch: link.peer_epoch, keys: link.peer_keys, ..known })
+    });
+    said_by(QUORUM, &Vec::from_iter(accepted)).copied()
+}
+
+/// Those of `holders` that one of their own ledger's `lists` names, and that three do not contradict.
+fn borne_out(mut holders: Vec<Holder>, lists: &[Vec<ReplicaInfo>]) -> Vec<Holder> {
+    holders.retain(|(seat, holder)| {
+        let namers = lists.iter().filter(|listed| listed[*seat] == *holder).count();
+        namers > 0 && lists.len() - namers < QUORUM
+    });
+    holders
+}
+
+fn said_by<T: PartialEq>(least: usize, answers: &[T]) -> Option<&T> {
+    answers.iter().find(|answer| answers.iter().filter(|it| it == answer).count() >= least)
 }
 
 async fn ask(
@@ -143,6 +187,24 @@ mod tests {
         assert!(convince((home, 4)));
         assert!(!convince((home, 1)), "the same key twice");
         assert!(!convince((LedgerId::VENUE, 4)), "a key of the ledger that was asked");
+    }
+
+    #[test]
+    fn a_linked_ledgers_word_needs_that_of_one_of_the_ledgers_own_replicas() {
+        let old = deployment(1).ledgers[0].replicas.clone();
+        let mut new = old.clone();
+        new[0].generation += 1;
+        let is_taken = |namers, others| {
+            let lists = [vec![new.clone(); namers], vec![old.clone(); others]].concat();
+            !borne_out(vec![(0, new[0].clone())], &lists).is_empty()
+        };
+        assert_eq!([is_taken(0, 0), is_taken(1, 2), is_taken(2, 3)], [false, true, false]);
+    }
+
+    #[test]
+    fn one_replica_of_the_linked_ledger_says_nothing_of_where_it_is() {
+        assert_eq!(said_by(GUIDES_MIN, &["false", "true"]), None);
+        assert_eq!(said_by(GUIDES_MIN, &["false", "true", "true"]), Some(&"true"));
     }
 
     #[test]

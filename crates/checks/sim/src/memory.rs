@@ -89,6 +89,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.reindex()
     }
 
+    fn counted_rows(&self) -> u32 {
+        self.rules.counted_rows()
+    }
+
     fn has_work(&self) -> bool {
         self.rules.has_work()
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use host::Random;
 use host::simulated::{DiskFault, DiskImage};
-use wire::{LedgerId, QUORUM, ReplicaId, Role};
+use wire::{LedgerId, ReplicaId, Role};
 
 use crate::cluster::{Cluster, Job, Node};
 use crate::logbook::variant_name;
@@ -266,7 +266,6 @@ impl Nemesis {
                         |&&node: &&usize| node != victim && cluster.nodes[node].disk_spoiled;
                     match fault {
                         _ if replicas.iter().filter(spoiled).count() >= SPOILED_DISKS_MAX => {}
-                        Fault::Replacement if !self.may_replace(cluster, victim, replicas) => {}
                         Fault::Replacement => replace(cluster, victim),
                         _ => self.spoil_disk(&mut cluster.nodes[victim], fault, until),
                     }
@@ -278,16 +277,6 @@ impl Nemesis {
                 }
             }
         }
-    }
-
-    /// A repair breaks the chain of keys from the founding, so no notice after it can be checked from
-    /// the founding file. Those who keep that file need three of its replicas.
-    fn may_replace(&self, cluster: &Cluster, victim: usize, replicas: &[usize]) -> bool {
-        let is_staying_founder = |&&node: &&usize| {
-            let Node { holds, successor, .. } = cluster.nodes[node];
-            node != victim && successor.is_none() && matches!(holds, Some((_, 0)))
-        };
-        !self.setup.has_repairs || replicas.iter().filter(is_staying_founder).count() >= QUORUM
     }
 
     fn strike_machine(&mut self, node: &mut Node, number: usize, fault: Fault, until: Duration) {

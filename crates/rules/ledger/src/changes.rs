@@ -1,4 +1,4 @@
-//! When each of the operators' settings last changed.
+//! When each of the operators' settings last changed, and their signatures on some of those changes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,10 +6,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Event, Operation, Refusal, Setting};
 
+use crate::Mandates;
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Changes {
     /// The block of each setting's last change.
     last: Arc<BTreeMap<Setting, u64>>,
+    pub mandates: Mandates,
     /// What this block's proposals may yet change. The rules run them after all are judged.
     #[borsh(skip)]
     expected: Vec<Setting>,

@@ -12,7 +12,7 @@ use std::io::{self, BufRead, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Batch, Changes, Contents, Digest, Part, RowHashes, hash_of, in_parallel, require};
-use wire::{BlockInfo, Hash};
+use wire::{BlockInfo, Hash, Version};
 
 use crate::backlog::empty_lanes;
 use crate::{Ledger, Rules};
@@ -122,12 +122,21 @@ impl<R: Rules> Ledger<R> {
     pub fn begin_cut(&mut self, number: u64) -> Cutting {
         self.backlog.follow(&self.links);
         let (changes, contents) = Changes::begin(self.tables(), part_of(number));
-        let mut shell = table::shell(self, Self::tables);
+        let (ending, mut shell) = (self.shell_ending(), table::shell(self, Self::tables));
         let encode_shell = Box::new(move || {
             empty_lanes(&mut shell.links);
-            wire::encode(&shell)
+            [wire::encode(&shell), ending].concat()
         });
         Cutting { changes, start: Some(Start { number, block: self.last, contents, encode_shell }) }
+    }
+
+    /// What follows the shell in a cut, so that the hash covers it.
+    fn shell_ending(&self) -> Vec<u8> {
+        if self.version >= Version::V3 {
+            wire::encode(&self.rules().counted_rows())
+        } else {
+            vec![]
+        }
     }
 
     /// Makes the next cut of `recorder`'s chain in one go, and returns its bytes.
@@ -164,11 +173,13 @@ impl<R: Rules> Ledger<R> {
         require(is_chain, "the cuts are not consecutive")?;
         require(cuts.len() as u64 >= next.min(CUTS_KEPT as u64), "an earlier cut is missing")?;
 
-        let mut ledger = Self::try_from_slice(&shell)?;
+        let mut ending = &shell[..];
+        let mut ledger = Self::deserialize(&mut ending)?;
         let saved = headers.iter().map(|it| &it.contents).zip(&mut cuts);
         let rows = table::load(ledger.tables(), saved.collect())?;
         let hash = Digest::try_from_reader(cuts.last_mut().expect("there is a newest"))?;
         require(rows.digest(hash_of(&shell)) == hash, "the cuts do not add up to their hash")?;
+        require(ending == ledger.shell_ending(), "a table has another length than was hashed")?;
         ledger.backlog.refill(&mut ledger.links)?;
         ledger.reindex()?;
         Ok((ledger, Recorder { next, rows, hash, ..Recorder::default() }))

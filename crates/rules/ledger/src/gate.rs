@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Action, Command, DEADLINE_MAX, DeploymentId, Key, KeySet, LedgerId, OPERATOR_DEADLINE_MAX,
-    Operation, QUORUM, Refusal, Signed, Stamp,
+    Action, Command, DEADLINE_MAX, Deployment, DeploymentId, Key, KeySet, LedgerId,
+    OPERATOR_DEADLINE_MAX, Operation, QUORUM, Refusal, Signed, Stamp,
 };
 
 /// Who a ledger is, and who operates it.
@@ -20,6 +20,11 @@ pub struct Gate {
 }
 
 impl Gate {
+    pub fn founding(deployment: &Deployment, ledger: LedgerId) -> Self {
+        let operators = deployment.ledgers[ledger.index()].operators;
+        Self { deployment: deployment.id, ledger, operators, former_operators: operators }
+    }
+
     /// Checks everything but the signatures themselves, and whether the deadline has passed.
     pub fn check(&self, signed: &Signed, now: Stamp) -> Result<(), Refusal> {
         let command = &signed.command;

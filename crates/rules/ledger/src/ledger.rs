@@ -144,12 +144,7 @@ impl<R: Rules> Ledger<R> {
         Ok(Self {
             // As released programs founded it, so that a log of version 2 can follow.
             version: Version::V2,
-            gate: Gate {
-                deployment: deployment.id,
-                ledger,
-                operators: info.operators,
-                former_operators: info.operators,
-            },
+            gate: Gate::founding(deployment, ledger),
             protocol: deployment.protocol,
             replicas: info.replicas.clone(),
             last: BlockInfo::default(),
@@ -234,6 +229,10 @@ impl<R: Rules> Ledger<R> {
 
     pub fn gate(&self) -> &Gate {
         &self.gate
+    }
+
+    pub fn mandates(&self) -> &crate::Mandates {
+        &self.changes.mandates
     }
 
     pub fn protocol(&self) -> &Protocol {
@@ -487,7 +486,7 @@ impl<R: Rules> Ledger<R> {
             self.gate.check_new_operators(command.signed())?;
         }
         self.receipts.reserve(request, command, place, &self.last);
-        let command = command.command();
+        let (signed, command) = (command.signed(), command.command());
         let Some(operation) = command.action.operation() else { return Ok(Verdict::New) };
         if self.version > Version::V1
             && let Err(refusal) =
@@ -504,6 +503,7 @@ impl<R: Rules> Ledger<R> {
         let result = self.operate(context, operation, command);
         if expires && !matches!(result, Some(Err(_))) {
             self.changes.expect(operation);
+            self.changes.mandates.note(signed);
         }
         let Some(result) = result else { return Ok(Verdict::New) };
         if result.is_ok() {

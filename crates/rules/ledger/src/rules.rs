@@ -69,6 +69,12 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         Ok(())
     }
 
+    /// The length of the table whose length the rules read, if they have one. The hash of the rows
+    /// leaves out blanks at a table's end.
+    fn counted_rows(&self) -> u32 {
+        0
+    }
+
     /// Whether the last block left work undone, so that the next should follow at once.
     fn has_work(&self) -> bool {
         false

@@ -268,6 +268,10 @@ impl Rules for Venue {
         })
     }
 
+    fn counted_rows(&self) -> u32 {
+        self.accounts.len()
+    }
+
     fn has_work(&self) -> bool {
         let money_waits = match self.pause {
             Some(Pause::Restored) => false,

@@ -96,6 +96,10 @@ impl Rules for Versioned {
         if let Self::Current(venue) = self { venue.reindex() } else { Ok(()) }
     }
 
+    fn counted_rows(&self) -> u32 {
+        if let Self::Current(venue) = self { venue.counted_rows() } else { 0 }
+    }
+
     fn has_work(&self) -> bool {
         matches!(self, Self::Current(venue) if venue.has_work())
     }

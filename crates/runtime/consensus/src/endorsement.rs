@@ -16,7 +16,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::node::Node;
 use crate::raft::{SnapshotLabel, encode};
-use crate::{Config, Position, Seat, StateHash};
+use crate::{Checker, Config, Position, Saved, Seat, StateHash, StateMachine};
 
 /// How many seats must sign. One of them may be a liar.
 const SIGNERS_MIN: usize = 2;
@@ -65,16 +65,18 @@ pub(crate) struct Endorsements {
     trusted: Mutex<BTreeMap<PublicKey, Seat>>,
     /// The state before the first entry, which has no signatures and needs none.
     founding_state: Option<Vec<u8>>,
+    checker: Checker,
     /// The last snapshot that was refused, so that a leader's retries are logged once.
     refused: Mutex<Option<Position>>,
     pub refusals: Notify,
 }
 
 impl Endorsements {
-    pub fn new(config: &Config, founding_state: Option<Vec<u8>>) -> Self {
+    pub fn new(config: &Config, machine: &impl StateMachine) -> Self {
+        let (founding_state, checker) = (machine.founding_state(), machine.checker());
         let trusted = Mutex::new(config.members.iter().map(|it| it.key).zip(0..).collect());
         let (heard, refused, refusals) = Default::default();
-        Self { heard, trusted, founding_state, refused, refusals }
+        Self { heard, trusted, founding_state, checker, refused, refusals }
     }
 
     pub fn trust(&self, seat: Seat, key: PublicKey) {
@@ -120,7 +122,7 @@ pub(crate) fn hear(node: &Node, seat: Seat, position: Position, hash: StateHash,
 /// founding state, which [`is_genuine`] checks once it has arrived.
 pub(crate) fn is_plausible(node: &Node, header: &Header) -> bool {
     let position = Position::from(header.last);
-    let meta = read_meta(&header.meta).ok().filter(|(label, _)| label.last == Some(position));
+    let meta = read_meta(&header.meta).ok().filter(|(label, _)| label.fits(position));
     let is_plausible = meta.is_some_and(|(_, endorsements)| {
         let Some(hash) = header.hash else { return position == Position::default() };
         let trusted = node.endorsements.trusted.lock();
@@ -147,16 +149,29 @@ pub(crate) fn is_plausible(node: &Node, header: &Header) -> bool {
 /// make a majority with two peers whose logs begin after its own ends.
 pub(crate) fn predates_signatures(node: &Node, store: &Store, offered: &Header) -> bool {
     offered.hash.is_none()
-        && read_meta(&offered.meta).is_ok_and(|(label, _)| label.last == Some(offered.last.into()))
+        && read_meta(&offered.meta).is_ok_and(|(label, _)| label.fits(offered.last.into()))
         && store.snapshot().is_some_and(|own| own.header().hash.is_none())
         && node.roster.recorded().has_never_rejoined()
 }
 
-/// Whether a plausible snapshot that has arrived may be installed.
-pub(crate) async fn is_genuine(node: &Node, file: &Snapshot) -> bool {
+/// Whether a plausible snapshot that has arrived may be installed. Installing it gives up the
+/// `store`'s own, so false contents under a true hash must be found first.
+pub(crate) async fn is_genuine(node: &Node, store: &Store, file: &Snapshot) -> bool {
     let founding = node.endorsements.founding_state.clone();
     match (file.header().hash, file.parts(), founding) {
-        (Some(_), ..) => true,
+        (Some(_), ..) if store.snapshot().is_none() => true,
+        (Some(_), ..) => {
+            let (checker, saved) = (node.endorsements.checker, Saved::from(file));
+            let is_true = node.host.compute(move || checker(saved)).await;
+            if !is_true {
+                let index = file.last().index;
+                tracing::warn!(
+                    index,
+                    "refused a snapshot that does not hold the state that it names"
+                );
+            }
+            is_true
+        }
         (None, [part], Some(founding)) if file.size() == founding.len() as u64 => {
             let part = part.clone();
             node.transfers.run(move |()| part.read().is_ok_and(|it| it == founding)).await

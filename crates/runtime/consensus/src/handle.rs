@@ -52,7 +52,7 @@ impl Consensus {
         let opened = folder::open_own(&host, &config).await?;
         let (notes, inbox) = mpsc::channel(NOTES_MAX);
         let recalled = memo::recall(&host, &config).await?;
-        let (node, channels) = Node::new(host, config, recalled, machine.founding_state(), notes);
+        let (node, channels) = Node::new(host, config, recalled, &machine, notes);
         let (orders, pending_orders) = mpsc::unbounded_channel();
         let (readers, pending_readers) = mpsc::unbounded_channel();
         let stop = CancellationToken::new();
@@ -149,7 +149,8 @@ impl Consensus {
         self.node.roster.learn(seat, &member);
     }
 
-    /// Counts `key`'s signature on a snapshot as that of `seat`. Whoever named the key can then sign twice, if it lied.
+    /// Counts `key`'s signature on a snapshot as that of `seat`. One peer's word is not enough for that,
+    /// since it could then sign twice.
     pub fn trust(&self, seat: Seat, key: PublicKey) {
         self.node.endorsements.trust(seat, key);
     }

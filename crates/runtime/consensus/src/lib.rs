@@ -39,7 +39,9 @@ pub use config::{Config, Member, SEATS, Seat, Tuning};
 pub use error::{Refusal, StartError};
 pub use folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
 pub use handle::{Consensus, Note};
-pub use machine::{Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine};
+pub use machine::{
+    Checker, Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine,
+};
 pub use memo::{FILE as ROSTER_FILE, RETIRED};
 pub use net::protocol::VERSION;
 pub use ownership::{REHEARSAL, mark_rehearsal, require_own_folder};

@@ -115,6 +115,12 @@ pub trait StateMachine: Send + Sync + 'static {
         None
     }
 
+    /// Asked for once: something that tells whether `restore` would take a peer's snapshot. A replica
+    /// asks it before it gives up a state of its own.
+    fn checker(&self) -> Checker {
+        |_| true
+    }
+
     /// The entries so far may have led to a wrong state, or been given up by an override or a restore. A `restore` follows,
     /// perhaps in a later process, and nothing that is kept about them may outlast it.
     fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {
@@ -137,3 +143,6 @@ pub trait StateMachine: Send + Sync + 'static {
 
 /// See [`StateMachine::preview`]. It must return at once.
 pub type Preview = Box<dyn Fn(Position, &Bytes) + Send + Sync>;
+
+/// See [`StateMachine::checker`]. It may block.
+pub type Checker = fn(Saved) -> bool;

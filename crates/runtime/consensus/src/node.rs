@@ -57,7 +57,7 @@ impl Node {
         host: Host,
         config: Config,
         recalled: Memo,
-        founding_state: Option<Vec<u8>>,
+        machine: &impl crate::StateMachine,
         notes: mpsc::Sender<Note>,
     ) -> (Arc<Self>, JoinSet<()>) {
         let config = Arc::new(config);
@@ -75,7 +75,7 @@ impl Node {
             transfers: host.worker("transfer", ()),
             sending: Arc::default(),
             overdue_purge: watch::Sender::default(),
-            endorsements: Endorsements::new(&config, founding_state),
+            endorsements: Endorsements::new(&config, machine),
             progress: Mutex::default(),
             loss: Mutex::default(),
             rebuild: Arc::default(),

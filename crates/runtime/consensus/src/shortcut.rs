@@ -138,7 +138,9 @@ pub(crate) async fn take(
 
     let patience = Duration::from_secs_f64(offer.saving as f64 / EXECUTION_RATE_MIN);
     let (began, fetching) = (Instant::now(), fetch(node, store, seat, &offer));
-    if let Ok(Some(file)) = timeout(patience.max(FETCH_TIME_MIN), fetching).await {
+    if let Ok(Some(file)) = timeout(patience.max(FETCH_TIME_MIN), fetching).await
+        && is_genuine(node, store, &file).await
+    {
         // Raft expects no entry from a later term than its vote's.
         rejoin::enter_term(node, store, file.last().term).await?;
         state.accept(file.clone()).await?;
@@ -174,6 +176,5 @@ async fn fetch(node: &Node, store: &Store, seat: Seat, offer: &Offer) -> Option<
         let Ok(Response::Piece(bytes)) = answer else { return None };
         copy = node.transfers.run(move |()| copy.write_piece(&bytes)).await.ok()??;
     }
-    let file = copy.finish()?;
-    is_genuine(node, &file).await.then_some(file)
+    copy.finish()
 }

@@ -106,7 +106,7 @@ impl Inbox {
                 let finished = node.transfers.run(move |()| inbox.take(id)?.copy.finish()).await;
                 let Some(file) = finished else { return Ok(None) };
                 if !predates_signatures(node, &store, file.header())
-                    && !is_genuine(node, &file).await
+                    && !is_genuine(node, &store, &file).await
                 {
                     return Ok(None);
                 }

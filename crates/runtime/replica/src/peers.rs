@@ -33,6 +33,9 @@ pub enum Note {
     Executed(Stamp),
     /// From the leader: the signatures that made one checkpoint final.
     Certified(Vec<(ReplicaId, Signing)>),
+    /// The sender does not know who signed a snapshot.
+    AskMandates,
+    Mandates(ledger::Mandates),
 }
 
 /// One replica's signature on a checkpoint.

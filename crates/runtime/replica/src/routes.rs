@@ -1,8 +1,12 @@
 //! Who hears what: the one place that knows every reader of execution's progress and of notes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use consensus::Seat;
+use ledger::Mandates;
 use tokio::sync::mpsc::{Receiver, UnboundedSender};
+use tokio::sync::watch;
 use wire::{ReplicaId, Stamp};
 
 use crate::execute::Progress;
@@ -18,6 +22,8 @@ pub struct Routes {
     pub sign: UnboundedSender<sign::News>,
     pub feeds: UnboundedSender<FeedNews>,
     pub archive: Arc<Archive>,
+    /// What each peer last answered.
+    pub mandates: watch::Sender<BTreeMap<Seat, Mandates>>,
 }
 
 impl Routes {
@@ -66,6 +72,13 @@ impl Routes {
                     _ = self.lead.send(lead::News::Clock { term, from, wall, earliest, asked_at });
                 }
                 Ok(Note::Executed(stamp)) => _ = self.lead.send(lead::News::Report { from, stamp }),
+                Ok(Note::AskMandates) => {
+                    let own = node.head.borrow().as_ref().map(|head| head.mandates.clone());
+                    own.into_iter().for_each(|it| Note::Mandates(it).send(&node, from));
+                }
+                Ok(Note::Mandates(theirs)) => {
+                    self.mandates.send_modify(|by_seat| _ = by_seat.insert(from, theirs))
+                }
                 Err(error) => tracing::debug!(from, %error, "ignoring a note"),
             }
         }

@@ -103,8 +103,9 @@ async fn start<R: Rules>(
         sign: to_sign,
         feeds: to_feeds.clone(),
         archive: archive.clone(),
+        mandates: Default::default(),
     };
-    let readers = routes.clone();
+    let (readers, mandates) = (routes.clone(), routes.mandates.clone());
     let outputs = Outputs {
         publish: Arc::new(move |progress| readers.publish(progress)),
         head: watch::Sender::new(None),
@@ -147,7 +148,7 @@ async fn start<R: Rules>(
     tasks.spawn(archive.clone().keep());
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));
     tasks.spawn(notices::find_peers(node.clone()));
-    tasks.spawn(notices::find_signers(node.clone()));
+    tasks.spawn(notices::find_signers(node.clone(), mandates));
     tasks.spawn(follow_replacements(node.clone(), replicas));
     if let Some(listener) = monitors {
         tasks.spawn(monitor::serve(listener, node.clone(), reader));

@@ -3,7 +3,7 @@
 use std::io::ErrorKind::{self, InvalidData, Unsupported};
 
 use fixtures::{Puppet, Solo, deployment, saved};
-use tidewater_ledger::{CUTS_KEPT, Ledger, Recorder};
+use tidewater_ledger::{CUTS_KEPT, Context, Ledger, Listed, Recorder, Rules};
 use wire::*;
 
 const CUTS: usize = CUTS_KEPT + 2;
@@ -80,4 +80,48 @@ fn a_cut_saves_only_the_new_part_of_a_backlog_and_the_chain_holds_it_all() {
     assert_eq!(backlog, 40_003 - 5 * 1_024);
     cuts.push(home.ledger.cut(&mut recorder));
     assert_eq!(load(&cuts), Ok((saved(&home.ledger), 5)));
+}
+
+/// Rules that read the length of a table.
+#[derive(Clone, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
+struct Counting<const ROWS: u32>(table::Table<u32>);
+
+impl<const ROWS: u32> Rules for Counting<ROWS> {
+    fn found(_: &Deployment, _: LedgerId) -> Self {
+        let mut rules = Self::default();
+        (0..ROWS).for_each(|_| _ = rules.0.push(0));
+        rules
+    }
+
+    fn execute(
+        &mut self,
+        _: &mut Context,
+        _: &[(LedgerId, Message)],
+        _: &[&Command],
+    ) -> Vec<Outcome> {
+        vec![]
+    }
+
+    fn query(&self, _: Context, _: &Query) -> Result<View, Refusal> {
+        Err(Refusal::WrongLedger)
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        vec![Listed::stored(&mut self.0)]
+    }
+
+    fn counted_rows(&self) -> u32 {
+        self.0.len()
+    }
+}
+
+#[test]
+fn blank_rows_that_the_rules_count_change_the_hash() {
+    fn hash<const ROWS: u32>() -> Hash {
+        let mut solo = Solo::<Counting<ROWS>>::found(&deployment(1), LedgerId(1));
+        solo.commit(vec![], vec![]);
+        let cut = solo.ledger.cut(&mut Recorder::default());
+        Ledger::<Counting<ROWS>>::load_parts(vec![&cut[..]]).unwrap().1.hash()
+    }
+    assert_ne!(hash::<1>(), hash::<2>());
 }

@@ -169,3 +169,26 @@ fn a_repair_hands_the_other_links_over_to_its_keys() {
     assert_eq!(home.link(VENUE).inbox().keys(), &keys);
     assert!(bound(&venue).fresh);
 }
+
+#[test]
+fn a_replacement_proves_itself_across_a_change_of_operators_and_cannot_be_altered() {
+    let (mut venue, _) = pair();
+    let founding = *venue.ledger.gate();
+    let mut operators = founding.operators;
+    operators.0.swap(1, 3);
+    venue.operate(Operation::SetOperators { operators }).unwrap();
+    let [identity, forged] = ["new", "forged"].map(|it| SecretKey::from_phrase(it).public());
+    let with = ReplicaInfo { identity, generation: 1, ..venue.ledger.replicas()[2].clone() };
+    venue.operate(Operation::ReplaceReplica { replica: ReplicaId(2), with }).unwrap();
+    restart(&mut venue);
+    let mandates = venue.ledger.mandates();
+    assert_eq!(mandates.holders(founding), [(ReplicaId(2), identity)]);
+
+    let strangers = tidewater_ledger::Gate { operators: key_set("other", VENUE), ..founding };
+    assert_eq!(mandates.holders(strangers), []);
+    let mut bytes = wire::encode(mandates);
+    let at = bytes.windows(32).position(|it| it == identity.0).unwrap();
+    bytes[at..at + 32].copy_from_slice(&forged.0);
+    let altered: tidewater_ledger::Mandates = wire::decode(&bytes).unwrap();
+    assert_eq!(altered.holders(founding), []);
+}

@@ -114,6 +114,14 @@ impl Layout {
         let holders: BTreeMap<_, _> = (0..).zip(members.iter().cloned()).collect();
         Self { voters: vec![holders.keys().copied().collect()], holders }
     }
+
+    /// Whether the five seats vote, and no others. That never changes.
+    pub fn has_five_voters(&self) -> bool {
+        let are_all = |seats: &BTreeSet<u64>| seats.iter().copied().eq(0..crate::SEATS as u64);
+        !self.voters.is_empty()
+            && self.voters.iter().all(are_all)
+            && are_all(&self.holders.keys().copied().collect())
+    }
 }
 
 impl From<&Membership<u64, Member>> for Layout {
@@ -159,6 +167,13 @@ pub(crate) struct SnapshotLabel {
     pub layout: Layout,
 }
 
+impl SnapshotLabel {
+    /// Whether a peer's snapshot that ends at `last` could have this label, which nobody signs.
+    pub fn fits(&self, last: Position) -> bool {
+        self.last == Some(last) && self.layout_since <= self.last && self.layout.has_five_voters()
+    }
+}
+
 impl From<&SnapshotMeta> for SnapshotLabel {
     fn from(meta: &SnapshotMeta) -> Self {
         Self {
@@ -179,4 +194,15 @@ impl TryFrom<SnapshotLabel> for SnapshotMeta {
             last_membership: StoredMembership::new(since, label.layout.try_into()?),
         })
     }
+}
+
+#[test]
+fn a_label_with_other_voters_fits_no_snapshot() {
+    let (last, layout) = (Position::default(), Layout::of(&<[Member; 5]>::default()));
+    let fits = |voters| {
+        let layout = Layout { voters, ..layout.clone() };
+        SnapshotLabel { last: Some(last), layout_since: Some(last), layout }.fits(last)
+    };
+    assert!(fits(layout.voters.clone()));
+    assert!(!fits(vec![]) && !fits(vec![BTreeSet::from([0, 1])]));
 }

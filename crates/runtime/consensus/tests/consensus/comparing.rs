@@ -105,7 +105,8 @@ async fn a_snapshot_that_went_wrong_after_it_was_hashed_is_loaded_by_nobody() {
     let is_set_aside = |group: &Group, seat| {
         group.machine(seat).disk_image().contains_key(Path::new("data/damaged-snapshot"))
     };
-    group.until("it is sent the leader's", |group| is_set_aside(group, away)).await;
+    sleep(ms(2_000)).await;
+    assert!(!is_set_aside(&group, away) && group.status(away).is_sound(), "it keeps its own");
 
     group.kill(leader);
     group.start(leader).await;

@@ -50,6 +50,21 @@ pub fn hash(blocks: &[String]) -> StateHash {
     hash
 }
 
+/// The last cut's number, and the blocks.
+fn load(saved: Saved) -> io::Result<(usize, Vec<String>)> {
+    let (mut number, mut rows) = Rows::default();
+    for mut cut in saved.cuts {
+        let cut: Rows = borsh::from_reader(&mut cut)?;
+        number = cut.0;
+        rows.extend(cut.1);
+    }
+    let blocks = Vec::from_iter(rows.into_values());
+    if saved.hash.is_some_and(|saved| saved != hash(&blocks)) {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    Ok((number, blocks))
+}
+
 impl Delivered {
     fn cut(&mut self) {
         let Some(slot) = self.sink.as_ref().and_then(Cuts::reserve) else { return };
@@ -68,19 +83,11 @@ impl Delivered {
     }
 
     fn restore(&mut self, saved: Saved, sink: Cuts) -> io::Result<()> {
-        let (mut number, mut rows) = Rows::default();
-        for mut cut in saved.cuts {
-            let cut: Rows = borsh::from_reader(&mut cut)?;
-            number = cut.0;
-            rows.extend(cut.1);
-        }
-        let blocks = Vec::from_iter(rows.into_values());
-        if saved.hash.is_some_and(|saved| saved != hash(&blocks)) {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
+        let position = saved.position;
+        let (number, blocks) = load(saved)?;
         (self.restores, self.restored) = (self.restores + 1, blocks.len());
         (self.last_cut, self.sink) = ((number, blocks.len()), Some(sink));
-        (self.blocks, self.position) = (blocks, saved.position);
+        (self.blocks, self.position) = (blocks, position);
         Ok(())
     }
 }
@@ -116,6 +123,10 @@ impl StateMachine for List {
 
     fn founding_state(&self) -> Option<Vec<u8>> {
         Some(genesis())
+    }
+
+    fn checker(&self) -> tidewater_consensus::Checker {
+        |saved| load(saved).is_ok()
     }
 
     fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {

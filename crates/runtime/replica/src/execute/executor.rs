@@ -69,17 +69,15 @@ impl<R: Rules> Executor<R> {
     }
 
     pub fn restore(&mut self, saved: Saved, cuts: Cuts) -> io::Result<()> {
-        let (ledger, recorder) = Ledger::load_parts(saved.cuts)?;
-        if saved.hash.is_some_and(|compared| compared != recorder.hash().0) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "the state has another hash"));
-        }
+        let position = saved.position;
+        let (ledger, recorder) = load(saved)?;
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let outputs = &self.outputs;
         outputs.history.reopen(*ledger.last(), !outputs.diverged.load(Relaxed));
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         let state = State { privileged: privileged(&ledger), ledger };
-        outputs.head.send_replace(Some(state.head(saved.position, 0)));
+        outputs.head.send_replace(Some(state.head(position, 0)));
         outputs.diverged.store(false, Relaxed);
         self.cutter.restart(state.ledger.effort(), recorder, cuts);
         self.state = Some(state);
@@ -171,12 +169,22 @@ impl<R: Rules> State<R> {
             gate: *self.ledger.gate(),
             protocol: *self.ledger.protocol(),
             links: self.ledger.links().into(),
+            mandates: self.ledger.mandates().clone(),
             added: self.ledger.added().clone(),
             privileged: self.privileged.clone(),
             restores: self.ledger.restores().to_vec(),
             has_work: self.ledger.rules().has_work(),
         }
     }
+}
+
+/// Fails with [`io::ErrorKind::InvalidData`] unless the cuts make a state with the hash that was compared.
+pub fn load<R: Rules>(saved: Saved) -> io::Result<(Ledger<R>, ledger::Recorder)> {
+    let (ledger, recorder) = Ledger::load_parts(saved.cuts)?;
+    if saved.hash.is_some_and(|compared| compared != recorder.hash().0) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the state has another hash"));
+    }
+    Ok((ledger, recorder))
 }
 
 fn privileged<R: Rules>(ledger: &Ledger<R>) -> Arc<[Key]> {

@@ -143,6 +143,10 @@ impl<R: Rules> StateMachine for Machine<R> {
         self.founding_state.clone()
     }
 
+    fn checker(&self) -> consensus::Checker {
+        |saved| super::executor::load::<R>(saved).is_ok()
+    }
+
     fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {
         self.outputs.diverged.store(true, Relaxed);
         self.outputs.history.disown()

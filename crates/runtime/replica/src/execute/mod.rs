@@ -43,6 +43,7 @@ pub struct Head {
     pub gate: Gate,
     pub protocol: Protocol,
     pub links: Arc<[Link]>,
+    pub mandates: ledger::Mandates,
     pub added: Arc<Vec<AddedLedger>>,
     /// The reporters and operators, whose commands go first.
     pub privileged: Arc<[Key]>,

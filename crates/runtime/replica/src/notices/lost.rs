@@ -3,16 +3,20 @@
 //! Retired keys can sign anything, so notices are checked from the latest keys on its disk. The
 //! founding keys serve only a replica that has no state at all, never one that is still loading.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::Client;
-use consensus::Readiness;
+use consensus::{Readiness, Seat};
+use ledger::{Gate, Mandates};
 use link::Signers;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use wire::{KEYS, QUORUM};
 
 use crate::node::Node;
+use crate::peers::Note;
 
 const LOST_AFTER: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -39,28 +43,53 @@ pub async fn find_peers(node: Arc<Node>) {
     }
 }
 
-/// Asks who its peers are now, whenever this replica does not know who signed a snapshot.
+/// Finds out who its peers are now, whenever this replica does not know who signed a snapshot.
 ///
-/// Notices may be out of reach, or signed by keys that a repair has cut off from those it knows. A
-/// replica that is rejoining then takes its peers' word for who holds each seat, or it never could.
-pub async fn find_signers(node: Arc<Node>) {
+/// One peer's word cannot tell a true replacement from a false one. It takes the operators'
+/// signatures, which any peer may bring, or else notices, for replacements from before version 3.
+pub async fn find_signers(node: Arc<Node>, answers: watch::Sender<BTreeMap<Seat, Mandates>>) {
     let client = Client::new(node.host.clone(), node.config.deployment.clone());
     let (own, consensus) = (&client.ledgers()[node.config.ledger.index()], &node.consensus);
     loop {
         consensus.refused_a_snapshot().await;
-        for asked in 0_u64.. {
-            if asked % ASKS_MAX == ASKS_MAX - 1 && !node.status.borrow().is_sound() {
-                tracing::warn!("no notice names a snapshot's signers, so its peers' word must do");
-                (0..).zip(consensus.members()).for_each(|(seat, it)| consensus.trust(seat, it.key));
-            } else if let Some(known) = latest_signers(&node).await {
+        for asked in 1_u64.. {
+            Note::AskMandates.broadcast(&node);
+            let by_operators = async {
+                sleep(ASK_EVERY).await;
+                trust_mandates(&node, answers.send_replace(BTreeMap::new())).await;
+            };
+            let by_notices = async {
+                let Some(known) = latest_signers(&node).await else { return };
                 let replicas = (0..).zip(own.announced_replicas(known).await);
                 replicas.for_each(|(seat, replica)| consensus.trust(seat, replica.identity.0));
-            }
-            sleep(ASK_EVERY).await;
+            };
+            tokio::join!(by_operators, by_notices);
             if timeout(LOST_AFTER, consensus.refused_a_snapshot()).await.is_err() {
                 break;
             }
+            if asked == ASKS_MAX {
+                tracing::error!(
+                    "nothing proves who signed its peers' snapshot, so this replica waits; \
+                     restart it with the newest deployment file"
+                );
+            }
         }
+    }
+}
+
+/// Checks them from the latest operators on this replica's disk, unless that has yet to be loaded.
+async fn trust_mandates(node: &Node, answers: BTreeMap<Seat, Mandates>) {
+    let own = node.head.borrow().as_ref().map(|head| head.gate);
+    let gate = match own {
+        Some(gate) => gate,
+        None if is_stateless(node).await => {
+            Gate::founding(&node.config.deployment, node.config.ledger)
+        }
+        None => return,
+    };
+    let check = move || Vec::from_iter(answers.values().flat_map(|it| it.holders(gate)));
+    for (seat, identity) in node.host.compute(check).await {
+        node.consensus.trust(seat.0, identity.0);
     }
 }
 

@@ -16,7 +16,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("records", &["execute", "peers"]),
     ("lead", &["execute", "node", "peers"]),
     ("sign", &["execute", "node", "peers", "lead"]),
-    ("notices", &["node"]),
+    ("notices", &["node", "peers"]),
     ("monitor", &["execute", "node"]),
     ("serve", &["execute", "node", "records", "lead", "sign", "notices"]),
     ("routes", &["execute", "node", "peers", "records", "lead", "sign", "serve"]),

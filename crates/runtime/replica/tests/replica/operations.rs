@@ -131,6 +131,23 @@ async fn the_last_founder_finds_its_new_peers_after_losing_its_disk() {
 
 #[tokio::test(start_paused = true)]
 async fn an_empty_replica_that_knows_one_signer_rejoins_though_no_linked_ledger_answers() {
+    let home = wipe_a_founder_after_three_replacements(deployment(1)).await;
+    home.serving(0).await;
+    assert_eq!(home.read(0, alice().public(), Consistency::Linearizable).await, Ok(counter(3)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_replica_takes_no_peers_word_for_who_signed_a_snapshot() {
+    // To a replica that knows other operators, true replacements look as made-up ones would.
+    let mut file = deployment(1);
+    file.ledgers[HOME.index()].operators = key_set("other", HOME);
+    let home = wipe_a_founder_after_three_replacements(file).await;
+    pass(30_000).await;
+    assert_eq!(home.status(0).await.unwrap().executed.number, 0);
+}
+
+/// The founder in seat 0 starts again with `file`, and only the one in seat 4 is left of its peers.
+async fn wipe_a_founder_after_three_replacements(file: Deployment) -> Group {
     let (mut home, me) = (Group::home().await, alice().public());
     home.seats[0].kill();
     for seat in 1..KEYS - 1 {
@@ -145,10 +162,30 @@ async fn an_empty_replica_that_knows_one_signer_rejoins_though_no_linked_ledger_
     home.run(&alice(), add(me, 3)).await;
     let founder = &mut home.seats[0];
     founder.machine.restore_disk(&Default::default());
-    founder.config.deployment = Arc::new(deployment(1));
+    founder.config.deployment = Arc::new(file);
     founder.start();
-    home.serving(0).await;
-    assert_eq!(home.read(0, me, Consistency::Linearizable).await, Ok(counter(3)));
+    home
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair() {
+    let (mut home, me) = (Group::home().await, alice().public());
+    let venue = Group::start(&home.world, VENUE, Options::default()).await;
+    for (group, own, peer) in [(&home, HOME, VENUE), (&venue, VENUE, HOME)] {
+        (0..KEYS)
+            .for_each(|seat| group.seats[seat].ring.0.lock().unwrap().push(key("new", own, seat)));
+        let (own_keys, peer_keys) = (key_set("new", own), key_set("new", peer));
+        let repair = Box::new(Repair { peer, epoch: 1, own_keys, peer_keys, cash_max: Usd::ZERO });
+        assert_eq!(group.operate(Operation::RepairLink { repair }).await, Ok(Done::Accepted));
+    }
+    home.run(&alice(), add(me, 3)).await;
+    for seat in 0..KEYS - 1 {
+        replace(&mut home, seat).await;
+    }
+    let latecomer = Client::new(home.world.machine("latecomer").start(), deployment(1));
+    let query = Query::Holdings { owner: me };
+    let read = latecomer.ledger(HOME).unwrap().query(query, Consistency::Linearizable).await;
+    assert_eq!(read.unwrap().value, counter(3));
 }
 
 /// Has the founding keys of `HOME` tell the `venue` that a stranger holds the seat `place`.

@@ -1,0 +1,46 @@
+//! The operators' signed decisions on who holds a ledger's seats.
+//!
+//! A replica that has no state, or an old one, can check these from the operators that it knows. So
+//! it can tell a true replacement from one that a peer has made up.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{Key, Operation, ReplicaId, Signed, Verified};
+
+use crate::Gate;
+
+/// Each replacement of a replica or of the operators that has run under version 3, oldest first.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Mandates(Arc<Vec<Signed>>);
+
+impl Mandates {
+    /// Keeps an operation that has run, if it is one of those.
+    pub(crate) fn note(&mut self, signed: &Signed) {
+        if let Some(Operation::ReplaceReplica { .. } | Operation::SetOperators { .. }) =
+            signed.command.action.operation()
+        {
+            Arc::make_mut(&mut self.0).push(signed.clone());
+        }
+    }
+
+    /// The identities that `gate`'s operators, or their successors, have named for each seat. The
+    /// list may come from anyone.
+    pub fn holders(&self, mut gate: Gate) -> Vec<(ReplicaId, Key)> {
+        let mut holders = vec![];
+        for signed in self.0.iter() {
+            let is_theirs = (signed.command.deployment, signed.command.ledger)
+                == (gate.deployment, gate.ledger)
+                && gate.check_quorum(signed).is_ok()
+                && Verified::check(signed.clone()).is_ok();
+            match signed.command.action.operation().filter(|_| is_theirs) {
+                Some(Operation::SetOperators { operators }) => gate.operators = *operators,
+                Some(Operation::ReplaceReplica { replica, with }) => {
+                    holders.push((*replica, with.identity))
+                }
+                _ => {}
+            }
+        }
+        holders
+    }
+}
