@@ -2,7 +2,9 @@
 //! position is visited for it.
 
 use ledger::Context;
-use wire::{CashReason, Event, FinePrice, MICRO, MarketId, MarketStatus, Rate, Size, Span, Usd};
+use wire::{
+    CashReason, Change, Event, FinePrice, MICRO, MarketId, MarketStatus, Rate, Size, Span, Usd,
+};
 
 use crate::Venue;
 use crate::change::Changing;
@@ -52,6 +54,9 @@ impl Venue {
         let (per_contract, per_lot) =
             (signed(each.0), signed(fine_value_floor(market.terms.lot, each).0));
         market.anchor.0 += per_contract;
+        if self.version.has(Change::WinnersPayFirst) {
+            self.sweep.count_funding(id, FinePrice(per_contract));
+        }
         let index = FinePrice(index.0 + per_contract);
         market.funding = Funding::paid_to(index, dust % FINE_UNIT);
         let share = Rate(mul_div_ceil(each.0, MICRO, fine(market.mark()).0).min(MICRO) as i64);

@@ -3,8 +3,8 @@
 
 use ledger::Context;
 use wire::{
-    AssetPrice, Change, Command, Done, Event, Key, MarketPrice, MarketStatus, Outcome, Price,
-    Priced, Rate, Refusal, Span, Stamp,
+    AssetPrice, Change, Command, Done, Doubt, Event, Key, MarketPrice, MarketStatus, Outcome,
+    Price, Priced, Rate, Refusal, Span, Stamp,
 };
 
 use crate::Venue;
@@ -48,6 +48,22 @@ impl Venue {
         markets.iter().for_each(|it| self.listings[it.market].pricing.hear(report(it.price)));
         assets.iter().for_each(|it| self.listings[it.asset].pricing.hear(report(it.price)));
         Ok(Done::Accepted)
+    }
+
+    /// Reports do not outlive an outage. Each price that this makes old is awaited, for as long as a
+    /// report may last. A further outage does not renew that time, and uses up at most a quarter.
+    pub(crate) fn forget_prices_after_outage(&mut self, elapsed: Span) {
+        let wait = self.terms.price_age_max.min(self.links.full_outage_wait());
+        if !self.links.is_jump(elapsed) {
+            return self.links.awaited.age_prices(elapsed);
+        }
+        if self.version.has(Change::AwaitedLinks) {
+            self.links.awaited.age_prices(elapsed.min(Span(wait.0 / 4)));
+            for (of, _) in self.listings.priced().filter(|(_, it)| !it.is_missing()) {
+                self.links.awaited.await_price(of, wait);
+            }
+        }
+        self.listings.pricings().for_each(Pricing::forget);
     }
 
     /// Sets the prices that this whole block is judged at.
@@ -122,8 +138,13 @@ impl Venue {
             changed = true;
         };
         for market in &mut self.listings.markets {
+            let was_sure = !market.pricing.in_doubt();
             if market.pricing.assess(now, age_max, market.status, pause) {
                 announce(Priced::Market { market: market.terms.id }, &market.pricing);
+                if was_sure && self.version.has(Change::StopsRememberDips) {
+                    let last = Due::at(market.mark(), now);
+                    market.book.stops.leave(last, Due::NOTHING, self.orders.count);
+                }
             }
         }
         for asset in &mut self.listings.assets {
@@ -135,6 +156,10 @@ impl Venue {
             }
         }
         self.listings.epoch += u64::from(changed);
+        if self.links.awaited.has_prices() {
+            let heard = self.listings.priced().filter(|(_, it)| it.doubt() != Some(Doubt::Old));
+            heard.for_each(|(of, _)| self.links.awaited.stop_awaiting(of));
+        }
     }
 
     pub(crate) fn since(&self, earlier: Stamp) -> Span {

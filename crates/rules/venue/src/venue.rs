@@ -26,7 +26,6 @@ use crate::state::claims::Claims;
 use crate::state::links::Links;
 use crate::state::listings::Listings;
 use crate::state::orders::Orders;
-use crate::state::pricing::Pricing;
 use crate::state::reporting::Reporting;
 use crate::trading::Timers;
 
@@ -321,9 +320,7 @@ impl Venue {
         }
         self.repairs.begin(context);
         self.links.advance(context, elapsed, self.pause == Some(Pause::Restored));
-        if self.links.is_jump(elapsed) {
-            self.listings.pricings().for_each(Pricing::forget);
-        }
+        self.forget_prices_after_outage(elapsed);
         if elapsed > self.terms.price_age_max && self.version.has(Change::OldReports) {
             self.reporting.ages.came_back = self.now;
         }

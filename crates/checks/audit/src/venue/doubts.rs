@@ -95,6 +95,10 @@ impl Doubts {
         self.declared.get(&priced).map(|(doubt, _)| *doubt)
     }
 
+    pub fn any_is_old(&self) -> bool {
+        self.declared.values().any(|(doubt, _)| *doubt == Doubt::Old)
+    }
+
     pub fn final_price(&self, priced: Priced) -> Option<Price> {
         let Priced::Market { market } = priced else { return None };
         self.final_prices.get(&market).copied()

@@ -70,6 +70,11 @@ impl Venue {
             {
                 it.awaited.insert(ledger, stale_after);
             }
+            // This block may end the hold.
+            if self.sweep.pause == Some(Pause::Restored) && record.block.version >= Version::V3 {
+                it.awaited.insert(ledger, stale_after);
+                it.is_disturbed = true;
+            }
             if it.awaited.get(&ledger) == Some(&Span(0)) {
                 it.awaited.remove(&ledger);
             }
@@ -108,6 +113,15 @@ impl Venue {
 
     pub(super) fn awaits_a_link(&self, lean: Lean) -> bool {
         self.world.scene.ledgers().any(|it| self.is_awaited(it, lean))
+    }
+
+    /// Whether a close may have stopped at a resting order whose owner's price is on its way.
+    pub(super) fn may_await_a_price(&self) -> bool {
+        let since_outage = self.interruptions.since_outage.unwrap_or(self.interruptions.followed);
+        self.is_v3()
+            && self.follows_outage(Lean::Maybe)
+            && since_outage < self.world.terms.price_age_max
+            && self.doubts.any_is_old()
     }
 
     /// Whether a link is neither fresh nor awaited.

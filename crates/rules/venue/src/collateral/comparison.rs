@@ -26,6 +26,8 @@ pub(super) struct Comparison {
     /// For each lien that holds more than its claim, how much of that the venue was counting for its
     /// owner already. Those units need no room under the cap.
     pub moved: BTreeMap<u64, Amount>,
+    /// The claims that those units leave, and how many leave each.
+    pub vacated: Vec<(Place, Amount)>,
     /// The units of reversed seizures that turn up in a lien or a pool.
     pub recovered: BTreeMap<AssetId, Amount>,
     /// The undelivered payouts, if the statement agrees.
@@ -52,6 +54,7 @@ impl Venue {
             cuts: vec![],
             expired: vec![],
             moved: BTreeMap::new(),
+            vacated: vec![],
             recovered: BTreeMap::new(),
             resent: vec![],
             pools: vec![],
@@ -169,8 +172,11 @@ impl Venue {
         }
         freed.clone_from(&reversed);
         let cuts = comparison.cuts.iter().map(|it| (it.place, it.amount));
-        for (place, amount) in cuts.chain(comparison.expired.iter().copied()) {
+        let ended = Vec::from_iter(cuts.chain(comparison.expired.iter().copied()));
+        let mut from_claims = BTreeMap::new();
+        for &(place, amount) in &ended {
             *freed.entry(owner_at(place)).or_default() += amount.wide();
+            *from_claims.entry(owner_at(place)).or_insert(0) += amount.wide();
         }
         // A ledger can have forgotten only seizures that ran, and they must not overflow a sum.
         let mut headroom =
@@ -181,6 +187,8 @@ impl Venue {
             *headroom -= forgotten.max(0);
             *freed.entry((it.account, it.asset)).or_default() += forgotten;
         }
+        // The units of seizures move first, so what stays behind is the claims'.
+        from_claims.iter_mut().for_each(|(owner, units)| *units = freed[owner].min(*units));
         for (id, lien) in self.in_order_of_admission(ledger, stated) {
             let owner = (lien.owner, lien.asset);
             let place = self.claims.place(id);
@@ -195,6 +203,13 @@ impl Venue {
                 *left -= moved.wide();
                 comparison.moved.insert(id.serial, moved);
             }
+        }
+        from_claims.iter_mut().for_each(|(owner, units)| *units -= freed[owner]);
+        for (place, amount) in ended {
+            let left = from_claims.entry(owner_at(place)).or_default();
+            let vacated = amount.min(clamp(*left));
+            *left -= vacated.wide();
+            comparison.vacated.push((place, vacated));
         }
         for (owner @ (_, asset), units) in reversed {
             *comparison.recovered.entry(asset).or_default() += clamp(units - freed[&owner].max(0));

@@ -87,6 +87,10 @@ impl Venue {
         for difference in comparison.differences.iter().filter(|it| it.cash != Usd::ZERO) {
             self.book_difference(context, difference);
         }
+        // Units that move are as used as they were, so their old claim frees no margin as it ends.
+        for &(place, amount) in &comparison.vacated {
+            self.add_unused(place, amount);
+        }
         for &Cut { place, amount, expiry } in &comparison.cuts {
             self.change(place.account, |venue, owner| {
                 let place = venue.move_claim(owner, place, expiry);

@@ -167,7 +167,7 @@ impl Venue {
     /// Remembers the part of this move's result that `holder` has just realised.
     fn count_realised(&mut self, holder: AccountId, closing: &Closing, size: Size, notional: Usd) {
         if self.sweep.current.has_begun && self.version.has(Change::WinnersPayFirst) {
-            let rise = notional - value_floor(size, self.listings[closing.market].pricing.before);
+            let rise = notional - self.value_before_move(closing.market, size);
             let gain = if closing.side == Side::Buy { rise } else { -rise };
             *self.sweep.current.realised.entry(holder).or_default() += gain;
         }
@@ -190,11 +190,17 @@ impl Venue {
         lots_floor(Size(size as i64), market.terms.lot)
     }
 
+    /// What `size` was worth where its market's anchor began this move, funding included.
+    fn value_before_move(&self, market: MarketId, size: Size) -> Usd {
+        let funding = self.sweep.current.funding.get(&market).copied().unwrap_or_default();
+        value_floor(size, self.listings[market].pricing.before) + fine_value_floor(size, funding)
+    }
+
     /// What the move that is being swept adds to an account's solvency.
     fn gain_in_move(&self, account: &Account) -> Usd {
         let positions = account.positions().nets().map(|it| {
-            let pricing = &self.listings[it.market].pricing;
-            value_floor(it.size, pricing.price) - value_floor(it.size, pricing.before)
+            value_floor(it.size, self.listings[it.market].mark())
+                - self.value_before_move(it.market, it.size)
         });
         let claims = account.holdings.iter().filter(|it| !it.is_pending()).map(|it| {
             let (asset, amount) = (&self.listings[it.asset], it.live() + it.lapsed());

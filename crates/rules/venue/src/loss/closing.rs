@@ -59,7 +59,7 @@ impl Venue {
             let Some(taker) = self.forced_order(id, standing, &position, size, kind) else {
                 continue;
             };
-            if self.take(context, &taker, budget).filled > Size::ZERO || budget.is_spent() {
+            if self.close_on_book(context, &taker, budget) {
                 return;
             }
         }
@@ -86,11 +86,17 @@ impl Venue {
     ) {
         let (standing, position) = (self.current_standing(id), self.accounts[id].net(market));
         if let Some(taker) = self.forced_order(id, &standing, &position, size, FillKind::Lapse)
-            && (self.take(context, &taker, budget).filled > Size::ZERO || budget.is_spent())
+            && self.close_on_book(context, &taker, budget)
         {
             return;
         }
         self.close_off_book(context, &Closing::new(id, &position, true), size, budget);
+    }
+
+    /// Returns whether the book took any of the order, or may yet do so.
+    fn close_on_book(&mut self, context: &mut Context, taker: &Taker, budget: &mut Budget) -> bool {
+        let taken = self.take(context, taker, budget);
+        taken.filled > Size::ZERO || taken.stopped.is_some() || budget.is_spent()
     }
 
     /// An order for `size` of `position`, within the band and no worse than the bankruptcy price,

@@ -57,17 +57,20 @@ pub(super) struct Move {
     pub has_begun: bool,
     /// What the move had added to the contracts that each holder has given up in it.
     pub realised: Sorted<AccountId, Usd>,
+    /// The funding that each long contract has paid in it.
+    pub funding: Sorted<MarketId, FinePrice>,
 }
 
 impl BorshSerialize for Move {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_flag_and(self.has_begun, &self.realised, writer)
+        write_flag_and(self.has_begun, &(self.realised.clone(), self.funding.clone()), writer)
     }
 }
 
 impl BorshDeserialize for Move {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        read_flag_and(reader).map(|(has_begun, realised)| Self { has_begun, realised })
+        let (has_begun, (realised, funding)) = read_flag_and(reader)?;
+        Ok(Self { has_begun, realised, funding })
     }
 }
 
@@ -109,6 +112,10 @@ impl Sweep {
     /// Notes that funding has moved anchors off their marks.
     pub fn note_funding(&mut self) {
         self.current.has_begun = true;
+    }
+
+    pub fn count_funding(&mut self, market: MarketId, per_contract: FinePrice) {
+        self.current.funding.entry(market).or_default().0 += per_contract.0;
     }
 
     fn place(&mut self, id: AccountId, fraction: Option<Fraction>) {

@@ -1,9 +1,9 @@
-//! The links that are not fresh only because the venue itself was interrupted, and the home releases
-//! that wait for them.
+//! The links and prices that are missing only because the venue itself was interrupted, and the home
+//! releases that wait for those links.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, LinkState, Peer};
-use wire::{Amount, Height, Key, LedgerId, LienId, Span, Usd};
+use wire::{Amount, Height, Key, LedgerId, LienId, Priced, Span, Usd};
 
 use super::collections::Sorted;
 
@@ -13,6 +13,8 @@ pub(crate) struct Awaited {
     allowed: Sorted<LedgerId, Span>,
     /// Those of them that are not fresh.
     links: Sorted<LedgerId>,
+    /// For each price that an outage has made old: how much longer it may be awaited.
+    prices: Sorted<Priced, Span>,
     /// In order of arrival.
     releases: Sorted<u64, HomeRelease>,
 }
@@ -27,17 +29,19 @@ pub(crate) struct HomeRelease {
 }
 
 impl Awaited {
-    /// Follows one link into a block that comes `elapsed` after the last.
+    /// Follows one link into a block that comes `elapsed` after the last. The end of a restore's
+    /// hold counts as an interruption of every link, since a repaired one needs a new echo.
     pub fn follow(
         &mut self,
         context: &Context,
         peer: &Peer,
-        was_fresh: bool,
+        (was_fresh, was_held): (bool, bool),
         elapsed: Span,
         stale_after: Span,
     ) {
         let allowed = self.allowed.remove(&peer.ledger).unwrap_or_default().0;
         let left = match context.interrupted {
+            _ if was_held && !context.held && !peer.bound.is_retired() => stale_after.0,
             true if was_fresh => stale_after.0,
             // Renewing this would let a dead link make the wait endless.
             true => allowed.saturating_sub(elapsed.0.min(stale_after.0 / 4)),
@@ -50,6 +54,24 @@ impl Awaited {
                 self.links.add(peer.ledger);
             }
         }
+    }
+
+    pub fn await_price(&mut self, of: Priced, wait: Span) {
+        self.prices.insert(of, wait);
+    }
+
+    /// Uses up `passed` of the wait for each price.
+    pub fn age_prices(&mut self, passed: Span) {
+        let left = self.prices.iter().filter(|(_, left)| **left > passed);
+        self.prices = left.map(|(of, left)| (*of, Span(left.0 - passed.0))).collect();
+    }
+
+    pub fn stop_awaiting(&mut self, of: Priced) {
+        self.prices.remove(&of);
+    }
+
+    pub fn has_prices(&self) -> bool {
+        !self.prices.is_empty()
     }
 
     pub fn first(&self) -> Option<LedgerId> {

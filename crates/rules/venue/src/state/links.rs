@@ -85,7 +85,8 @@ impl Links {
             let link = &mut self.links[peer.ledger.index() - 1];
             if context.version.has(Change::AwaitedLinks) {
                 let stale_after = self.protocol.stale_after;
-                self.awaited.follow(context, peer, link.bound.fresh, elapsed, stale_after);
+                let before = (link.bound.fresh, was_held);
+                self.awaited.follow(context, peer, before, elapsed, stale_after);
             }
             let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
             link.upper_on_arrival = run_on.max(bound.upper);
@@ -95,7 +96,7 @@ impl Links {
         let (window, was_down) =
             (self.protocol.seizure_window.0, was_held || self.is_jump(elapsed));
         let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
-        let wait = OUTAGE_WAIT.min(Span(window / 10));
+        let wait = self.full_outage_wait();
         // Short outages do not renew the wait, or a series of them could put off lapses for ever.
         let is_short = !was_held && elapsed < wait && context.version.has(Change::WaitsRunOut);
         self.outage_wait = match was_down {
@@ -143,6 +144,10 @@ impl Links {
     /// Whether so long a gap between two blocks means that the venue was down.
     pub fn is_jump(&self, elapsed: Span) -> bool {
         elapsed > self.protocol.stale_after
+    }
+
+    pub fn full_outage_wait(&self) -> Span {
+        OUTAGE_WAIT.min(Span(self.protocol.seizure_window.0 / 10))
     }
 
     /// Whether the venue came back from an outage only moments ago.

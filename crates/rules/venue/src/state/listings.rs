@@ -121,6 +121,14 @@ impl Listings {
         self.assets.get(asset.index()).ok_or(Refusal::UnknownAsset { asset })
     }
 
+    pub fn priced(&self) -> impl Iterator<Item = (Priced, &Pricing)> {
+        let markets =
+            self.markets.iter().map(|it| (Priced::Market { market: it.terms.id }, &it.pricing));
+        let assets =
+            self.assets.iter().map(|it| (Priced::Asset { asset: it.terms.id }, &it.pricing));
+        markets.chain(assets)
+    }
+
     pub fn pricings(&mut self) -> impl Iterator<Item = &mut Pricing> {
         let markets = self.markets.iter_mut().map(|market| &mut market.pricing);
         markets.chain(self.assets.iter_mut().map(|asset| &mut asset.pricing))

@@ -57,6 +57,9 @@ struct Reached {
 pub(crate) struct Due([u64; WAITS.len()]);
 
 impl Due {
+    /// While the mark is in doubt.
+    pub const NOTHING: Self = Self([0; WAITS.len()]);
+
     pub fn at(mark: Price, now: Stamp) -> Self {
         Self([rank(Side::Buy, mark.0), rank(Side::Sell, mark.0), now.0])
     }

@@ -129,15 +129,23 @@ impl Venue {
         makers.take(OWN_ORDERS_PASSED_MAX + 1).find(|(_, slot)| !is_open_and_own(*slot))
     }
 
-    /// Cancels a resting order that could not fill, unless an awaited link may be all that it lacks.
+    /// Cancels a resting order that could not fill, unless it may lack only what the venue is about
+    /// to learn: an awaited link or price, or the debts that a survey has yet to count.
     pub(super) fn remove_maker(
         &mut self,
         context: &mut Context,
         slot: Slot,
         change: OrderChange,
     ) -> Result<(), Refusal> {
-        if change == OrderChange::LinkStale {
+        if matches!(change, OrderChange::LinkStale | OrderChange::PricesStale) {
             self.links.require_none_awaited()?;
+            if self.links.awaited.has_prices() {
+                return Err(Refusal::PricesStale);
+            }
+            if self.fund.survey.is_blind() && self.version.has(Change::AwaitedLinks) {
+                let stale = self.stale_link_in_fund().map(|ledger| Refusal::LinkStale { ledger });
+                return Err(stale.unwrap_or_else(|| self.doubt_in_fund()));
+            }
         }
         self.cancel_order(context, slot, change);
         Ok(())

@@ -129,3 +129,31 @@ fn a_refused_statement_writes_off_no_claim_whose_lien_it_shows_renewed() {
     world.assert_sound();
     assert_eq!(world.cash(ANN), usd(-400));
 }
+
+#[test]
+fn a_lien_that_was_replaced_before_it_ran_out_closes_nothing_at_a_repair() {
+    // By the repair, the first lien has lapsed or has expired.
+    for later in [Span::seconds(100 * 60), Span::hours(3)] {
+        let mut world = World::new();
+        let first = world.lock(ANN, 5_000, Span::hours(2)).unwrap();
+        world.lock(BOB, 10_000, DAY).unwrap();
+        world.relay();
+        world.release(ANN, ANNS, 5_000).unwrap();
+        world.ann_buys(480);
+        world.mark = 110;
+        world.relay();
+        let backup = world.clone();
+        world.lock(ANN, 5_000, DAY).unwrap();
+        world.mark = 100;
+        world.relay();
+        world.release(ANN, first, 5_000).unwrap();
+        world.relay();
+        world.mark = 110;
+        world.pass(later);
+        world.restore_venue(&backup);
+        world.repair(0);
+        world.relay();
+        assert_eq!(claimed_and_locked(&world, ANN), [salt(5_000); 2]);
+        assert_eq!(world.account(ANN).positions[0].size, Size::whole(480));
+    }
+}

@@ -138,3 +138,86 @@ fn a_payout_is_not_cut_for_a_pool_whose_link_is_awaited() {
     hear_echoes(&mut desk);
     assert_eq!(desk.payout('W', USD, "100", "1").unwrap().cut, n("0"));
 }
+
+/// `A` is long 1,000 with a stop at 96.5, and `M` bids on ETH. The venue stalls, and the mark comes
+/// back at `mark` while ETH has no price.
+fn stall_without_eth(mark: &str) -> Desk {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    desk.lock('M', ETH, "1000");
+    (0..20).for_each(|_| _ = desk.place('M', limit(Buy, "100", "91.9")).unwrap());
+    let trigger = Some(Trigger::Stop { mark: n("96.5") });
+    desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") }).unwrap();
+    (desk.marks[0], desk.dead_feeds) = (n(mark), true);
+    desk.block_after(Span::seconds(3), vec![]);
+    desk.venue = reload(&desk.venue);
+    desk
+}
+
+#[test]
+fn a_stall_costs_no_maker_its_orders_while_its_collateral_price_is_on_its_way() {
+    for (mark, left) in [("96", "900"), ("92", "0")] {
+        let mut desk = stall_without_eth(mark);
+        assert!(desk.place('A', market_order(Sell, "1")).unwrap_err().is_retryable());
+        desk.wait(Span::seconds(5));
+        assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n("1000"), 20));
+        desk.dead_feeds = false;
+        desk.pass(Span::seconds(1));
+        assert_eq!([desk.position('A'), desk.position('B')], [n(left), n("-1000")]);
+    }
+}
+
+#[test]
+fn stalls_cannot_keep_a_dead_price_awaited() {
+    let mut desk = stall_without_eth("92");
+    (0..4).for_each(|_| _ = desk.block_after(Span::seconds(3), vec![]));
+    desk.finish_work();
+    assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n("0"), 0));
+}
+
+#[test]
+fn the_end_of_a_hold_waits_for_the_first_echoes() {
+    let mut desk = long_over_a_book();
+    let trigger = Some(Trigger::Stop { mark: n("96.5") });
+    desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") }).unwrap();
+    (desk.held, desk.marks[0]) = (true, n("96"));
+    fail_over(&mut desk, minutes(1));
+    desk.wait(minutes(1));
+    desk.held = false;
+    (0..5).for_each(|_| desk.tick());
+    assert_eq!(desk.account('M').orders.len(), 20);
+    hear_echoes(&mut desk);
+    assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n("900"), 19));
+}
+
+#[test]
+fn a_maker_on_cash_keeps_its_orders_while_a_dark_links_debts_are_counted_again() {
+    let mut desk = usual().with_crowd(1_000, "1000");
+    desk.join(&[('W', USD, "10000"), ('L', USD, "10000"), ('D', FERRO, "1000000")]);
+    hand_over(&mut desk, 'L', 'W', 5_000);
+    ['L', 'W'].into_iter().for_each(|name| settle_up(&mut desk, name));
+    desk.place('W', limit(Buy, "100", "99")).unwrap();
+    desk.set_link(FERRO, false);
+    desk.wait(Span::seconds(10));
+    fail_over(&mut desk, PACE);
+    desk.fresh = vec![true, true, false, true];
+    let sale = || vec![(key('R'), place(market_order(Sell, "1")))];
+    assert_eq!(code(placed(desk.block_after(Span(100), sale()).remove(0))), "link_stale");
+    desk.finish_work();
+    assert_eq!(placed(desk.block_after(PACE, sale()).remove(0)).unwrap().1, n("1"));
+}
+
+#[test]
+fn a_stop_that_was_reached_while_a_link_was_awaited_outlives_an_outage() {
+    let mut desk = long_over_a_book();
+    desk.place('M', limit(Buy, "100", "96")).unwrap();
+    let trigger = Some(Trigger::Stop { mark: n("96.5") });
+    desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") }).unwrap();
+    desk.marks[0] = n("96");
+    fail_over(&mut desk, PACE);
+    desk.reporting = false;
+    fail_over(&mut desk, Span::seconds(5));
+    (desk.reporting, desk.marks[0]) = (true, n("97"));
+    hear_echoes(&mut desk);
+    desk.tick();
+    assert_eq!(desk.position('A'), n("900"));
+}

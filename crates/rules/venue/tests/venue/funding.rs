@@ -110,3 +110,21 @@ fn funding_that_an_account_cannot_pay_leaves_no_debt() {
     desk.wait(minutes(1));
     assert_eq!((desk.solvency('X'), desk.position('X')), (n("0.000001"), n("0")));
 }
+
+#[test]
+fn in_a_sweep_for_funding_a_winner_pays_before_a_hedger() {
+    let (mut desk, hedge) =
+        (usual_with(3, |it| it.markets.iter_mut().for_each(|it| it.band = n("0.1"))), MarketId(2));
+    desk.join(&[('X', ETH, "0.8"), ('H', USD, "2500"), ('U', USD, "9000"), ('R', USD, "1000000")]);
+    desk.cross('X', 'H', "100");
+    desk.cross('R', 'U', "100");
+    desk.cross_in(hedge, 'H', 'R', "100");
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(11));
+    desk.report_marks(&["84.5", "100", "84.5"]);
+    for market in [BTC, hedge] {
+        desk.place('R', NewOrder { market, ..limit(Side::Buy, "100", "92.95") }).unwrap();
+    }
+    desk.wait(minutes(60));
+    assert_eq!(['X', 'H', 'U'].map(|name| desk.position(name)), ["0", "-100", "0"].map(n));
+}
