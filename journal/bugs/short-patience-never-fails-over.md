@@ -10,6 +10,7 @@
 
 **Cost:** None.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** At first a call could give up with every attempt cut short, so a slow route never answered. The last
+attempt now always gets its 5 s.
 
 **Test:** `test_a_hung_gateway_is_left_within_the_patience_even_for_a_statement`.

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from stand_in import ACCOUNT, BOB, FILE, ID, KEY, asset, clock, collateral, lien, page
+from stand_in import ACCOUNT, BOB, FILE, ID, KEY, after, asset, clock, collateral, lien, page
 from tidewater import (
     Client,
     FalseAnswer,
@@ -282,3 +282,11 @@ def test_a_silent_ledger_never_sends_a_client_to_a_worse_history(start_gateway):
             assert [it.block for it in client.history()] == [9, 7]
     with Client(gateways[0].url, KEY) as client, pytest.raises(Refused, match="history_off"):
         list(client.history())
+
+
+def test_a_short_patience_still_gives_one_gateway_the_time_for_a_slow_route(start_gateway):
+    gateways = [start_gateway() for _ in range(3)]
+    for it in gateways:
+        it.answers[ACCOUNT + "/collateral"] = after(1.2, collateral("dark"))
+    with Client([it.url for it in gateways], KEY, patience=2) as client:
+        assert client.collateral().ledgers[1].error == "dark"

@@ -159,7 +159,8 @@ class Transport:
                 is_late = time.monotonic() >= give_up
             except NO_ANSWER as error:
                 self.leave(url)
-                is_late = time.monotonic() >= give_up
+                # A slow route may have been cut short at every gateway so far.
+                is_late = time.monotonic() >= give_up and wait == ATTEMPT_SECONDS
                 if is_late and not incomplete:
                     cause = str(error) or "it did not answer"
                     raise Unreachable(f"{url}: {cause}") from error
