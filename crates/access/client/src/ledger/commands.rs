@@ -5,6 +5,7 @@ use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Ledger;
+use super::time::CONFIRMATION_TIME_MAX;
 use crate::backoff::Backoff;
 use crate::outbox::Place;
 use crate::unsent::OtherCopies;
@@ -31,6 +32,12 @@ struct Failure {
 
 fn is_out_of_time(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. })
+}
+
+/// A gateway that passed one of these on and called it refused would have its client pay twice.
+fn is_payment(action: &Action) -> bool {
+    use Action::{FundPool, Mint, Payout, Transfer};
+    matches!(action, Transfer { .. } | Payout { .. } | FundPool { .. } | Mint { .. })
 }
 
 /// The encoded request that submits a command, and that command again.
@@ -100,7 +107,15 @@ impl Ledger {
         let unsent = &self.0.unsent;
         unsent.begin(&signed.command);
         let (request, signed) = encode_submission(signed);
-        let answer = self.send(&signed.command, request, holder).await;
+        let mut answer = self.send(&signed.command, request, holder).await;
+        if let Ok(Response::Receipt(Receipt { outcome: Err(_), .. }))
+        | Err(Failure { refusal: Some(_), in_doubt: false }) = &answer
+            && is_payment(&signed.command.action)
+            && let Some(direct) = &self.0.direct
+            && let Some(own) = Box::pin(direct.second_opinion(&signed)).await
+        {
+            answer = own;
+        }
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
             && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
@@ -133,6 +148,21 @@ impl Ledger {
         };
         unsent.doubt(&signed.command);
         Err(Error::Unknown { signed, cause })
+    }
+
+    /// The replicas' own answer to a command that a gateway has refused, since answers are not
+    /// signed. It is `None` if they cannot be reached, or turn this copy away too.
+    async fn second_opinion(&self, signed: &Signed) -> Option<Result<Response, Failure>> {
+        timeout(CONFIRMATION_TIME_MAX, self.connection()).await.ok()?;
+        let (request, _) = encode_submission(signed.clone().into());
+        match self.send(&signed.command, request, Holder::Caller).await {
+            Err(Failure { refusal, in_doubt: false })
+                if refusal != Some(Refusal::OutcomeForgotten) =>
+            {
+                None
+            }
+            answer => Some(answer),
+        }
     }
 
     /// Whether a command will never run, given that one call's copies entered no log.

@@ -9,8 +9,8 @@ use super::Ledger;
 use crate::roster::identities_of;
 use crate::{Error, Result};
 
-/// How long the replicas have to confirm a clock that is ahead. Some clients cannot reach them at all.
-const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(2);
+/// How long the replicas have to confirm a gateway's word. Some clients cannot reach them at all.
+pub(super) const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(2);
 /// How long their word is used, and how long their silence.
 const CONFIRMATION_KEPT: Duration = Duration::from_secs(60);
 

@@ -168,8 +168,16 @@ async fn a_false_refusal_does_not_get_a_command_signed_twice() {
     })
     .await;
     let (_, bob) = (rig.funded("alice", 100).await, rig.funded("bob", 1).await);
-    let alice = liar.client(&rig).trader(SecretKey::from_phrase("alice"));
-    alice.transfer(SALT, bob.key(), Amount::whole(40)).await.unwrap_err();
-    assert_eq!(free(&bob).await, Amount::whole(41));
+    let client = liar.client(&rig);
+    let alice = client.trader(SecretKey::from_phrase("alice"));
+    alice.lock(SALT, Amount::whole(10), DAY).await.unwrap_err();
     assert_eq!(liar.commands.lock().unwrap().len(), 1);
+
+    // A payment's refusal is checked with the replicas, which this client can reach.
+    client.direct().ledger(SALTMARSH).unwrap().connection().await;
+    alice.transfer(SALT, bob.key(), Amount::whole(40)).await.unwrap();
+    assert_eq!(free(&bob).await, Amount::whole(41));
+    assert_eq!(liar.commands.lock().unwrap().len(), 2);
+    let short = alice.transfer(SALT, bob.key(), Amount::whole(51)).await.unwrap_err();
+    assert_eq!(short.code(), "funds_short");
 }
