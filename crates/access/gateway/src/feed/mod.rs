@@ -159,6 +159,13 @@ impl Upstream {
             if timeout(self.silence_max, Box::pin(self.status())).await.is_err() {
                 log.send_if_modified(|log| log.mark(None, Some(self.silent())));
             }
+            // A resumed feed has no snapshot, which is what would say that its market is unknown.
+            if matches!(topic, Topic::Book { .. } | Topic::Trades { .. })
+                && let Ok(Err(refusal @ Refusal::UnknownMarket { .. })) =
+                    timeout(PROGRESS_GAP, Box::pin(self.snapshot(topic))).await
+            {
+                return log.send_modify(|log| log.end(refusal));
+            }
             // One client that names a place far ahead must not silence the topic for the rest.
             let newest = Box::pin(self.status()).await.executed;
             (after.sequence, after.block) = (0, after.block.min(newest.number));

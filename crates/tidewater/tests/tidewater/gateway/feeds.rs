@@ -183,7 +183,10 @@ async fn a_bad_message_gets_an_error_and_the_socket_carries_on() {
     socket.send("{").await;
     assert_eq!(error(socket.next().await), json!(["error", null, "malformed"]));
     socket.send(subscribe(book())).await;
-    assert_eq!(socket.next().await["type"], "snapshot");
+    let snapshot = socket.next().await;
+    assert_eq!(snapshot["type"], "snapshot");
+    socket.send(resume(json!({"type": "trades", "market": 9}), &snapshot)).await;
+    assert_eq!(error(socket.next().await), json!(["error", 7, "unknown_market"]));
     rig.finish().await;
 }
 
