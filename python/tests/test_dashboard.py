@@ -9,7 +9,7 @@ from decimal import Decimal
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from conftest import eventually, patiently
+from conftest import eventually, patiently, running_cluster
 from tidewater import SecretKey, orders
 
 expect.set_options(timeout=120_000)
@@ -21,7 +21,7 @@ def page(cluster):
     if not chromium:
         pytest.skip("chromium is not on the PATH, and CHROMIUM is not set")
     with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=chromium).new_page()
+        page = playwright.chromium.launch(executable_path=chromium).new_context().new_page()
         crashes, requests = [], []
         page.on("pageerror", lambda error: crashes.append(error))
         page.on("request", lambda request: requests.append(request.url))
@@ -51,12 +51,28 @@ def show_account(cluster, page, key):
     page.goto(f"{cluster.url}/#{key.public}")
 
 
+def alter(change):
+    """A route's handler that lets `change` edit each answer."""
+
+    def handle(route):
+        response = route.fetch()
+        change(answer := response.json())
+        route.fulfill(response=response, json=answer)
+
+    return handle
+
+
+def is_stale(page, title):
+    return panel(page, title).get_by_text(re.compile(r"^Stale, from \d+ s ago"))
+
+
 def assert_history_equals_the_statement(page, client):
     def stated():
         lines = csv.DictReader(client.statement().splitlines())
         moves = [it for it in lines if it["change"] and not it["kind"].startswith("un")]
         return [
-            (it["kind"], *map(number, (it["realised"], it["fee"], it["change"]))) for it in moves
+            (it["kind"].replace("_", " "), *map(number, (it["realised"], it["fee"], it["change"])))
+            for it in moves
         ]
 
     def shown():
@@ -219,13 +235,6 @@ def test_a_breach_a_small_price_and_a_gap_are_shown(cluster, page):
     """No venue stays in these states for long, so its answers are altered on their way."""
     key, _ = cluster.trader(locked=100)
 
-    def alter(change):
-        def handle(route):
-            change(answer := route.fetch().json())
-            route.fulfill(json=answer)
-
-        return handle
-
     def breach(answer):
         sums = {"unrealised": "0", "funding": "0", "liquidation_price": None}
         answer["value"]["positions"] = [{"market": 0, "size": "5000", "cost": "20.01", **sums}]
@@ -298,3 +307,176 @@ def test_the_risk_page_charts_the_last_hour_and_lists_who_is_near_a_breach(clust
     expect(panel(page, "Exposure against caps")).to_contain_text("open interest")
     patiently(short.order, orders.place(btc, "buy", 10, 100))
     patiently(long.order, orders.place(btc, "sell", 10, 100))
+
+
+def test_the_risk_page_says_that_it_is_stale_in_a_pause_and_then_catches_up(cluster, page):
+    page.get_by_role("link", name="Risk", exact=True).click()
+    line = panel(page, "The last hour").locator("path").first
+
+    def right_end():
+        return float(re.findall(r"[ML]([\d.]+)", line.get_attribute("d"))[-1])
+
+    eventually(lambda: right_end() == 720)
+    expect(panel(page, "Nearest to a breach")).to_contain_text("Above 100% is a breach")
+    expect(panel(page, "Exposure against caps")).to_contain_text("open interest")
+    with cluster.paused(*cluster.replicas("tidewater"), at_most=3):
+        for title in ("The last hour", "Nearest to a breach", "Exposure against caps"):
+            expect(is_stale(page, title)).to_be_visible()
+        eventually(lambda: right_end() < 720)
+    cluster.wait_until_healthy()
+    expect(page.locator("section.stale")).to_have_count(0)
+    assert line.get_attribute("d").count("M") > 1
+
+    old = cluster.client().nearest_to_breach().at.stamp
+    page.route("**/risk/accounts", alter(lambda answer: answer["at"].update(stamp=old)))
+    expect(is_stale(page, "Nearest to a breach")).to_contain_text("no newer copy")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_figures_are_marked_by_their_age_before_any_request_has_failed(page):
+    """No request ends or times out here, so only the clock can be the cause."""
+    page.clock.install()
+    page.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
+    page.reload()
+    expect(page.get_by_role("status")).to_have_text("healthy")
+    expect(page.get_by_text("Loading…")).to_have_count(0)
+    page.route("**/v1/**", lambda _: None)
+    expect(page.get_by_role("status")).to_have_text("no answer")
+    page.clock.fast_forward("10:00")
+    expect(is_stale(page, "Venue")).to_contain_text(re.compile(r"from [67]\d\d s ago"))
+
+
+def test_requests_that_wait_for_the_venue_leave_all_tabs_their_connections(cluster, page):
+    key, _ = cluster.trader(locked=100)
+    page.goto("about:blank")
+    held, of_venue = [], re.compile(r"/v1/(risk|risk/caps|listings|accounts/\w+)$")
+    page.context.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
+    page.context.route(of_venue, lambda route: held.append(route))
+    for address in ("", "risk", key.public):
+        tab = page.context.new_page()
+        tab.goto(f"{cluster.url}/#{address}")
+        expect(tab.get_by_role("status")).to_have_text("healthy")
+    assert len(held) == 1
+
+
+def test_what_a_silent_ledger_holds_is_not_shown_as_nothing(cluster, page):
+    key, client = cluster.trader(locked=100)
+    client.approve_keeper(SecretKey.generate().public, "SALT", 10)
+    with cluster.paused(*cluster.replicas("saltmarsh"), at_most=3):
+        show_account(cluster, page, key)
+        for title in ("Keepers", "Locked in all"):
+            expect(panel(page, title)).to_contain_text("saltmarsh did not answer")
+        expect(panel(page, "Keepers")).not_to_contain_text("None")
+        expect(panel(page, "History")).to_contain_text("has nothing from saltmarsh since")
+        show_account(cluster, page, SecretKey.generate())
+        expect(panel(page, "Account")).to_contain_text("Check every digit")
+    cluster.wait_until_healthy()
+
+
+def test_the_box_has_the_key_of_the_account_that_is_shown(page):
+    box = page.get_by_role("textbox", name="Account")
+    for key in ("bb" * 32, "aa" * 32):
+        box.fill(key)
+        box.press("Enter")
+    for key in ("bb" * 32, ""):
+        page.go_back()
+        expect(box).to_have_value(key)
+
+
+def test_rounding_hides_neither_a_breach_nor_a_small_total(page):
+    def ratios(answer):
+        near = {"account": "ab" * 32, "equity": "1", "maintenance": "1"}
+        shares = ("1.004", "1.000001", "1", "0.997", "0.49", "0.0002")
+        answer["accounts"] = [
+            near | {"account": f"{n:064}", "margin_ratio": it} for n, it in enumerate(shares)
+        ]
+
+    page.route("**/risk/accounts", alter(ratios))
+    page.route("**/risk/caps", alter(lambda answer: answer["value"][0].update(used="0.004")))
+    page.get_by_role("link", name="Risk", exact=True).click()
+    shown = [
+        it["Margin ratio"].strip() for it in eventually(lambda: rows(page, "Nearest to a breach"))
+    ]
+    assert shown == ["100.4%", "100.0001%", "100%", "99.7%", "49%", "0.02%"]
+    assert eventually(lambda: rows(page, "Exposure against caps"))[0]["Used"].endswith("0.004")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_no_number_is_broken_across_lines_on_a_phone(page):
+    def large(answer):
+        for asset in answer["value"]["assets"]:
+            asset.update(dict.fromkeys(("supply_cap", "room", "outflow_limit"), "98004766.12"))
+
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.route("**/v1/risk", alter(large))
+    cells = panel(page, "Supply and outflow").get_by_text("98,004,766.12")
+    expect(cells).to_have_count(6)
+    count_lines = """cells => cells.map(cell => {
+        const range = new Range();
+        range.selectNodeContents(cell);
+        return range.getClientRects().length;
+    })"""
+    assert cells.evaluate_all(count_lines) == [1] * 6
+    content = panel(page, "Supply and outflow").locator(".content")
+    assert content.evaluate("it => it.scrollWidth <= it.clientWidth")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_seizures_arithmetic_opens_in_view_and_a_reversal_is_seen_across_pages(cluster, page):
+    (key, debtor), (_, other) = cluster.trader(locked=200), cluster.trader(locked=1_000)
+    for buyer, seller in [(debtor, other), (other, debtor)]:
+        patiently(seller.order, orders.place(0, "sell", 10, 100))
+        patiently(buyer.order, orders.place(0, "buy", 10, 100))
+    lien = debtor.account().claims[0].lien
+    first, *_ = [patiently(debtor.pay_debt, lien, "0.01").seizure for _ in range(45)]
+    show_account(cluster, page, key)
+    buttons = panel(page, "Seizures").get_by_role("button", name="Show")
+    expect(buttons).to_have_count(45)
+    buttons.nth(40).press("Enter")
+    expect(page.get_by_role("group", name="Why")).to_be_in_viewport(ratio=0.9)
+    expect(buttons.nth(40)).to_be_focused()
+
+    def result_on_newer_page(route):
+        answer = route.fetch(url=route.request.url.partition("&before")[0]).json()
+        is_older = "before" in route.request.url
+        answer["items"] = [
+            it
+            for it in answer["items"]
+            if it["event"]["type"] == ("seizure" if is_older else "seizure_settled")
+            and it["event"]["seizure"]["id"] == first.id
+        ]
+        for entry in answer["items"] * (not is_older):
+            entry["event"]["executed"] = False
+        route.fulfill(json=answer | {"next": None if is_older else 1})
+
+    page.route("**/history?*kind=seizure*", result_on_newer_page)
+    expect(buttons).to_have_count(0)
+    panel(page, "Seizures").get_by_role("button", name="Older").click()
+    expect(panel(page, "Seizures")).to_contain_text("reversed")
+    expect(panel(page, "Seizures")).to_contain_text("$0.00 of debt was paid on this page")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_payout_with_a_cut_shows_as_in_the_statement(tmp_path_factory, page):
+    with running_cluster(tmp_path_factory) as cluster:
+        (key, winner), (_, loser) = cluster.trader(), cluster.trader(locked=1_000)
+        cluster.mint("FERRO", key, 1_000)
+        winner.wait_for_credit(winner.lock("FERRO", 900, "24h"))
+        ferro = winner.asset("FERRO")
+        winner.execute(ferro.ledger, {"type": "fund_pool", "asset": ferro.id, "amount": "10"})
+        for buyer, seller, price in [(winner, loser, 99), (loser, winner, 103)]:
+            patiently(seller.order, orders.place(0, "sell", 10, price))
+            patiently(buyer.order, orders.place(0, "buy", 10, price))
+        tab = page.context.new_page()
+        tab.goto(cluster.url)
+        with cluster.paused(*cluster.replicas("saltmarsh"), at_most=3):
+            expect(panel(tab, "Venue")).to_contain_text(re.compile(r"Deficit\$[1-9]"))
+            paid = patiently(lambda: winner.payout("FERRO", 4, cut_max="0.9"))
+        show_account(cluster, tab, key)
+        payout, cut = assert_history_equals_the_statement(tab, winner)[-2:]
+        assert (payout[0], cut[0], cut[3], payout[3] + cut[3]) == (
+            "payout",
+            "payout cut",
+            -paid.cut,
+            -4,
+        )

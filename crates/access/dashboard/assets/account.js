@@ -7,7 +7,7 @@ import {
   amount, badge, dollars, duration, element, figures, millionths, note, price, priced, quiet, stack,
   table, time, warning, words,
 } from "./parts.js";
-import { keepers, totals } from "./treasury.js";
+import { keepers, none, totals, withSilentLedgers } from "./treasury.js";
 
 const STAGE_TONES = { backing: "good", expiring: "warn", lapsed: "bad" };
 const wide = { wide: true };
@@ -42,9 +42,11 @@ async function identity(key, path) {
   const [collateral, past] = await Promise.all([get(`${path}/collateral`), get(`${path}/history?limit=1`).catch(() => null)]);
   const { ledgers, liens, free, margin } = collateral;
   const isUnused =
-    ledgers.every((it) => !it.error) && Object.values(margin).every((it) => it === "0") &&
-    liens.length + free.length + (past?.items.length ?? 0) === 0;
-  return isUnused ? noAccount("No ledger holds anything for it. Check every digit.") : element("code", {}, key);
+    Object.values(margin ?? {}).every((it) => it === "0") && liens.length + free.length + (past?.items.length ?? 0) === 0;
+  if (!isUnused) return element("code", {}, key);
+  if (ledgers.every((it) => !it.error)) return noAccount("No ledger holds anything for it. Check every digit.");
+  const hint = warning("No ledger that answered holds anything for this key. Check every digit.");
+  return withSilentLedgers(collateral, stack(hint, element("code", {}, key)));
 }
 
 function margin({ margin, written_down }) {
@@ -81,7 +83,7 @@ function liens(collateral, name, view) {
     "Returns by itself in": (it) => duration(it.time_left),
     "Renew within": (it) => (it.claim || !answered(0) ? duration(it.renew_within) : ""),
     "In flight": (it) => it.in_flight && inFlight(it.in_flight),
-  }, { view, key: (it) => it.id });
+  }, { view, key: (it) => it.id, whenEmpty: none(collateral) });
   return withSilentLedgers(collateral, lines);
 }
 
@@ -99,12 +101,7 @@ function free(collateral, name) {
   const columns = { Asset: (it) => name.asset(it.asset), Free: (it) => amount(it.free) };
   const payouts = collateral.payouts.map((it) =>
     element("p", {}, `A payout of ${amount(it.amount)} ${name.asset(it.asset)} is on its way.`));
-  return withSilentLedgers(collateral, stack(table(collateral.free, columns), ...payouts));
-}
-
-function withSilentLedgers(collateral, content) {
-  const silent = collateral.ledgers.filter((it) => it.error);
-  return stack(stack(...silent.map((it) => warning(`${it.name} did not answer, so this is incomplete.`))), content);
+  return withSilentLedgers(collateral, stack(table(collateral.free, columns, { whenEmpty: none(collateral) }), ...payouts));
 }
 
 function positions(account, listings) {

@@ -4,12 +4,17 @@ export const REFRESH_MS = 1500;
 /** Longer than the gateway takes to answer without a ledger that is silent. */
 const TIMEOUT_MS = 7000;
 
+/** The paths that wait for as long as a ledger is silent, by what they wait for. */
+const QUEUES = { "risk": "venue", "risk/caps": "venue", "listings": "venue", "risk/accounts": "copy" };
+
 const recent = new Map();
+/** The gateway's clock at its last answer, as a stamp. */
+let gatewayTime = 0;
 
 /** The JSON at `path`. Panels that ask for the same path in one round share the request. */
-export function get(path) {
+export function get(path, timeout = TIMEOUT_MS) {
   if (!recent.has(path)) {
-    const request = fetchJson(path);
+    const request = fetchJson(path, AbortSignal.timeout(timeout));
     const forget = () => setTimeout(() => recent.delete(path), REFRESH_MS / 2);
     request.then(forget, forget);
     recent.set(path, request);
@@ -18,15 +23,26 @@ export function get(path) {
 }
 
 /** A ledger's answer to a query. */
-export const read = async (path) => (await get(path)).value;
+export const read = async (path, timeout) => (await get(path, timeout)).value;
 
-async function fetchJson(path) {
-  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(
-    (error) => {
-      const timedOut = error.name === "TimeoutError";
-      throw new Error(timedOut ? "no answer in time" : "the gateway cannot be reached");
-    },
-  );
+/** How many milliseconds old a stamp was at the gateway's last answer. */
+export const ageAtGateway = (stamp) => (gatewayTime - stamp) / 1000;
+
+/**
+ * A browser has six connections to a gateway, for all its tabs together. So requests that may hang
+ * for the same reason take turns, and leave the other connections free.
+ */
+function inTurn(path, signal, send) {
+  const queue = /^accounts\/\w+$/.test(path) ? "venue" : QUEUES[path] ?? path.match(/^ledgers\/\d+/)?.[0];
+  return queue && navigator.locks ? navigator.locks.request(queue, { signal }, send) : send();
+}
+
+async function fetchJson(path, signal) {
+  const send = () => fetch(`v1/${path}`, { signal, cache: "no-store" });
+  const response = await inTurn(path, signal, send).catch(() => {
+    throw new Error(signal.aborted ? "no answer in time" : "the gateway cannot be reached");
+  });
+  gatewayTime = Date.parse(response.headers.get("date")) * 1000 || gatewayTime;
   const body = await response.json().catch(() => null);
   if (!response.ok || !body) throw new Error(body?.error?.message ?? `HTTP ${response.status}`);
   return body;

@@ -9,6 +9,8 @@ import {
 
 const ROLE_TONES = { leader: "good", follower: "", diverged: "bad" };
 const LINK_TONES = { fresh: "good", stale: "warn", stuck: "warn", retired: "" };
+/** A silent ledger must not hold up the venue's figures until they are stale. */
+const SUPPLY_WAIT_MS = 2000;
 const PAUSES = {
   sweep: "while it closes bankrupt accounts",
   write_down: "while it writes down a deficit",
@@ -79,7 +81,7 @@ async function collateral() {
   const [risk, listings] = await Promise.all([read("risk"), read("listings")]);
   const row = async (listed) => {
     const { id, ledger } = listed.asset;
-    const supplies = await read(`ledgers/${ledger}/supply`).catch(() => []);
+    const supplies = await read(`ledgers/${ledger}/supply`, SUPPLY_WAIT_MS).catch(() => []);
     const supply = supplies.find((it) => it.asset.id === id);
     const worth = supply && listed.price ? supply.locked * listed.price : null;
     return { ...risk.assets.find((it) => it.asset === id), listed, supply, worth };

@@ -18,18 +18,20 @@ export function fillKind({ kind, maker }) {
   return isForced ? kind : "fill";
 }
 
-/** The price and the conversion fee of a seizure. Both are null if it predates their recording. */
+/** The price and the conversion fee of a seizure, and that fee reversed. All are null if it predates their recording. */
 export function seizureTerms({ seizure, figures }) {
   const at = figures?.assets.find((it) => it.asset === seizure.asset)?.price ?? null;
   const worth = at && (millionths(seizure.amount) * millionths(at)) / 1_000_000n;
-  return { at, fee: at && decimal(worth - millionths(seizure.value)) };
+  const fee = at && worth - millionths(seizure.value);
+  return { at, fee: at && decimal(fee), refund: at && decimal(-fee) };
 }
 
 /**
  * An event's `kind` and `detail`, and any `realised`, `fee` and `change` of cash; or null if another
- * event shows it. `name` looks names up, and `expiry` words a lien's expiry.
+ * event shows it. `name` looks names up, `expiry` words a lien's expiry, and `refund` gives
+ * the fee of the row that reverses a seizure.
  */
-export function describe(event, name, expiry) {
+export function describe(event, name, expiry, refund) {
   const units = (it, quantity = it.amount) => `${amount(quantity)} ${name.asset(it.asset)}`;
   switch (event.type) {
     case "fill": {
@@ -39,16 +41,17 @@ export function describe(event, name, expiry) {
       return { kind: fillKind(event.fill), detail: `${size < 0 ? "sold" : "bought"} ${trade}`, realised, fee, change };
     }
     case "cash": {
-      const { type, market, seizure, asset } = event.reason;
+      const { type, market, seizure, asset, payout } = event.reason;
       if (REPEATED_CASH_REASONS.includes(type)) return null;
       const detail = {
         funding: () => name.market(market),
         late_seizure: () => `seizure ${seizure} came after its lien's expiry, and is reversed`,
+        payout_cut: () => `what payout ${payout} lost to a deficit, or to rounding`,
         restated: () => `a repair found a difference in ${name.asset(asset)}`,
         write_down: () => "this balance's share of the insurance fund's loss",
         repayment: () => "the fund gives back what a write-down took",
       }[type];
-      return { kind: words(type), detail: detail?.() ?? "", change: event.change };
+      return { kind: words(type), detail: detail?.() ?? "", fee: refund(seizure), change: event.change };
     }
     case "seizure": {
       const [{ seizure }, { at, fee }] = [event, seizureTerms(event)];
@@ -60,7 +63,7 @@ export function describe(event, name, expiry) {
     case "payout": {
       const { id, value, cut } = event.payout;
       const detail = `${units(event.payout)}, number ${id}${cut === "0" ? "" : `, after a cut of ${price(cut)}`}`;
-      return { kind: "payout", detail, change: decimal(-millionths(value) - millionths(cut)) };
+      return { kind: "payout", detail, change: decimal(-millionths(value)) };
     }
     case "paid":
       return { kind: "payout arrived", detail: `${units(event)}, number ${event.payout}` };

@@ -1,7 +1,8 @@
 // The panels that read a gateway's history, a page at a time.
 
-import { deployment, get, names } from "./api.js";
+import { ageAtGateway, deployment, get, names } from "./api.js";
 import { describe, seizureTerms } from "./events.js";
+import { KEPT_STALE_MS } from "./panel.js";
 import {
   accountLink, amount, badge, button, count, decimal, dollars, element, millionths, note, price,
   stack, table, time, warning, words,
@@ -14,6 +15,13 @@ const KINDS = {
 };
 const key = (entry) => entry.id;
 
+/** The ledgers that the history is not up to date with. One that is retired may be off for good. */
+async function behind(coverage) {
+  const late = coverage.filter((it) => ageAtGateway(it.stamp) > KEPT_STALE_MS);
+  const links = late.length ? await get("status").then((it) => it.links, () => []) : [];
+  return late.filter((it) => !links.some((link) => link.ledger === it.ledger && link.state === "retired"));
+}
+
 /** The page of a list that the reader has turned to, its buttons, and what the history lacks. */
 async function turnTo(path, query, view) {
   const trail = view.trail ?? [];
@@ -25,19 +33,27 @@ async function turnTo(path, query, view) {
   );
   const gaps = page.coverage.flatMap(({ ledger, gaps }) => gaps.map(({ after, through }) =>
     warning(`Blocks ${count(after + 1)} to ${count(through)} of ${name.ledger(ledger)} were not recorded, so entries may be missing.`)));
-  const isWhole = trail.length === 0 && !page.next;
-  return { items: page.items, name, isWhole, framed: (...content) => stack(stack(...gaps), ...content, buttons) };
+  const lags = (await behind(page.coverage)).map(({ ledger, stamp }) =>
+    warning(`The history has nothing from ${name.ledger(ledger)} since ${time(stamp)}, so newer entries may be missing.`));
+  const isWhole = trail.length === 0 && !page.next && gaps.length === 0;
+  return { items: page.items, name, isWhole, framed: (...content) => stack(stack(...lags, ...gaps), ...content, buttons) };
 }
 
 const sum = (value) => (value === undefined ? "" : dollars(value));
 
 /** An entry that a restore undid has no amounts, so that none is counted. */
-const rowsOf = (items, name, expiry) =>
-  items.flatMap((entry) => {
-    const row = describe(entry.event, name, expiry);
+function rowsOf(items, name, expiry) {
+  const refund = (id) => {
+    if (id === undefined) return undefined;
+    const issued = items.find(({ event, undone }) => event.type === "seizure" && event.seizure.id === id && !undone);
+    return issued ? seizureTerms(issued.event).refund : null;
+  };
+  return items.flatMap((entry) => {
+    const row = describe(entry.event, name, expiry, refund);
     if (!row) return [];
     return { ...entry, ...(entry.undone ? { kind: `undone ${row.kind}`, detail: row.detail } : row) };
   });
+}
 
 /** Words a lien's expiry, as a time if its ledger answers. */
 async function expiries(path) {
@@ -45,7 +61,7 @@ async function expiries(path) {
   const units = { s: 1e6, ms: 1e3, us: 1 };
   const pace = [...protocol.pace.matchAll(/(\d+)(\w+)/g)].reduce((all, [, n, unit]) => all + n * units[unit], 0);
   return ({ id, expiry }) => {
-    const now = collateral?.ledgers[parseInt(id)].at;
+    const now = collateral?.ledgers[parseInt(id)]?.at;
     const about = now ? ` (about ${time(now.stamp + (expiry - now.height) * pace).replace(/:\d\d UTC/, " UTC")})` : "";
     return `height ${count(expiry)}${about}`;
   };
@@ -73,12 +89,20 @@ export async function history(path, view) {
 
 export async function seizures(path, view) {
   const page = await turnTo(`${path}/history`, { limit: 150, kind: "seizure" }, view);
-  const late = page.items.filter((it) => it.event.executed === false && !it.undone).map((it) => it.event.seizure.id);
+  // A seizure's result may be on a newer page, which the reader has come through.
+  const results = (view.results ??= new Map());
+  for (const entry of page.items) if (entry.event.executed === false) results.set(entry.id, entry);
+  const late = [...results.values()].filter((it) => !it.undone).map((it) => it.event.seizure.id);
   const rows = page.items.filter((it) => it.event.type === "seizure").map((entry) => {
     const cancelled = entry.undone ? "undone" : late.includes(entry.event.seizure.id) && "reversed";
     return { ...entry.event.seizure, ...seizureTerms(entry.event), entry, cancelled };
   });
-  const { why } = view;
+  const isOpen = (it) => it.id === view.why && !it.entry.undone;
+  const why = rows.some(isOpen) && (await explanation(path, view.why).catch((error) => warning(`Unavailable: ${error.message}`)));
+  const toggle = async (it) => {
+    await view.set({ why: isOpen(it) ? undefined : it.id });
+    document.querySelector("tr.under")?.scrollIntoView({ block: "nearest" });
+  };
   const counted = rows.filter((it) => !it.cancelled);
   const paid = decimal(counted.reduce((all, it) => all + millionths(it.value), 0n));
   const lines = table(rows, {
@@ -89,10 +113,10 @@ export async function seizures(path, view) {
     "Conversion fee": (it) => dollars(it.fee),
     "Debt paid": (it) => dollars(it.value),
     "Reason": (it) => element("span", {}, words(it.reason), it.cancelled ? badge(it.cancelled, "warn") : ""),
-    "Arithmetic": (it) => (it.entry.undone ? "" : button("Show", () => view.set({ why: it.id }), { "aria-pressed": it.id === why })),
-  }, { key: (it) => it.entry.id });
+    "Arithmetic": (it) => (it.entry.undone ? "" : button("Show", () => toggle(it), { "aria-pressed": isOpen(it) })),
+  }, { key: (it) => it.entry.id, under: (it) => isOpen(it) && why });
   const total = rows.length ? note(dollars(paid), ` of debt was paid ${page.isWhole ? "in all" : "on this page"}.`) : "";
-  return page.framed(why === undefined ? "" : await explanation(path, why), lines, total);
+  return page.framed(lines, total);
 }
 
 export async function liquidations(view) {

@@ -4,7 +4,7 @@ import { accountPanels } from "./account.js";
 import { get } from "./api.js";
 import { clusterPanels } from "./cluster.js";
 import { morphChildren } from "./morph.js";
-import { repeat } from "./panel.js";
+import { CHECK_MS, repeat, STALE_MS } from "./panel.js";
 import { element, quiet } from "./parts.js";
 import { riskPanels } from "./risk.js";
 
@@ -13,21 +13,31 @@ const VERDICTS = { error: "degraded", warning: "needs attention" };
 
 function show() {
   const page = location.hash.slice(1);
-  const panels = page === "risk" ? riskPanels() : page ? accountPanels(page) : clusterPanels();
+  const account = page === "risk" ? "" : page;
+  const panels = account ? accountPanels(account) : page ? riskPanels() : clusterPanels();
+  document.querySelector("#find").account.value = account;
   document.querySelector("main").replaceChildren(...panels);
 }
 
 const health = document.querySelector("#health");
-repeat(health, async () => {
-  const findings = await get("findings").then((it) => it.findings, () => null);
-  const worst = findings?.[0]?.severity;
-  const [text, tone] = findings ? [VERDICTS[worst] ?? "healthy", TONES[worst] ?? "good"] : ["gateway unreachable", "bad"];
-  health.textContent = text;
+let answeredAt = Date.now();
+
+function showHealth(text, tone, findings = []) {
+  morphChildren(health, [new Text(text)]);
   health.className = `badge ${tone}`;
   const line = ({ severity, problem, fix }) =>
     element("li", {}, element("span", { class: TONES[severity] }, problem), quiet(`. Fix: ${fix}`));
-  morphChildren(document.querySelector("#findings"), (findings ?? []).map(line));
+  morphChildren(document.querySelector("#findings"), findings.map(line));
+}
+
+repeat(health, async () => {
+  const findings = await get("findings").then((it) => it.findings, () => null);
+  answeredAt = findings && Date.now();
+  if (!findings) return showHealth("gateway unreachable", "bad");
+  const worst = findings[0]?.severity;
+  showHealth(VERDICTS[worst] ?? "healthy", TONES[worst] ?? "good", findings);
 });
+repeat(health, () => answeredAt && Date.now() - answeredAt > STALE_MS && showHealth("no answer", "bad"), CHECK_MS);
 
 document.querySelector("#find").addEventListener("submit", (event) => {
   event.preventDefault();

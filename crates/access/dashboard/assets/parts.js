@@ -26,19 +26,22 @@ const COLUMNS_FEW = 5;
 /**
  * `columns` maps each heading to what it shows of a row. A null cell is shown as unknown. With a
  * panel's `view`, a long table starts short. `key` names a row, so that it survives new ones above.
+ * `under` gives anything that is to be shown below a row.
  */
-export function table(rows, columns, { whenEmpty = "None", view, key } = {}) {
+export function table(rows, columns, { whenEmpty = "None", view, key, under } = {}) {
   if (rows.length === 0) return quiet(whenEmpty);
   const entries = Object.entries(columns);
   const line = (row) =>
     element("tr", key ? { "data-key": key(row) } : {},
       ...entries.map(([heading, show]) => element("td", { "data-label": heading }, show(row))));
+  const below = (row, content = under?.(row)) =>
+    content ? element("tr", { "class": "under", "data-key": `under ${key(row)}` }, element("td", { colspan: entries.length }, content)) : [];
   const shown = view && !view.all ? rows.slice(0, ROWS_AT_FIRST) : rows;
   const headings = element("tr", {}, ...entries.map(([heading]) => element("th", {}, heading)));
   const size = entries.length > COLUMNS_FEW ? "many" : "few";
   const more = shown.length < rows.length;
   return stack(
-    element("table", { class: size }, element("thead", {}, headings), element("tbody", {}, ...shown.map(line))),
+    element("table", { class: size }, element("thead", {}, headings), element("tbody", {}, ...shown.flatMap((row) => [line(row), below(row)].flat()))),
     more ? button(`Show all ${count(rows.length)}`, () => view.set({ all: true })) : "",
   );
 }
@@ -57,7 +60,8 @@ function formatter(options) {
 
 export const count = formatter({});
 export const amount = formatter({ maximumFractionDigits: 6 });
-export const total = formatter({ maximumFractionDigits: 2 });
+/** To two places, or to three digits if that shows more, so that a small total is not nothing. */
+export const total = formatter({ maximumFractionDigits: 2, maximumSignificantDigits: 3, roundingPriority: "morePrecision" });
 export const price = formatter({ style: "currency", currency: "USD", maximumFractionDigits: 6 });
 const cents = formatter({ style: "currency", currency: "USD", signDisplay: "negative" });
 
@@ -92,5 +96,9 @@ export function priced(value, doubt) {
   return element("span", {}, price(value), doubt ? badge(why ?? doubt.type, "warn") : "");
 }
 
-export const share = (value) =>
-  element("span", {}, element("meter", { value }), ` ${Math.round(100 * value)}%`);
+/** In whole percent, with as many places as keep it from passing for 0% or 100%. */
+export function share(value) {
+  const rounded = [0, 1, 2, 3, 4].map((places) => Number((100 * value).toFixed(places)));
+  const percent = rounded.find((it) => it !== 0 && it !== 100) ?? rounded[0];
+  return element("span", {}, element("meter", { value }), ` ${percent}%`);
+}

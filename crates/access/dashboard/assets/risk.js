@@ -2,7 +2,7 @@
 
 import { get, read } from "./api.js";
 import { chart } from "./chart.js";
-import { panel } from "./panel.js";
+import { KEPT_STALE_MS, panel } from "./panel.js";
 import { accountLink, badge, count, dollars, element, note, quiet, share, stack, table, time, total, words } from "./parts.js";
 
 const MINUTE = 60_000_000;
@@ -13,12 +13,15 @@ export const riskPanels = () => [
   panel("Exposure against caps", caps),
 ];
 
-async function lastHour() {
+async function lastHour(view) {
   const { samples } = await get("risk/samples");
   if (samples.length === 0) return quiet("The venue has not answered since this gateway started.");
+  const { stamp } = samples.at(-1);
+  const age = view.asOf(stamp, "the venue has not answered since");
+  const end = stamp + (age > KEPT_STALE_MS ? age * 1000 : 0);
   const draw = (title, figure, show, isBad = (value) => value > 0) => {
     const points = samples.map((it) => [it.stamp, Number(figure(it))]);
-    return chart(title, points, show, isBad(points.at(-1)[1]) ? "bad" : "");
+    return chart(title, points, end, show, isBad(points.at(-1)[1]) ? "bad" : "");
   };
   // A restore from a backup can take the count back.
   const recentBreaches = (now) => Math.max(0, now.breaches - samples.find((it) => it.stamp >= now.stamp - MINUTE).breaches);
@@ -32,8 +35,9 @@ async function lastHour() {
   );
 }
 
-async function nearest() {
+async function nearest(view) {
   const { at, accounts } = await get("risk/accounts");
+  view.asOf(at.stamp, "the gateway has no newer copy of the venue");
   const lines = table(accounts, {
     "Account": (it) => accountLink(it.account),
     "Margin ratio": (it) => (it.margin_ratio === null ? badge("no equity", "bad") : share(it.margin_ratio)),
