@@ -1,8 +1,8 @@
 //! Runs a scenario through the venue's own rules, block by block on a clock of its own.
 //!
 //! This stands in for everyone else: the reporters, the leader, and the collateral ledgers, which
-//! answer each seizure in the next block unless they are dark. A link that is not fresh at the
-//! start never comes back.
+//! answer each seizure in the next block unless they are dark. The venue takes `stale_after` to
+//! notice that. A link that is not fresh at the start never comes back.
 
 use ledger::{Context, LinkState, Peer, Rules};
 use venue::Versioned;
@@ -161,13 +161,18 @@ impl<'a> Rehearsal<'a> {
         self.is_behind || self.homes.iter().any(answers)
     }
 
+    /// Whether a ledger has just gone dark, so that the venue still seizes from it as from any other.
+    fn is_darkness_unnoticed(&self) -> bool {
+        !self.scenario.dark.is_empty() && self.passed() < self.copy.deployment.protocol.stale_after
+    }
+
     fn next_block(&mut self) -> Result<(), Refusal> {
         let Protocol { pace, stale_after, .. } = self.copy.deployment.protocol;
         // The venue would take any longer gap between two blocks for an outage.
         let idle = stale_after.min(self.terms.price_age_max).max(pace);
         let step = match self.scenario.over {
             over if self.passed() <= over => Span(over.0 / PRICE_STEPS_MAX).clamp(pace, idle),
-            _ if self.is_busy() => pace,
+            _ if self.is_busy() || self.is_darkness_unnoticed() => pace,
             _ => return self.report(idle, Block::ALLOWANCE_USUAL),
         };
         self.report(step, (step.0 / MICROS_PER_STEP) as u32)
@@ -215,7 +220,9 @@ impl<'a> Rehearsal<'a> {
         self.block.number += 1;
         self.block.stamp = self.block.stamp.after(step);
         let (heights, mut inbox) = (self.passed().0 / self.copy.deployment.protocol.pace.0, vec![]);
-        let peers = self.homes.iter_mut().map(|it| it.advance(heights, &mut inbox)).collect();
+        let is_unnoticed = self.is_darkness_unnoticed();
+        let advance = |home: &mut Home| home.advance(heights, is_unnoticed, &mut inbox);
+        let peers = self.homes.iter_mut().map(advance).collect();
         let mut context =
             Context { block: self.block, allowance, peers, ..self.copy.context.clone() };
         let commands = Vec::from_iter(actions.into_iter().map(|(signer, action)| Command {
@@ -255,11 +262,17 @@ impl<'a> Rehearsal<'a> {
 
 impl Home {
     /// Its link once it has risen by `heights` since the start. Its answers go in `inbox`.
-    fn advance(&mut self, heights: u64, inbox: &mut Vec<(LedgerId, Message)>) -> Peer {
+    fn advance(
+        &mut self,
+        heights: u64,
+        is_unnoticed: bool,
+        inbox: &mut Vec<(LedgerId, Message)>,
+    ) -> Peer {
         let Peer { ledger, bound, seen, .. } = self.link;
         let upper = bound.upper.map(|it| it.plus(heights));
         if self.dark_until.is_some() {
-            return Peer { bound: Bound { upper, fresh: false, ..bound }, ..self.link };
+            let fresh = is_unnoticed && self.dark_until != FOR_GOOD;
+            return Peer { bound: Bound { upper, fresh, ..bound }, ..self.link };
         }
         let height = seen.plus(heights);
         inbox.extend(self.seizures.drain(..).map(|(seizure, expiry)| {

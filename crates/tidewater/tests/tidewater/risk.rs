@@ -270,3 +270,22 @@ async fn a_what_if_stops_as_soon_as_nobody_waits_for_it() {
     assert_eq!((stopped.unwrap_err().code(), blocks.get()), ("unavailable", 6));
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn a_what_if_seizes_from_a_ledger_that_has_only_just_gone_dark_as_the_venue_does() {
+    let rig = Rig::with(|plan| {
+        (plan.collateral_ledgers, plan.protocol.stale_after) = (2, Span::seconds(60));
+    })
+    .await;
+    let (long, (short, _)) =
+        (on_ferrow(&rig, "long", 60).await, rig.margined("short", 9_000).await);
+    rig.funded("long", 100).await.lock(SALT, Amount::whole(100), Span::hours(48)).await.unwrap();
+    becomes(Amount::whole(160), || claimed(&long)).await;
+    trade(&long, &short, limit(Side::Buy, 10, 100)).await;
+    let ask = async || rig.shell.json("what-if --markets -11% --dark ferrow=10m").await;
+    calm(ask, ("/seized/1/amount", json!("60"))).await;
+
+    rig.cluster.kill(RELAY);
+    rig.move_price(Price::whole(89)).await;
+    becomes(Amount::whole(60), async || risk(&rig).await.assets[1].seizures_in_flight).await;
+}
