@@ -8,7 +8,7 @@
 
 **Fix.** It is taken from the venue's `lock_returned` event, on a feed that is opened before the lock is sent.
 
-**Cost.** While the venue is silent, a lock waits 1 s for that feed.
+**Cost.** While the venue is silent, a lock waits 3 s for that feed before it is sent, within its deadline.
 
 **What failed on the way.** Nothing.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `order` and `amend` read the open orders first. After a refusal they exit with 4 if any that faced the order has gone.
 
-**Cost.** One more read before each order, for at most 1 s. An order of the same account that is placed between that read and the command is
+**Cost.** One more read before each order, for at most 3 s. An order of the same account that is placed between that read and the command is
 not seen.
 
 **What failed on the way.** Nothing.

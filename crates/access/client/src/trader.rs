@@ -12,6 +12,8 @@ pub struct Trader {
     key: SecretKey,
     /// The account that this key acts for, as an agent or a keeper.
     principal: Option<Key>,
+    /// When its commands' deadlines began, if that was before each call.
+    called: Option<Instant>,
 }
 
 /// An order that was placed or amended. `filled` traded at once, and `open` is still waiting.
@@ -34,13 +36,18 @@ pub struct Released {
 
 impl Trader {
     pub(crate) fn new(client: Client, key: SecretKey) -> Self {
-        Self { client, key, principal: None }
+        Self { client, key, principal: None, called: None }
     }
 
     /// Acts for `account`: trades as its agent, and locks, tops up and extends as its keeper.
     /// What only an owner can do is then refused, so that it never touches this key's own funds.
     pub fn as_agent_of(self, account: Key) -> Self {
         Self { principal: Some(account), ..self }
+    }
+
+    /// Counts deadlines from now, for a caller that has something to read before its one command.
+    pub fn starting_now(self) -> Self {
+        Self { called: Some(Instant::now()), ..self }
     }
 
     /// The account that orders go to.
@@ -54,7 +61,7 @@ impl Trader {
 
     /// Runs any action on its ledger. A release is asked for at the venue, which answers at once.
     pub async fn execute(&self, action: Action) -> Result<Done> {
-        let called = Instant::now();
+        let called = self.called.unwrap_or_else(Instant::now);
         let ledger = match action {
             Action::Mint { asset, .. }
             | Action::Transfer { asset, .. }

@@ -109,3 +109,17 @@ async fn a_follower_ends_with_its_reader_and_on_sigterm_behind_one_that_has_stop
     }
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn a_deadline_counts_from_the_start_of_a_command_that_reads_first() {
+    let rig = Rig::start().await;
+    let (alice, _) = rig.margined("alice", 100).await;
+    let options = client::Options { deadline: Span::seconds(1), ..Default::default() };
+    let deployment = rig.site().deployment().clone();
+    let hasty = client::Client::with_options(host::Host::real(), deployment, options);
+    let late = hasty.trader(SecretKey::from_phrase("alice")).starting_now();
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(late.place(limit(Side::Buy, 1, 99)).await, Err(Refusal::DeadlinePassed.into()));
+    assert_eq!(alice.account().await.unwrap().orders, []);
+    rig.finish().await;
+}

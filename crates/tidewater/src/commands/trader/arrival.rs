@@ -6,9 +6,11 @@ use client::{Feed, FeedItem, LienWhereabouts, Trader};
 use tokio::time::{sleep, timeout};
 use wire::{Amount, Claim, ClaimChange, Event, LienId, Topic};
 
-use super::{GLANCE_WAIT, READ_WAIT};
+use super::READ_WAIT;
 
 const POLL: Duration = Duration::from_millis(20);
+/// How long a venue that has just been silent is waited for again.
+const SECOND_WAIT: Duration = Duration::from_millis(500);
 
 /// The account's feed, from before a lock was sent. Only it tells what the venue sent back from
 /// what was released or seized meanwhile.
@@ -25,14 +27,15 @@ pub struct Arrival {
 impl Watch {
     pub async fn start(trader: &Trader) -> Self {
         let mut feed = trader.client().venue().feed(Topic::Collateral { account: trader.key() });
-        let has_begun = matches!(timeout(GLANCE_WAIT, feed.next()).await, Ok(Ok(_)));
+        let has_begun = matches!(timeout(READ_WAIT, feed.next()).await, Ok(Ok(_)));
         Self(has_begun.then_some(feed))
     }
 
     /// Waits a moment for the venue to hear of what was added to `lien`.
     pub async fn arrival(self, trader: &Trader, lien: LienId) -> Arrival {
+        let wait = if self.0.is_some() { READ_WAIT } else { SECOND_WAIT };
         let (returned, arrival) =
-            tokio::join!(timeout(READ_WAIT, self.returned(lien)), Arrival::of(trader, lien));
+            tokio::join!(timeout(wait, self.returned(lien)), Arrival::within(wait, trader, lien));
         let unheard = arrival.remaining.is_none().then_some(Amount::ZERO);
         Arrival { returned: returned.ok().flatten().or(unheard), ..arrival }
     }
@@ -60,7 +63,11 @@ impl Watch {
 impl Arrival {
     /// Waits a moment for the venue to hear of a change that adds nothing to `lien`.
     pub async fn of(trader: &Trader, lien: LienId) -> Self {
-        let settled = timeout(READ_WAIT, settled(trader, lien)).await.ok();
+        Self::within(READ_WAIT, trader, lien).await
+    }
+
+    async fn within(wait: Duration, trader: &Trader, lien: LienId) -> Self {
+        let settled = timeout(wait, settled(trader, lien)).await.ok();
         Self {
             claim: settled.as_ref().and_then(|it| it.as_ref()?.claim),
             returned: Some(Amount::ZERO),

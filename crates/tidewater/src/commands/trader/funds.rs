@@ -64,7 +64,7 @@ pub struct Mint {
 
 impl Mint {
     pub async fn run(self, output: Output) -> Outcome {
-        let issuer = self.signer.trader()?;
+        let issuer = self.signer.trader()?.starting_now();
         let asset = names::held_asset(issuer.client(), &self.funds.asset).await?;
         mint(&issuer, &asset, self.funds.amount, self.to, output).await
     }
@@ -99,7 +99,7 @@ pub struct Transfer {
 
 impl Transfer {
     pub async fn run(self, output: Output) -> Outcome {
-        let trader = self.signer.trader()?;
+        let trader = self.signer.trader()?.starting_now();
         let asset = names::held_asset(trader.client(), &self.funds.asset).await?;
         let (amount, to) = (self.funds.amount, self.to);
         trader.transfer(asset.id, to, amount).await?;
@@ -125,7 +125,7 @@ pub struct Payout {
 
 impl Payout {
     pub async fn run(self, output: Output) -> Outcome {
-        let trader = self.signer.trader()?;
+        let trader = self.signer.trader()?.starting_now();
         let asset = names::listed_asset(trader.client(), &self.asset).await?;
         let payout = trader.payout(asset.id, self.dollars, self.cut_max).await?;
         let wire::Payout { amount, value, cut, .. } = payout;
@@ -146,7 +146,7 @@ pub struct FundPool {
 
 impl FundPool {
     pub async fn run(self, output: Output) -> Outcome {
-        let trader = self.signer.trader()?;
+        let trader = self.signer.trader()?.starting_now();
         let asset = names::held_asset(trader.client(), &self.funds.asset).await?;
         let amount = self.funds.amount;
         trader.fund_pool(asset.id, amount).await?;

@@ -30,8 +30,6 @@ use names::Labels;
 
 /// How long a command that reads several ledgers waits for a silent one.
 const READ_WAIT: Duration = Duration::from_secs(3);
-/// How long a command is put off for a look at the venue that only helps to tell what it did.
-const GLANCE_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct KeyFile {

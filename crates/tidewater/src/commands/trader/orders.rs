@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use wire::*;
 
 use super::preview::preview;
-use super::{GLANCE_WAIT, READ_WAIT, Signer, names};
+use super::{READ_WAIT, Signer, names};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
@@ -24,7 +24,7 @@ struct Dealer {
 
 impl Dealer {
     fn trader(&self) -> Outcome<Trader> {
-        Ok(self.account.into_iter().fold(self.signer.trader()?, Trader::as_agent_of))
+        Ok(self.account.into_iter().fold(self.signer.trader()?.starting_now(), Trader::as_agent_of))
     }
 }
 
@@ -116,8 +116,8 @@ async fn meeting_own_orders(
     taker: impl FnOnce(&[OpenOrder]) -> Option<NewOrder>,
     send: impl Future<Output = client::Result<Placed>>,
 ) -> Outcome<Placed> {
-    let open_orders = async |wait| Some(timeout(wait, trader.account()).await.ok()?.ok()?.orders);
-    let before = open_orders(GLANCE_WAIT).await;
+    let open_orders = async || Some(timeout(READ_WAIT, trader.account()).await.ok()?.ok()?.orders);
+    let before = open_orders().await;
     let refusal = match send.await {
         Err(client::Error::Refused(refusal)) => refusal,
         sent => return Ok(sent?),
@@ -128,7 +128,7 @@ async fn meeting_own_orders(
             let facing = taker(&met).map(|it| (it.market, it.side.opposite()));
             met.retain(|it| Some((it.order.market, it.order.side)) == facing);
             !met.is_empty() && {
-                let after = open_orders(READ_WAIT).await.unwrap_or_default();
+                let after = open_orders().await.unwrap_or_default();
                 let open = BTreeSet::from_iter(after.iter().map(|it| it.id));
                 met.iter().any(|it| !open.contains(&it.id))
             }
