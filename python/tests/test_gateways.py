@@ -290,3 +290,30 @@ def test_a_short_patience_still_gives_one_gateway_the_time_for_a_slow_route(star
         it.answers[ACCOUNT + "/collateral"] = after(1.2, collateral("dark"))
     with Client([it.url for it in gateways], KEY, patience=2) as client:
         assert client.collateral().ledgers[1].error == "dark"
+
+
+def test_a_statement_comes_from_the_gateway_that_has_heard_the_most(start_gateway):
+    gateways, stored = [start_gateway(), start_gateway()], {"tidewater-history-only": "true"}
+    for stamp, it in enumerate(gateways):
+        entries = page()
+        entries["coverage"][0]["stamp"] = stamp
+        it.answers |= {
+            f"{ACCOUNT}/statement": (200, {"Content-Type": "text/csv", **stored}, b"%d" % stamp),
+            f"{ACCOUNT}/history?limit=1&kind=cash": (200, stored, json.dumps(entries).encode()),
+        }
+    with Client([it.url for it in gateways], KEY) as client:
+        with pytest.warns(RuntimeWarning, match="last block stored"):
+            assert client.statement() == "1"
+        gateways[1].answers[f"{ACCOUNT}/statement"] = 200, {"Content-Type": "text/csv"}, b"whole"
+        assert client.statement() == "whole"
+
+
+def test_summarised_blocks_are_a_gap_in_the_finished_orders_and_not_in_the_fills(gateway):
+    answer = page()
+    answer["coverage"][0]["summarised"] = [{"after": 3, "through": 8}]
+    for route in ("orders/finished?limit=1000&traded=false", "fills?limit=1000"):
+        gateway.answers[f"{ACCOUNT}/{route}"] = answer
+    with Client(gateway.url, KEY) as client:
+        assert list(client.fills()) == []
+        with pytest.raises(HistoryIncomplete, match="blocks 4 to 8"):
+            list(client.finished_orders())

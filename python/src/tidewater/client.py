@@ -377,7 +377,9 @@ class AsyncClient:
         """By when they ended, last first. With `traded`, only those that had a fill."""
         query = {**await self._filter(market, since, until), "traded": str(traded).lower()}
         path, parse = self._path(account) + "/orders/finished", models.OrderReport.model_validate
-        pages = Pages(self._transport, path, query, parse, must_be_current=True)
+        pages = Pages(
+            self._transport, path, query, parse, must_be_current=True, lacks_summarised=True
+        )
         async for item in pages.items(on_gap):
             yield item
 

@@ -1,6 +1,8 @@
 """Reads a gateway's history, and never passes over a gap in silence."""
 
+import warnings
 from collections.abc import AsyncGenerator, Callable
+from functools import partial
 from typing import BinaryIO, Generic, TypeVar
 from urllib.parse import urlencode
 
@@ -52,9 +54,11 @@ class Pages(Generic[Item]):
         gateway: str | None = None,
         *,
         must_be_current: bool = False,
+        lacks_summarised: bool = False,
     ) -> None:
         self._must_be_current = must_be_current
-        self._transport, self._path, self._gateway = transport, path, gateway
+        self._lacking = ("gaps", "summarised") if lacks_summarised else ("gaps",)
+        self._transport, self._path, self.gateway = transport, path, gateway
         self._query, self._parse = query, parse
         self._before: int | None = None
         self._gaps: list[Gap] | None = None
@@ -76,13 +80,14 @@ class Pages(Generic[Item]):
         query = {"limit": limit, **self._query, "before": self._before}
         given = {name: value for name, value in query.items() if value is not None}
         path = f"{self._path}?{urlencode(given)}"
-        self._gateway, page = await self._transport.call(path, self._read, gateway=self._gateway)
+        self.gateway, page = await self._transport.call(path, self._read, gateway=self.gateway)
         self._before, self.is_finished = page["next"], page["next"] is None
         if self._gaps is None:
             self._gaps = [
                 Gap(ledger=it["ledger"], **gap)
                 for it in self._coverage(page)
-                for gap in reversed(it["gaps"])
+                for name in self._lacking
+                for gap in reversed(it.get(name, []))
             ]
         return [self._parse(item) for item in page["items"]]
 
@@ -117,11 +122,19 @@ async def write_statement(
     out: BinaryIO,
     on_gap: OnGap,
 ) -> None:
-    """Copies a statement to `out` as it arrives. One that breaks off is fetched again."""
+    """Copies a statement to `out` as it arrives. One that breaks off is fetched again.
 
-    async def copy(gateway: str, response: aiohttp.ClientResponse) -> tuple[str, int]:
+    One that lacks a silent ledger's last blocks is taken only if no gateway has a whole one.
+    """
+
+    async def copy(
+        is_last_resort: bool, gateway: str, response: aiohttp.ClientResponse
+    ) -> tuple[str, int, bool] | None:
         if response.content_type != "text/csv":
             raise Unreachable(f"the answer is {response.content_type}, and not a statement")
+        is_stored_only = response.headers.get(STORED_ONLY_HEADER) == "true"
+        if is_stored_only and not is_last_resort and transport.after(gateway) != gateway:
+            raise Incomplete(None, 0)
         out.seek(0)
         out.truncate()
         mark, tail = END_MARK if response.headers.get(END_MARK_HEADER) == "true" else b"", b""
@@ -132,18 +145,26 @@ async def write_statement(
             tail = received[cut:]
         if tail != mark:
             raise Unreachable("the statement broke off")
-        return gateway, int(response.headers.get(GAPS_HEADER, 0))
+        return gateway, int(response.headers.get(GAPS_HEADER, 0)), is_stored_only
 
     name = "collateral-statement" if of_collateral else "statement"
     path = f"{account_path}/{name}?{urlencode(period_query(*period))}"
     silence = max(transport.patience, STATEMENT_SILENCE_SECONDS)
-    gateway, gaps = await transport.call(
-        path, copy, headers={END_MARK_HEADER: "true"}, silence=silence
+    fetch = partial(transport.call, path, headers={END_MARK_HEADER: "true"}, silence=silence)
+    query = {"kind": "lien" if of_collateral else "cash", **period_query(*period)}
+    entries = partial(
+        Pages, transport, account_path + "/history", query, HistoryItem.model_validate
     )
+    best = None
+    while not (copied := await fetch(partial(copy, best is not None), gateway=best)):
+        await (furthest := entries()).next(limit=1)
+        best = furthest.gateway
+    gateway, gaps, is_stored_only = copied
+    if is_stored_only:
+        message = "no gateway hears the ledger, so the statement ends at the last block stored"
+        warnings.warn(message, RuntimeWarning, stacklevel=1)
     if gaps:
-        query = {"kind": "lien" if of_collateral else "cash", **period_query(*period)}
-        parse = HistoryItem.model_validate
-        pages = Pages(transport, account_path + "/history", query, parse, gateway)
+        pages = entries(gateway)
         await pages.next(limit=1)
         for gap in pages.take_gaps():
             if (gap.ledger != 0) == of_collateral:
