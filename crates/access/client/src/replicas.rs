@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use link::Signers;
 use tokio::time::timeout;
-use wire::stream::Request;
-use wire::{Notice, ReplicaInfo, ReplicaStatus};
+use wire::stream::{Consistency, Request, Response};
+use wire::{Notice, Query, Refusal, ReplicaInfo, ReplicaStatus};
 
 use crate::redial::Access;
 use crate::{Endpoint, Ledger, Result};
@@ -39,6 +39,19 @@ impl Ledger {
             statuses = self.statuses(within).await;
         }
         asked.into_iter().zip(statuses).collect()
+    }
+
+    /// Whether each replica runs version 2, if it answers within that time. That version hangs up on
+    /// a query that it does not know.
+    pub async fn runs_version_2(&self, within: Duration) -> Vec<Option<bool>> {
+        let request =
+            Request::Query { query: Query::LinkKeys, consistency: Consistency::Committed };
+        let ask = async |at: Endpoint| {
+            let answer = self.redialer().dialer().open(&at).await.ok()?.call(&request).await;
+            Some(matches!(answer, None | Some(Response::Refused(Refusal::Invalid { .. }))))
+        };
+        let answers = join_all(self.endpoints().into_iter().map(|at| timeout(within, ask(at))));
+        answers.await.into_iter().map(|answer| answer.ok().flatten()).collect()
     }
 
     /// Where the holder of `seat` is, once it is clear that it has not been replaced.

@@ -97,6 +97,22 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
         crate::listed(&status.damaged_files).map(|it| format!("; it has set aside {it}"));
     let set_aside = set_aside.unwrap_or_default();
     Some(match status.role {
+        _ if ledger.not_upgraded.contains(&seat) => Finding::error(
+            "replica_not_upgraded",
+            format!("{who} still runs version 2, so it and its upgraded peers refuse each other"),
+            "upgrade it, and start it on the same folder",
+        ),
+        Role::InDoubt | Role::CatchingUp
+            if status.waiting_for.iter().any(|it| ledger.not_upgraded.contains(&it.index())) =>
+        {
+            Finding::error(
+                "replica_waiting",
+                format!(
+                    "{who} cannot vouch for its disk, and waits for replicas of another version"
+                ),
+                "do not override. Upgrade those replicas",
+            )
+        }
         _ if status.is_disk_stalled() => Finding::warning(
             "replica_disk_stalled",
             format!("the disk of {who} has stalled, so it helps to commit nothing"),

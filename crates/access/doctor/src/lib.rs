@@ -66,6 +66,8 @@ pub struct LedgerFacts {
     pub name: String,
     /// By seat: what the replica said, or why it said nothing.
     pub replicas: Vec<Result<ReplicaStatus, String>>,
+    /// The seats that still run version 2 while others do not.
+    pub not_upgraded: Vec<usize>,
     pub view: Option<Box<LedgerView>>,
     pub link_keys: Option<Box<LinkKeys>>,
     /// How far its clock is from this machine's, in either direction.
@@ -233,7 +235,16 @@ impl LedgerFacts {
         let keys = async { within(wait, ledger.separate().link_keys()).await };
         let (overview, supply, statuses, keys) =
             join4(within(wait, timed), supply, ledger.current_statuses(wait), keys).await;
+        let serves = |it: &ReplicaStatus| matches!(it.role, Role::Leader | Role::Follower);
+        let mut are_old = vec![];
+        if !statuses.iter().flat_map(|(_, it)| it).all(serves) {
+            are_old = ledger.runs_version_2(wait).await;
+        }
+        let is_mixed = are_old.contains(&Some(false));
         Self {
+            not_upgraded: (0..are_old.len())
+                .filter(|it| is_mixed && are_old[*it] == Some(true))
+                .collect(),
             link_keys: keys.map(|it| it.value),
             name: ledger.name().to_owned(),
             replicas: statuses

@@ -34,6 +34,7 @@ fn healthy() -> Facts {
             restores: vec![],
         };
         LedgerFacts {
+            not_upgraded: vec![],
             name: info.name.clone(),
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
             view: Some(Box::new(view)),
@@ -120,6 +121,7 @@ fn a_replica_that_answers_may_still_be_in_trouble() {
         let status = replica(facts, 2);
         status.waiting_for = vec![status.replica];
     };
+    check(|facts| facts.ledgers[1].not_upgraded = vec![2], &["replica_not_upgraded"]);
     check(stall, &["replica_disk_stalled"]);
     check(|facts| replica(facts, 2).role = Role::Candidate, &["replica_cut_off"]);
     check(|facts| replica(facts, 2).executed.stamp = Stamp(57_000_000), &["replica_lagging"]);

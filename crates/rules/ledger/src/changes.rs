@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Event, Operation, Refusal, Setting};
+use wire::{Event, Key, Operation, Refusal, Setting};
 
 use crate::Mandates;
 
@@ -13,6 +13,8 @@ pub(crate) struct Changes {
     /// The block of each setting's last change.
     last: Arc<BTreeMap<Setting, u64>>,
     pub mandates: Mandates,
+    /// The identities of the replicas that have been replaced.
+    pub unseated: Arc<Vec<Key>>,
     /// What this block's proposals may yet change. The rules run them after all are judged.
     #[borsh(skip)]
     expected: Vec<Setting>,

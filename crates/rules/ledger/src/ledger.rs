@@ -526,14 +526,9 @@ impl<R: Rules> Ledger<R> {
         Some(match operation {
             Operation::RotateKeys { keys } => self.rotate(keys, command),
             Operation::SetOperators { operators } => self.set_operators(operators, command),
-            Operation::ReplaceReplica { replica, with } => seat(replica).and_then(|()| {
-                let last = self.replicas[replica.index()].generation;
-                let cause = format_args!("the generation must be above {last}");
-                Refusal::unless(with.generation > last, cause)?;
-                let mut replicas = self.replicas.clone();
-                replicas[replica.index()] = with.clone();
-                wire::check_replicas(&replicas).map(|()| self.replicas = replicas)
-            }),
+            Operation::ReplaceReplica { replica, with } => {
+                seat(replica).and_then(|()| self.replace_replica(replica.index(), with))
+            }
             Operation::HandOver { to } => seat(to),
             Operation::RewindLink { rewind } if self.version == Version::V1 => {
                 self.link_index(rewind.peer).and_then(|index| self.links[index].rewind(rewind))
@@ -545,6 +540,26 @@ impl<R: Rules> Ledger<R> {
             Operation::RetireLedger { ledger } => self.retire_ledger(*ledger),
             _ => return None,
         })
+    }
+
+    fn replace_replica(&mut self, seat: usize, with: &ReplicaInfo) -> Result<(), Refusal> {
+        let ReplicaInfo { generation: last, identity: leaving, .. } = self.replicas[seat];
+        Refusal::unless(
+            with.generation > last,
+            format_args!("the generation must be above {last}"),
+        )?;
+        let mut replicas = self.replicas.clone();
+        replicas[seat] = with.clone();
+        wire::check_replicas(&replicas)?;
+        if self.version.has(Change::KeysRetireEverywhere) {
+            let cause = "that identity was replaced, and may be exposed; make a new one with \
+                         `tidewater init replica`";
+            Refusal::unless(!self.changes.unseated.contains(&with.identity), cause)?;
+            Arc::make_mut(&mut self.changes.unseated)
+                .extend((leaving != with.identity).then_some(leaving));
+        }
+        self.replicas = replicas;
+        Ok(())
     }
 
     fn set_operators(&mut self, operators: &KeySet, command: &Command) -> Result<(), Refusal> {

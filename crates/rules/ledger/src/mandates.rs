@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Key, Operation, ReplicaId, Signed, Verified};
+use wire::{Operation, ReplicaId, ReplicaInfo, Signed, Verified};
 
 use crate::Gate;
 
@@ -24,9 +24,9 @@ impl Mandates {
         }
     }
 
-    /// The identities that `gate`'s operators, or their successors, have named for each seat. The
+    /// The holders that `gate`'s operators, or their successors, have named for each seat. The
     /// list may come from anyone.
-    pub fn holders(&self, mut gate: Gate) -> Vec<(ReplicaId, Key)> {
+    pub fn holders(&self, mut gate: Gate) -> Vec<(ReplicaId, ReplicaInfo)> {
         let mut holders = vec![];
         for signed in self.0.iter() {
             let is_theirs = (signed.command.deployment, signed.command.ledger)
@@ -36,7 +36,7 @@ impl Mandates {
             match signed.command.action.operation().filter(|_| is_theirs) {
                 Some(Operation::SetOperators { operators }) => gate.operators = *operators,
                 Some(Operation::ReplaceReplica { replica, with }) => {
-                    holders.push((*replica, with.identity))
+                    holders.push((*replica, with.clone()))
                 }
                 _ => {}
             }

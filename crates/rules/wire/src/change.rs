@@ -96,6 +96,7 @@ changes! {
     /// A proposal is refused if its setting has changed since it was drawn up, even back again.
     ProposalsExpireOnChange,
     /// A link key that any link has retired is refused for a repair, begins no new link, and leaves every open one.
+    /// A replica's identity that was replaced is never seated again.
     KeysRetireEverywhere,
     /// No other command can use up a proposal's request id.
     ProposalsKeepTheirIds,

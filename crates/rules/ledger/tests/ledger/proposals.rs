@@ -179,10 +179,10 @@ fn a_replacement_proves_itself_across_a_change_of_operators_and_cannot_be_altere
     venue.operate(Operation::SetOperators { operators }).unwrap();
     let [identity, forged] = ["new", "forged"].map(|it| SecretKey::from_phrase(it).public());
     let with = ReplicaInfo { identity, generation: 1, ..venue.ledger.replicas()[2].clone() };
-    venue.operate(Operation::ReplaceReplica { replica: ReplicaId(2), with }).unwrap();
+    venue.operate(Operation::ReplaceReplica { replica: ReplicaId(2), with: with.clone() }).unwrap();
     restart(&mut venue);
     let mandates = venue.ledger.mandates();
-    assert_eq!(mandates.holders(founding), [(ReplicaId(2), identity)]);
+    assert_eq!(mandates.holders(founding), [(ReplicaId(2), with)]);
 
     let strangers = tidewater_ledger::Gate { operators: key_set("other", VENUE), ..founding };
     assert_eq!(mandates.holders(strangers), []);
@@ -191,4 +191,21 @@ fn a_replacement_proves_itself_across_a_change_of_operators_and_cannot_be_altere
     bytes[at..at + 32].copy_from_slice(&forged.0);
     let altered: tidewater_ledger::Mandates = wire::decode(&bytes).unwrap();
     assert_eq!(altered.holders(founding), []);
+}
+
+#[test]
+fn an_identity_that_was_replaced_is_not_seated_again() {
+    let (mut venue, _) = pair();
+    let founder = venue.ledger.replicas()[2].clone();
+    let mut replace = |seat, identity, generation| {
+        let with = ReplicaInfo { identity, generation, ..founder.clone() };
+        venue.operate(Operation::ReplaceReplica { replica: ReplicaId(seat), with })
+    };
+    // A replica may move and keep its identity.
+    replace(2, founder.identity, 1).unwrap();
+    replace(2, SecretKey::from_phrase("new").public(), 2).unwrap();
+    for seat in [2, 3] {
+        let refusal = replace(seat, founder.identity, 3).unwrap_err();
+        assert!(refusal.to_string().contains("was replaced"), "{refusal}");
+    }
 }

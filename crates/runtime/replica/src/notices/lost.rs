@@ -88,8 +88,12 @@ async fn trust_mandates(node: &Node, answers: BTreeMap<Seat, Mandates>) {
         None => return,
     };
     let check = move || Vec::from_iter(answers.values().flat_map(|it| it.holders(gate)));
-    for (seat, identity) in node.host.compute(check).await {
-        node.consensus.trust(seat.0, identity.0);
+    let listed = &node.config.deployment.ledgers[node.config.ledger.index()].replicas;
+    for (seat, holder) in node.host.compute(check).await {
+        // An earlier holder than the file's may have been replaced because its key was stolen.
+        if listed.get(seat.index()).is_some_and(|it| it.generation < holder.generation) {
+            node.consensus.trust(seat.0, holder.identity.0);
+        }
     }
 }
 
