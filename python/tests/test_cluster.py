@@ -272,18 +272,17 @@ def test_a_gateway_off_loopback_is_never_reached_in_the_clear(url):
 
 def test_every_follower_takes_a_known_traders_mac_in_place_of_its_signature(cluster):
     _, client = cluster.trader(free=1_000)
-    ledger = client.asset("SALT").ledger
-    with urllib.request.urlopen(f"{cluster.url}/v1/ledgers/{ledger}") as answer:
+    with urllib.request.urlopen(f"{cluster.url}/v1/ledgers/0") as answer:
         addresses = [it["metrics_address"] for it in json.load(answer)["value"]["replicas"]]
 
     def counts(name):
         pages = [urllib.request.urlopen(f"http://{it}/metrics").read().decode() for it in addresses]
         return [int(page.split(f"\ntidewater_{name}_total ")[1].split()[0]) for page in pages]
 
-    def transfer_needs_no_recheck():
+    def command_needs_no_recheck():
         commands, rechecks = counts("commands"), counts("signature_rechecks")
-        client.transfer("SALT", SecretKey.generate().public, "0.1")
+        patiently(client.trade, orders.cancel_all())
         eventually(lambda: all(map(int.__gt__, counts("commands"), commands)))
         return counts("signature_rechecks") == rechecks
 
-    eventually(transfer_needs_no_recheck)
+    eventually(command_needs_no_recheck)

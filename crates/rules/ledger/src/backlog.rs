@@ -70,7 +70,7 @@ pub(crate) fn empty_lanes(links: &mut [Link]) {
     links.iter_mut().flat_map(Link::lanes_mut).for_each(|lane| *lane = lane.without_messages());
 }
 
-fn pages_of(lane: &Lane) -> impl Iterator<Item = Range<u64>> {
+pub(crate) fn pages_of(lane: &Lane) -> impl Iterator<Item = Range<u64>> {
     let from = |start: u64| {
         let end = (start + 1).next_multiple_of(PAGE_MESSAGES).min(lane.size());
         (start < end).then_some(start..end)

@@ -8,14 +8,15 @@ use link::{Link, Received, Unsigned};
 use table::Listed;
 use wire::{
     AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Effects,
-    Event, Key, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload,
-    Protocol, Query, Queued, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version,
-    View, latest_keys,
+    Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol,
+    Query, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View,
+    latest_keys,
 };
 
 use crate::backlog::Backlog;
 use crate::changes::Changes;
 use crate::checked::CheckedBlock;
+use crate::funds::FundsIndex;
 use crate::gate::Gate;
 use crate::reading::Reading;
 use crate::receipts::{Found, Receipts, Seen};
@@ -46,8 +47,9 @@ pub struct Ledger<R> {
     clock_offset: Span,
     effort: u64,
     pub(crate) links: Vec<Link>,
-    /// It is not stored.
+    /// These two are not stored.
     pub(crate) backlog: Backlog,
+    funds: FundsIndex,
     pub(crate) added: Arc<Vec<AddedLedger>>,
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
@@ -68,6 +70,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             effort,
             links,
             backlog: _,
+            funds: _,
             added,
             restores,
             receipts,
@@ -106,6 +109,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             effort,
             links,
             backlog,
+            funds: FundsIndex::default(),
             added,
             restores,
             receipts,
@@ -151,6 +155,7 @@ impl<R: Rules> Ledger<R> {
             clock_offset: Span(0),
             effort: 0,
             backlog: Backlog::default(),
+            funds: FundsIndex::default(),
             links: deployment
                 .founding_peers_of(ledger)
                 .map(|it| Link::new(deployment, ledger, it))
@@ -213,6 +218,7 @@ impl<R: Rules> Ledger<R> {
             clock_offset: Span(0),
             effort: 0,
             backlog: Backlog::default(),
+            funds: FundsIndex::default(),
             links,
             added: Arc::default(),
             restores: vec![],
@@ -373,7 +379,7 @@ impl<R: Rules> Ledger<R> {
             }
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::Unacknowledged { peer, owner } => {
-                Ok(unacknowledged(&self.links[self.link_index(peer)?], owner))
+                Ok(self.funds.unacknowledged(&self.links[self.link_index(peer)?], owner))
             }
             _ => self.rules.query(self.describe_in(Context::default()), query),
         }
@@ -388,7 +394,8 @@ impl<R: Rules> Ledger<R> {
             | Query::Handovers { .. } => Reading::now(self.query(query)),
             Query::Unacknowledged { peer, owner } => {
                 let link = self.link_index(peer).map(|index| self.links[index].clone());
-                Reading::later(move || Ok(unacknowledged(&link?, owner)))
+                let funds = self.funds.clone();
+                Reading::later(move || Ok(funds.unacknowledged(&link?, owner)))
             }
             _ => {
                 let context = self.describe_in(Context::default());
@@ -614,21 +621,4 @@ fn receipts_of(verdicts: Vec<Verdict>, outcomes: Vec<Outcome>, now: &BlockInfo) 
         });
     }
     receipts
-}
-
-fn unacknowledged(link: &Link, owner: Key) -> View {
-    let lanes = (0..).map_while(|lane| link.outbox().lane(lane));
-    View::Unacknowledged(lanes.flat_map(|lane| funds_queued(lane, owner)).collect())
-}
-
-/// The locks and payouts of `owner` that `lane` has not pruned.
-fn funds_queued(lane: &link::Lane, owner: Key) -> impl Iterator<Item = Queued> {
-    (lane.pruned()..).zip(lane.messages()).filter_map(move |(position, payload)| {
-        let message = wire::decode(&payload.0).ok()?;
-        let (Message::Locked { owner: whose, .. } | Message::Payout { to: whose, .. }) = message
-        else {
-            return None;
-        };
-        (whose == owner).then_some(Queued { position, message })
-    })
 }

@@ -10,6 +10,7 @@ mod checked;
 mod copy;
 mod cut;
 mod export;
+mod funds;
 mod gate;
 mod keys;
 mod ledger;

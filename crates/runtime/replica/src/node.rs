@@ -84,16 +84,19 @@ impl Node {
     /// Waits until this replica has executed all that its leader had committed before this call.
     ///
     /// A state says which links and prices are fresh as of its last block. After an election or a
-    /// sleep that may be long ago, so this also waits for the next block, which is due at once.
+    /// sleep that may be long ago, so this also waits for the next block, which is due at once. A block
+    /// that was in flight during a sleep has only just been executed, so its stamp is what counts.
     pub async fn barrier(&self) -> Result<(), Refusal> {
         self.require_sound()?;
+        let asked_at = self.now();
         let passing = async {
             let index = self.consensus.read_barrier().await.map_err(Refusal::unavailable)?;
             let is_current = |head: &Head| {
+                let (now, stale_after) = (self.now(), self.protocol().stale_after);
+                let age = self.anchor.earliest_stamp().unwrap_or_default().since(head.block.stamp);
                 head.position.index >= index
-                    && head
-                        .clock(head.position.term, self.now(), self.protocol().stale_after)
-                        .is_some()
+                    && head.clock(head.position.term, now, stale_after).is_some()
+                    && age.0.saturating_sub(now - asked_at) <= stale_after.0
             };
             let mut heads = self.head.clone();
             let reached = heads.wait_for(|head| head.as_ref().is_some_and(is_current));

@@ -54,3 +54,45 @@ fn seizures_wait_while_too_many_results_are_unacknowledged() {
     home.relay_to(&mut venue);
     assert_eq!(seizure(&venue, &home), Ok(true));
 }
+
+fn lock(owner: u64) -> Message {
+    let (lien, owner) = (LienId { ledger: HOME, serial: owner }, Key([owner as u8; 32]));
+    Message::Locked { lien, owner, asset: AssetId(0), added: Amount(1), expiry: Height(9) }
+}
+
+/// The positions of the locks of owner 7 that wait for the venue.
+fn waiting(home: &Solo<Puppet>) -> Vec<u64> {
+    let query = Query::Unacknowledged { peer: VENUE, owner: Key([7; 32]) };
+    let Ok(View::Unacknowledged(queued)) = home.ledger.query(&query) else { panic!() };
+    queued.iter().map(|it| it.position).collect()
+}
+
+#[test]
+fn an_owners_locks_are_found_as_a_backlog_grows_differs_between_copies_and_drains() {
+    let (mut venue, mut home) = pair();
+    home.say(VENUE, (0..5_000).map(lock));
+    let mut expected = Vec::from_iter((7..5_000).step_by(256));
+    assert_eq!(waiting(&home), expected);
+    let mut copy = home.clone();
+    copy.say(VENUE, [7, 8].map(lock));
+    home.say(VENUE, [8, 7].map(lock));
+    assert_eq!(waiting(&copy), [&expected[..], &[5_000]].concat());
+    expected.push(5_001);
+    assert_eq!(waiting(&home), expected);
+    (0..3).for_each(|_| round_trip(&mut venue, &mut home));
+    assert_eq!(waiting(&home), [0; 0]);
+}
+
+#[test]
+fn a_backlog_is_read_through_once_however_many_ask_about_it() {
+    let (_, mut home) = pair();
+    home.say(VENUE, (0..200_000).map(|it| lock(8 + it % 200)));
+    let time = || {
+        let began = std::time::Instant::now();
+        assert_eq!(waiting(&home), [0; 0]);
+        began.elapsed()
+    };
+    // The quickest of many is hardly moved by other work on the machine.
+    let (first, quickest) = (time(), (0..50).map(|_| time()).min().unwrap());
+    assert!(20 * quickest < first, "{quickest:?} after {first:?}");
+}

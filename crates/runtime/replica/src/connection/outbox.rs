@@ -78,10 +78,14 @@ impl Outbox {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        self.frames.lock().is_some()
+    }
+
     /// Completes once the connection has been cut off.
     pub async fn is_cut_off(&self) {
         let cut = self.cut.notified();
-        if self.frames.lock().is_some() {
+        if self.is_open() {
             cut.await;
         }
     }

@@ -19,6 +19,7 @@ use wire::{Action, Key, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::governor::Class;
+use super::logged::Logged;
 use super::senders::{Kind, Senders, Ticket};
 use crate::connection::{Connection, Reply};
 use crate::execute::Head;
@@ -65,6 +66,7 @@ pub struct Intake {
     node: Arc<Node>,
     privileged: Pipeline,
     traders: Pipeline,
+    logged: Logged,
 }
 
 struct Pipeline {
@@ -100,6 +102,7 @@ impl Intake {
     pub fn new(node: Arc<Node>) -> Self {
         let batches = BATCHES_MAX.min(BATCHES_PER_THREAD * node.host.threads.parallelism());
         Self {
+            logged: Logged::new(node.host.random.u64()),
             node,
             privileged: Pipeline::new(PRIVILEGED_WAITING_BYTES_MAX, 1),
             traders: Pipeline::new(WAITING_BYTES_MAX, batches),
@@ -121,9 +124,9 @@ impl Intake {
             bytes: call.bytes,
             steps: command.action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
         };
-        // Anyone can replay old commands from the records. They cannot run, so they wait together,
+        // Anyone can replay commands from the records. They cannot run again, so they wait together,
         // and never ahead of what their signers send now.
-        if command.deadline < now {
+        if command.deadline < now || self.logged.contains(command) {
             (ticket.sender.1, ticket.kind) = (Key([0; 32]), Kind::Order);
             return self.traders.admit(ticket, Unchecked { call, shed_at: u64::MAX });
         }
@@ -180,12 +183,13 @@ impl Intake {
 
     /// The next command of `class`.
     pub fn take(&mut self, class: Class) -> Option<(Ticket, Ready)> {
-        match class {
+        let taken = match class {
             Class::Prices => self.privileged.ready.pop(Kind::Order),
             Class::Cancels => self.traders.ready.pop(Kind::Cancel),
             Class::Orders => self.traders.ready.pop(Kind::Order),
             Class::Proofs | Class::Backlog | Class::Background => None,
-        }
+        };
+        taken.inspect(|(_, ready)| self.logged.insert(ready.command.command()))
     }
 
     /// Makes the sender of a command wait for the `steps` that it turned out to cause.

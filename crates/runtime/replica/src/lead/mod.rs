@@ -4,6 +4,7 @@ mod clock;
 mod governor;
 mod inboxes;
 mod intake;
+mod logged;
 mod pacing;
 mod proof_checks;
 mod senders;

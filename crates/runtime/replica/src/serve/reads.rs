@@ -1,7 +1,7 @@
 //! Answers queries, and makes the snapshots that start feeds.
 //!
 //! They read the live state between blocks, in short visits, and a long answer takes many. Answers
-//! are finished and sent on a thread of their own. Connections take turns. A linearizable read first
+//! are finished and sent on a thread of their own. Connections take turns at both. A linearizable read first
 //! waits until this replica has executed all that was committed when it arrived, and the reads that
 //! arrive together share that wait.
 
@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledger::{Answer, Reading, Step};
+use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
@@ -107,7 +108,7 @@ async fn answer_in_turn(
     mut reads: UnboundedReceiver<Read>,
     feeds: UnboundedSender<FeedNews>,
 ) {
-    let worker = node.host.worker("query", feeds);
+    let (worker, unsent) = (node.host.worker("query", feeds), Arc::<Mutex<Unsent>>::default());
     let (mut desk, mut arrived) = (Desk::default(), vec![]);
     loop {
         if (desk.is_idle() || !reads.is_empty())
@@ -118,11 +119,16 @@ async fn answer_in_turn(
         for read in arrived.drain(..) {
             desk.waiting.push((read.reply.connection.id, ()), read, 1);
         }
-        let (node, worker) = (node.clone(), worker.clone());
+        let (node, worker, unsent) = (node.clone(), worker.clone(), unsent.clone());
         desk = reader
             .visit(move |state| {
                 let answered = desk.visit(&node, state);
-                worker.submit(|feeds| send(answered, feeds));
+                let count = answered.len();
+                for (read, answer) in answered {
+                    unsent.lock().push((read.reply.connection.id, ()), (read, answer), 1);
+                }
+                let next = std::iter::from_fn(move || Some(unsent.lock().pop()?.0));
+                worker.submit(move |feeds| send(next.take(count), feeds));
                 desk
             })
             .await;
@@ -140,7 +146,11 @@ struct Desk {
     put_off: VecDeque<Read>,
 }
 
-type Answered = Vec<(Read, Result<(BlockInfo, Answer), Refusal>)>;
+/// A read that has all that it needs of the state.
+type Ready = (Read, Result<(BlockInfo, Answer), Refusal>);
+type Answered = Vec<Ready>;
+/// By connection.
+type Unsent = Turns<u64, Fifo<Ready>>;
 
 impl Desk {
     fn is_idle(&self) -> bool {
@@ -188,9 +198,9 @@ impl Desk {
     }
 }
 
-fn send(answered: Answered, feeds: &UnboundedSender<FeedNews>) {
+fn send(answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
     let mut started = vec![];
-    for (read, answer) in answered {
+    for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
         match (answer.and_then(|(at, answer)| Ok((at, answer()?))), read.feed) {
             (Err(refusal), _) => read.refuse(refusal, feeds),
             (Ok((at, view)), None) => read.reply.send(Response::View { at, view }),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::join_all;
 use host::{Clock, Host};
@@ -11,9 +12,11 @@ use wire::stream::{Consistency, Request, Response};
 use wire::{KEYS, Query, Record, Span, Stamp};
 
 use crate::group::{Group, Seat};
-use crate::{pass, until};
+use crate::notebook::add;
+use crate::{alice, pass, until};
 
 const PACE: Span = Span::millis(100);
+const SLOW_JOB: Duration = Duration::from_millis(200);
 
 fn assert_paced(records: &[Record]) {
     assert!(records.is_sorted_by_key(|record| record.block.stamp));
@@ -128,6 +131,28 @@ async fn a_read_never_passes_off_the_time_before_a_stop_or_a_sleep_as_now() {
     assert!(stamps.iter().all(|stamp| *stamp >= woke), "{stamps:?} before {woke:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_block_that_was_in_flight_during_a_sleep_does_not_pass_for_a_new_one() {
+    let (mut group, slept) = (Group::home().await, Arc::new(AtomicU64::new(0)));
+    for seat in &mut group.seats {
+        seat.kill();
+        let host = seat.machine.start();
+        seat.start_on(Host { clock: Arc::new(Sleeper(host.clock, slept.clone())), ..host });
+    }
+    stamps_read(&group).await;
+    let connection = group.connect(group.leader().await).await;
+    let command = Request::Submit(group.sign(&alice(), add(alice().public(), 1)).await);
+    // The next block is cut before the sleep and executed after it, well ahead of the one that follows.
+    group.seats.iter().for_each(|seat| seat.machine.set_job_delay(SLOW_JOB..SLOW_JOB));
+    let receipt = connection.call(&command);
+    pass(10).await;
+    slept.store(Span::hours(1).0, Relaxed);
+    let woke = Stamp(group.host.clock.wall_micros()).after(Span::seconds(3_590));
+    receipt.await;
+    let stamps = stamps_read(&group).await;
+    assert!(stamps.iter().all(|stamp| *stamp >= woke), "{stamps:?} before {woke:?}");
+}
+
 /// How far the ledger's clock is ahead of the true time, to the nearest second.
 async fn seconds_ahead(group: &Group) -> u64 {
     let stamp = group.client.overview().await.unwrap().at.stamp;
@@ -184,7 +209,7 @@ async fn a_replica_whose_file_has_another_pace_stops_whatever_its_disk_holds() {
         seat.machine.restore_disk(&disk);
         seat.start();
         let (task, _stop) = seat.running.take().unwrap();
-        let ended = tokio::time::timeout(std::time::Duration::from_secs(10), task).await;
+        let ended = tokio::time::timeout(Duration::from_secs(10), task).await;
         let Ok(Ok(Err(Error::Stopped { reason }))) = ended else { panic!("{ended:?}") };
         let why = "pace is 10ms in the deployment file, but the ledger was founded with 100ms";
         assert!(reason.contains(why), "{reason}");

@@ -135,6 +135,20 @@ async fn a_flood_of_a_signers_expired_commands_does_not_hold_up_its_new_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copies_of_a_command_that_has_run_do_not_hold_up_its_signers_new_one() {
+    let venue = slow_venue().await;
+    let connection = venue.connect(venue.leader().await).await;
+    let old = Request::Submit(venue.sign(&alice(), cancels(INSTRUCTIONS_MAX)).await);
+    let receipt = connection.call(&old).await;
+    let new = Request::Submit(venue.sign(&alice(), cancels(1)).await);
+    let replays = join_all((0..500).map(|_| connection.call(&old)).collect::<Vec<_>>());
+    let (replays, _) = tokio::join!(replays, connection.call(&new));
+    assert_eq!(replays[0], receipt);
+    let mut commands = venue.records().await.into_iter().flat_map(|record| record.block.commands);
+    assert!(commands.position(|signed| signed.command.action == cancels(1)).unwrap() < 50);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_quiet_trader_is_answered_within_50_ms_beside_floods_of_orders_and_of_cancels() {
     let venue = slow_venue().await;
     let (leader, mut flood) = (venue.leader().await, vec![]);

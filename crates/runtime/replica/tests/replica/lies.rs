@@ -5,20 +5,25 @@ use std::io;
 use consensus::{Consensus, Cuts, Entry, Saved, StateMachine};
 use fixtures::key;
 use futures::future::{BoxFuture, join_all};
+use host::simulated::World;
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
 use crate::group::Group;
 use crate::notebook::{add, counter};
-use crate::{HOME, alice, pass, until};
+use crate::{HOME, VENUE, alice, pass, until};
 
 const RECHECKS: &str = "signature_rechecks_total";
 const FORGED: &str = "forged_commands_total";
 const BAD_SIGNATURE: Signature = Signature([1; 64]);
 
-/// A group whose followers have derived the key that they share with Alice. Her counter is at 1.
+/// A venue whose followers have derived the key that they share with Alice. Her counter is at 1.
 async fn group_that_knows_alice() -> Group {
-    let group = Group::home().await;
+    after_alices_first_command(VENUE).await
+}
+
+async fn after_alices_first_command(ledger: LedgerId) -> Group {
+    let group = Group::start(&World::new(1), ledger, Default::default()).await;
     group.run(&alice(), add(alice().public(), 1)).await;
     pass(500).await;
     group
@@ -164,7 +169,7 @@ async fn a_lying_leader_forges_nothing_and_every_follower_reports_it() {
     let forgeries = [
         changed.clone(),
         Signed { authenticator: None, ..changed.clone() },
-        changed.authenticate(&key("identity", HOME, liar.seat), &identities),
+        changed.authenticate(&key("identity", VENUE, liar.seat), &identities),
         Signed { signature: BAD_SIGNATURE, ..good.clone() },
     ];
     liar.log(&[&forgeries[..], &[good]].concat()).await;
@@ -180,6 +185,27 @@ async fn a_lying_leader_and_client_together_split_the_followers_and_are_reported
     liar.log(&[spoiled(signed, &liar.honest[2..])]).await;
     assert_counters(&group, &liar.honest, &[11, 11, 1, 1]).await;
     assert_eq!(metrics(&group, &liar.honest, FORGED).await, [0, 0, 1, 1]);
+}
+
+async fn assert_good_macs_do_not_pass_a_bad_signature(ledger: LedgerId) {
+    let mut group = after_alices_first_command(ledger).await;
+    let signed = badly_signed(&group, adding(&group, 10).await);
+    let liar = Liar::take_over(&mut group).await;
+    liar.log(&[spoiled(signed.clone(), &liar.honest[2..]), signed]).await;
+    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [2; 4], "a follower ran it");
+    assert_counters(&group, &liar.honest, &[1; 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lying_leader_and_client_together_cannot_split_a_collateral_ledger() {
+    assert_good_macs_do_not_pass_a_bad_signature(HOME).await;
+}
+
+/// A known issue: the venue's followers have no time to check every signature.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a follower ran it")]
+async fn a_lying_leader_and_client_together_cannot_split_the_venue() {
+    assert_good_macs_do_not_pass_a_bad_signature(VENUE).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -230,7 +256,7 @@ async fn macs_for_false_identities_only_have_signatures_checked() {
     let group = group_that_knows_alice().await;
     let (seats, mut rotated) = (group.ranks().await, group.client.identities());
     rotated.rotate_left(1);
-    let invented = std::array::from_fn(|seat| key("gateway", HOME, seat).public());
+    let invented = std::array::from_fn(|seat| key("gateway", VENUE, seat).public());
     for identities in [rotated, invented] {
         let signed = adding(&group, 10).await.authenticate(&alice(), &identities);
         assert_eq!(group.client.submit(signed).await.unwrap().outcome, Ok(Done::Accepted));

@@ -1,13 +1,16 @@
-//! Reads that take many steps.
+//! Reads that take many steps, or wait for the thread that finishes them.
 
 use std::cell::RefCell;
 
 use futures::future::{join, join_all};
-use wire::stream::Consistency::Linearizable;
+use wire::Query;
+use wire::stream::Consistency::{Committed, Linearizable};
+use wire::stream::Request;
 
-use crate::alice;
 use crate::group::Group;
+use crate::held::Held;
 use crate::notebook::{SLOW, add, counter};
+use crate::{alice, pass};
 
 #[tokio::test(start_paused = true)]
 async fn slow_reads_hold_up_no_block_and_no_other_read_and_all_are_answered() {
@@ -24,4 +27,26 @@ async fn slow_reads_hold_up_no_block_and_no_other_read_and_all_are_answered() {
     };
     join(join_all([SLOW; 9].map(&read)), others).await;
     assert_eq!(answers.take(), [vec![counter(5)], vec![counter(2_000); 9]].concat());
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_take_turns_at_the_thread_that_finishes_answers() {
+    let mut group = Group::home().await;
+    let thread = Held::restart(&mut group.seats[2], "query");
+    group.serving(2).await;
+    thread.hold();
+    let query = Request::Query { query: Query::Listings, consistency: Committed };
+    let (busy, quiet) = (group.connect(2).await, group.connect(2).await);
+    let mut flood = vec![];
+    for _ in 0..20 {
+        flood.push(busy.call(&query));
+        pass(10).await;
+    }
+    let answer = tokio::spawn(quiet.call(&query));
+    for _ in 0..2 {
+        pass(10).await;
+        thread.step();
+    }
+    pass(10).await;
+    assert!(answer.is_finished());
 }

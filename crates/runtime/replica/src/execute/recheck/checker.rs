@@ -1,6 +1,7 @@
-//! Checks one block. A command is good if this replica's MAC in its authenticator is, and
+//! Checks one block. At the venue a command is good if this replica's MAC in its authenticator is, and
 //! otherwise its signature decides. An honest leader logs only good signatures, so whatever the
-//! MACs are, every replica comes to the same verdict.
+//! MACs are, every replica comes to the same verdict. A collateral ledger has few enough commands to
+//! check every signature, so its replicas agree even under a leader that lies.
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use futures::future::{self, Either, Ready};
 use host::{Host, Pending};
 use ledger::CheckedBlock;
 use tokio::sync::watch;
-use wire::{Block, LogEntry, QUORUM, Refusal, ReplicaId, Signed, Verified};
+use wire::{Block, LedgerId, LogEntry, QUORUM, Refusal, ReplicaId, Signed, Verified};
 
 use super::mac_keys::MacKeys;
 use super::verdicts::Verdicts;
@@ -32,6 +33,7 @@ type Verdict = Result<Verified, Refusal>;
 pub struct Checker {
     host: Host,
     replica: ReplicaId,
+    takes_macs: bool,
     head: watch::Receiver<Option<Head>>,
     metrics: Arc<Metrics>,
     pub keys: MacKeys,
@@ -90,6 +92,7 @@ impl Checker {
         Self {
             host: host.clone(),
             replica: config.replica,
+            takes_macs: config.ledger == LedgerId::VENUE,
             head,
             keys: MacKeys::new(host, config.identity.clone(), metrics.key_exchanges.clone()),
             verdicts: Verdicts::new(host, config),
@@ -140,7 +143,7 @@ impl Checker {
             if is_known_good {
                 return Ok(Verified::checked_before(signed));
             }
-            let signed = match self.keys.find(&signed) {
+            let signed = match self.takes_macs.then(|| self.keys.find(&signed)).flatten() {
                 Some(key) => match Verified::check_mac(signed, &key, self.replica) {
                     Ok(verified) => return Ok(verified),
                     Err(signed) => *signed,
