@@ -279,10 +279,14 @@ def test_every_follower_takes_a_known_traders_mac_in_place_of_its_signature(clus
         pages = [urllib.request.urlopen(f"http://{it}/metrics").read().decode() for it in addresses]
         return [int(page.split(f"\ntidewater_{name}_total ")[1].split()[0]) for page in pages]
 
-    def command_needs_no_recheck():
-        commands, rechecks = counts("commands"), counts("signature_rechecks")
-        patiently(client.trade, orders.cancel_all())
-        eventually(lambda: all(map(int.__gt__, counts("commands"), commands)))
-        return counts("signature_rechecks") == rechecks
+    def unchecked():
+        return list(map(int.__sub__, counts("commands"), counts("signature_rechecks")))
 
-    eventually(command_needs_no_recheck)
+    before = unchecked()
+
+    def commands_need_no_recheck():
+        patiently(client.trade, orders.cancel_all())
+        # Price reports are always rechecked, and at most three are between the two counters.
+        return all(now - then >= 10 for now, then in zip(unchecked(), before, strict=True))
+
+    eventually(commands_need_no_recheck)

@@ -99,7 +99,7 @@ impl Nemesis {
                 [Fault::EmptyDisk, Fault::OldDisk, Fault::FlippedBit, Fault::Replacement];
             kinds.iter_mut().filter(|it| spoiling.contains(it)).for_each(|it| *it = Fault::Kill);
         }
-        // Nothing can measure an outage in which the machines reboot and their clocks go back too.
+        // Nothing can measure the time between two losses of power, if clocks go back meanwhile.
         let reboots = [Fault::PowerLoss, Fault::CrashInWrite].iter().any(|it| kinds.contains(it));
         let own = Random::from_seed(setup.seed.rotate_left(40));
         let setback = (CALM + Duration::from_millis(own.range(1_000..4_000)), own);
@@ -168,7 +168,8 @@ impl Nemesis {
         cluster.nodes.iter_mut().for_each(|node| node.back_at = Duration::ZERO);
     }
 
-    /// Stops the venue, and sets all its wall clocks back by the length of the outage or more.
+    /// Stops the venue, and sets all its wall clocks back by the length of the outage or more. Half
+    /// the time, the machines that were running reboot too.
     fn set_clocks_back(&mut self, cluster: &mut Cluster, random: &Random) {
         let outage = Duration::from_millis(random.range(500..5_000));
         let step = outage.as_micros() as i64 * random.pick(&[1, 1, 2, 1_000]);
@@ -176,6 +177,10 @@ impl Nemesis {
             "the venue stops for {outage:?}, and its clocks go back {step} microseconds"
         );
         cluster.logbook.count("fault ClocksBack");
+        let reboots = random.one_in(2);
+        if reboots {
+            cluster.logbook.count("fault ClocksBackAcrossReboot");
+        }
         self.venue_clock_error -= step;
         let until = cluster.world.now() + outage;
         let is_of_venue = |job| {
@@ -186,6 +191,9 @@ impl Nemesis {
         };
         for node in nodes(cluster, is_of_venue) {
             let node = &mut cluster.nodes[node];
+            if reboots && node.process.is_up() && !node.process.paused {
+                node.process.machine.power_off();
+            }
             node.process.kill();
             node.back_at = node.back_at.max(until);
             node.process.machine.set_wall_error(node.process.machine.wall_error() - step);

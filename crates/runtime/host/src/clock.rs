@@ -10,4 +10,10 @@ pub trait Clock: Send + Sync + 'static {
 
     /// Names this boot of this machine. Boot times can be compared only within one.
     fn boot_id(&self) -> std::io::Result<String>;
+
+    /// Names this machine across reboots, if it has such a name and its boot time starts again with
+    /// each boot id.
+    fn machine_id(&self) -> Option<String> {
+        None
+    }
 }

@@ -1,15 +1,18 @@
 //! Ties the ledger's clock to this machine's boot-time clock, which nobody can set.
 //!
 //! The leader tells every replica its clock once a `pace`. Each keeps a recent reading in its folder,
-//! so it can tell how long an outage has lasted whatever the wall clocks say, until its machine reboots.
+//! so it can tell how long an outage has lasted whatever the wall clocks say. Across a reboot it misses
+//! only the time for which its machine was off.
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use host::Host;
 use tokio::sync::watch;
-use wire::{Span, Stamp};
+use tokio::time::timeout;
+use wire::{Protocol, Span, Stamp};
 
 const FILE: &str = "clock";
 /// Two machines' clocks may differ by one part in this many. That much is left uncounted, so that a
@@ -17,6 +20,10 @@ const FILE: &str = "clock";
 const DRIFT_ONE_IN: u64 = 1_000;
 /// The file is written again once it is this far out, which takes 50 s of drift.
 const FILE_ERROR_MAX: Span = Span::millis(50);
+/// A reboot loses the time since the last write, so there are this many in a seizure window.
+const WRITES_PER_WINDOW: u64 = 64;
+/// A short window brings no more than one in this time.
+const WRITE_GAP_MIN: Span = Span::millis(250);
 
 /// The clock of `term` had reached `stamp` by `at`, in boot-time microseconds.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -24,6 +31,8 @@ struct Reading {
     term: u64,
     stamp: Stamp,
     at: u64,
+    /// Whether it is from an earlier boot. It is then wrong if two machines have the same id.
+    is_carried_over: bool,
 }
 
 impl Reading {
@@ -33,25 +42,47 @@ impl Reading {
     }
 }
 
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Boot {
+    id: String,
+    machine: Option<String>,
+}
+
+impl Boot {
+    /// What a reading that was saved in the boot `of` is worth in this one.
+    fn adopt(&self, (of, reading): (Self, Reading)) -> Option<Reading> {
+        if of.id == self.id {
+            return Some(reading);
+        }
+        // On the same machine, it was made before this boot began.
+        (of.machine? == *self.machine.as_ref()?).then_some(Reading {
+            at: 0,
+            is_carried_over: true,
+            ..reading
+        })
+    }
+}
+
 pub struct Anchor {
     host: Host,
     folder: PathBuf,
-    boot_id: String,
+    boot: Boot,
     latest: watch::Sender<Option<Reading>>,
 }
 
 impl Anchor {
-    /// Goes on from the reading in `folder`, unless that is damaged or from another boot or machine.
+    /// Goes on from the reading in `folder`, unless that is damaged or from another machine.
     pub async fn recall(host: &Host, folder: &Path) -> io::Result<Self> {
-        let (boot_id, disk, path) = (host.clock.boot_id()?, host.disk.clone(), folder.to_owned());
+        let boot = Boot { id: host.clock.boot_id()?, machine: host.clock.machine_id() };
+        let (disk, path) = (host.disk.clone(), folder.to_owned());
         let bytes = host.compute(move || disk.folder(&path)?.read(FILE)).await.ok().flatten();
         let saved = bytes.and_then(|bytes| {
             let (bytes, checksum) = bytes.split_last_chunk()?;
             (*checksum == crc32fast::hash(bytes).to_le_bytes()).then_some(())?;
-            borsh::from_slice::<(String, Reading)>(bytes).ok().filter(|(of, _)| *of == boot_id)
+            boot.adopt(borsh::from_slice(bytes).ok()?)
         });
-        let latest = watch::Sender::new(saved.map(|(_, reading)| reading));
-        Ok(Self { host: host.clone(), folder: folder.to_owned(), boot_id, latest })
+        let latest = watch::Sender::new(saved);
+        Ok(Self { host: host.clone(), folder: folder.to_owned(), boot, latest })
     }
 
     /// The least that the ledger's clock can read now.
@@ -59,28 +90,43 @@ impl Anchor {
         self.latest.borrow().map(|it| it.earliest_stamp(self.host.clock.boot_micros()))
     }
 
+    /// The same, if that needs no other replica to confirm it.
+    pub fn certain_stamp(&self) -> Option<Stamp> {
+        let is_certain = self.latest.borrow().is_some_and(|it| !it.is_carried_over);
+        self.earliest_stamp().filter(|_| is_certain)
+    }
+
     /// The clock of `term` has reached `stamp`. That may have been long ago, if this process has slept.
     pub fn hear(&self, term: u64, stamp: Stamp) {
         let at = self.host.clock.boot_micros();
-        let is_better = |old: Reading| old.term != term || old.earliest_stamp(at) < stamp;
+        let is_better = |old: Reading| {
+            old.is_carried_over || old.term != term || old.earliest_stamp(at) < stamp
+        };
         if self.latest.borrow().is_none_or(is_better) {
-            self.latest.send_replace(Some(Reading { term, stamp, at }));
+            self.latest.send_replace(Some(Reading { term, stamp, at, is_carried_over: false }));
         }
     }
 
     /// Keeps the file close to the latest reading, for ever.
-    pub fn keep(&self) -> impl Future<Output = ()> + use<> {
+    pub fn keep(&self, protocol: &Protocol) -> impl Future<Output = ()> + use<> {
         let writer = self.host.worker("clock", (self.host.disk.clone(), self.folder.clone()));
-        let (boot_id, mut latest) = (self.boot_id.clone(), self.latest.subscribe());
-        let mut saved = *latest.borrow();
+        let (boot, mut latest) = (self.boot.clone(), self.latest.subscribe());
+        let gap = Span(protocol.seizure_window.0 / WRITES_PER_WINDOW).max(WRITE_GAP_MIN);
+        let (clock, mut saved) = (self.host.clock.clone(), None);
         async move {
-            while latest.changed().await.is_ok() {
-                let Some(new) = *latest.borrow_and_update() else { continue };
-                let error = |old: Reading| old.earliest_stamp(new.at).0.abs_diff(new.stamp.0);
-                if saved.is_some_and(|old| error(old) <= FILE_ERROR_MAX.0) {
+            while !matches!(timeout(Duration::from(gap), latest.changed()).await, Ok(Err(_))) {
+                let (now, Some(known)) = (clock.boot_micros(), *latest.borrow_and_update()) else {
+                    continue;
+                };
+                let new = Reading { stamp: known.earliest_stamp(now), at: now, ..known };
+                let is_close = |old: Reading| {
+                    old.earliest_stamp(now).0.abs_diff(new.stamp.0) <= FILE_ERROR_MAX.0
+                        && now - old.at < gap.0
+                };
+                if saved.is_some_and(is_close) {
                     continue;
                 }
-                let mut bytes = wire::encode(&(&boot_id, new));
+                let mut bytes = wire::encode(&(&boot, new));
                 bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
                 let written =
                     writer.run(move |(disk, path)| disk.folder(path)?.replace(FILE, &bytes));

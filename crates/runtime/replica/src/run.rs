@@ -128,7 +128,7 @@ async fn start<R: Rules>(
     let node = Arc::new(Node { host, config, consensus, status, head, diverged, anchor, metrics });
 
     show_vitals(&node, backlog, callers.clone());
-    tasks.spawn(node.anchor.keep());
+    tasks.spawn(node.anchor.keep(node.protocol()));
     tasks.spawn(rechecks.clone().keep());
     let reads = serve::start_reads(&node, reader.clone(), to_feeds.clone(), tasks);
     let services = Services {

@@ -2,11 +2,14 @@
 
 use std::io;
 
+use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Clock;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The second tells apart clones of one image, but only root may read it.
+const MACHINE_IDS: [&str; 2] = ["/etc/machine-id", "/sys/class/dmi/id/product_uuid"];
 
 pub(crate) struct SystemClock;
 
@@ -23,6 +26,13 @@ impl Clock for SystemClock {
         std::fs::read_to_string(BOOT_ID).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot read {BOOT_ID}: {error}"))
         })
+    }
+
+    fn machine_id(&self) -> Option<String> {
+        // Some containers get a boot id of their own mounted there, and keep the host's boot time.
+        statfs(BOOT_ID).ok().filter(|it| it.f_type == PROC_SUPER_MAGIC)?;
+        let ids = MACHINE_IDS.map(|path| std::fs::read_to_string(path).unwrap_or_default());
+        Some(ids.concat()).filter(|it| !it.trim().is_empty())
     }
 }
 

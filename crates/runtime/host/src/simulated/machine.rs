@@ -234,4 +234,8 @@ impl Clock for BootClock {
     fn boot_id(&self) -> std::io::Result<String> {
         Ok(format!("{} at {:?}", self.machine.id(), self.booted_at))
     }
+
+    fn machine_id(&self) -> Option<String> {
+        Some(self.machine.id().to_string())
+    }
 }

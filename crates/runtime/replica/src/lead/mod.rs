@@ -177,7 +177,7 @@ async fn lead<R: Rules>(
 }
 
 /// The wall clocks of at least three replicas, this one among them. Also the least that the ledger's
-/// clock can read, by this machine's boot-time clock or by those of two others.
+/// clock can read, by the boot-time clocks of any two, or by this machine's if it has not rebooted.
 async fn read_clocks(
     node: &Node,
     number: u64,
@@ -186,7 +186,8 @@ async fn read_clocks(
     // Each is kept as of the boot-time clock's zero, so that waiting does not age it.
     let at_boot = |wall: Stamp| i128::from(wall.0) - i128::from(node.now());
     let own = at_boot(Stamp(node.host.clock.wall_micros()));
-    let mut clocks = BTreeMap::from([(node.config.replica.0, (own, None))]);
+    let own_earliest = node.anchor.earliest_stamp().map(at_boot);
+    let mut clocks = BTreeMap::from([(node.config.replica.0, (own, own_earliest))]);
     while clocks.len() < QUORUM {
         Note::AskClock { term: number, asked_at: node.now(), stamp: None }.broadcast(node);
         let mut deadline = Instant::now() + ASK_CLOCKS_AGAIN;
@@ -205,9 +206,9 @@ async fn read_clocks(
     }
     let now = i128::from(node.now());
     let current = |at_boot: i128| Stamp((at_boot + now).try_into().unwrap_or(0));
-    let mut others =
+    let mut earliest =
         Vec::from_iter(clocks.values().filter_map(|(_, earliest)| earliest.map(current)));
-    others.sort_unstable();
-    let earliest = others.into_iter().nth_back(1).max(node.anchor.earliest_stamp());
+    earliest.sort_unstable();
+    let earliest = earliest.into_iter().nth_back(1).max(node.anchor.certain_stamp());
     (clocks.values().map(|(wall, _)| current(*wall)).collect(), earliest.unwrap_or_default())
 }

@@ -216,14 +216,16 @@ async fn a_replica_whose_file_has_another_pace_stops_whatever_its_disk_holds() {
     }
 }
 
-/// Takes all five down for 40 s, while their wall clocks are set back by as much. Gives how many
-/// whole seconds of that the ledger's clock has missed.
-async fn seconds_missed(reboots: usize) -> u64 {
+/// Takes all five down for 40 s, while their wall clocks are set back by as much. Some machines reboot,
+/// and are off for the first `off_seconds`. Gives how many whole seconds the ledger's clock has missed.
+async fn seconds_missed(reboots: usize, off_seconds: u64) -> u64 {
     let mut group = Group::home().await;
     pass(1_000).await;
-    group.seats[..reboots].iter_mut().for_each(Seat::power_off);
     group.seats.iter_mut().for_each(Seat::kill);
-    pass(40_000).await;
+    pass(1_000 * off_seconds).await;
+    // A simulated machine boots as soon as it has lost power.
+    group.seats[..reboots].iter_mut().for_each(Seat::power_off);
+    pass(1_000 * (40 - off_seconds)).await;
     group.seats.iter().for_each(|seat| seat.machine.set_wall_error(-40_000_000));
     group.seats.iter_mut().for_each(Seat::start);
     let stamp = group.client.overview().await.unwrap().at.stamp;
@@ -233,13 +235,35 @@ async fn seconds_missed(reboots: usize) -> u64 {
 #[tokio::test(start_paused = true)]
 async fn an_outage_is_counted_although_the_wall_clocks_go_back_during_it() {
     for reboots in 0..=2 {
-        assert_eq!(seconds_missed(reboots).await, 0, "after {reboots} reboots");
+        assert_eq!(seconds_missed(reboots, 40).await, 0, "after {reboots} reboots");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_is_counted_although_all_five_reboot_and_their_wall_clocks_go_back() {
+    assert!(seconds_missed(KEYS, 0).await <= 1, "the outage was not counted");
 }
 
 /// A known issue: no clock is left that could measure this outage.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the outage was not counted")]
-async fn an_outage_is_counted_although_all_five_reboot_and_their_wall_clocks_go_back() {
-    assert_eq!(seconds_missed(KEYS).await, 0, "the outage was not counted");
+async fn the_time_for_which_all_five_are_off_is_counted_although_their_wall_clocks_go_back() {
+    assert!(seconds_missed(KEYS, 40).await <= 1, "the outage was not counted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn folders_that_move_to_machines_with_a_long_uptime_do_not_move_the_ledgers_clock() {
+    let mut group = Group::home().await;
+    pass(100_000).await;
+    group.seats.iter_mut().for_each(Seat::kill);
+    let folders = Vec::from_iter(group.seats.iter().map(|seat| seat.machine.disk_image()));
+    // Each seat's folder, with the reading of the next seat's machine.
+    for (seat, next) in group.seats.iter_mut().zip(folders.iter().cycle().skip(1)) {
+        let mut folder = seat.machine.disk_image();
+        let file = folder.keys().find(|path| path.ends_with("clock")).unwrap().clone();
+        folder.insert(file.clone(), next[&file].clone());
+        seat.machine.restore_disk(&folder);
+        seat.start();
+    }
+    assert_eq!(seconds_ahead(&group).await, 0);
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use client::{FeedItem, Feeds, Overflow, Subscription};
 use tidewater_replica::limits::*;
 use tokio::time::Instant;
-use wire::stream::{FeedPosition, Request, Response};
+use wire::stream::{Consistency, FeedPosition, Request, Response};
 use wire::{Event, KEYS, Key, SecretKey, Topic, View};
 
-use crate::group::{Group, next};
+use crate::group::{Group, Seat, next};
 use crate::notebook::{add, counted, counter, send_urgent};
 use crate::{alice, pass, until};
 
@@ -284,4 +284,41 @@ async fn a_mark_never_passes_a_feed_that_still_waits_for_its_updates() {
     snapshot(&mut feed).await;
     pass(10).await;
     assert!(mark().await.sent_through > waiting.replayable_after);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_an_override_went_without_replays_and_reads_none_of_the_lost_blocks() {
+    let (mut group, me) = (Group::home().await, alice().public());
+    let kept = FeedPosition { sequence: 0, block: group.run(&alice(), add(me, 1)).await.block };
+    pass(100).await;
+    let backup = group.seats[0].machine.disk_image();
+    group.run(&alice(), add(me, 1_000)).await;
+    pass(100).await;
+    [3, 4].into_iter().for_each(|seat| group.isolate(seat));
+    group.seats[..3].iter_mut().for_each(Seat::kill);
+    for seat in &mut group.seats[..3] {
+        seat.machine.restore_disk(&backup);
+        let host = seat.machine.start();
+        seat.start_on(host.clone());
+        pass(100).await;
+        assert!(consensus::override_doubt(&host, "data".as_ref()).unwrap());
+    }
+    group.run(&alice(), add(me, 2)).await;
+
+    // It has stopped its feeds by now, and has the lost block in memory.
+    pass(1_500).await;
+    group.world.heal();
+    let mut answers = 0;
+    for _ in 0..500 {
+        match next(&mut follow(&group, 3, Some(kept)).await).await {
+            Response::Refused(_) => {}
+            Response::Snapshot { view, .. } if view == counter(3) => answers += 1,
+            other => panic!("{other:?} is not of the ledger's history"),
+        }
+        if let Ok(view) = group.read(3, me, Consistency::Linearizable).await {
+            assert_eq!(view, counter(3));
+        }
+        pass(5).await;
+    }
+    assert!(answers > 0);
 }
