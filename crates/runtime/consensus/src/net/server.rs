@@ -13,7 +13,7 @@ use host::tls::PublicKey;
 use host::{Listener, Stream};
 use tokio::io::BufReader;
 use tokio::task::{JoinSet, coop};
-use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use super::protocol::{Hello, Request, Response, ServerFrame};
 use super::{FRAME_BYTES_MAX, KEEPALIVE, PATIENCE};
@@ -35,6 +35,8 @@ struct Connection {
     reader: FrameReader,
     writer: FrameWriter,
     greetings: Greetings,
+    /// When its last frame arrived.
+    heard_at: Instant,
 }
 
 /// Serves until dropped, which closes every connection.
@@ -86,7 +88,7 @@ async fn admit(stream: Stream, service: Arc<Service>) -> io::Result<Connection> 
     let Hello { seat, claim, .. } = hello;
     service.note_caller(seat);
     let caller = Caller { seat, generation: roster.holder(seat).generation, claim };
-    Ok(Connection { caller, key, reader, writer, greetings })
+    Ok(Connection { caller, key, reader, writer, greetings, heard_at: Instant::now() })
 }
 
 impl Connection {
@@ -94,7 +96,9 @@ impl Connection {
         if let Err(error) = self.answer_requests(&service).await {
             tracing::debug!(seat = self.caller.seat, %error, "a peer's connection failed");
         }
-        if service.node.roster.is_latest(self.caller.seat, self.caller.claim) {
+        // One that was given up in an earlier fault may close long after, and says nothing of its peer now.
+        let was_in_use = self.heard_at.elapsed() < service.node.config.tuning.silence;
+        if was_in_use && service.node.roster.is_latest(self.caller.seat, self.caller.claim) {
             service.node.detector.hung_up(self.caller.seat);
         }
     }
@@ -120,6 +124,7 @@ impl Connection {
                 }
                 frame = self.reader.next() => {
                     let Some(frame) = frame? else { return Ok(()) };
+                    self.heard_at = Instant::now();
                     let caller = self.caller;
                     roster.confirm(caller.seat, self.key)?;
                     match decode::<(Option<u64>, Request)>(&frame)? {

@@ -1,8 +1,14 @@
 //! Leaders fail and are replaced quickly, and healthy ones are left alone. Times are virtual.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use host::{Host, Listener, Net, Stream};
+use parking_lot::Mutex;
 use tidewater_consensus::{Refusal, Seat};
+use tokio::io::{copy, duplex, split};
 use tokio::time::{Instant, sleep};
 
 use crate::group::{ALL, Group, ms, others};
@@ -254,4 +260,51 @@ async fn on_slow_disks_a_crash_or_a_handover_costs_one_election() {
         group.commit("fourth").await;
         assert_eq!(group.status(b).term, term + 2, "with syncs of {sync} ms");
     }
+}
+
+/// A network on which a connection that its dialler has given up stays open, until it is taken from here.
+struct Lingering(Arc<dyn Net>, Arc<Mutex<Vec<Stream>>>);
+
+impl Net for Lingering {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(async move {
+            let (mut far, given_up) = (self.0.connect(address).await?, self.1.clone());
+            let (own, near) = duplex(1 << 16);
+            tokio::spawn(async move {
+                let (mut near, mut halves) = (split(near), split(&mut far));
+                tokio::select! {
+                    _ = copy(&mut near.0, &mut halves.1) => {}
+                    _ = copy(&mut halves.0, &mut near.1) => {}
+                }
+                drop(halves);
+                given_up.lock().push(far);
+            });
+            Ok(Box::new(own) as Stream)
+        })
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        self.0.listen(address)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_from_before_a_fault_that_close_late_depose_nobody() {
+    let mut group = Group::new(9).await;
+    let ([a, b, ..], given_up) = (group.cast().await, Arc::<Mutex<Vec<Stream>>>::default());
+    group.kill(b);
+    let host = group.machine(b).start();
+    group.start_on(b, Host { net: Arc::new(Lingering(host.net, given_up.clone())), ..host }).await;
+    sleep(ms(1_000)).await;
+    group.isolate(&[b]);
+    sleep(ms(4_000)).await;
+    group.heal();
+    sleep(ms(4_000)).await;
+    assert_eq!(group.consensus(a).hand_over(Some(b)).await, Ok(b));
+    group.commit("second").await;
+    let term = group.status(b).term;
+    assert!(given_up.lock().len() >= 12);
+    given_up.lock().clear();
+    sleep(ms(1_000)).await;
+    assert_eq!(ALL.map(|seat| group.status(seat).term), [term; 5]);
 }

@@ -83,10 +83,11 @@ impl Shelf {
         self.bytes_max = bytes_max;
     }
 
-    /// Drops the files that start before `block`.
+    /// Drops the files that start before `block`, in an order that outlasts a power cut.
     pub fn drop_before(&mut self, block: u64) -> io::Result<()> {
         while let Some(oldest) = self.segments.pop_front_if(|oldest| oldest.after < block) {
             self.remove(oldest)?;
+            self.folder.sync()?;
         }
         self.appending.take_if(|_| self.segments.is_empty());
         Ok(())
@@ -94,8 +95,7 @@ impl Shelf {
 
     /// Drops everything, durably.
     pub fn clear(&mut self) -> io::Result<()> {
-        self.drop_before(u64::MAX)?;
-        self.folder.sync()
+        self.drop_before(u64::MAX)
     }
 
     /// Adds `records`, made by [`segment::put`], which run from after block `previous` to `last`.
@@ -314,6 +314,19 @@ mod tests {
         restart(1).sync().unwrap();
         machine.power_off();
         assert_eq!(restart(1).contents().read(&mut Bookmark::new(0), 100).unwrap(), ["first"]);
+    }
+
+    #[test]
+    fn files_that_were_dropped_do_not_come_back_after_a_power_cut() {
+        for seed in 0..8 {
+            let machine = World::stepped(seed).machine("replica");
+            let folder = || machine.start().disk.folder("records".as_ref()).unwrap();
+            let mut shelf = Shelf::open(folder(), 0, 0).unwrap();
+            (1..=4).for_each(|number| append(&mut shelf, number, b"a file each"));
+            shelf.drop_before(3).unwrap();
+            machine.power_off();
+            assert_eq!(folder().list().unwrap(), [segment::name(3)]);
+        }
     }
 
     #[test]

@@ -148,6 +148,24 @@ async fn copies_of_a_command_that_has_run_do_not_hold_up_its_signers_new_one() {
     assert!(commands.position(|signed| signed.command.action == cancels(1)).unwrap() < 50);
 }
 
+/// A known issue: keys cost nothing, and each gets a turn.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waited for the fresh keys")]
+async fn fresh_keys_on_its_connection_do_not_hold_up_a_batch_of_cancels() {
+    let venue = slow_venue().await;
+    let (connection, mut flood) = (venue.connect(venue.leader().await).await, vec![]);
+    for number in 0..500 {
+        let key = SecretKey::from_phrase(&format!("fresh {number}"));
+        flood.push(Request::Submit(venue.sign(&key, cancels(INSTRUCTIONS_MAX)).await));
+    }
+    let own = Request::Submit(venue.sign(&alice(), cancels(2)).await);
+    let flood = join_all(flood.iter().map(|it| connection.call(it)).collect::<Vec<_>>());
+    tokio::join!(flood, connection.call(&own));
+    let mut commands = venue.records().await.into_iter().flat_map(|record| record.block.commands);
+    let place = commands.position(|signed| signed.command.action == cancels(2)).unwrap();
+    assert!(place < 50, "it waited for the fresh keys");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_quiet_trader_is_answered_within_50_ms_beside_floods_of_orders_and_of_cancels() {
     let venue = slow_venue().await;
