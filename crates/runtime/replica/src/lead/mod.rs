@@ -37,6 +37,8 @@ const CHANNEL_CALLS_MAX: usize = 1_024;
 const CHANNEL_BATCHES_MAX: usize = 256;
 /// How long a new leader that has three clocks waits for the other two.
 const LAST_CLOCKS_WAIT: Duration = Duration::from_millis(5);
+/// The same, if the three cannot tell from their boot-time clocks how long the ledger has been down.
+const ANCHORS_WAIT: Duration = Duration::from_secs(1);
 const ASK_CLOCKS_AGAIN: Duration = Duration::from_millis(50);
 
 /// What this replica's own threads report.
@@ -188,7 +190,13 @@ async fn read_clocks(
     let own = at_boot(Stamp(node.host.clock.wall_micros()));
     let own_earliest = node.anchor.earliest_stamp().map(at_boot);
     let mut clocks = BTreeMap::from([(node.config.replica.0, (own, own_earliest))]);
-    while clocks.len() < QUORUM {
+    let patient_until = Instant::now() + ANCHORS_WAIT;
+    let are_enough = |clocks: &BTreeMap<Seat, (i128, Option<i128>)>| {
+        let is_anchored = node.anchor.certain_stamp().is_some()
+            || clocks.values().filter(|(_, earliest)| earliest.is_some()).count() >= 2;
+        clocks.len() >= if is_anchored || Instant::now() >= patient_until { QUORUM } else { KEYS }
+    };
+    while !are_enough(&clocks) {
         Note::AskClock { term: number, asked_at: node.now(), stamp: None }.broadcast(node);
         let mut deadline = Instant::now() + ASK_CLOCKS_AGAIN;
         while clocks.len() < KEYS
@@ -197,9 +205,9 @@ async fn read_clocks(
             if let News::Clock { term, from, wall, earliest, .. } = news
                 && term == number
                 && clocks.insert(from, (at_boot(wall), earliest.map(at_boot))).is_none()
-                && clocks.len() == QUORUM
+                && are_enough(&clocks)
             {
-                deadline = Instant::now() + LAST_CLOCKS_WAIT;
+                deadline = deadline.min(Instant::now() + LAST_CLOCKS_WAIT);
             }
         }
         tokio::task::coop::consume_budget().await;

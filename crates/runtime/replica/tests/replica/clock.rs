@@ -12,11 +12,10 @@ use wire::stream::{Consistency, Request, Response};
 use wire::{KEYS, Query, Record, Span, Stamp};
 
 use crate::group::{Group, Seat};
-use crate::notebook::add;
-use crate::{alice, pass, until};
+use crate::held::Held;
+use crate::{pass, until};
 
 const PACE: Span = Span::millis(100);
-const SLOW_JOB: Duration = Duration::from_millis(200);
 
 fn assert_paced(records: &[Record]) {
     assert!(records.is_sorted_by_key(|record| record.block.stamp));
@@ -134,29 +133,33 @@ async fn a_read_never_passes_off_the_time_before_a_stop_or_a_sleep_as_now() {
 #[tokio::test(start_paused = true)]
 async fn a_block_that_was_in_flight_during_a_sleep_does_not_pass_for_a_new_one() {
     let (mut group, slept) = (Group::home().await, Arc::new(AtomicU64::new(0)));
-    for seat in &mut group.seats {
+    let restart = |seat: &mut Seat| {
         seat.kill();
         let host = seat.machine.start();
-        seat.start_on(Host { clock: Arc::new(Sleeper(host.clock, slept.clone())), ..host });
-    }
+        let host = Host { clock: Arc::new(Sleeper(host.clock, slept.clone())), ..host };
+        Held::start_on(seat, host, "log")
+    };
+    let logs = Vec::from_iter(group.seats.iter_mut().map(restart));
     stamps_read(&group).await;
-    let connection = group.connect(group.leader().await).await;
-    let command = Request::Submit(group.sign(&alice(), add(alice().public(), 1)).await);
-    // The next block is cut before the sleep and executed after it, well ahead of the one that follows.
-    group.seats.iter().for_each(|seat| seat.machine.set_job_delay(SLOW_JOB..SLOW_JOB));
-    let receipt = connection.call(&command);
-    pass(10).await;
+    // One block waits for the disks during the sleep, and the next one for 300 ms after it.
+    logs.iter().for_each(Held::hold);
+    pass(200).await;
     slept.store(Span::hours(1).0, Relaxed);
     let woke = Stamp(group.host.clock.wall_micros()).after(Span::seconds(3_590));
-    receipt.await;
-    let stamps = stamps_read(&group).await;
+    logs.iter().for_each(Held::step);
+    let release = async {
+        pass(300).await;
+        logs.iter().for_each(Held::release);
+    };
+    let (stamps, ()) = tokio::join!(stamps_read(&group), release);
     assert!(stamps.iter().all(|stamp| *stamp >= woke), "{stamps:?} before {woke:?}");
 }
 
 /// How far the ledger's clock is ahead of the true time, to the nearest second.
 async fn seconds_ahead(group: &Group) -> u64 {
     let stamp = group.client.overview().await.unwrap().at.stamp;
-    (stamp.0 + 500_000 - group.host.clock.wall_micros()) / 1_000_000
+    let ahead = (stamp.0 + 500_000).checked_sub(group.host.clock.wall_micros());
+    ahead.expect("the ledger's clock is not behind") / 1_000_000
 }
 
 #[tokio::test(start_paused = true)]
@@ -242,6 +245,25 @@ async fn an_outage_is_counted_although_the_wall_clocks_go_back_during_it() {
 #[tokio::test(start_paused = true)]
 async fn an_outage_is_counted_although_all_five_reboot_and_their_wall_clocks_go_back() {
     assert!(seconds_missed(KEYS, 0).await <= 1, "the outage was not counted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_has_lost_its_reading_waits_for_two_peers_that_have_theirs() {
+    let mut group = Group::home().await;
+    pass(1_000).await;
+    group.seats.iter_mut().for_each(Seat::kill);
+    pass(40_000).await;
+    for (number, seat) in group.seats.iter_mut().enumerate() {
+        seat.machine.set_wall_error(-40_000_000);
+        if number < 2 {
+            seat.machine.flip_bit("data/clock".as_ref(), 0);
+        }
+    }
+    // Seat 0 stands first, after a silence.
+    group.seats[..3].iter_mut().for_each(Seat::start);
+    pass(500).await;
+    group.seats[3].start();
+    assert_eq!(seconds_ahead(&group).await, 0);
 }
 
 /// A known issue: no clock is left that could measure this outage.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use host::{Executor, Job, Priority, Threads};
+use host::{Executor, Host, Job, Priority, Threads};
 
 use crate::group::Seat;
 
@@ -15,9 +15,12 @@ pub struct Held(Arc<Mutex<Option<Waiting>>>);
 impl Held {
     /// Restarts a replica, so that its thread of that `name` can be held.
     pub fn restart(seat: &mut Seat, name: &'static str) -> Self {
-        let held = Self::default();
         seat.kill();
-        let mut host = seat.machine.start();
+        Self::start_on(seat, seat.machine.start(), name)
+    }
+
+    pub fn start_on(seat: &mut Seat, mut host: Host, name: &'static str) -> Self {
+        let held = Self::default();
         host.threads = Arc::new(AllButOne { threads: host.threads, name, held: held.clone() });
         seat.start_on(host);
         held
