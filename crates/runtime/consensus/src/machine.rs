@@ -129,7 +129,8 @@ pub trait StateMachine: Send + Sync + 'static {
 
     /// The last index that it could be restored at without a gap in whatever it keeps of its past,
     /// if it keeps anything. A later snapshot is then fetched only if it cannot be done without.
-    fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
+    /// What it keeps was durable up to the index of its own snapshot, which is `_saved`.
+    fn history_end(&self, _saved: Option<u64>) -> BoxFuture<'_, Option<u64>> {
         Box::pin(async { None })
     }
 

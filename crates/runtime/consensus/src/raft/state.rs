@@ -86,7 +86,7 @@ impl State {
     }
 
     pub async fn history_end(&self) -> Option<u64> {
-        self.machine.history_end().await
+        self.machine.history_end(self.store.snapshot().map(|own| own.last().index)).await
     }
 
     async fn load(&mut self, file: store::Snapshot) -> io::Result<()> {

@@ -152,8 +152,8 @@ impl<R: Rules> StateMachine for Machine<R> {
         self.outputs.history.disown()
     }
 
-    fn history_end(&self) -> BoxFuture<'_, Option<u64>> {
-        Box::pin(self.outputs.history.last_on_disk())
+    fn history_end(&self, saved: Option<u64>) -> BoxFuture<'_, Option<u64>> {
+        Box::pin(self.outputs.history.clone().last_on_disk(saved))
     }
 
     fn preview(&self) -> Preview {

@@ -106,8 +106,9 @@ pub trait History: Send + Sync {
     /// Makes sure that what is kept now is never trusted again, even after a restart.
     fn disown(&self) -> BoxFuture<'static, std::io::Result<()>>;
 
-    /// The newest block that is kept on disk, whether or not this has been opened.
-    fn last_on_disk(&self) -> BoxFuture<'static, Option<u64>>;
+    /// The newest block that is kept on disk, whether or not this has been opened. If it has not, this
+    /// drops what a crash left half written after the block that was `saved`.
+    fn last_on_disk(self: Arc<Self>, saved: Option<u64>) -> BoxFuture<'static, Option<u64>>;
 
     /// Makes every block so far durable.
     fn save(self: Arc<Self>) -> BoxFuture<'static, ()>;

@@ -335,9 +335,17 @@ impl History for Archive {
         Box::pin(self.noter.run(move |()| taint::note(&*disk.folder(&data)?)))
     }
 
-    fn last_on_disk(&self) -> BoxFuture<'static, Option<u64>> {
-        let (disk, path) = (self.disk.clone(), self.path.clone());
-        Box::pin(self.reader.run(move |_| shelf::last_in(&*disk.folder(&path).ok()?)))
+    fn last_on_disk(self: Arc<Self>, saved: Option<u64>) -> BoxFuture<'static, Option<u64>> {
+        Box::pin(self.reader.clone().run(move |_| {
+            let folder = self.disk.folder(&self.path).ok()?;
+            if let Some(saved) = saved
+                && let Some(scribe) = self.scribe.try_lock()
+                && scribe.last.is_none()
+            {
+                drop(shelf::drop_torn_end(&*folder, saved));
+            }
+            shelf::last_in(&*folder)
+        }))
     }
 
     fn save(self: Arc<Self>) -> BoxFuture<'static, ()> {

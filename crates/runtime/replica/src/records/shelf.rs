@@ -145,9 +145,27 @@ impl Shelf {
     }
 }
 
+/// Cuts off what cannot be read at the end of the newest file, unless that was synced with block
+/// `saved`. A shelf that is opened at a later block would take it for damage.
+pub fn drop_torn_end(folder: &dyn Folder, saved: u64) -> io::Result<()> {
+    let Some(after) = newest_in(folder) else { return Ok(()) };
+    let file = folder.open(&segment::name(after))?;
+    let size = file.size()?;
+    let (number, end) = end_by(&*file, size, u64::MAX).unwrap_or((after, START));
+    if number >= saved && end < size && Format::of(&*file).is_some() {
+        file.resize(end)?;
+        file.sync()?;
+    }
+    Ok(())
+}
+
+fn newest_in(folder: &dyn Folder) -> Option<u64> {
+    folder.list().ok()?.iter().filter_map(|name| segment::parse_name(name)).max()
+}
+
 /// The newest block that a shelf in `folder` could be opened at and keep its records.
 pub fn last_in(folder: &dyn Folder) -> Option<u64> {
-    let after = folder.list().ok()?.iter().filter_map(|name| segment::parse_name(name)).max()?;
+    let after = newest_in(folder)?;
     let newest = || {
         let file = folder.open(&segment::name(after)).ok()?;
         Some(end_by(&*file, file.size().ok()?, u64::MAX)?.0)

@@ -345,3 +345,20 @@ async fn records_and_summaries_that_were_given_up_do_not_outlast_a_kill_during_t
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_a_power_cut_tore_is_not_kept_as_damage_behind_a_peers_snapshot() {
+    let mut group = busy_ledger(1 << 30).await;
+    let (seat, name) = (group.ranks().await[1], "00000000000000000000.records");
+    group.seats[seat].power_off();
+    for _ in 0..1_000 {
+        group.run(&alice(), add(alice().public(), 1)).await;
+    }
+    let host = group.seats[seat].machine.start();
+    let file = host.disk.folder("data/records".as_ref()).unwrap().open(name).unwrap();
+    let size = file.size().unwrap();
+    file.write_at(size, b"the first half of a record").unwrap();
+    group.seats[seat].start_on(host);
+    group.serving(seat).await;
+    assert!(file.size().unwrap() <= size);
+}
