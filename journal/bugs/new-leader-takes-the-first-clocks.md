@@ -1,6 +1,6 @@
 # A new leader went by the first three clocks, although they could not measure an outage
 
-**Found by** the simulator, in a seed with `ClocksBack`, a damaged `clock` file and a replica on a new machine.
+**Found by** the simulator, seed 561, with `ClocksBack`, a damaged `clock` file and a replica on a new machine.
 
 **How it showed.** The venue missed 6.5 s of an outage, and its bound fell below a ledger's real height.
 

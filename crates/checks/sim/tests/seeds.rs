@@ -2,11 +2,11 @@
 
 use tidewater_sim::{REPEATABLE, command_to_repeat, run, run_many};
 
-/// Every seed that ever failed. `journal/simulator.md` says what each one found.
+/// Every seed that ever failed. `journal/simulator.md` or `journal/bugs` says what each one found.
 const ONCE_FAILED: &[u64] = &[
     25, 45, 47, 52, 69, 87, 92, 96, 236, 46, 98, 174, 175, 190, 212, 215, 228, 258, 263, 275, 3842,
     4519, 5035, 5816, 5857, 8393, 3939, 6844, 7250, 1839, 2532, 8428, 7337, 3, 5957, 6493, 4954,
-    148, 249, 331, 157, 266,
+    148, 249, 331, 157, 266, 561,
 ];
 
 #[test]
