@@ -333,6 +333,7 @@ async fn a_follower_says_when_its_disk_has_stalled() {
     let mut group = Group::home().await;
     let [_, follower, ..] = group.ranks().await;
     let disk = Held::restart(&mut group.seats[follower], "log");
+    group.serving(follower).await;
     let is_ready = async || (group.get(follower, "/readyz").await.0 == 200).then_some(());
     until("it is ready", is_ready).await;
     disk.hold();
