@@ -67,12 +67,16 @@ impl Working<'_> {
 
     /// A step for each part of `total`, and one for whatever the figures do not list.
     fn parts(&mut self, what: &str, parts: Vec<(String, String, Usd)>, total: Usd) {
+        self.parts_and(what, parts, total, "too many to list");
+    }
+
+    fn parts_and(&mut self, what: &str, parts: Vec<(String, String, Usd)>, total: Usd, why: &str) {
         let rest = total - parts.iter().map(|(.., part)| *part).sum();
         for (name, working, part) in parts {
             self.step(format_args!("{what} {name}"), working, part);
         }
         if rest != Usd::ZERO {
-            self.step(format_args!("{what} the rest"), "too many to list", rest);
+            self.step(format_args!("{what} the rest"), why, rest);
         }
     }
 
@@ -98,7 +102,11 @@ impl Working<'_> {
                 (self.names.asset(asset), working, worth(claimed, price, haircut))
             },
         );
-        self.parts("Credit for", credits.collect(), credit);
+        let why = match self.figures.assets.len() < FIGURES_ASSETS_MAX {
+            true => "only what was locked after a suspect fall has the reported price",
+            false => "too many to list",
+        };
+        self.parts_and("Credit for", credits.collect(), credit, why);
         let doubted = match credit + balance - equity {
             Usd::ZERO => String::new(),
             overdue => format!(" - seizures that may be late {overdue}"),

@@ -72,6 +72,10 @@ const BLOCK_MAKERS_MAX: u32 = 4 * ACCOUNT_MAKERS_MAX;
 /// The leader prices an order as one that meets a single maker. Once one account's orders have met
 /// this many more of those assured in a block, each is assured only that one.
 const ACCOUNT_ASSURED_MAX: u32 = MAKERS_MAX;
+/// Once all accounts' orders have met this many, that holds for each account that has met any...
+const BLOCK_ASSURED_SHARED: u32 = 4 * ACCOUNT_ASSURED_MAX;
+/// ...and from this many, for every account.
+const BLOCK_ASSURED_MAX: u32 = 2 * BLOCK_ASSURED_SHARED;
 
 /// Looking at this many accounts takes about as long as one fill.
 pub(crate) const VISITS_PER_STEP: usize = 16;
@@ -96,7 +100,8 @@ struct Matching {
     /// The makers met beyond those assured, in all and by each account.
     extra: u32,
     extra_by_account: BTreeMap<AccountId, u32>,
-    /// The assured makers that each account's orders met after their first.
+    /// The assured makers that orders met after their first, in all and by each account.
+    assured: u32,
     assured_by_account: BTreeMap<AccountId, u32>,
 }
 
@@ -166,13 +171,16 @@ impl Venue {
         let own = matching.extra_by_account.get(&id).copied().unwrap_or(0);
         let extra = (ACCOUNT_MAKERS_MAX - own).min(BLOCK_MAKERS_MAX - matching.extra);
         let used = matching.assured_by_account.get(&id).copied().unwrap_or(0);
-        let assured = if used < ACCOUNT_ASSURED_MAX { MAKERS_ASSURED } else { 1 };
+        let shared = if used == 0 { BLOCK_ASSURED_MAX } else { BLOCK_ASSURED_SHARED };
+        let has_more = used < ACCOUNT_ASSURED_MAX && matching.assured < shared;
+        let assured = if has_more { MAKERS_ASSURED } else { 1 };
         let mut budget = Budget::new(MAKERS_MAX.min(assured + extra));
         let result = work(self, &mut budget);
         self.allowance.count_matching(&budget);
         if let met @ 2.. = budget.spent.min(assured)
             && self.version.has(Change::BoundedWork)
         {
+            self.allowance.matching.assured += met - 1;
             self.allowance.matching.assured_by_account.insert(id, used + met - 1);
         }
         if let extra @ 1.. = budget.spent.saturating_sub(assured) {

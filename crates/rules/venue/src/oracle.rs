@@ -68,6 +68,10 @@ impl Venue {
 
     /// Sets the prices that this whole block is judged at.
     pub(crate) fn update_prices(&mut self, context: &mut Context) {
+        self.follow_falls(|venue| venue.take_prices(context));
+    }
+
+    fn take_prices(&mut self, context: &mut Context) {
         if self.since(self.reporting.moved) >= self.links.protocol.pace && self.read_reports() {
             self.reporting.moved = self.now;
         }

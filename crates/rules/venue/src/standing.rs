@@ -151,20 +151,22 @@ impl Venue {
                 standing.stale_fetch += fetch;
             }
             if asset.pricing.in_doubt() {
-                self.add_doubt(&mut standing, holding);
+                self.add_doubt(&mut standing, account, holding);
             }
         }
         standing
     }
 
     #[cold]
-    fn add_doubt(&self, standing: &mut Standing, holding: &Holding) {
+    fn add_doubt(&self, standing: &mut Standing, account: &Account, holding: &Holding) {
         let (asset, live) = (&self.listings[holding.asset], holding.live());
         let claimed = live + holding.lapsed();
         standing.in_doubt |= asset.unpriced(claimed) > Usd::ZERO;
-        standing.credit_at_risk += asset.at_risk(live, asset.haircut());
+        let (added, fallen) = asset.added_after_fall(&account.key, live);
+        standing.credit -= fallen;
+        standing.credit_at_risk += asset.at_risk(live, asset.haircut()) - fallen;
         standing.claims_benefit += match self.version.has(Change::BenefitOfDoubt) {
-            true => asset.credit(live) + asset.credit(self.excused_claims(holding)),
+            true => asset.credit(live - added) + asset.credit(self.excused_claims(holding)),
             false => asset.unpriced(claimed),
         };
         if self.counts_doubt_on(asset.terms.ledger) {

@@ -27,6 +27,10 @@ changes! {
     CoverAtWorseValues,
     /// Every seizure leaves out what is owed only at marks in doubt.
     SureDebt,
+    /// What is locked while a lower price is suspect counts, and is seized, at that price.
+    LocksAfterFall,
+    /// A lock that comes before its asset has a cap is judged once there is one.
+    EarlyLocks,
     /// Seizures take from dark links last.
     FreshLinksFirst,
     /// Half-way through its window, a lapsed claim pays for what is still unsure.
@@ -73,7 +77,7 @@ changes! {
     HeldPrices,
     /// A stop fires even if the mark has left its level before its turn.
     StopsRememberDips,
-    /// One account's assured makers are limited, and an account that must wait is not queued again.
+    /// A block's assured makers are limited, and an account that must wait is not queued again.
     BoundedWork,
 
     // Repairs and restores.

@@ -8,8 +8,14 @@ use crate::wide::{Wide, ZERO, wide};
 /// An exported state does not give the expiry of a lien that has a seizure and no claim.
 pub const UNKNOWN_EXPIRY: Height = Height(u64::MAX);
 
-pub static EMPTY: Book =
-    Book { cash: ZERO, holdings: vec![], claims: vec![], seizures: vec![], changed_in: 0 };
+pub static EMPTY: Book = Book {
+    cash: ZERO,
+    holdings: vec![],
+    claims: vec![],
+    seizures: vec![],
+    changed_in: 0,
+    locked_at: Stamp(0),
+};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Book {
@@ -22,6 +28,9 @@ pub struct Book {
     pub seizures: Vec<(Seizure, Height)>,
     /// The last block that changed its money.
     pub changed_in: u64,
+    /// When a lock last added to its claims, if the audit saw that.
+    #[borsh(skip)]
+    pub locked_at: Stamp,
 }
 
 /// A position and the resting orders in its market.

@@ -62,11 +62,16 @@ impl Venue {
         }
         match change {
             ClaimChange::Locked if amount > Amount::ZERO => {
+                book.locked_at = self.now.stamp;
                 self.require_under_cap(claim.asset, out)
             }
             ClaimChange::Locked | ClaimChange::Stage => {}
             ClaimChange::Lost => self.lose_claim(account, claim, out),
             ClaimChange::Seized => self.cut_for_seizure(account, lien, amount, out),
+            ClaimChange::Released if self.block.over_first_cap > 0 => {
+                self.block.over_first_cap -= 1;
+                self.block.due.push((lien.ledger, Message::Drop { lien, amount }));
+            }
             ClaimChange::Released => self.release(account, lien, amount, out),
             ClaimChange::Lapsed => {
                 self.check_lapsed_drop(account, claim, amount, out);

@@ -37,6 +37,9 @@ pub struct Doubts {
     /// The lowest and highest reports of each price since it came into doubt, if the audit saw that.
     #[borsh(skip)]
     reported: BTreeMap<Priced, (Price, Price)>,
+    /// When each doubt began, if the audit saw that.
+    #[borsh(skip)]
+    began: BTreeMap<Priced, Stamp>,
 }
 
 /// The lowest and highest prices that were taken in one minute, and in the minute before.
@@ -95,6 +98,12 @@ impl Doubts {
         self.declared.get(&priced).map(|(doubt, _)| *doubt)
     }
 
+    /// The lowest that a price may have been reported at, if it was in doubt at `then` and still is.
+    pub fn lowest_since(&self, priced: Priced, then: Stamp) -> Option<Price> {
+        self.of(priced).filter(|_| self.began.get(&priced).is_none_or(|began| *began <= then))?;
+        Some(self.reported.get(&priced).map_or(Price::ZERO, |(low, _)| *low))
+    }
+
     pub fn any_is_old(&self) -> bool {
         self.declared.values().any(|(doubt, _)| *doubt == Doubt::Old)
     }
@@ -107,6 +116,9 @@ impl Doubts {
 
 impl Venue {
     pub(super) fn declare_doubt(&mut self, of: Priced, doubt: Option<Doubt>) {
+        if self.doubts.of(of).is_none() {
+            self.doubts.began.insert(of, self.now.stamp);
+        }
         if doubt.is_none() {
             self.doubts.reported.remove(&of);
         } else if self.doubts.of(of).is_none() && !self.lacks_reports() {

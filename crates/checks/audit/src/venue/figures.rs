@@ -27,7 +27,10 @@ impl Venue {
         let held = book.positions().map(|it| (it.market, it.size, scene.mark(it.market)));
         let said = figures.markets.iter().map(|it| (it.market, it.size, it.price));
         let lists_agree = said.eq(held.take(FIGURES_MARKETS_MAX))
-            && figures.assets.iter().all(|it| it.price == scene.price(it.asset));
+            && figures.assets.iter().all(|it| {
+                let price = scene.price(it.asset);
+                (self.fallen_price(book, it.asset).unwrap_or(price)..=price).contains(&it.price)
+            });
         require!(
             out,
             totals_agree && lists_agree,

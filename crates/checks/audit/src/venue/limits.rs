@@ -100,13 +100,28 @@ impl Venue {
         wide(value).share(ONE, wide(self.world.scene.price(asset))) + Wide(1)
     }
 
-    pub(super) fn set_cap(&mut self, asset: AssetId, cap: Amount, out: &mut Findings) {
+    pub(super) fn set_cap(
+        &mut self,
+        asset: AssetId,
+        cap: Amount,
+        later: &[Event],
+        out: &mut Findings,
+    ) {
         let by_value = self.units_for(asset, CAP_VALUE);
+        let is_first = self.is_v3() && self.stocks.of(asset).cap == ZERO;
+        let returned = Vec::from_iter(later.iter().map_while(|event| match *event {
+            Event::Claim { claim, change: ClaimChange::Released, amount, .. } => {
+                (is_first && claim.asset == asset).then_some(wide(amount))
+            }
+            _ => None,
+        }));
+        self.block.over_first_cap = returned.len();
         let stock = self.stocks.of_mut(asset);
-        let default = by_value.max((stock.claimed + stock.held()) * CAP_HEADROOM);
+        let kept = stock.claimed + stock.held() - returned.into_iter().sum::<Wide>();
+        let default = by_value.max(kept * CAP_HEADROOM);
         let allowed = match stock.ordered_cap.take() {
             Some(ordered) => cap == ordered,
-            None => stock.cap == ZERO && wide(cap) <= default,
+            None => stock.cap == ZERO && (kept..=default).contains(&wide(cap)),
         };
         require!(out, allowed, LimitPassed, "nobody set the cap on asset {asset} to {cap}");
         stock.cap = wide(cap);
@@ -116,10 +131,11 @@ impl Venue {
     pub(super) fn require_under_cap(&self, asset: AssetId, out: &mut Findings) {
         let stock = self.stocks.of(asset);
         let (used, cap) = (stock.claimed + stock.held() + stock.lost, stock.cap);
+        let is_early = self.is_v3() && cap == ZERO && self.world.scene.price(asset) == Price::ZERO;
         // A statement replaces the claims one by one, so they pass through other totals.
         require!(
             out,
-            used <= cap || self.is_v1() || !self.block.restated.is_empty(),
+            used <= cap || is_early || self.is_v1() || !self.block.restated.is_empty(),
             LimitPassed,
             "{used} of asset {asset} is counted, and its cap is {cap}"
         );

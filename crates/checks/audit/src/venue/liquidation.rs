@@ -95,7 +95,8 @@ impl Venue {
 
     pub(super) fn check_breach(&mut self, account: Key, out: &mut Findings) {
         let (book, now) = (self.book(account), self.world.now());
-        if !now.is_in_breach(book, book.rounding()) && !book.is_uncertain() {
+        let slack = book.rounding() + self.fallen_credit(book);
+        if !now.is_in_breach(book, slack) && !book.is_uncertain() {
             let standing = now.standing(book);
             let (balance, needed) = (standing.balance(), standing.maintenance);
             out.violate(

@@ -7,6 +7,7 @@ mod cash;
 mod causes;
 mod claims;
 mod doubts;
+mod falls;
 mod fees;
 mod figures;
 mod fund;
@@ -128,6 +129,8 @@ struct Open {
     results: BTreeMap<SeizureId, Verdict>,
     /// A lock that was cut, its owner, and the rest that must go back.
     unadmitted: Option<(LienId, Key, Amount)>,
+    /// How many of the next releases return what an asset's first cap has no room for.
+    over_first_cap: usize,
     /// The messages behind a statement's end, which count only if it is applied.
     after_statement: BTreeMap<LedgerId, Vec<Message>>,
     /// The links whose statements this block applied, and whether the audit saw each whole.
@@ -361,7 +364,7 @@ impl Venue {
             Event::LockReturned { account, ref claim, amount, .. } => {
                 self.return_lock(account, claim, amount, out)
             }
-            Event::SupplyCap { asset, cap } => self.set_cap(asset, cap, out),
+            Event::SupplyCap { asset, cap } => self.set_cap(asset, cap, later, out),
             Event::OutflowLimit { asset, size } => self.resize_bucket(asset, size, out),
             Event::Grace { ledger, running } => self.change_grace(ledger, running),
             Event::Restated { ledger, ref statement } => {

@@ -71,9 +71,14 @@ impl Venue {
         for &Held { lien, asset, amount, expiry } in &book.claims {
             let stage = now.stage(lien, expiry);
             if stage != Stage::Pending && (stage != Stage::Lapsed || counted(lien, expiry)) {
-                credit += now.after_haircut(asset, amount);
+                let whole = now.after_haircut(asset, amount);
+                if lean == Lean::Surely && self.fallen_price(book, asset).is_some() {
+                    credit += self.after_fall(book, asset, whole);
+                    continue;
+                }
+                credit += whole;
                 if self.is_in_doubt(Priced::Asset { asset }, lean) {
-                    credit_in_doubt += now.after_haircut(asset, amount);
+                    credit_in_doubt += whole;
                 }
             }
         }

@@ -84,6 +84,14 @@ impl Venue {
             _ => self.world.fetches(asset, amount),
         };
         let one_less = fetches(Amount(amount.0.saturating_sub(1)));
+        // It may be booked at a lower price, which its value then gives.
+        let least = self.after_fall(book, asset, fetches(amount));
+        let booked = wide(value).clamp(least, fetches(amount));
+        let one_less = if least < fetches(amount) {
+            one_less.share(booked, fetches(amount))
+        } else {
+            one_less
+        };
         require!(
             out,
             one_less < owed + book.rounding(),
@@ -94,7 +102,7 @@ impl Venue {
         let fetches = fetches(amount);
         require!(
             out,
-            wide(value).is_near(fetches, 2),
+            wide(value).is_near(booked, 2),
             NotConserved,
             "seizure {id} is booked at ${value}, and fetches ${fetches}"
         );

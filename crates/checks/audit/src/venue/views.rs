@@ -53,11 +53,11 @@ impl Venue {
     fn check_margin(&self, account: Key, said: &Margin, out: &mut Findings) {
         let (book, now) = (self.book(account), self.world.now());
         let (standing, rounding) = (now.standing(book), book.rounding().0);
-        let (credit, due) =
+        let (credit, due): (_, Wide) =
             (said.credit, book.claims.iter().map(|it| now.credit(it, Counting::Credit)).sum());
         require!(
             out,
-            wide(credit).is_near(due, rounding),
+            wide(credit).is_near(wide(credit).clamp(due - self.fallen_credit(book), due), rounding),
             WrongCredit,
             "{account} is shown ${credit} of credit, and has ${due}"
         );

@@ -92,6 +92,12 @@ impl Venue {
         let (amount, cause) = self.admissible(place, claimed.is_none(), added, moved);
         let total = claimed.map_or(Amount::ZERO, |it| it.amount) + amount;
         let claim = self.claim_view(place, total);
+        if amount > moved {
+            self.note_lock_after_fall(place, moved);
+        }
+        if amount > Amount::ZERO {
+            self.note_early_lock(place, amount);
+        }
         if total > Amount::ZERO || added == Amount::ZERO {
             self.replace_claim(owner, place, claimed, total);
             self.add_unused(place, amount - moved.min(amount));
@@ -124,7 +130,7 @@ impl Venue {
                 asset.pricing.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN;
             is_new && is_small && moved == Amount::ZERO
         };
-        let fitting = added.min(asset.room().max(moved));
+        let fitting = added.min(self.room_for_lock(place).max(moved));
         if is_new && self.accounts[place.account].claims >= ACCOUNT_CLAIMS_MAX {
             (Amount::ZERO, ReturnCause::TooManyClaims)
         } else if !is_dust(fitting) {

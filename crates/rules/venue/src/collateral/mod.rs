@@ -1,12 +1,13 @@
 //! Liens as the venue sees them: `inbox` makes `claims` of them within each asset's `supply` cap,
 //! `stages` ages them, and `seizure` and `release` end them. Owners may pay their `debts` first.
 //! `payout` is the way out for gains, and `calls` supplies it. A repair's `statement` goes through
-//! a `comparison`, and `restate` applies it.
+//! a `comparison`, and `restate` applies it. `falls` values what is locked at a suspect price.
 
 pub(crate) mod calls;
 mod claims;
 mod comparison;
 mod debts;
+mod falls;
 pub(crate) mod inbox;
 mod minimums;
 pub(crate) mod payout;

@@ -126,13 +126,15 @@ impl Venue {
     pub(crate) fn add_to_plan(&self, plan: &mut Plan, place: Place, most: Amount) -> Amount {
         let Plan { reason, owed, .. } = *plan;
         let (asset, lien) = (place.asset, place.lien());
-        let price = self.listings[asset].pricing.price;
+        let planned = plan.seizures.iter().map(|(_, it)| it).filter(|it| it.asset == asset);
+        let (price, at_that_price) = self.listings[asset]
+            .seizure_price(&self.accounts[place.account].key, || planned.map(|it| it.amount).sum());
         let conversion_fee = match reason {
             // The units go to a winner who wants them, so nothing is converted.
             SeizureReason::PoolShort => Rate::ZERO,
             _ => self.listings[asset].terms.conversion_fee,
         };
-        let amount = amount_ceil(owed, price, conversion_fee).min(most);
+        let amount = amount_ceil(owed, price, conversion_fee).min(most).min(at_that_price);
         let value = worth_floor(amount, price, conversion_fee);
         let id = SeizureId(self.counts.last_seizure + 1 + plan.seizures.len() as u64);
         plan.owed -= value;
@@ -168,6 +170,7 @@ impl Venue {
         let account = &self.accounts[owner.id()];
         let figures = Some(self.figures(account, &self.last_standing(account), Some(place.asset)));
         context.emit(Event::Seizure { account: account.key, seizure, figures });
+        self.listings[place.asset].count_seizure_after_fall(&account.key, amount);
         self.add_seizure(owner, place, seizure);
         self.cut_claim(context, owner, place, amount, ClaimChange::Seized);
         self.move_cash(context, owner, value, CashReason::Seizure { seizure: number });

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Amount, ClaimChange, Height, LedgerId, LienId, Usd};
+use wire::{Amount, Change, ClaimChange, Height, LedgerId, LienId, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
@@ -64,7 +64,7 @@ impl Ageing {
 
 impl Venue {
     /// Brings an account's tallies up to this block's bounds, and returns how many expiries that
-    /// added up, if it has many claims.
+    /// added up, if it has many claims or unconfirmed seizures.
     #[inline]
     pub(crate) fn restage(&mut self, id: AccountId) -> usize {
         match self.accounts[id].holdings.iter().all(|holding| self.is_staged(holding)) {
@@ -81,8 +81,17 @@ impl Venue {
         if moved {
             self.touch(id);
         }
-        // With fewer claims, replicas may differ in what they read.
-        if self.accounts[id].claims >= SUMMED_FROM { summed } else { 0 }
+        if self.is_surely_summed(id) { summed } else { 0 }
+    }
+
+    /// With fewer claims and seizures, replicas may differ in what restaging reads.
+    fn is_surely_summed(&self, id: AccountId) -> bool {
+        let account = &self.accounts[id];
+        let mut seizures =
+            account.holdings.iter().flat_map(|it| self.claims.seizures_of(id, it.asset, ..));
+        account.claims >= SUMMED_FROM
+            || self.version.has(Change::BoundedWork)
+                && seizures.nth(SUMMED_FROM as usize - 1).is_some()
     }
 
     #[inline]

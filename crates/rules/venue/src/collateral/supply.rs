@@ -5,12 +5,13 @@
 //! So a flood of locks cannot shut out a rescue.
 
 use ledger::Context;
-use wire::{Amount, AssetId, CashReason, Event, LedgerId, Rate, Refusal, Usd};
+use wire::{Amount, AssetId, CashReason, Change, ClaimChange, Event, LedgerId, Rate, Refusal, Usd};
 
 use crate::Venue;
 use crate::change::Changing;
 use crate::math::{amount_ceil, amount_floor, clamp_unsigned};
 use crate::state::account::AccountId;
+use crate::state::claims::Place;
 use crate::state::listings::AssetState;
 
 /// What an asset's cap is worth at its first price, unless operators have set one.
@@ -20,11 +21,15 @@ const DEFAULT_CAP: Usd = Usd::whole(50_000_000);
 const HEADROOM: i128 = 4;
 /// Keeps every sum of an asset's units within 64 bits.
 pub(super) const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
+/// How many liens may hold units from before an asset's cap. One block judges them all.
+const EARLY_LIENS_MAX: usize = 4_096;
 
 impl AssetState {
     fn default_cap(&self) -> Option<Amount> {
         let worth = amount_floor(DEFAULT_CAP, self.pricing.known_price()?);
-        Some(worth.max(Amount(clamp_unsigned(HEADROOM * self.held()))).min(CAP_MAX))
+        // Whoever locks first must not choose the cap.
+        let held = self.held() - self.supply.early.values().map(|it| it.wide()).sum::<i128>();
+        Some(worth.max(Amount(clamp_unsigned(HEADROOM * held))).min(CAP_MAX))
     }
 }
 
@@ -50,8 +55,57 @@ impl Venue {
     pub(crate) fn set_cap(&mut self, context: &mut Context, asset: AssetId, cap: Amount) {
         self.listings[asset].supply.cap = Some(cap);
         context.emit(Event::SupplyCap { asset, cap });
+        self.judge_early_locks(context, asset);
         let waiting = std::mem::take(&mut self.listings[asset].supply.deposits_waiting);
         self.admit_deposit(context, asset, waiting);
+    }
+
+    /// How much may be added at `place`. Units give no credit until their asset has a price, which
+    /// brings a cap with it, so until then they need only keep its sums in range.
+    pub(super) fn room_for_lock(&self, place: Place) -> Amount {
+        let asset = &self.listings[place.asset];
+        let early = &asset.supply.early;
+        let can_wait = self.takes_early_locks(asset)
+            && (early.len() < EARLY_LIENS_MAX || early.contains_key(&place.lien()));
+        if can_wait { Amount(clamp_unsigned(CAP_MAX.wide() - asset.held())) } else { asset.room() }
+    }
+
+    fn takes_early_locks(&self, asset: &AssetState) -> bool {
+        asset.supply.cap.is_none() && self.version.has(Change::EarlyLocks)
+    }
+
+    pub(super) fn note_early_lock(&mut self, place: Place, amount: Amount) {
+        if self.takes_early_locks(&self.listings[place.asset]) {
+            let total = self.listings[place.asset].supply.early.entry(place.lien()).or_default();
+            *total = Amount(total.0.saturating_add(amount.0));
+        }
+    }
+
+    /// Admits the locks from before an asset's first cap as if they arrived now, after the deposits
+    /// that wait and in order of lien. What does not fit is released.
+    fn judge_early_locks(&mut self, context: &mut Context, asset: AssetId) {
+        let early = std::mem::take(&mut self.listings[asset].supply.early);
+        let locks = Vec::from_iter(early.iter().filter_map(|(lien, amount)| {
+            let place = self.claims.place(*lien).filter(|place| place.asset == asset)?;
+            Some((place, self.claims.amount(&place).min(*amount)))
+        }));
+        let room = |venue: &Self, unjudged| {
+            let listed = &venue.listings[asset];
+            let room = listed.room_for_holder(unjudged);
+            room - room.min(listed.supply.deposits_waiting)
+        };
+        let mut unjudged = locks.iter().map(|(_, amount)| *amount).sum();
+        for (place, amount) in locks {
+            self.free_reserve(place.account, asset);
+            let excess = amount - amount.min(room(self, unjudged));
+            unjudged -= amount;
+            if excess > Amount::ZERO {
+                self.change(place.account, |venue, owner| {
+                    venue.cut_claim(context, owner, place, excess, ClaimChange::Released)
+                });
+            }
+            self.set_reserve(place.account, asset, room(self, unjudged));
+        }
     }
 
     pub(super) fn fund_pool(

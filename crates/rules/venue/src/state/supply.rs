@@ -1,15 +1,22 @@
 //! How much of an asset is counted against its supply cap.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use wire::Amount;
+use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{Amount, Key, LienId};
+
+use super::added::{read_flag_and, write_flag_and};
+use super::collections::Sorted;
 use super::listings::AssetState;
 use crate::math::clamp_unsigned;
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Supply {
-    /// Nothing is admitted until there is one.
     pub cap: Option<Amount>,
+    /// What was locked on each lien before there was a cap, and so before there was a price.
+    pub early: Sorted<LienId, Amount>,
+    /// While a lower price is suspect: what each owner who has locked more since then held before.
+    pub before_fall: Sorted<Key, Amount>,
     /// The sum of the holders' reserves.
     pub reserved: Amount,
     /// Units that debtors traded against and the venue never received.
@@ -51,5 +58,24 @@ impl AssetState {
         let Supply { cap, reserved, lost, .. } = self.supply;
         let used = self.held() + reserved.wide() - reserve.wide() + lost.wide();
         Amount(clamp_unsigned(cap.unwrap_or_default().wide() - used))
+    }
+}
+
+impl BorshSerialize for Supply {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { cap, early, before_fall, reserved, lost, deposits_waiting, minimum_sent } = self;
+        write_flag_and(cap.is_some(), &(early.clone(), before_fall.clone()), writer)?;
+        cap.iter().try_for_each(|cap| cap.serialize(writer))?;
+        (reserved, lost, deposits_waiting, minimum_sent).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Supply {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (has_cap, (early, before_fall)) = read_flag_and(reader)?;
+        let cap = has_cap.then(|| Amount::deserialize_reader(reader)).transpose()?;
+        let (reserved, lost, deposits_waiting, minimum_sent) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { cap, early, before_fall, reserved, lost, deposits_waiting, minimum_sent })
     }
 }

@@ -40,7 +40,7 @@ fn minted_collateral_gets_bounded_credit_and_takes_a_quarter_of_the_pool() {
 }
 
 #[test]
-fn the_default_cap_is_fixed_in_units_at_the_first_price_and_is_zero_before() {
+fn the_default_cap_is_fixed_in_units_at_the_first_price() {
     let mut desk = usual();
     let cap = |desk: &Desk, asset| risk_of(desk, asset).supply_cap;
     assert_eq!((cap(&desk, USD), cap(&desk, ETH)), (n("50000000"), n("25000")));
@@ -58,7 +58,7 @@ fn the_default_cap_is_fixed_in_units_at_the_first_price_and_is_zero_before() {
     desk.operate(Operation::SetAsset { asset }).unwrap();
     desk.inbox = vec![(ledger, lock)];
     desk.tick();
-    assert_eq!(returned(&desk), [(n("5"), ReturnCause::SupplyCap)]);
+    assert_eq!((desk.claimed('A'), desk.margin('A').credit), (n("5"), n("0")));
 
     desk.prices.push(n("500"));
     desk.tick();
@@ -291,9 +291,7 @@ fn an_upgrade_gives_each_holder_its_reserve_under_a_cap_of_four_times_what_is_he
     assert_eq!(risk.assets[FERRO.index()].supply_cap, n("50000000"));
 }
 
-/// A known issue: the venue returns such a lock, though its own ledger has acknowledged it.
 #[test]
-#[should_panic = "the lock was returned"]
 fn a_lock_just_before_its_assets_first_price_gives_credit_once_there_is_one() {
     let mut desk = Desk::new();
     let asset = Asset::stable(AssetId(4), "NEW", ledger_of(USD), desk.deployment.assets[0].issuer);
@@ -306,6 +304,27 @@ fn a_lock_just_before_its_assets_first_price_gives_credit_once_there_is_one() {
     desk.prices.push(n("1"));
     desk.tick();
     assert_eq!(desk.margin('A').credit, n("980"), "the lock was returned");
+}
+
+#[test]
+fn locks_before_the_first_price_neither_raise_the_cap_nor_pass_it() {
+    let (mut desk, asset, ledger) = (Desk::new(), AssetId(4), ledger_of(USD));
+    let terms = Asset::stable(asset, "NEW", ledger, desk.deployment.assets[0].issuer);
+    desk.operate(Operation::SetAsset { asset: terms }).unwrap();
+    let (lien, expiry) = (|serial| LienId { ledger, serial }, desk.height_in(DAY));
+    for (serial, name, added) in [(1, 'A', "1000"), (2, 'X', "900000000"), (3, 'C', "5")] {
+        let (lien, owner, added) = (lien(serial), key(name), n(added));
+        desk.inbox.push((ledger, Message::Locked { lien, owner, asset, added, expiry }));
+    }
+    desk.inbox.push((ledger, Message::PoolFunded { asset, amount: n("8000") }));
+    desk.tick();
+    desk.venue = reload(&desk.venue);
+    desk.prices.push(n("1"));
+    desk.tick();
+    let AssetRisk { supply_cap, pool, room, .. } = risk_of(&desk, asset);
+    assert_eq!([supply_cap, pool, room], ["50000000", "8000", "0"].map(n));
+    assert_eq!(['A', 'X', 'C'].map(|name| desk.claimed(name)), ["1000", "49990000", "0"].map(n));
+    assert_eq!([1, 2, 3].map(|it| desk.dropped(lien(it))), ["0", "850010000", "5"].map(n));
 }
 
 /// A known issue: a supply cap cannot tell an idle lock from one that will be traded on.

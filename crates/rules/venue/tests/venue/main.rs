@@ -10,6 +10,7 @@ mod desk;
 mod doubts;
 mod examples;
 mod failovers;
+mod falls;
 mod faults;
 mod fees;
 mod funding;

@@ -114,3 +114,15 @@ fn operators_can_end_a_grace() {
     assert_eq!(desk.position('A'), n("0"));
     assert_eq!(code(desk.operate(Operation::EndGrace)), "invalid");
 }
+
+/// A known issue: a lien expires on its own ledger, whether or not the venue is there to seize it.
+#[test]
+#[should_panic = "the debtor's lien expired unseized"]
+fn a_debt_is_paid_after_an_outage_that_outlasts_its_lien() {
+    let mut desk = Desk::new();
+    desk.lock_for('A', USD, "10000", minutes(50));
+    desk.lose('A', 1_000);
+    desk.block_after(minutes(51), vec![]);
+    desk.finish_work();
+    assert_eq!(desk.margin('A').balance, n("0"), "the debtor's lien expired unseized");
+}

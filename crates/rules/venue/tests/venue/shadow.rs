@@ -20,6 +20,8 @@ pub struct Shadow {
     dust: i128,
     /// The pool and the seizures in flight.
     held: BTreeMap<AssetId, i128>,
+    /// The suspect prices that are below those in force.
+    fallen: BTreeMap<AssetId, Price>,
 }
 
 #[derive(Clone, Default)]
@@ -32,18 +34,23 @@ struct Rebuilt {
     orders: BTreeMap<OrderId, NewOrder>,
     void: BTreeSet<OrderId>,
     announced: bool,
+    /// What it held of each asset before it locked more at a suspect, lower price.
+    before_fall: BTreeMap<AssetId, i128>,
 }
 
 impl Shadow {
     pub fn follow(&mut self, desk: &Desk) {
         let listings = desk.listings();
         self.of(Key::FUND);
-        desk.events.iter().for_each(|event| self.apply(event));
+        for event in &desk.events {
+            self.follow_falls(event, &listings);
+            self.apply(event);
+        }
         let mut bad_debt = Usd::ZERO;
         let mut fund_balance = Usd::ZERO;
         for (key, rebuilt) in &mut self.accounts {
             let account = desk.account_of(*key);
-            rebuilt.check(&account, &listings);
+            rebuilt.check(&account, &listings, &self.fallen);
             if *key == Key::FUND {
                 fund_balance = account.margin.balance;
                 continue;
@@ -69,6 +76,36 @@ impl Shadow {
 
     fn of(&mut self, key: Key) -> &mut Rebuilt {
         self.accounts.entry(key).or_default()
+    }
+
+    fn follow_falls(&mut self, event: &Event, listings: &Listings) {
+        match *event {
+            Event::Doubt { of: Priced::Asset { asset }, doubt } => match doubt {
+                Some(Doubt::Suspect { reported })
+                    if reported.wide() < price_of(listings, asset) =>
+                {
+                    self.fallen.insert(asset, reported);
+                }
+                Some(Doubt::Old) => {}
+                _ => {
+                    self.fallen.remove(&asset);
+                    self.accounts.values_mut().for_each(|it| _ = it.before_fall.remove(&asset));
+                }
+            },
+            Event::Claim { account, claim, change: ClaimChange::Locked, amount }
+                if amount > Amount::ZERO && self.fallen.contains_key(&claim.asset) =>
+            {
+                let ledger = claim.lien.ledger;
+                let Rebuilt { claims, before_fall, .. } = self.of(account);
+                let held = claims.iter().filter(|it| it.0.ledger == ledger).map(|it| it.1.0.wide());
+                before_fall.entry(claim.asset).or_insert(held.sum());
+            }
+            Event::Seizure { account, seizure, .. } => {
+                let held = self.of(account).before_fall.entry(seizure.asset);
+                held.and_modify(|held| *held = (*held - seizure.amount.wide()).max(0));
+            }
+            _ => {}
+        }
     }
 
     fn apply(&mut self, event: &Event) {
@@ -206,7 +243,7 @@ impl Rebuilt {
         self.positions.extend((size != Size::ZERO).then_some((fill.market, (size, cost, funding))));
     }
 
-    fn check(&self, account: &Account, listings: &Listings) {
+    fn check(&self, account: &Account, listings: &Listings, fallen: &BTreeMap<AssetId, Price>) {
         let positions =
             account.positions.iter().map(|it| (it.market, (it.size, it.cost, it.funding)));
         let claims = account.claims.iter().map(|it| (it.lien, (it.amount, it.expiry)));
@@ -235,7 +272,13 @@ impl Rebuilt {
             balance += Usd(value.div_euclid(MICRO)) - *cost + funding(*size, *each).0;
             maintenance += Usd(ceil(ceil(value.abs()) * listed.market.maintenance_margin.wide()));
         }
-        let credit = worth(account, listings, |it| it.haircut, Stage::Expiring);
+        let mut credit = worth(account, listings, |it| it.haircut, Stage::Expiring);
+        for (&asset, held) in &self.before_fall {
+            let added = (claimed(account, asset, Stage::Expiring) - held).max(0);
+            let haircut = listings.assets[asset.index()].asset.haircut;
+            credit -= discounted(added * price_of(listings, asset), haircut)
+                - discounted(added * fallen[&asset].wide(), haircut);
+        }
         let margin = account.margin;
         assert_eq!(
             (margin.cash, margin.balance, margin.maintenance, margin.credit),
@@ -256,14 +299,19 @@ fn price_of(listings: &Listings, asset: AssetId) -> i128 {
 
 /// What the claims from `Backing` to `last` are worth, after each asset's `discount`.
 fn worth(account: &Account, listings: &Listings, discount: fn(&Asset) -> Rate, last: Stage) -> Usd {
-    let of_asset = |listed: &ListedAsset| {
-        let counted = |it: &&Claim| {
-            it.asset == listed.asset.id && (Stage::Backing..=last).contains(&it.stage)
-        };
-        let amount: i128 = account.claims.iter().filter(counted).map(|it| it.amount.wide()).sum();
-        let (value, kept) =
-            (amount * price_of(listings, listed.asset.id), MICRO - discount(&listed.asset).wide());
-        Usd((value / MICRO * kept + value % MICRO * kept / MICRO) / MICRO)
+    let of_asset = |ListedAsset { asset, .. }: &ListedAsset| {
+        discounted(claimed(account, asset.id, last) * price_of(listings, asset.id), discount(asset))
     };
     listings.assets.iter().map(of_asset).sum()
+}
+
+fn claimed(account: &Account, asset: AssetId, last: Stage) -> i128 {
+    let counted = |it: &&Claim| it.asset == asset && (Stage::Backing..=last).contains(&it.stage);
+    account.claims.iter().filter(counted).map(|it| it.amount.wide()).sum()
+}
+
+/// An amount times a price, less `discount`.
+fn discounted(value: i128, discount: Rate) -> Usd {
+    let kept = MICRO - discount.wide();
+    Usd((value / MICRO * kept + value % MICRO * kept / MICRO) / MICRO)
 }

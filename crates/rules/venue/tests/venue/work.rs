@@ -181,6 +181,51 @@ fn one_account_cannot_make_each_order_of_a_block_meet_ten_makers() {
 }
 
 #[test]
+fn nor_can_many_accounts() {
+    let mut desk = traders();
+    desk.shadow = None;
+    let crowd = || ('\u{10000}'..).take(2_000).map(key);
+    crowd().for_each(|it| _ = desk.queue_lock(it, USD, n("10"), DAY));
+    desk.lock('C', USD, "1000000");
+    place_hundreds(&mut desk, 'C', 400, limit(Sell, "0.1", "100"));
+    let batch = trade([Instruction::Place { order: market_order(Buy, "0.8") }; 2]);
+    desk.block_after(PACE, crowd().map(|it| (it, batch.clone())).collect());
+    // One for each order, about 8,000 more that are assured, and the block's 4,000 beyond those.
+    assert!((16_000..16_010).contains(&desk.work.matching), "{}", desk.work.matching);
+}
+
+#[test]
+fn restaging_an_account_is_charged_for_its_unconfirmed_seizures_too() {
+    let mut desk = Desk::with(|it| it.venue.settlement_interval = minutes(1));
+    desk.shadow = None;
+    for number in 0..6_400 {
+        desk.queue_lock(key('A'), USD, n("0.01"), Span(minutes(60).0 + number * PACE.0));
+    }
+    desk.lock('A', USD, "1000");
+    desk.lose('A', 64);
+    desk.wait(minutes(1));
+    desk.finish_work();
+    let account = desk.account('A');
+    assert_eq!((account.claims.len(), account.seizures.len()), (1, 6_400));
+    desk.allowance = 1;
+    desk.block_after(minutes(26), vec![]);
+    assert!(desk.work.background > 100, "adding them up alone takes 100 steps");
+}
+
+/// A known issue: void orders stay in their levels until each has been removed.
+#[test]
+#[should_panic = "the taker was shut out"]
+fn void_orders_do_not_keep_a_taker_from_the_makers_behind_them() {
+    let mut desk = traders();
+    desk.shadow = None;
+    desk.lock('C', USD, "1000000");
+    place_hundreds(&mut desk, 'C', 50, limit(Sell, "1", "100"));
+    desk.place('B', limit(Sell, "1", "101")).unwrap();
+    desk.run('C', trade([CANCEL_ALL])).unwrap();
+    assert_eq!(code(desk.place('A', market_order(Buy, "1"))), "ok", "the taker was shut out");
+}
+
+#[test]
 fn an_account_that_waits_for_the_book_calls_for_no_more_blocks_at_any_allowance() {
     let mut desk = Desk::long(ALT, "10000", "1000");
     desk.allowance = 1;

@@ -1,0 +1,78 @@
+//! Collateral that is locked after the reporters have said that its price fell.
+//!
+//! While such a price is suspect, the old one stays in force for what an account held already.
+//! Anyone could buy more at the new price, so whatever it adds counts, and is seized, at that.
+
+use wire::{Amount, Change, Key, Price, Usd};
+
+use crate::Venue;
+use crate::loss::watch::Moves;
+use crate::math::worth_floor;
+use crate::state::claims::Place;
+use crate::state::listings::AssetState;
+
+impl AssetState {
+    fn has_fallen(&self) -> bool {
+        self.pricing.reported_low() < self.pricing.price
+    }
+
+    /// How many of an owner's units keep the old price, if it has added any since the fall.
+    pub fn held_before_fall(&self, owner: &Key) -> Option<Amount> {
+        self.supply.before_fall.get(owner).copied()
+    }
+
+    /// The part of an owner's `live` claims that it added after a fall, and the credit that this
+    /// lacks at the reported price.
+    pub fn added_after_fall(&self, owner: &Key, live: Amount) -> (Amount, Usd) {
+        let added = self.held_before_fall(owner).map_or(Amount::ZERO, |it| live - it.min(live));
+        let credit = worth_floor(added, self.pricing.reported_low(), self.haircut());
+        (added, self.credit(added) - credit)
+    }
+
+    /// The price at which an owner's next units are seized, after `planned` more, and the most
+    /// that have it. Those from before a fall go first.
+    pub fn seizure_price(&self, owner: &Key, planned: impl FnOnce() -> Amount) -> (Price, Amount) {
+        match self.held_before_fall(owner).map(|held| held - held.min(planned())) {
+            None => (self.pricing.price, Amount(u64::MAX)),
+            Some(Amount::ZERO) => (self.pricing.reported_low(), Amount(u64::MAX)),
+            Some(left) => (self.pricing.price, left),
+        }
+    }
+
+    pub fn count_seizure_after_fall(&mut self, owner: &Key, amount: Amount) {
+        if let Some(held) = self.held_before_fall(owner) {
+            self.supply.before_fall.insert(*owner, held - held.min(amount));
+        }
+    }
+}
+
+impl Venue {
+    /// Must be called before new units are added at `place`. A repair has `moved` more there.
+    pub(super) fn note_lock_after_fall(&mut self, place: Place, moved: Amount) {
+        let (account, asset) = (&self.accounts[place.account], &mut self.listings[place.asset]);
+        if asset.has_fallen() && self.version.has(Change::LocksAfterFall) {
+            let holding = account.holdings.iter().find(|it| it.asset == place.asset);
+            let held = holding.map_or(Amount::ZERO, |it| it.live() + it.lapsed());
+            asset.supply.before_fall.entry(account.key).or_insert(held + moved);
+        }
+    }
+
+    /// Runs `update` on the prices, and keeps the search for breaches in step with each fall.
+    pub(crate) fn follow_falls(&mut self, update: impl FnOnce(&mut Self)) {
+        let fallen = self.listings.assets.iter().filter(|it| !it.supply.before_fall.is_empty());
+        let before = Vec::from_iter(fallen.map(|it| (it.terms.id, it.pricing.reported_low())));
+        update(self);
+        for (id, old) in before {
+            let (asset, mut moves) = (&mut self.listings[id], Moves::default());
+            let new = asset.pricing.reported_low();
+            if !asset.has_fallen() {
+                asset.supply.before_fall.clear();
+            }
+            if new < old {
+                moves.asset(old, new);
+                self.watch.charge(&moves, &mut self.listings);
+                self.listings.epoch += 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Collateral that is locked after the reporters have said that its price fell.
+
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+/// The reporters say that FERRO has fallen to 0.05, which waits for the operators.
+fn collapse(desk: &mut Desk) {
+    desk.report_price(FERRO, "0.05");
+    desk.tick();
+}
+
+#[test]
+fn it_shelters_no_position_beyond_its_reported_value() {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    collapse(&mut desk);
+    desk.lock('A', FERRO, "100000");
+    desk.venue = reload(&desk.venue);
+    desk.report_marks(&["91"]);
+    assert_eq!((desk.position('A'), desk.margin('A').credit), (n("1000"), n("14094")));
+    desk.report_marks(&["88"]);
+    desk.finish_work();
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn a_further_fall_is_a_breach_though_no_price_is_accepted() {
+    let mut desk = usual();
+    collapse(&mut desk);
+    let mut desk = desk.with_long(FERRO, "250000", "1000", DAY);
+    desk.wait(Span::seconds(2));
+    desk.report_price(FERRO, "0.01");
+    desk.finish_work();
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn it_pays_a_debt_at_its_reported_value() {
+    let mut desk = usual();
+    let before = desk.lock_for('A', FERRO, "100", minutes(50));
+    collapse(&mut desk);
+    let after = desk.lock_for('A', FERRO, "1000000", minutes(50));
+    desk.lose('A', 1_000);
+    desk.pass(minutes(21));
+    assert_eq!(seized(&desk), [(before, n("100")), (after, n("18512.820513"))]);
+    assert_eq!((desk.margin('A').balance, desk.claimed('A')), (n("0"), n("0")));
+}
+
+#[test]
+fn a_lien_that_only_replaces_another_keeps_the_old_price() {
+    let mut desk = usual().with_long(FERRO, "12500", "1000", minutes(50));
+    collapse(&mut desk);
+    desk.lock('A', FERRO, "12500");
+    desk.pass(minutes(21));
+    assert_eq!((desk.position('A'), desk.margin('A').credit), (n("1000"), n("10000")));
+}
+
+#[test]
+fn it_counts_in_full_once_the_doubt_ends_and_in_the_next() {
+    let mut desk = usual();
+    collapse(&mut desk);
+    desk.lock('A', FERRO, "1000");
+    assert_eq!(desk.margin('A').credit, n("40"));
+    desk.report_price(FERRO, "1");
+    collapse(&mut desk);
+    assert_eq!(desk.margin('A').credit, n("800"));
+}
