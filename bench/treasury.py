@@ -117,7 +117,7 @@ def main() -> None:
                 [program, "oracle", "--still", "--key", *keys], cwd=folder
             ) as oracle:
                 try:
-                    time.sleep(2)  # A lock that comes before the first price is returned.
+                    time.sleep(2)  # A lock gives no credit before the first price.
                     measure(program, folder, url, options.liens, options.fills)
                 finally:
                     oracle.terminate()

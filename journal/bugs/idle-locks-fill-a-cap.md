@@ -11,6 +11,8 @@
 **Cost.** None.
 
 **What failed on the way.** Two ideas were dropped on paper. A limit for each account is avoided with more keys. Returning unused claims
-to make room is avoided with one small trade, and would let a stranger push out an honest trader's rescue.
+to make room is avoided with one small trade, and would let a stranger push out an honest trader's rescue. Keeping part of the cap
+for small locks is avoided with many small locks. Keys cost nothing, so the venue cannot tell one party from many newcomers, and any cap
+that bounds the loss can be filled.
 
 **Test.** `idle_locks_do_not_shut_a_newcomer_out_of_an_asset`, which is expected to fail.

@@ -56,7 +56,7 @@ async fn run_replica(site: &Site, process: Process, mut stop: watch::Receiver<()
 
 /// Two traders with two hours left on their liens, opposite positions, and a resting order.
 async fn trade_yesterday(site: &Site, client: &Client) -> Vec<client::Trader> {
-    // A lock that is proven before its asset's first price is returned.
+    // A lock gives no credit before its asset's first price.
     becomes(true, async || client.venue().listings().await.unwrap().value.assets[0].fresh).await;
     let mut traders = vec![];
     for name in ["long", "short"] {

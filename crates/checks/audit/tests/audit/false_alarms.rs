@@ -182,3 +182,41 @@ fn a_ledger_is_restored_from_a_backup_of_version_1() {
     let report = world.tape.audit();
     assert_eq!((&report.violations, report.is_whole()), (&vec![], true));
 }
+
+#[test]
+fn collateral_that_is_locked_after_a_fall_counts_and_pays_at_the_reported_price() {
+    let (mut world, long) = (World::found(Span::hours(1)), trader("long"));
+    world.lock(&trader("short"), DOLLARS, 1_000_000, Span::hours(1));
+    world.coin_price = Price(500_000);
+    world.pass(2);
+    world.lock(&long, COINS, 3_000, Span::seconds(7));
+    world.pass(2);
+    let states = [VENUE, FIRST, SECOND].map(|ledger| world.export(ledger)).concat();
+    world.trade(&long, &trader("short"), 100);
+    world.marks[0] = Price::whole(91);
+    for _ in 0..50 {
+        world.pass(1);
+        world.read_all(&[long.public()]);
+    }
+    let is_cheap = |it: &mut Event| matches!(it, Event::Seizure { seizure, .. } if 2 * seizure.value.0 < seizure.amount.wide());
+    assert!(world.tape.events(VENUE).any(is_cheap));
+    assert_eq!(world.tape.audit().violations, []);
+    assert_eq!(world.tape.audit_from(&states).violations, []);
+}
+
+#[test]
+fn locks_before_a_first_price_are_kept_as_far_as_they_fit_its_cap() {
+    let mut world = World::unstarted(Version::CURRENT, |_| {});
+    world.unreported.push(COINS);
+    world.pass(3);
+    world.lock(&trader("early"), COINS, 100, Span::hours(1));
+    world.lock(&trader("greedy"), COINS, 9_000_000, Span::hours(1));
+    world.pass(2);
+    let states = [VENUE, FIRST, SECOND].map(|ledger| world.export(ledger)).concat();
+    world.unreported.clear();
+    world.pass(4);
+    let is_cut = |it: &mut Event| matches!(it, Event::Claim { change: ClaimChange::Released, .. });
+    assert_eq!(world.tape.events(VENUE).map(is_cut).filter(|it| *it).count(), 1);
+    assert_eq!(world.tape.audit().violations, []);
+    assert_eq!(world.tape.audit_from(&states).violations, []);
+}

@@ -61,7 +61,7 @@ pub(super) async fn until<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -
 async fn lock_trade_and_leave(user: &User, asset: &Asset) {
     let (home, key) = (asset.ledger, &key("newcomer", asset.ledger, 0));
     until(|| mint(user, asset, key.public())).await;
-    // The venue returns a lock that arrives before its asset's first price.
+    // A lock gives no credit before its asset's first price.
     until(|| async {
         let listed = user.ledger(LedgerId::VENUE).listings().await.ok()?.value.assets;
         listed[asset.id.index()].price

@@ -124,6 +124,13 @@ fn restaging_an_account_is_charged_by_its_expiries_however_many_claims_share_the
     assert_eq!([1, 6_400].map(restaging), [(60, 60), (1, 101)]);
 }
 
+/// A known issue: an account cannot be judged while it is partly restaged.
+#[test]
+#[should_panic = "it passed the allowance"]
+fn one_accounts_restaging_stays_within_the_allowance() {
+    assert!(restaging(12_800).1 <= 101, "it passed the allowance");
+}
+
 /// The steps, and the void orders removed, in a block in which BTC falls to `mark`. Twenty accounts
 /// are long with little margin, and there are more void orders than the block can remove.
 fn fall_to(mark: &str, allowance: u32) -> (u32, u64) {
