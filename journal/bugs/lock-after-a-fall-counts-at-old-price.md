@@ -17,4 +17,4 @@ two.
 **What failed on the way.** Returning such locks, or holding them back until the doubt ends, would have cost honest traders their rescue in
 a real crash. Marking the new units, and not counting the old, would have closed a trader who only replaced a lien.
 
-**Test.** The tests in crates/rules/venue/tests/venue/falls.rs.
+**Test.** The tests in crates/rules/venue/tests/venue/falls.rs. The one for a jump is expected to fail.

@@ -160,6 +160,12 @@ impl Backing {
         let ending = Vec::from_iter(account.claims.iter().filter(is_ending));
         let can_arrive = ending.iter().any(|it| books.bound(it.lien.ledger).fresh);
         let debt = if can_arrive { unconfirmed(books, account) } else { 0.0 } - exposure.balance;
+        // A claim in doubt pays only what the others could not.
+        let is_sure = |it: &Claim| books.doubt(Priced::Asset { asset: it.asset }).is_none();
+        let first = account.claims.iter().filter(|it| {
+            is_sure(it) && !books.is_down(it.lien.ledger) && !ending.iter().any(|it| is_sure(it))
+        });
+        let debt = debt - first.map(|it| books.fetch(it.asset, it.amount)).sum::<f64>();
         require(self.wait(scene, key, "debt", !ending.is_empty() && debt > CENT), || {
             format!("expiry past a debt: {key} owes {debt}, and {:?} is not seized", ending[0])
         })?;

@@ -568,8 +568,16 @@ impl Bounds {
         let fallen: f64 = old.claims.iter().map(|it| fall(it.asset, it.amount)).sum();
         let expired = change.claims(key).filter(|it| it.1 == ClaimChange::WrittenOff);
         let expired: f64 = expired.map(|(it, _, amount)| after.fetch(it.asset, amount)).sum();
+        // A seizure at a suspect price shows a fall that the price in force does not yet.
+        let shown = change.sum(|event| match *event {
+            Event::Seizure { account, seizure: Seizure { asset, amount, value, .. }, .. } => {
+                let is_in_doubt = after.doubt(Priced::Asset { asset }).is_some();
+                (account == key && is_in_doubt).then(|| after.fetch(asset, amount) - real(value.0))
+            }
+            _ => None,
+        });
         let trader = self.traders.entry(key).or_default();
-        trader.excused += fallen + expired + change.taken_back(key);
+        trader.excused += fallen + shown + expired + change.taken_back(key);
         if after.risk.pause.is_none() {
             let shortfall = after.shortfall(new);
             let excused = std::mem::replace(&mut trader.excused, shortfall);

@@ -66,3 +66,15 @@ fn it_counts_in_full_once_the_doubt_ends_and_in_the_next() {
     collapse(&mut desk);
     assert_eq!(desk.margin('A').credit, n("800"));
 }
+
+/// A known issue: bankruptcy goes by the last accepted price of all collateral.
+#[test]
+#[should_panic = "the jump left a debt"]
+fn a_jump_closes_it_where_its_reported_value_runs_out() {
+    let mut desk = usual();
+    collapse(&mut desk);
+    let mut desk = desk.with_long(FERRO, "250000", "1000", DAY);
+    desk.mark("80");
+    desk.finish_work();
+    assert!(desk.margin('A').balance >= n("-12500"), "the jump left a debt");
+}
