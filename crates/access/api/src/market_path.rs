@@ -1,5 +1,7 @@
 //! A market in a route's path or query, by its id or its name.
 
+use std::time::Duration;
+
 use axum::extract::{FromRef, FromRequestParts};
 use axum::http::request::Parts;
 use gateway::Gateway;
@@ -82,7 +84,9 @@ fn pick<'a>(
 /// Goes by the listings that the history has stored, if the venue is silent.
 async fn find_stored(archive: &Archive, name: &str) -> Result<MarketId, Problem> {
     let asked = find(&archive.gateway, name, Consistency::Linearizable);
-    if let Ok(found) = timeout(VENUE_WAIT, asked).await {
+    // The route may wait for the venue too, and a client waits for only one such silence.
+    let wait = archive.gateway.venue().require_heard().map_or(Duration::ZERO, |()| VENUE_WAIT);
+    if let Ok(found) = timeout(wait, asked).await {
         return found;
     }
     let names = archive.read(History::names).await?;

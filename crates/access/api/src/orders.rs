@@ -140,10 +140,12 @@ async fn finished_orders(
 ) -> Result<(Reach, Json<Page<OrderReport>>), Problem> {
     let (period, only_traded) = (period.check()?, traded.unwrap_or(false));
     let reach = archive.reach_of_page(paging).await?;
-    let (reach, ended_unseen) = match timeout(VENUE_WAIT, archive.ended_unseen(account)).await {
-        Ok(ended) => (reach, ended?),
-        Err(_) => (Reach::StoredOnly, vec![]),
+    let ended = match reach {
+        Reach::Current => timeout(VENUE_WAIT, archive.ended_unseen(account)).await.ok(),
+        Reach::StoredOnly => None,
     };
+    let reach = if ended.is_some() { reach } else { Reach::StoredOnly };
+    let ended_unseen = ended.transpose()?.unwrap_or_default();
     let wanted = Finished { market, period, only_traded, ended_unseen };
     let page = archive.page(paging, move |it, paging| it.finished_orders(account, wanted, paging));
     Ok((reach, page.await?))
