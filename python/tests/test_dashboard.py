@@ -271,6 +271,7 @@ def test_a_redraw_keeps_the_focus_and_the_selection(cluster, page):
     link = page.get_by_role("link", name="Statement (CSV)")
     link.focus()
     cell = panel(page, "History").locator("td[data-label=Detail]").first
+    expect(cell).to_contain_text(": 100 SALT")
     cell.evaluate("it => getSelection().setBaseAndExtent(it, 0, it, 1)")
     selected = page.evaluate("getSelection().toString()")
     client.lock("SALT", 10, "2h")
