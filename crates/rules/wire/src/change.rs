@@ -27,7 +27,7 @@ changes! {
     CoverAtWorseValues,
     /// Every seizure leaves out what is owed only at marks in doubt.
     SureDebt,
-    /// What is locked while a lower price is suspect counts, and is seized, at that price.
+    /// What is locked while its price is in doubt counts once, at the reported price if that is lower.
     LocksAfterFall,
     /// A lock that comes before its asset has a cap is judged once there is one.
     EarlyLocks,

@@ -1,5 +1,5 @@
-//! What is locked while a lower price is suspect counts, and is seized, at that price. The audit
-//! does not follow which units those are, so any of the owner's in that asset may be.
+//! What is locked while its price is in doubt counts once, at the reported price if that is lower.
+//! The audit does not follow which units those are, so any of the owner's in that asset may be.
 
 use wire::*;
 
@@ -9,10 +9,11 @@ use super::margin::Counting;
 use crate::wide::{Wide, ZERO, wide};
 
 impl Venue {
-    /// The lowest price that an account's units may have, if that is not the asset's.
+    /// The lowest price that an account's units may have, if it may have locked some in doubt.
     pub(super) fn fallen_price(&self, book: &Book, asset: AssetId) -> Option<Price> {
         let lowest = self.doubts.lowest_since(Priced::Asset { asset }, book.locked_at)?;
-        (self.is_v3() && lowest < self.world.scene.price(asset)).then_some(lowest)
+        let price = self.world.scene.price(asset);
+        (self.is_v3() && price > Price::ZERO).then_some(lowest.min(price))
     }
 
     /// The least that remains of `value`, which is at the asset's price.

@@ -1,7 +1,7 @@
-//! Collateral that is locked after the reporters have said that its price fell.
+//! Collateral that is locked while its price is in doubt, and so may have fallen.
 //!
-//! While such a price is suspect, the old one stays in force for what an account held already.
-//! Anyone could buy more at the new price, so whatever it adds counts, and is seized, at that.
+//! The old price stays in force for what an account held already. Anyone could buy more at the true
+//! price, so whatever it adds counts only once, and at the reported price if that is lower.
 
 use wire::{Amount, Change, Key, Price, Usd};
 
@@ -12,11 +12,7 @@ use crate::state::claims::Place;
 use crate::state::listings::AssetState;
 
 impl AssetState {
-    fn has_fallen(&self) -> bool {
-        self.pricing.reported_low() < self.pricing.price
-    }
-
-    /// How many of an owner's units keep the old price, if it has added any since the fall.
+    /// How many of an owner's units keep the old price, if it has added any during the doubt.
     pub fn held_before_fall(&self, owner: &Key) -> Option<Amount> {
         self.supply.before_fall.get(owner).copied()
     }
@@ -39,6 +35,13 @@ impl AssetState {
         }
     }
 
+    /// How many of an owner's `claimed` units may be turned into margin. Those that it added with no
+    /// word of a fall backed nothing, and have only a price that may be far too high.
+    pub fn convertible(&self, owner: &Key, claimed: Amount) -> Amount {
+        let is_unheard = self.pricing.reported_low() == self.pricing.price;
+        self.held_before_fall(owner).filter(|_| is_unheard).map_or(claimed, |it| it.min(claimed))
+    }
+
     pub fn count_seizure_after_fall(&mut self, owner: &Key, amount: Amount) {
         if let Some(held) = self.held_before_fall(owner) {
             self.supply.before_fall.insert(*owner, held - held.min(amount));
@@ -50,7 +53,7 @@ impl Venue {
     /// Must be called before new units are added at `place`. A repair has `moved` more there.
     pub(super) fn note_lock_after_fall(&mut self, place: Place, moved: Amount) {
         let (account, asset) = (&self.accounts[place.account], &mut self.listings[place.asset]);
-        if asset.has_fallen() && self.version.has(Change::LocksAfterFall) {
+        if asset.pricing.in_doubt() && self.version.has(Change::LocksAfterFall) {
             let holding = account.holdings.iter().find(|it| it.asset == place.asset);
             let held = holding.map_or(Amount::ZERO, |it| it.live() + it.lapsed());
             asset.supply.before_fall.entry(account.key).or_insert(held + moved);
@@ -65,7 +68,7 @@ impl Venue {
         for (id, old) in before {
             let (asset, mut moves) = (&mut self.listings[id], Moves::default());
             let new = asset.pricing.reported_low();
-            if !asset.has_fallen() {
+            if !asset.pricing.in_doubt() {
                 asset.supply.before_fall.clear();
             }
             if new < old {

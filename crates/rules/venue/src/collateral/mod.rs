@@ -1,7 +1,7 @@
 //! Liens as the venue sees them: `inbox` makes `claims` of them within each asset's `supply` cap,
 //! `stages` ages them, and `seizure` and `release` end them. Owners may pay their `debts` first.
 //! `payout` is the way out for gains, and `calls` supplies it. A repair's `statement` goes through
-//! a `comparison`, and `restate` applies it. `falls` values what is locked at a suspect price.
+//! a `comparison`, and `restate` applies it. `falls` values what is locked at a price in doubt.
 
 pub(crate) mod calls;
 mod claims;

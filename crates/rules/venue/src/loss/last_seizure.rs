@@ -86,10 +86,17 @@ impl Venue {
             sure.map(|it| self.listings[it.asset].fetch(claimed(it))).sum()
         };
         let lapsed = fetch(|it| it[Phase::Lapsed].claimed);
-        match self.unexcused_margin_to_free(id) > Usd::ZERO {
-            true => self.unsure(id, standing, Pricing::reported_low) - lapsed,
-            false => -standing.balance - lapsed - fetch(Holding::live),
+        let debt = -standing.balance - lapsed - fetch(Holding::live);
+        if self.unexcused_margin_to_free(id) <= Usd::ZERO {
+            return debt;
         }
+        let account = &self.accounts[id];
+        let convertible = account.holdings.iter().filter(|it| self.is_in_doubt(it)).map(|it| {
+            let asset = &self.listings[it.asset];
+            asset.fetch(asset.convertible(&account.key, it.lapsed()))
+        });
+        let most = debt.max(convertible.sum());
+        most.min(self.unsure(id, standing, Pricing::reported_low) - lapsed)
     }
 
     /// The claims that may have only half a window left, and are not known to have expired.

@@ -15,7 +15,7 @@ pub(crate) struct Supply {
     pub cap: Option<Amount>,
     /// What was locked on each lien before there was a cap, and so before there was a price.
     pub early: Sorted<LienId, Amount>,
-    /// While a lower price is suspect: what each owner who has locked more since then held before.
+    /// While its price is in doubt: what each owner who has locked more since then held before.
     pub before_fall: Sorted<Key, Amount>,
     /// The sum of the holders' reserves.
     pub reserved: Amount,

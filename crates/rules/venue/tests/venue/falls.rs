@@ -1,4 +1,4 @@
-//! Collateral that is locked after the reporters have said that its price fell.
+//! Collateral that is locked while its price is in doubt.
 
 use wire::*;
 
@@ -65,6 +65,45 @@ fn it_counts_in_full_once_the_doubt_ends_and_in_the_next() {
     desk.report_price(FERRO, "1");
     collapse(&mut desk);
     assert_eq!(desk.margin('A').credit, n("800"));
+}
+
+/// Nobody has reported ETH for a while.
+fn without_eth(mut desk: Desk) -> Desk {
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(12));
+    desk
+}
+
+#[test]
+fn what_is_locked_while_there_is_no_price_counts_once_and_then_follows_a_fall() {
+    let mut desk = without_eth(usual().with_long(USD, "10300", "1000", DAY));
+    desk.lock('A', ETH, "5");
+    let mut fallen = desk.clone();
+    (fallen.dead_feeds, fallen.prices[ETH.index()]) = (false, n("100"));
+    fallen.tick();
+    assert_eq!(fallen.margin('A').credit, n("10494"));
+    desk.report_marks(&["84"]);
+    desk.finish_work();
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn it_is_not_bought_at_the_old_price_as_margin_for_another_liens_lapse() {
+    for is_reported in [true, false] {
+        let mut desk = usual();
+        desk.lock_for('A', USD, "10", minutes(55));
+        let mut desk = desk.with_long(USD, "10300", "1000", DAY);
+        desk.mark("130");
+        match is_reported {
+            true => desk.report_price(ETH, "100"),
+            false => desk = without_eth(desk),
+        }
+        desk.lock('A', ETH, "1");
+        let late = desk.lock_for('A', ETH, "5", minutes(50));
+        desk.pass(minutes(36));
+        let units = seized(&desk).into_iter().filter(|it| it.0 == late).map(|it| it.1.wide());
+        assert!(desk.margin('A').cash.0 <= 100 * units.sum::<i128>() + Usd::whole(50).0);
+    }
 }
 
 /// A known issue: bankruptcy goes by the last accepted price of all collateral.

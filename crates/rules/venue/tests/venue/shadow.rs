@@ -20,7 +20,7 @@ pub struct Shadow {
     dust: i128,
     /// The pool and the seizures in flight.
     held: BTreeMap<AssetId, i128>,
-    /// The suspect prices that are below those in force.
+    /// The assets in doubt, each with the suspect price, if any, that was last reported.
     fallen: BTreeMap<AssetId, Price>,
 }
 
@@ -34,7 +34,7 @@ struct Rebuilt {
     orders: BTreeMap<OrderId, NewOrder>,
     void: BTreeSet<OrderId>,
     announced: bool,
-    /// What it held of each asset before it locked more at a suspect, lower price.
+    /// What it held of each asset before it locked more at a price in doubt.
     before_fall: BTreeMap<AssetId, i128>,
 }
 
@@ -43,7 +43,7 @@ impl Shadow {
         let listings = desk.listings();
         self.of(Key::FUND);
         for event in &desk.events {
-            self.follow_falls(event, &listings);
+            self.follow_falls(event);
             self.apply(event);
         }
         let mut bad_debt = Usd::ZERO;
@@ -78,16 +78,12 @@ impl Shadow {
         self.accounts.entry(key).or_default()
     }
 
-    fn follow_falls(&mut self, event: &Event, listings: &Listings) {
+    fn follow_falls(&mut self, event: &Event) {
         match *event {
             Event::Doubt { of: Priced::Asset { asset }, doubt } => match doubt {
-                Some(Doubt::Suspect { reported })
-                    if reported.wide() < price_of(listings, asset) =>
-                {
-                    self.fallen.insert(asset, reported);
-                }
-                Some(Doubt::Old) => {}
-                _ => {
+                Some(Doubt::Suspect { reported }) => _ = self.fallen.insert(asset, reported),
+                Some(_) => _ = self.fallen.entry(asset).or_insert(Price::MAX),
+                None => {
                     self.fallen.remove(&asset);
                     self.accounts.values_mut().for_each(|it| _ = it.before_fall.remove(&asset));
                 }
@@ -277,7 +273,7 @@ impl Rebuilt {
             let added = (claimed(account, asset, Stage::Expiring) - held).max(0);
             let haircut = listings.assets[asset.index()].asset.haircut;
             credit -= discounted(added * price_of(listings, asset), haircut)
-                - discounted(added * fallen[&asset].wide(), haircut);
+                - discounted(added * fallen[&asset].wide().min(price_of(listings, asset)), haircut);
         }
         let margin = account.margin;
         assert_eq!(
